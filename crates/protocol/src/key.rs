@@ -1,0 +1,121 @@
+//! Keys, the spaces that they live in, and the slots that they hash to.
+
+use std::hash::{Hash, Hasher};
+use std::{fmt, str};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Value;
+
+/// Keys hash to this many slots for ever. Only the slots' owners may change.
+pub const SLOT_COUNT: usize = 1024;
+
+/// Keeps users' keys apart from those that Leaseflow makes for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(u8)]
+pub enum Space {
+    /// Keys that workflows read and write.
+    User = b'u',
+    /// Clients' ids. An id's value is its outcome.
+    Id = b'i',
+}
+
+impl Space {
+    fn from_tag(tag: u8) -> Option<Self> {
+        [Self::User, Self::Id].into_iter().find(|space| *space as u8 == tag)
+    }
+}
+
+/// A name in a [`Space`]. Cheap to clone and to hash.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    /// The space's tag, then the name in UTF-8.
+    encoded: Value,
+    hash: u64,
+}
+
+impl Key {
+    /// The key called `name` in `space`.
+    pub fn new(space: Space, name: &str) -> Self {
+        Self::hashed([&[space as u8], name.as_bytes()].concat().into())
+    }
+
+    /// A key that workflows can touch.
+    pub fn user(name: &str) -> Self {
+        Self::new(Space::User, name)
+    }
+
+    /// The key that holds the outcome of a client's id.
+    pub fn id(id: &str) -> Self {
+        Self::new(Space::Id, id)
+    }
+
+    /// The inverse of [`Key::encoded`], or `None` if these bytes are no key.
+    pub fn decode(encoded: Value) -> Option<Self> {
+        let (tag, name) = encoded.split_first()?;
+        Space::from_tag(*tag)?;
+        str::from_utf8(name).ok()?;
+        Some(Self::hashed(encoded))
+    }
+
+    fn hashed(encoded: Value) -> Self {
+        Self { hash: xxh3_64(&encoded), encoded }
+    }
+
+    /// The key as it is stored and sent. The order is by space, then by name.
+    pub fn encoded(&self) -> &[u8] {
+        &self.encoded
+    }
+
+    /// The space that the key lives in.
+    pub fn space(&self) -> Space {
+        Space::from_tag(self.encoded[0]).expect("checked when the key was made")
+    }
+
+    /// The name within its space.
+    pub fn name(&self) -> &str {
+        str::from_utf8(&self.encoded[1..]).expect("checked when the key was made")
+    }
+
+    /// Whether this is the key called `name` in `space`.
+    pub fn is(&self, space: Space, name: &str) -> bool {
+        self.encoded[0] == space as u8 && &self.encoded[1..] == name.as_bytes()
+    }
+
+    /// A hash that is the same on every machine and in every version.
+    pub fn stable_hash(&self) -> u64 {
+        self.hash
+    }
+
+    /// The slot that the key's record lives in.
+    pub fn slot(&self) -> usize {
+        // Hash tables use the lowest and highest bits, which must stay varied within a slot.
+        (self.hash >> 40) as usize % SLOT_COUNT
+    }
+}
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u64(self.hash);
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}({:?})", self.space(), self.name())
+    }
+}
+
+impl Serialize for Key {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.encoded.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Key {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::decode(Value::deserialize(deserializer)?)
+            .ok_or_else(|| de::Error::custom("not a key"))
+    }
+}

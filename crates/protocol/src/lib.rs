@@ -1,0 +1,20 @@
+//! The words that Leaseflow's parts share.
+//!
+//! This crate holds types and contracts only: what a [`Key`] and a [`Record`]
+//! are, what a client may ask ([`request`]), what a worker may ask of the
+//! store ([`store`]) and what it expects of user code ([`workflow`]).
+
+mod json;
+mod key;
+pub mod limits;
+mod record;
+pub mod request;
+pub mod roster;
+pub mod store;
+mod value;
+pub mod workflow;
+
+pub use json::Fingerprint;
+pub use key::{Key, SLOT_COUNT, Space};
+pub use record::{Fact, Record, Stamp, Tenure, Token, Version};
+pub use value::Value;

@@ -1,0 +1,22 @@
+//! The sizes that the public contract allows.
+
+/// Distinct keys that one workflow may touch.
+pub const WORKFLOW_KEYS_MAX: usize = 64;
+/// The length of a key's name.
+pub const KEY_BYTES_MAX: usize = 512;
+/// The length of a value, as JSON.
+pub const VALUE_BYTES_MAX: usize = 64 << 10;
+/// The length of a workflow's arguments, as JSON.
+pub const ARGUMENTS_BYTES_MAX: usize = 1 << 20;
+/// The length of a workflow's result, as JSON.
+pub const RESULT_BYTES_MAX: usize = 64 << 10;
+/// The length of a client's id.
+pub const ID_BYTES_MAX: usize = 256;
+/// Keys in one batch of an import.
+pub const IMPORT_KEYS_MAX: usize = 1024;
+/// Names and values in one batch of an import.
+pub const IMPORT_BYTES_MAX: usize = 1 << 20;
+/// The length of a deployment, once compiled.
+pub const DEPLOYMENT_BYTES_MAX: usize = 4 << 20;
+/// How long a request waits when its client names no timeout.
+pub const TIMEOUT_MS_DEFAULT: u32 = 10_000;

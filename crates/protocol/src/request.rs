@@ -1,0 +1,135 @@
+//! What a client asks of a worker, and what it hears back.
+//!
+//! HTTP and the batched protocol are two spellings of these types.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Value;
+
+/// One strictly serializable transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Runs a deployed workflow.
+    Run {
+        /// The name that it is exported under.
+        workflow: String,
+        /// JSON text.
+        arguments: Value,
+        /// With an id, it takes effect at most once however often it is sent.
+        id: Option<String>,
+    },
+    /// Reads one key. Answered by [`Answer::Found`].
+    Get {
+        /// The key's name.
+        key: String,
+    },
+    /// Reads an id's outcome. Answered by [`Answer::Decided`] or [`Answer::Undecided`].
+    Outcome {
+        /// The client's id.
+        id: String,
+    },
+    /// Aborts an id for good, unless it already has an outcome.
+    Cancel {
+        /// The client's id.
+        id: String,
+    },
+    /// Writes a batch of keys, and commits with the result `null`.
+    Import {
+        /// Keeps a late copy of the batch from overwriting newer writes.
+        id: String,
+        /// Names and JSON values. Of two with one name, the last wins.
+        pairs: Vec<(String, Value)>,
+    },
+}
+
+impl Operation {
+    /// The client's id, if the operation has one.
+    pub fn id(&self) -> Option<&str> {
+        match self {
+            Self::Run { id, .. } => id.as_deref(),
+            Self::Get { .. } => None,
+            Self::Outcome { id } | Self::Cancel { id } | Self::Import { id, .. } => Some(id),
+        }
+    }
+
+    /// Whether running it twice is as good as running it once.
+    pub fn is_repeatable(&self) -> bool {
+        !matches!(self, Self::Run { id: None, .. })
+    }
+}
+
+/// How a workflow ended, for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Its writes are durable on a majority of the store.
+    Committed {
+        /// What it returned, as JSON text.
+        result: Value,
+    },
+    /// It had no effects.
+    Aborted {
+        /// The workflow's own code, or `exception`, `limit_exceeded` or `cancelled`.
+        code: String,
+        /// For people.
+        message: String,
+    },
+}
+
+/// The reply to an [`Operation`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The final outcome.
+    Decided {
+        /// How it ended.
+        outcome: Outcome,
+        /// Whether an earlier request with this id decided it.
+        replayed: bool,
+    },
+    /// The id that was looked up has no outcome yet.
+    Undecided,
+    /// The value of the key that was read, if it has one.
+    Found(Option<Value>),
+    /// Nothing ran: the id was first used with another workflow or other arguments.
+    IdReused {
+        /// The outcome of that first use.
+        original: Outcome,
+    },
+    /// This request had no effects and never will.
+    Refused(Problem),
+    /// The request, or another copy of it, may have taken effect or may yet.
+    Unknown(Problem),
+}
+
+/// Why a request has no outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// For programs.
+    pub code: Code,
+    /// For people: what happened, and what to do.
+    pub message: String,
+}
+
+impl Problem {
+    /// A problem of kind `code`.
+    pub fn new(code: Code, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+}
+
+/// The kinds of [`Problem`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// The request is malformed.
+    BadRequest,
+    /// The request is larger than the limits allow.
+    TooLarge,
+    /// The deployment exports no such workflow.
+    UnknownWorkflow,
+    /// The worker has more work than it can finish in time.
+    Overloaded,
+    /// The worker, the store or a key's holder cannot be reached.
+    Unavailable,
+    /// The request's time ran out.
+    Timeout,
+}

@@ -1,0 +1,106 @@
+//! Who is in the cluster: the part of the store contract about tenures.
+//!
+//! Nothing here affects what is correct. The roster only decides when to give
+//! up on a tenure, and sealing its journal is what makes that safe.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Tenure;
+
+/// Numbers deployments from 1. Zero means that nothing is deployed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DeploymentId(pub u64);
+
+/// How a worker introduces itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// For people, such as `worker-0`.
+    pub name: String,
+    /// Where clients reach it.
+    pub url: String,
+    /// Where other workers reach it. One address has one live tenure.
+    pub peer_address: String,
+    /// How long it may go without renewing.
+    pub lease_timeout_ms: u32,
+}
+
+/// Why the roster gave up on a tenure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// It stopped renewing.
+    Expired,
+    /// It missed a renewal, and its address refuses connections.
+    Gone,
+    /// It renews, but most other workers cannot reach it.
+    Unreachable,
+    /// Another tenure began at its address.
+    Replaced,
+    /// It asked to leave.
+    Resigned,
+}
+
+/// A tenure that is not yet retired.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its id.
+    pub tenure: Tenure,
+    /// Its worker.
+    pub profile: Profile,
+    /// `None` while it is live. Otherwise it is waiting to be recovered.
+    pub verdict: Option<Verdict>,
+    /// The deployment that it last said it serves.
+    pub serving: DeploymentId,
+}
+
+/// The roster at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// Rises whenever anything else here changes.
+    pub revision: u64,
+    /// Every tenure that has begun and is not retired, in order of id.
+    pub members: Vec<Member>,
+    /// How many tenures have ever begun.
+    pub tenures_begun: u32,
+    /// Live tenures that somebody cannot reach. Every worker should try them.
+    pub suspects: Vec<Tenure>,
+    /// The code that every worker should serve.
+    pub deployment: DeploymentId,
+}
+
+impl View {
+    /// The member for `tenure`, unless it is retired or newer than this view.
+    pub fn member(&self, tenure: Tenure) -> Option<&Member> {
+        let index = self.members.binary_search_by_key(&tenure, |member| member.tenure).ok()?;
+        Some(&self.members[index])
+    }
+
+    /// The members that the roster has not given up on.
+    pub fn live(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.verdict.is_none())
+    }
+
+    /// Whether `tenure` is known to be retired. Once true, it stays true.
+    pub fn is_retired(&self, tenure: Tenure) -> bool {
+        tenure.0 <= self.tenures_begun && self.member(tenure).is_none()
+    }
+
+    /// Whether `tenure` is known to be retired, or on its way there.
+    pub fn has_ended(&self, tenure: Tenure) -> bool {
+        self.member(tenure).map_or(self.is_retired(tenure), |member| member.verdict.is_some())
+    }
+}
+
+/// A worker's sign of life, with what it has seen of the others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    /// Who is renewing.
+    pub tenure: Tenure,
+    /// The revision of the view that it already has.
+    pub revision: u64,
+    /// The deployment that it serves.
+    pub serving: DeploymentId,
+    /// Tenures that do not answer it. Replaces the list in its last renewal.
+    pub silent: Vec<Tenure>,
+    /// Tenures whose address refuses its connections.
+    pub gone: Vec<Tenure>,
+}

@@ -1,0 +1,215 @@
+//! All that a worker may ask of the store.
+//!
+//! The store has three kinds of shard: one *meta* shard with the roster and the
+//! deployments, *journal* shards, and *record* shards. These always hold:
+//!
+//! - No request spans shards.
+//! - Every reply is linearizable, even to a request that changed nothing, and
+//!   whatever it reports is durable on a majority.
+//! - Any request may be repeated, or arrive late, without harm.
+
+use std::pin::Pin;
+
+use serde::{Deserialize, Serialize};
+
+use crate::roster::{DeploymentId, Profile, Renewal, View};
+use crate::{Fact, Key, Record, SLOT_COUNT, Space, Tenure, Value};
+
+/// A connection to a store.
+pub trait Store: Send + Sync + 'static {
+    /// How this store is sharded.
+    fn layout(&self) -> &Layout;
+
+    /// Sends `request` now, whether or not the future is polled, and fails
+    /// rather than wait long. Requests to one shard normally arrive in the
+    /// order of these calls, which is what lets appends be pipelined.
+    fn call(&self, request: Request) -> PendingReply;
+}
+
+/// The store's reply, once it comes.
+pub type PendingReply = Pin<Box<dyn Future<Output = Result<Reply, Unavailable>> + Send>>;
+
+/// No reply came. The request may have taken effect, or may yet.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the store is unavailable: {0}")]
+pub struct Unavailable(pub String);
+
+/// The index of a record shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Shard(pub u16);
+
+/// Which record shard owns each slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    owners: Vec<Shard>,
+    shard_count: u16,
+}
+
+impl Layout {
+    /// Deals the slots out evenly.
+    pub fn even(shard_count: u16) -> Self {
+        let owners = (0..SLOT_COUNT as u16).map(|slot| Shard(slot % shard_count)).collect();
+        Self { owners, shard_count }
+    }
+
+    /// The shard that has `key`'s record.
+    pub fn shard_of(&self, key: &Key) -> Shard {
+        self.owners[key.slot()]
+    }
+
+    /// Every record shard.
+    pub fn shards(&self) -> impl ExactSizeIterator<Item = Shard> + use<> {
+        (0..self.shard_count).map(Shard)
+    }
+}
+
+/// A request, and the shard that it is for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// To the meta shard.
+    Meta(MetaRequest),
+    /// To whichever shard has this tenure's journal.
+    Journal(Tenure, JournalRequest),
+    /// To one record shard, which must own every key named.
+    Records(Shard, RecordRequest),
+}
+
+/// A request about tenures or deployments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MetaRequest {
+    /// Begins a tenure, and gives up on any other at its address. → [`Reply::Begun`]
+    Begin {
+        /// The worker.
+        profile: Profile,
+        /// Drawn at random. A repeat gets the same tenure while that is a member.
+        nonce: u64,
+    },
+    /// Keeps a tenure live, unless the roster has given up on it. → [`Reply::View`]
+    /// if the view has changed, otherwise [`Reply::Done`]
+    Renew(Renewal),
+    /// Gives up on a tenure at its own wish. → [`Reply::Done`]
+    Resign(Tenure),
+    /// Drops a tenure that every record shard has retired. → [`Reply::Done`]
+    Retire(Tenure),
+    /// → [`Reply::View`]
+    View,
+    /// Stores code, and makes it current. → [`Reply::Deployed`]
+    Deploy {
+        /// Opaque to the store.
+        code: Value,
+        /// Drawn at random. A repeat gets the same id, and changes nothing.
+        nonce: u64,
+    },
+    /// → [`Reply::Code`]
+    Code(DeploymentId),
+}
+
+/// A position in a journal. The first entry is number 1.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Sequence(pub u64);
+
+impl Sequence {
+    /// The position after this one.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// A request about one tenure's journal. A journal never heard of is empty and open.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JournalRequest {
+    /// Adds the entry if it is the next one and the journal is open. The entry
+    /// is durable if the reply's `end` has reached it. → [`Reply::Journal`]
+    Append {
+        /// Its position.
+        sequence: Sequence,
+        /// Opaque to the store.
+        entry: Value,
+    },
+    /// Closes the journal for ever. → [`Reply::Journal`]
+    Seal,
+    /// Reads a page of the untrimmed entries after this position. → [`Reply::Entries`]
+    Read {
+        /// The last position that the reader has.
+        after: Sequence,
+    },
+    /// Drops entries, which the caller has written back. → [`Reply::Done`]
+    Trim {
+        /// The last position to drop.
+        through: Sequence,
+    },
+}
+
+/// A request about records.
+///
+/// A record that becomes [vacant](Record::is_vacant) is removed. Two rules keep
+/// a late fact from bringing it back: a fact never applies where there is no
+/// record, and a new record's token is above that of any the shard has removed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordRequest {
+    /// Applies `known` as a write-back. Then passes each key that has no
+    /// holder, or one retired at this shard, to `tenure`, unless that is
+    /// retired itself. → [`Reply::Records`], taken or not
+    Claim {
+        /// The taker.
+        tenure: Tenure,
+        /// What it wants.
+        keys: Vec<Key>,
+        /// Durable facts that their journal's owner may not have written back yet.
+        known: Vec<Fact>,
+    },
+    /// Applies each fact that has a newer stamp than its record. → [`Reply::Done`]
+    WriteBack(Vec<Fact>),
+    /// Frees the keys of a tenure whose journal is sealed and written back. → [`Reply::Done`]
+    Retire(Tenure),
+    /// Changes nothing. A holder that is retired shows as none. → [`Reply::Records`]
+    Read(Vec<Key>),
+    /// Reads a page of the records that have values, in the shard's own order.
+    /// → [`Reply::Page`]
+    Scan {
+        /// Which keys.
+        space: Space,
+        /// From the page before, if any.
+        cursor: Option<Value>,
+    },
+}
+
+/// What the store says. Each request names the reply that it gets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The request has taken effect.
+    Done,
+    /// The new tenure, and a view that has it.
+    Begun(Tenure, View),
+    /// The roster.
+    View(View),
+    /// The new deployment's id.
+    Deployed(DeploymentId),
+    /// A deployment's code, if the store has it.
+    Code(Option<Value>),
+    /// How a journal stands.
+    Journal {
+        /// The last entry that it has taken.
+        end: Sequence,
+        /// Whether it will never take another.
+        sealed: bool,
+    },
+    /// A page of a journal.
+    Entries {
+        /// In order. Empty only if no untrimmed entry is left to read.
+        entries: Vec<(Sequence, Value)>,
+        /// The last entry that the journal has taken.
+        end: Sequence,
+    },
+    /// One record for each key named, in the same order.
+    Records(Vec<Record>),
+    /// A page of a scan.
+    Page {
+        /// May be empty even when there is more.
+        facts: Vec<Fact>,
+        /// Where to go on from, unless this is the end.
+        cursor: Option<Value>,
+    },
+}

@@ -1,0 +1,54 @@
+//! The boundary between the engine and user code.
+
+use crate::Value;
+use crate::request::Outcome;
+
+/// One call of a workflow. Running it again on the same values touches the same keys.
+#[derive(Clone, Copy, Debug)]
+pub struct Invocation<'a> {
+    /// The name that the workflow is exported under.
+    pub workflow: &'a str,
+    /// JSON text, already known to be well formed.
+    pub arguments: &'a [u8],
+    /// `tx.now`, and the only clock that the workflow sees.
+    pub now_unix_ms: u64,
+    /// The source of all the workflow's randomness.
+    pub seed: u64,
+}
+
+/// The transaction cannot go on, and knows why. User code must not be able to catch this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stop;
+
+/// The keys, as a running workflow sees them.
+///
+/// The transaction enforces the limits on the number of keys and on the sizes
+/// of names and values.
+pub trait Transaction {
+    /// The key's JSON value, with this transaction's own writes applied.
+    fn get(&mut self, key: &str) -> Result<Option<Value>, Stop>;
+
+    /// Writes a JSON value, or deletes the key if there is none.
+    fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop>;
+}
+
+/// How a run of user code ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// It returned, aborted, threw, or passed a limit that the runner enforces.
+    Finished(Outcome),
+    /// The transaction said [`Stop`].
+    Stopped,
+    /// There is no such workflow, so nothing ran.
+    UnknownWorkflow,
+}
+
+/// Runs user code, one workflow at a time. Nothing carries over between calls.
+pub trait Runner {
+    /// The keys that the workflow expects to touch. This is only a hint, so
+    /// any failure gives an empty list.
+    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String>;
+
+    /// Runs the workflow. The caller discards its writes unless it commits.
+    fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending;
+}
