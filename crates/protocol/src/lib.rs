@@ -4,6 +4,8 @@
 //! are, what a client may ask ([`request`]), what a worker may ask of the
 //! store ([`store`]) and what it expects of user code ([`workflow`]).
 
+pub mod admin;
+pub mod batch;
 mod json;
 mod key;
 pub mod limits;

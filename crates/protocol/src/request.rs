@@ -56,6 +56,20 @@ impl Operation {
     pub fn is_repeatable(&self) -> bool {
         !matches!(self, Self::Run { id: None, .. })
     }
+
+    /// About what it takes up in a queue, and no less than it takes up in a frame.
+    pub fn size_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 64;
+        let contents = match self {
+            Self::Run { workflow, arguments, .. } => workflow.len() + arguments.len(),
+            Self::Get { key } => key.len(),
+            Self::Outcome { .. } | Self::Cancel { .. } => 0,
+            Self::Import { pairs, .. } => {
+                pairs.iter().map(|(key, value)| OVERHEAD_BYTES + key.len() + value.len()).sum()
+            }
+        };
+        OVERHEAD_BYTES + contents + self.id().map_or(0, str::len)
+    }
 }
 
 /// How a workflow ended, for good.
@@ -98,6 +112,14 @@ pub enum Answer {
     Refused(Problem),
     /// The request, or another copy of it, may have taken effect or may yet.
     Unknown(Problem),
+}
+
+impl Answer {
+    /// The answer to a request that is dropped before it could run. With an id
+    /// it cannot be refused, since another copy of it may have committed.
+    pub fn turned_away(has_id: bool, problem: Problem) -> Self {
+        if has_id { Self::Unknown(problem) } else { Self::Refused(problem) }
+    }
 }
 
 /// Why a request has no outcome.

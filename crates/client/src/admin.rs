@@ -1,0 +1,101 @@
+//! The calls that are not transactions, which go over plain HTTP.
+//!
+//! Each tries every worker at most once. A deploy that may have been stored is
+//! not tried again, since a repeat could undo somebody else's newer one.
+
+use bytes::Bytes;
+use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::{Method, RequestBuilder, Response};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::client::is_passing;
+use crate::endpoint::Endpoint;
+use crate::{Client, Code, Deployed, Error, Lease, Problem, Status};
+
+#[derive(Deserialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+enum Failure {
+    Refused(Problem),
+    Unknown(Problem),
+}
+
+impl Client {
+    /// Deploys an encoded bundle, and returns once every live worker serves it.
+    pub async fn deploy(&self, bundle: Vec<u8>) -> Result<Deployed, Error> {
+        parse(self.request(Method::POST, "/v1/deployments", bundle.into()).await?).await
+    }
+
+    /// One worker's state, and its view of the others.
+    pub async fn status(&self) -> Result<Status, Error> {
+        parse(self.request(Method::GET, "/v1/status", Bytes::new()).await?).await
+    }
+
+    /// Who holds the lease of `key`. Asking moves nothing.
+    pub async fn lease(&self, key: &str) -> Result<Lease, Error> {
+        let path = format!("/v1/leases/{}", utf8_percent_encode(key, NON_ALPHANUMERIC));
+        parse(self.request(Method::GET, &path, Bytes::new()).await?).await
+    }
+
+    /// Every user key, as JSON lines of `{"key", "value"}`, with every write
+    /// acknowledged before the call. Chunks may end in the middle of a line. The
+    /// export is complete only if the stream ends without an error.
+    pub async fn export(&self) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
+        let response = self.request(Method::GET, "/v1/export", Bytes::new()).await?;
+        let cut_short = |_| unknown("the export was cut short; run it again".to_owned());
+        Ok(response.bytes_stream().map_err(cut_short).boxed())
+    }
+
+    async fn request(&self, method: Method, path: &str, body: Bytes) -> Result<Response, Error> {
+        let mut last = None;
+        for connection in self.connections() {
+            let endpoint = connection.endpoint();
+            let request = endpoint.request(method.clone(), path).body(body.clone());
+            match self.attempt(endpoint, request).await {
+                Err(error @ Error::Address(_)) => last = last.or(Some(error)),
+                Err(Error::Refused(problem)) if is_passing(problem.code) => {
+                    last = Some(Error::Refused(problem));
+                }
+                Err(error @ Error::Unknown(_)) if method.is_safe() => last = Some(error),
+                settled => return settled,
+            }
+        }
+        Err(last.expect("a client has a worker"))
+    }
+
+    async fn attempt(
+        &self,
+        endpoint: &Endpoint,
+        request: RequestBuilder,
+    ) -> Result<Response, Error> {
+        let request = request.header("leaseflow-timeout-ms", self.timeout.as_millis().to_string());
+        // The worker gets the time to say what held it up.
+        let patience = self.timeout + self.timeout / 8;
+        let Ok(response) = tokio::time::timeout(patience, request.send()).await else {
+            let message = format!("{} did not answer in time", endpoint.url());
+            return Err(Error::Unknown(Problem::new(Code::Timeout, message)));
+        };
+        let response = response.map_err(|error| {
+            let message = endpoint.explain(&error);
+            if error.is_connect() { Error::Address(message) } else { unknown(message) }
+        })?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        Err(match response.json().await {
+            Ok(Failure::Refused(problem)) => Error::Refused(problem),
+            Ok(Failure::Unknown(problem)) => Error::Unknown(problem),
+            Err(_) => unknown(endpoint.not_a_worker(status)),
+        })
+    }
+}
+
+async fn parse<T: DeserializeOwned>(response: Response) -> Result<T, Error> {
+    response.json().await.map_err(|error| unknown(format!("the answer is unreadable: {error}")))
+}
+
+fn unknown(message: String) -> Error {
+    Error::Unknown(Problem::new(Code::Unavailable, message))
+}

@@ -1,0 +1,213 @@
+//! A client of a whole cluster.
+//!
+//! It stays with one worker while that one answers, which keeps the keys that
+//! it uses together. A request is sent again only if that cannot make it take
+//! effect twice.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use leaseflow_protocol::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, TIMEOUT_MS_DEFAULT};
+
+use crate::table::TIMEOUT_MAX;
+use crate::{Answer, Code, Connection, Error, Operation, Outcome, Problem, Value};
+
+/// How long the first worker gets. It doubles, so that slow work still finishes.
+const ATTEMPT_TIMEOUT_FIRST: Duration = Duration::from_secs(1);
+const PAUSE_FIRST: Duration = Duration::from_millis(5);
+const PAUSE_MAX: Duration = Duration::from_millis(500);
+
+/// A new id that no other client will make.
+pub fn new_id() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+/// A client that makes ids, and retries under them on other workers. Cheap to clone.
+#[derive(Clone)]
+pub struct Client {
+    connections: Arc<[Connection]>,
+    preferred: Arc<AtomicUsize>,
+    pub(crate) timeout: Duration,
+}
+
+impl Client {
+    /// Fails at once unless a worker answers at one of `urls` at least.
+    pub async fn connect(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
+        let connections = urls.into_iter().map(|url| Connection::new(url.as_ref()));
+        let mut connections = connections.collect::<Result<Vec<_>, _>>()?;
+        let (index, open) = open_any(&connections).await?;
+        connections[index] = open;
+        Ok(Self {
+            connections: connections.into(),
+            preferred: Arc::new(AtomicUsize::new(index)),
+            timeout: Duration::from_millis(TIMEOUT_MS_DEFAULT.into()),
+        })
+    }
+
+    /// The same client, with another bound on each call, retries included.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout: timeout.min(TIMEOUT_MAX), ..self.clone() }
+    }
+
+    /// Runs a workflow on JSON `arguments`, under a new id. To learn its fate
+    /// even after [`Error::Unknown`], use [`Client::run_with_id`].
+    pub async fn run(&self, workflow: &str, arguments: impl Into<Value>) -> Result<Outcome, Error> {
+        self.run_with_id(workflow, arguments, &new_id()).await
+    }
+
+    /// Runs a workflow at most once for `id`, and gives that run's outcome.
+    pub async fn run_with_id(
+        &self,
+        workflow: &str,
+        arguments: impl Into<Value>,
+        id: &str,
+    ) -> Result<Outcome, Error> {
+        let (workflow, arguments, id) = (workflow.into(), arguments.into(), Some(id.into()));
+        decided(self.submit(Operation::Run { workflow, arguments, id }).await)
+    }
+
+    /// The JSON value of `key`, if it has one.
+    pub async fn get(&self, key: &str) -> Result<Option<Value>, Error> {
+        match self.submit(Operation::Get { key: key.into() }).await {
+            Answer::Found(value) => Ok(value),
+            other => Err(failure(other)),
+        }
+    }
+
+    /// The outcome of `id`, if it has one yet.
+    pub async fn outcome(&self, id: &str) -> Result<Option<Outcome>, Error> {
+        match self.submit(Operation::Outcome { id: id.into() }).await {
+            Answer::Undecided => Ok(None),
+            other => decided(other).map(Some),
+        }
+    }
+
+    /// Aborts `id` for good unless it has an outcome, and gives the outcome either way.
+    pub async fn cancel(&self, id: &str) -> Result<Outcome, Error> {
+        decided(self.submit(Operation::Cancel { id: id.into() }).await)
+    }
+
+    /// Writes names and JSON values in order, in as few batches as the limits
+    /// allow. Each batch is one transaction. For speed, make several calls at once.
+    pub async fn import(
+        &self,
+        pairs: impl IntoIterator<Item = (String, Value)>,
+    ) -> Result<(), Error> {
+        let mut batch = Vec::new();
+        let mut batch_bytes = 0;
+        for (key, value) in pairs {
+            let bytes = key.len() + value.len();
+            if batch.len() == IMPORT_KEYS_MAX || batch_bytes + bytes > IMPORT_BYTES_MAX {
+                self.import_batch(std::mem::take(&mut batch)).await?;
+                batch_bytes = 0;
+            }
+            batch_bytes += bytes;
+            batch.push((key, value));
+        }
+        self.import_batch(batch).await
+    }
+
+    async fn import_batch(&self, pairs: Vec<(String, Value)>) -> Result<(), Error> {
+        if pairs.is_empty() {
+            return Ok(());
+        }
+        match decided(self.submit(Operation::Import { id: new_id(), pairs }).await)? {
+            Outcome::Committed { .. } => Ok(()),
+            Outcome::Aborted { message, .. } => {
+                Err(Error::Refused(Problem::new(Code::BadRequest, message)))
+            }
+        }
+    }
+
+    /// Sends `operation` to one worker after another, until it has a lasting
+    /// answer, cannot safely be repeated, or runs out of time.
+    pub async fn submit(&self, operation: Operation) -> Answer {
+        let deadline = Instant::now() + self.timeout;
+        let mut patience =
+            if operation.is_repeatable() { ATTEMPT_TIMEOUT_FIRST } else { self.timeout };
+        let mut pause = PAUSE_FIRST;
+        let mut may_have_run = false;
+        loop {
+            let index = self.preferred.load(Ordering::Relaxed);
+            let timeout = patience.min(deadline.saturating_duration_since(Instant::now()));
+            let answer = self.connections[index].call(operation.clone(), timeout).await;
+            let code = match &answer {
+                Answer::Unknown(problem) if operation.is_repeatable() => {
+                    may_have_run = true;
+                    problem.code
+                }
+                Answer::Refused(problem) if is_passing(problem.code) => problem.code,
+                // An earlier copy may be at a worker that has not yet switched deployments.
+                Answer::Refused(problem)
+                    if may_have_run && problem.code == Code::UnknownWorkflow =>
+                {
+                    return Answer::Unknown(problem.clone());
+                }
+                _ => return answer,
+            };
+            self.move_on_from(index);
+            let jittered = pause.mul_f64(rand::random_range(0.5..1.0));
+            if Instant::now() + jittered >= deadline {
+                return answer;
+            }
+            tokio::time::sleep(jittered).await;
+            pause = PAUSE_MAX.min(pause * 2);
+            if code == Code::Timeout {
+                patience = self.timeout.min(patience * 2);
+            }
+        }
+    }
+
+    /// Requests that fail together move the preference only once.
+    fn move_on_from(&self, index: usize) {
+        let next = (index + 1) % self.connections.len();
+        let _ = self.preferred.compare_exchange(index, next, Ordering::Relaxed, Ordering::Relaxed);
+    }
+
+    /// Every connection once, the preferred one first.
+    pub(crate) fn connections(&self) -> impl Iterator<Item = &Connection> {
+        let (before, after) = self.connections.split_at(self.preferred.load(Ordering::Relaxed));
+        after.iter().chain(before)
+    }
+}
+
+async fn open_any(connections: &[Connection]) -> Result<(usize, Connection), Error> {
+    let mut attempts = FuturesUnordered::new();
+    for (index, connection) in connections.iter().enumerate() {
+        attempts.push(async move { (index, Connection::open(connection.url()).await) });
+    }
+    let mut error = Error::Address("no worker's URL was given".to_owned());
+    while let Some((index, attempt)) = attempts.next().await {
+        match attempt {
+            Ok(connection) => return Ok((index, connection)),
+            Err(failure) => error = failure,
+        }
+    }
+    Err(error)
+}
+
+pub(crate) fn is_passing(code: Code) -> bool {
+    matches!(code, Code::Overloaded | Code::Unavailable | Code::Timeout)
+}
+
+fn decided(answer: Answer) -> Result<Outcome, Error> {
+    match answer {
+        Answer::Decided { outcome, .. } => Ok(outcome),
+        other => Err(failure(other)),
+    }
+}
+
+fn failure(answer: Answer) -> Error {
+    match answer {
+        Answer::Refused(problem) => Error::Refused(problem),
+        Answer::Unknown(problem) => Error::Unknown(problem),
+        Answer::IdReused { original } => Error::IdReused { original },
+        Answer::Decided { .. } | Answer::Undecided | Answer::Found(_) => {
+            let message = format!("the worker's answer does not fit the request: {answer:?}");
+            Error::Unknown(Problem::new(Code::Unavailable, message))
+        }
+    }
+}

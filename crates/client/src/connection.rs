@@ -1,0 +1,217 @@
+//! One connection to one worker, in the batched protocol.
+//!
+//! Each request is sent at most once and answered exactly once. One task does
+//! the reading, the writing and the timeouts for all of them. Retrying is
+//! [`Client`](crate::Client)'s job.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use leaseflow_protocol::batch::{FRAME_BYTES_MAX, Return};
+use leaseflow_wire::{Reader, Writer};
+use parking_lot::Mutex;
+use reqwest::Upgraded;
+use tokio::io::{ReadHalf, WriteHalf};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::sleep;
+
+use crate::endpoint::Endpoint;
+use crate::table::{TIMEOUT_MAX, Table, Waiting};
+use crate::{Answer, Code, Error, Operation, Problem};
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(25);
+/// A worker answers every request in time, so a socket that stays silent this
+/// long after one expired is dead, whatever TCP thinks.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+const WRITE_BYTES_MAX: usize = 256 << 10;
+
+/// A connection to one worker, which reconnects by itself. Clones share it.
+///
+/// It closes once every clone is dropped and every request is answered.
+#[derive(Clone)]
+pub struct Connection {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    endpoint: Endpoint,
+    table: Mutex<Table>,
+    has_unsent: Notify,
+    /// When the first request expired, of those since the worker last spoke.
+    overdue_since: Mutex<Option<Instant>>,
+}
+
+impl Connection {
+    /// Connects when the first request is sent. Must be called within a tokio runtime.
+    pub fn new(url: &str) -> Result<Self, Error> {
+        Ok(Self::spawn(Endpoint::new(url)?, None))
+    }
+
+    /// Connects now, and fails if no worker is at `url`.
+    pub async fn open(url: &str) -> Result<Self, Error> {
+        let endpoint = Endpoint::new(url)?;
+        let stream = endpoint.upgrade().await.map_err(Error::Address)?;
+        Ok(Self::spawn(endpoint, Some(stream)))
+    }
+
+    fn spawn(endpoint: Endpoint, stream: Option<Upgraded>) -> Self {
+        let shared = Arc::new(Shared {
+            endpoint,
+            table: Mutex::default(),
+            has_unsent: Notify::new(),
+            overdue_since: Mutex::default(),
+        });
+        let connection = Self { shared: shared.clone() };
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = shared.stay_connected(stream) => {}
+                () = shared.sweep_until_abandoned() => {}
+            }
+        });
+        connection
+    }
+
+    /// The worker's URL.
+    pub fn url(&self) -> &str {
+        self.shared.endpoint.url()
+    }
+
+    pub(crate) fn endpoint(&self) -> &Endpoint {
+        &self.shared.endpoint
+    }
+
+    /// Sends `operation` now, whether or not the future is polled.
+    ///
+    /// If the connection is lost or the time runs out, the answer is
+    /// [`Answer::Unknown`]. Only a request that has no id and was never sent is
+    /// refused instead.
+    pub fn call(
+        &self,
+        operation: Operation,
+        timeout: Duration,
+    ) -> impl Future<Output = Answer> + Send + Unpin + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.send(operation, timeout, |answer| drop(sender.send(answer)));
+        futures::FutureExt::map(receiver, |answer| {
+            let stopped = |_| Problem::new(Code::Unavailable, "the client's runtime has stopped");
+            answer.map_err(stopped).unwrap_or_else(Answer::Unknown)
+        })
+    }
+
+    /// Like [`Connection::call`], with no future to poll. `on_answer` runs exactly
+    /// once, perhaps before this returns, and must not block.
+    pub fn send(
+        &self,
+        operation: Operation,
+        timeout: Duration,
+        on_answer: impl FnOnce(Answer) + Send + 'static,
+    ) {
+        // The worker would hang up on such a frame, and so on every other request.
+        if operation.size_bytes() > FRAME_BYTES_MAX {
+            let message = format!("the request is over {FRAME_BYTES_MAX} bytes; send less at once");
+            return on_answer(Answer::Refused(Problem::new(Code::TooLarge, message)));
+        }
+        let deadline = Instant::now() + timeout.min(TIMEOUT_MAX);
+        let mut table = self.shared.table.lock();
+        if table.is_full() {
+            drop(table);
+            let message = format!("too many requests are waiting for {}; slow down", self.url());
+            let problem = Problem::new(Code::Overloaded, message);
+            return on_answer(Answer::turned_away(operation.id().is_some(), problem));
+        }
+        let was_idle = !table.has_unsent();
+        table.insert(operation, deadline, Box::new(on_answer));
+        drop(table);
+        if was_idle {
+            self.shared.has_unsent.notify_one();
+        }
+    }
+}
+
+impl Shared {
+    async fn stay_connected(&self, first: Option<Upgraded>) -> Infallible {
+        if let Some(stream) = first {
+            self.exchange(stream).await;
+        }
+        loop {
+            self.wait_for_unsent().await;
+            match self.endpoint.upgrade().await {
+                Ok(stream) => self.exchange(stream).await,
+                Err(reason) => self.fail_if(|_| true, reason),
+            }
+            sleep(RECONNECT_PAUSE).await;
+        }
+    }
+
+    async fn wait_for_unsent(&self) {
+        while !self.table.lock().has_unsent() {
+            self.has_unsent.notified().await;
+        }
+    }
+
+    /// Uses `stream` until it breaks. Requests that are still unsent wait for the next one.
+    async fn exchange(&self, stream: Upgraded) {
+        *self.overdue_since.lock() = None;
+        let (source, sink) = tokio::io::split(stream);
+        let reason = tokio::select! {
+            Err(error) = self.read(source) => error.to_string(),
+            Err(error) = self.write(sink) => error.to_string(),
+            () = self.fall_silent() => "it stopped answering".to_owned(),
+        };
+        let message = format!("lost {} before it answered: {reason}", self.endpoint.url());
+        self.fail_if(|waiting| waiting.sent, message);
+    }
+
+    async fn read(&self, source: ReadHalf<Upgraded>) -> Result<Infallible, leaseflow_wire::Error> {
+        let mut reader = Reader::new(source, FRAME_BYTES_MAX);
+        loop {
+            let mut next = Some(reader.next().await?);
+            *self.overdue_since.lock() = None;
+            while let Some(Return { number, answer }) = next {
+                let waiting = self.table.lock().answered(number);
+                if let Some(waiting) = waiting {
+                    (waiting.on_answer)(answer);
+                }
+                next = reader.buffered()?;
+            }
+        }
+    }
+
+    async fn write(&self, sink: WriteHalf<Upgraded>) -> Result<Infallible, leaseflow_wire::Error> {
+        let mut writer = Writer::new(sink);
+        let mut calls = Vec::new();
+        loop {
+            self.wait_for_unsent().await;
+            self.table.lock().take_unsent(Instant::now(), WRITE_BYTES_MAX, &mut calls);
+            calls.drain(..).for_each(|call| writer.push(&call));
+            writer.flush().await?;
+        }
+    }
+
+    async fn fall_silent(&self) {
+        while self.overdue_since.lock().is_none_or(|since| since.elapsed() < SILENCE_MAX) {
+            sleep(SILENCE_MAX / 4).await;
+        }
+    }
+
+    async fn sweep_until_abandoned(self: &Arc<Self>) {
+        while Arc::strong_count(self) > 1 || !self.table.lock().is_empty() {
+            sleep(SWEEP_INTERVAL).await;
+            let now = Instant::now();
+            let expired = self.table.lock().remove_expired(now);
+            for waiting in expired {
+                self.overdue_since.lock().get_or_insert(now);
+                let message = format!("{} did not answer in time", self.endpoint.url());
+                waiting.fail(Problem::new(Code::Timeout, message));
+            }
+        }
+    }
+
+    fn fail_if(&self, condition: impl Fn(&Waiting) -> bool, message: String) {
+        let failed = self.table.lock().remove_if(condition);
+        let problem = Problem::new(Code::Unavailable, message);
+        failed.into_iter().for_each(|waiting| waiting.fail(problem.clone()));
+    }
+}

@@ -1,0 +1,79 @@
+//! One worker's HTTP address, and clear words for what goes wrong there.
+
+use std::time::Duration;
+
+use leaseflow_protocol::batch;
+use reqwest::{Method, RequestBuilder, StatusCode, Upgraded, Url, header};
+
+use crate::Error;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub(crate) struct Endpoint {
+    url: Url,
+    http: reqwest::Client,
+}
+
+impl Endpoint {
+    pub(crate) fn new(url: &str) -> Result<Self, Error> {
+        let url = Url::parse(url).ok().filter(|url| url.scheme() == "http").ok_or_else(|| {
+            Error::Address(format!("{url:?} is not a worker's URL, such as http://127.0.0.1:7400"))
+        })?;
+        let http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).build();
+        Ok(Self { url, http: http.map_err(|error| Error::Address(root_cause(&error)))? })
+    }
+
+    pub(crate) fn url(&self) -> &str {
+        self.url.as_str().trim_end_matches('/')
+    }
+
+    /// `path` must already be percent-encoded.
+    pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.url()))
+    }
+
+    /// Opens a stream that speaks the batched protocol, or says why not.
+    pub(crate) async fn upgrade(&self) -> Result<Upgraded, String> {
+        let url = self.url();
+        let request = self.request(Method::GET, batch::PATH);
+        let request =
+            request.header(header::CONNECTION, "upgrade").header(header::UPGRADE, batch::UPGRADE);
+        let Ok(response) = tokio::time::timeout(CONNECT_TIMEOUT, request.send()).await else {
+            return Err(format!("{url} does not answer; check the address and the network"));
+        };
+        let response = response.map_err(|error| self.explain(&error))?;
+        match response.status() {
+            StatusCode::SWITCHING_PROTOCOLS => {
+                response.upgrade().await.map_err(|error| self.explain(&error))
+            }
+            StatusCode::UPGRADE_REQUIRED => Err(format!(
+                "{url} does not speak {}; use a client of the same version as the cluster",
+                batch::UPGRADE
+            )),
+            StatusCode::SERVICE_UNAVAILABLE => {
+                Err(format!("{url} takes no new connections now; try another worker"))
+            }
+            status => Err(self.not_a_worker(status)),
+        }
+    }
+
+    pub(crate) fn explain(&self, error: &reqwest::Error) -> String {
+        let (url, cause) = (self.url(), root_cause(error));
+        format!("cannot reach {url}: {cause}; check the address, and that the worker is running")
+    }
+
+    pub(crate) fn not_a_worker(&self, status: StatusCode) -> String {
+        format!(
+            "{} is not a Leaseflow worker (it answered {status}); check the address",
+            self.url()
+        )
+    }
+}
+
+fn root_cause(mut error: &dyn std::error::Error) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.to_string()
+}

@@ -1,0 +1,45 @@
+//! The Rust client for Leaseflow.
+//!
+//! Most programs want a [`Client`], which makes ids and retries under them on
+//! other workers. A [`Connection`] is one worker and one attempt, for programs
+//! that choose workers and retry by themselves, such as a load generator.
+//!
+//! ```no_run
+//! # async fn example() -> Result<(), leaseflow_client::Error> {
+//! let client = leaseflow_client::Client::connect(["http://127.0.0.1:7400"]).await?;
+//! let outcome = client.run("pay", r#"{"from": "ann", "to": "bo", "cents": 5}"#).await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod admin;
+mod client;
+mod connection;
+mod endpoint;
+mod table;
+
+pub use client::{Client, new_id};
+pub use connection::Connection;
+pub use leaseflow_protocol::Value;
+pub use leaseflow_protocol::admin::{Deployed, Lease, Status};
+pub use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
+
+/// Why a call gave no result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// No worker is at the address given. Nothing was sent.
+    #[error("{0}")]
+    Address(String),
+    /// The request had no effects, and never will.
+    #[error("{}", .0.message)]
+    Refused(Problem),
+    /// The request may have taken effect, or may yet.
+    #[error("{}", .0.message)]
+    Unknown(Problem),
+    /// Nothing ran, because the id already belongs to another request.
+    #[error("the id was first used with another workflow or other arguments; use a new id")]
+    IdReused {
+        /// The outcome of that first use.
+        original: Outcome,
+    },
+}

@@ -1,0 +1,41 @@
+//! The JSON bodies of the HTTP calls that are not transactions.
+
+use serde::{Deserialize, Serialize};
+
+use crate::roster::{DeploymentId, View};
+use crate::{Tenure, Token};
+
+/// The answer to `POST /v1/deployments`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deployed {
+    /// The new deployment, which every live worker now serves.
+    pub deployment: DeploymentId,
+    /// The workflows that it exports.
+    pub workflows: Vec<String>,
+}
+
+/// The answer to `GET /v1/leases/{key}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    /// The name of the worker that holds the key, if any does.
+    pub holder: Option<String>,
+    /// Rises each time the holder changes.
+    pub token: Token,
+}
+
+/// The answer to `GET /v1/status`: one worker, and the cluster as it last saw it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The worker's name.
+    pub name: String,
+    /// Its tenure, unless it is between two.
+    pub tenure: Option<Tenure>,
+    /// Whether it can serve.
+    pub ready: bool,
+    /// The deployment that it has loaded.
+    pub serving: DeploymentId,
+    /// The workflows of that deployment.
+    pub workflows: Vec<String>,
+    /// Every worker, and the deployment that they should serve.
+    pub view: View,
+}

@@ -1,0 +1,35 @@
+//! The batched protocol: many operations at once over one connection.
+//!
+//! A client asks for an HTTP upgrade at [`PATH`]. From then on it sends
+//! [`Call`]s, and the worker sends one [`Return`] for each, in any order.
+
+use serde::{Deserialize, Serialize};
+
+use crate::request::{Answer, Operation};
+
+/// Where a worker offers the upgrade.
+pub const PATH: &str = "/v1/batch";
+/// The `Upgrade` header. Its version rises with any change to the frames.
+pub const UPGRADE: &str = "leaseflow-batch/1";
+/// The longest frame, in either direction.
+pub const FRAME_BYTES_MAX: usize = 2 << 20;
+
+/// A frame from the client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    /// Chosen by the client, to match the answer by.
+    pub number: u64,
+    /// How long the worker may take, from when it reads this.
+    pub timeout_ms: u32,
+    /// What to do.
+    pub operation: Operation,
+}
+
+/// A frame from the worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Return {
+    /// The number of the call.
+    pub number: u64,
+    /// What came of it.
+    pub answer: Answer,
+}
