@@ -1,0 +1,216 @@
+//! Bringing a whole cluster up and down.
+//!
+//! A store is created only where there is no `cluster.json`, and that file is
+//! written before any node runs. So a node that has lost its folder is never
+//! taken for a new one. An `up` that fails stops the nodes that it started.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use tokio::process::Child;
+
+use crate::node::POLL_INTERVAL;
+use crate::{Node, Role, Spec, ports};
+
+const MANIFEST: &str = "cluster.json";
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the nodes of one role get to stop by themselves.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The nodes in one folder. Dropping this leaves them running.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cluster {
+    nodes: Vec<Node>,
+    #[serde(skip)]
+    dir: PathBuf,
+}
+
+impl Cluster {
+    /// Creates the cluster if it is new, starts whichever nodes are not running,
+    /// and returns once all are ready.
+    pub async fn up(spec: &Spec) -> Result<Self> {
+        let mut cluster = if Self::exists(&spec.dir) {
+            Self::open(&spec.dir)?
+        } else {
+            Self::create(spec).await?
+        };
+        let mut started = Started(Vec::new());
+        for node in cluster.nodes.iter().rev().filter(|node| node.pid().is_none()) {
+            started.0.push((node.clone(), node.spawn(spec.detached)?));
+        }
+        for (node, child) in &mut started.0 {
+            node.wait_until_found(child).await?;
+        }
+        for node in &mut cluster.nodes {
+            node.pid = node.pid().unwrap_or(node.pid);
+        }
+        cluster.save()?;
+        cluster.wait_until_ready().await?;
+        started.0.clear();
+        Ok(cluster)
+    }
+
+    /// Whether `dir` has a cluster, running or not.
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(MANIFEST).exists()
+    }
+
+    /// The cluster in `dir`, running or not.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let path = dir.join(MANIFEST);
+        let text = fs::read(&path).with_context(|| {
+            format!("cannot read {}; pass the --dir of an existing cluster", path.display())
+        })?;
+        let cluster: Self = serde_json::from_slice(&text)
+            .with_context(|| format!("{} does not describe a cluster", path.display()))?;
+        Ok(Self { dir: dir.to_owned(), ..cluster })
+    }
+
+    /// Workers first, then store nodes.
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// The node called `name`.
+    pub fn node(&self, name: &str) -> Result<&Node> {
+        let found = self.nodes.iter().find(|node| node.name == name);
+        found.with_context(|| format!("the cluster has no node called {name}"))
+    }
+
+    /// The nodes of one role, in order.
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    /// Where clients reach each worker.
+    pub fn worker_urls(&self) -> Vec<String> {
+        self.with_role(Role::Worker).map(|node| node.url.clone()).collect()
+    }
+
+    /// Returns once every node has said that it can serve. Fails if one is not running.
+    pub async fn wait_until_ready(&self) -> Result<()> {
+        let http = reqwest::Client::builder().no_proxy().timeout(PROBE_TIMEOUT).build()?;
+        let deadline = Instant::now() + READY_TIMEOUT;
+        for node in self.nodes.iter().rev() {
+            while let Err(reason) = probe(&http, node).await {
+                // The node being asked may be waiting for another that has died.
+                if let Some(dead) = self.nodes.iter().find(|node| node.pid().is_none()) {
+                    bail!("{} is not running. {}", dead.name, dead.log_tail());
+                }
+                ensure!(
+                    Instant::now() < deadline,
+                    "{} is not ready after {READY_TIMEOUT:?}: {reason:#}. {}",
+                    node.name,
+                    node.log_tail()
+                );
+                tokio::time::sleep(5 * POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops every node, paused ones too, and blocks until they are gone. Their data stays.
+    pub fn down(&self) -> Result<()> {
+        // Workers go first, so that they still have a store to hand their keys back to.
+        let workers = self.stop(Role::Worker);
+        let stores = self.stop(Role::Store);
+        workers.and(stores)
+    }
+
+    /// Ties the nodes' lives to the value returned.
+    pub fn down_on_drop(self) -> Guard {
+        Guard(self)
+    }
+
+    fn stop(&self, role: Role) -> Result<()> {
+        for node in self.with_role(role) {
+            node.signal(Signal::TERM)?;
+            node.resume()?;
+        }
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        self.with_role(role).filter(|node| !node.wait_until_gone(deadline)).try_for_each(Node::kill)
+    }
+
+    async fn create(spec: &Spec) -> Result<Self> {
+        let cluster = Self { nodes: spec.plan()?, dir: spec.dir.clone() };
+        for port in cluster.nodes.iter().flat_map(Node::ports) {
+            ensure!(
+                ports::is_free(port),
+                "port {port} is in use; pass --base-port or stop the other cluster"
+            );
+        }
+        for node in &cluster.nodes {
+            node.create().await?;
+        }
+        cluster.save()?;
+        Ok(cluster)
+    }
+
+    /// Replaces the manifest whole, so that neither a reader nor a crash finds half of it.
+    fn save(&self) -> Result<()> {
+        let path = self.dir.join(MANIFEST);
+        let draft = path.with_extension(format!("{}.draft", std::process::id()));
+        let text = serde_json::to_string_pretty(self)?;
+        let write = || {
+            let mut file = File::create(&draft)?;
+            writeln!(file, "{text}")?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            File::open(&self.dir)?.sync_all()
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+async fn probe(http: &reqwest::Client, node: &Node) -> Result<()> {
+    let response = http.get(format!("{}/readyz", node.url)).send().await?;
+    ensure!(response.status().is_success(), response.text().await?.trim().to_owned());
+    Ok(())
+}
+
+/// The processes of an `up` that has not succeeded yet.
+struct Started(Vec<(Node, Child)>);
+
+impl Drop for Started {
+    fn drop(&mut self) {
+        for (_, child) in &mut self.0 {
+            // It fails only for a child that has already ended.
+            let _ = child.start_kill();
+        }
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        for (node, _) in &self.0 {
+            node.wait_until_gone(deadline);
+        }
+    }
+}
+
+/// A cluster that is killed when this is dropped. Its folder stays.
+#[derive(Debug)]
+pub struct Guard(Cluster);
+
+impl Deref for Guard {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.0
+    }
+}
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        // Signalled all at once, and then awaited. `kill` reports what goes wrong.
+        for node in &self.0.nodes {
+            let _ = node.signal(Signal::KILL);
+        }
+        for error in self.0.nodes.iter().filter_map(|node| node.kill().err()) {
+            eprintln!("warning: {error:#}");
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! One node of a local cluster: starting, signalling and asking after it.
+//!
+//! A signal goes only to the process that holds the node's lock at that moment,
+//! whoever started it.
+
+use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+use std::{fmt, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::io::Errno;
+use rustix::process::{Signal, kill_process, setsid};
+use serde::{Deserialize, Serialize};
+use tokio::process::{Child, Command};
+
+use crate::lock;
+
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A killed process may first have to finish a write to a busy disk.
+const KILL_TIMEOUT: Duration = Duration::from_secs(60);
+const LOG_TAIL_BYTES: u64 = 2000;
+
+/// What a node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Holds leases and runs workflows.
+    Worker,
+    /// Keeps journals and records on its disk.
+    Store,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Worker => "worker",
+            Self::Store => "store",
+        })
+    }
+}
+
+/// A node's entry in `cluster.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    /// Such as `worker-0` or `store-2`.
+    pub name: String,
+    /// What it does.
+    pub role: Role,
+    /// As of the last `up`. [`Node::pid`] finds the present one.
+    pub(crate) pid: u32,
+    /// Serves `/healthz`, `/readyz` and `/metrics`, and on a worker the whole API.
+    pub url: String,
+    /// Its data. A worker has none.
+    pub dir: PathBuf,
+    /// Runs it in the foreground.
+    pub command: Vec<String>,
+    /// Where it listens for HTTP.
+    pub http_address: SocketAddr,
+    /// Where it listens for other nodes.
+    pub peer_address: SocketAddr,
+    /// What it has printed.
+    pub log: PathBuf,
+    pub(crate) lock: PathBuf,
+}
+
+impl Node {
+    /// Its process, running or paused, if it has one.
+    pub fn pid(&self) -> Option<u32> {
+        let pid = lock::holder(&self.lock).ok()??;
+        Some(pid.as_raw_pid().unsigned_abs())
+    }
+
+    /// Starts it unless it has a process. It may not be ready yet when this returns.
+    pub async fn start(&self) -> Result<()> {
+        if self.pid().is_none() {
+            self.wait_until_found(&mut self.spawn(false)?).await?;
+        }
+        Ok(())
+    }
+
+    /// Ends its process as a crash would, and blocks until that is gone.
+    pub fn kill(&self) -> Result<()> {
+        self.signal(Signal::KILL)?;
+        ensure!(self.wait_until_gone(Instant::now() + KILL_TIMEOUT), "{} will not die", self.name);
+        Ok(())
+    }
+
+    /// Freezes its process.
+    pub fn pause(&self) -> Result<()> {
+        ensure!(self.signal(Signal::STOP)?, "cannot pause {}: it is not running", self.name);
+        Ok(())
+    }
+
+    /// Wakes its process, if it has one.
+    pub fn resume(&self) -> Result<()> {
+        self.signal(Signal::CONT).map(drop)
+    }
+
+    /// The last lines that it printed.
+    pub fn log_tail(&self) -> String {
+        let mut bytes = Vec::new();
+        let read = File::open(&self.log).and_then(|mut file| {
+            file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+            file.read_to_end(&mut bytes)
+        });
+        match read {
+            Ok(_) => format!("{} ends:\n{}", self.log.display(), String::from_utf8_lossy(&bytes)),
+            Err(error) => format!("cannot read {}: {error}", self.log.display()),
+        }
+    }
+
+    pub(crate) fn ports(&self) -> [u16; 2] {
+        [self.http_address.port(), self.peer_address.port()]
+    }
+
+    /// Returns whether there was a process to signal.
+    pub(crate) fn signal(&self, signal: Signal) -> Result<bool> {
+        let context = || format!("cannot signal {}", self.name);
+        let Some(pid) = lock::holder(&self.lock).with_context(context)? else { return Ok(false) };
+        match kill_process(pid, signal) {
+            Err(Errno::SRCH) => Ok(false),
+            sent => sent.map(|()| true).with_context(context),
+        }
+    }
+
+    pub(crate) fn wait_until_gone(&self, deadline: Instant) -> bool {
+        while self.pid().is_some() {
+            if Instant::now() > deadline {
+                return false;
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+        true
+    }
+
+    /// Makes the data folder of a node that has never run.
+    pub(crate) async fn create(&self) -> Result<()> {
+        fs::create_dir_all(&self.dir)
+            .with_context(|| format!("cannot create {}", self.dir.display()))?;
+        if self.role == Role::Store {
+            let status = self.process()?.arg("--create").status().await;
+            let status = status.with_context(|| format!("cannot run {}", self.command[0]))?;
+            ensure!(status.success(), "cannot create {}. {}", self.name, self.log_tail());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn spawn(&self, detached: bool) -> Result<Child> {
+        let mut process = self.process()?;
+        if detached {
+            // SAFETY: `setsid` is one system call, which is safe between fork and exec.
+            unsafe { process.pre_exec(|| Ok(setsid().map(drop)?)) };
+        }
+        process.spawn().with_context(|| format!("cannot run {}", self.command[0]))
+    }
+
+    /// Until the child has taken the lock, nobody else could find it to stop it.
+    pub(crate) async fn wait_until_found(&self, child: &mut Child) -> Result<u32> {
+        loop {
+            let exit = child.try_wait()?;
+            match (self.pid(), exit) {
+                (Some(pid), _) => return Ok(pid),
+                (None, Some(exit)) => bail!("{} ended ({exit}). {}", self.name, self.log_tail()),
+                (None, None) => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    fn process(&self) -> Result<Command> {
+        let (program, arguments) =
+            self.command.split_first().with_context(|| format!("{} has no command", self.name))?;
+        let context = || format!("cannot write {}", self.log.display());
+        if let Some(folder) = self.log.parent() {
+            fs::create_dir_all(folder).with_context(context)?;
+        }
+        let log =
+            File::options().create(true).append(true).open(&self.log).with_context(context)?;
+        let mut process = Command::new(program);
+        process.args(arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        Ok(process)
+    }
+}
