@@ -1,0 +1,117 @@
+//! The journals of one shard.
+//!
+//! A journal's end never moves once it is sealed, and a seal is never
+//! forgotten, because its owner may wake from a pause of any length. All that
+//! stays of a sealed and trimmed journal is where it ended.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use leaseflow_protocol::store::{JournalRequest, Reply, Sequence};
+use leaseflow_protocol::{Tenure, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::PAGE_BYTES;
+
+/// Every journal of one shard, in memory. Cloning shares the entries' bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Journals {
+    journals: BTreeMap<Tenure, Journal>,
+    untrimmed_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Journal {
+    /// The untrimmed entries. The last is at `end`.
+    tail: VecDeque<Value>,
+    end: Sequence,
+    sealed: bool,
+}
+
+impl Journals {
+    /// Carries out a request about `tenure`'s journal.
+    pub fn apply(&mut self, tenure: Tenure, request: JournalRequest) -> Reply {
+        match request {
+            JournalRequest::Append { sequence, entry } => self.append(tenure, sequence, entry),
+            JournalRequest::Seal => {
+                let journal = self.journals.entry(tenure).or_default();
+                journal.sealed = true;
+                journal.standing()
+            }
+            JournalRequest::Read { after } => self.read(tenure, after, PAGE_BYTES),
+            JournalRequest::Trim { through } => {
+                if let Some(journal) = self.journals.get_mut(&tenure) {
+                    self.untrimmed_bytes -= journal.trim(through);
+                }
+                Reply::Done
+            }
+        }
+    }
+
+    /// Answers a request that changes nothing. `None` if it must be applied.
+    pub fn query(&self, tenure: Tenure, request: &JournalRequest) -> Option<Reply> {
+        match request {
+            JournalRequest::Read { after } => Some(self.read(tenure, *after, PAGE_BYTES)),
+            _ => None,
+        }
+    }
+
+    /// Reads the entries that follow `after`, until the page has `page_bytes`.
+    pub fn read(&self, tenure: Tenure, after: Sequence, page_bytes: usize) -> Reply {
+        let Some(journal) = self.journals.get(&tenure) else {
+            return Reply::Entries { entries: Vec::new(), end: Sequence::default() };
+        };
+        let skipped = journal.untrimmed_through(after);
+        let mut sequence = Sequence(journal.trimmed() + skipped as u64);
+        let mut entries = Vec::new();
+        let mut bytes = 0;
+        for entry in journal.tail.range(skipped..) {
+            sequence = sequence.next();
+            entries.push((sequence, entry.clone()));
+            bytes += size_of::<Sequence>() + entry.len();
+            if bytes >= page_bytes {
+                break;
+            }
+        }
+        Reply::Entries { entries, end: journal.end }
+    }
+
+    /// The size of all the entries that are not yet trimmed.
+    pub fn untrimmed_bytes(&self) -> u64 {
+        self.untrimmed_bytes
+    }
+
+    fn append(&mut self, tenure: Tenure, sequence: Sequence, entry: Value) -> Reply {
+        let journal = self.journals.entry(tenure).or_default();
+        if !journal.sealed && sequence == journal.end.next() {
+            self.untrimmed_bytes += entry.len() as u64;
+            journal.tail.push_back(entry);
+            journal.end = sequence;
+        }
+        journal.standing()
+    }
+}
+
+impl Journal {
+    fn standing(&self) -> Reply {
+        Reply::Journal { end: self.end, sealed: self.sealed }
+    }
+
+    fn trimmed(&self) -> u64 {
+        self.end.0 - self.tail.len() as u64
+    }
+
+    /// How many entries of the tail are at or before `position`.
+    fn untrimmed_through(&self, position: Sequence) -> usize {
+        position.min(self.end).0.saturating_sub(self.trimmed()) as usize
+    }
+
+    /// Returns how many bytes it dropped.
+    fn trim(&mut self, through: Sequence) -> u64 {
+        let count = self.untrimmed_through(through);
+        let bytes = self.tail.drain(..count).map(|entry| entry.len() as u64).sum();
+        if self.tail.is_empty() {
+            self.tail.shrink_to_fit();
+        }
+        bytes
+    }
+}

@@ -1,0 +1,25 @@
+//! The store's state machines: what each kind of shard does with a request.
+//!
+//! They keep the contract in [`leaseflow_protocol::store`], and know nothing of
+//! replication. There is no I/O, clock or thread here, so replicas that apply
+//! the same requests agree, and the simulator runs the very code that the store
+//! does. No request, however malformed, causes a panic.
+//!
+//! Each machine has an `apply` for any request, and a `query` that answers
+//! those that change nothing through a shared reference.
+
+mod journals;
+mod memory;
+mod meta;
+mod records;
+mod roster;
+mod table;
+
+pub use journals::Journals;
+pub use memory::MemoryStore;
+pub use meta::Meta;
+pub use records::Records;
+pub use table::{MemoryTable, Table};
+
+/// A page of a journal or of a scan ends once it has this many bytes.
+pub const PAGE_BYTES: usize = 1 << 20;

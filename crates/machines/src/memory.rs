@@ -1,0 +1,77 @@
+//! A whole store in memory, which answers at once. For tests and simulation.
+
+use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request, Shard, Unavailable};
+use leaseflow_protocol::{Fact, Key, Record};
+
+use crate::{Journals, MemoryTable, Meta, Records};
+
+/// One meta shard, one journal shard and the record shards of a [`Layout`].
+#[derive(Clone, Debug)]
+pub struct MemoryStore {
+    layout: Layout,
+    meta: Meta,
+    journals: Journals,
+    shards: Vec<(Records, MemoryTable)>,
+}
+
+impl MemoryStore {
+    /// An empty store.
+    pub fn new(layout: Layout) -> Self {
+        let shards = layout.shards().map(|_| Default::default()).collect();
+        Self { layout, meta: Meta::default(), journals: Journals::default(), shards }
+    }
+
+    /// Carries out a request. Fails only if it is sent to the wrong record shard.
+    pub fn apply(&mut self, request: Request, wall_ms: u64) -> Result<Reply, Unavailable> {
+        match request {
+            Request::Meta(request) => Ok(self.meta.apply(request, wall_ms)),
+            Request::Journal(tenure, request) => Ok(self.journals.apply(tenure, request)),
+            Request::Records(shard, request) => {
+                let owns_keys = self.owns_keys(shard, &request);
+                let Some((records, table)) =
+                    self.shards.get_mut(usize::from(shard.0)).filter(|_| owns_keys)
+                else {
+                    return Err(Unavailable(format!("{shard:?} does not own these keys")));
+                };
+                let Ok(reply) = records.apply(table, &request);
+                Ok(reply)
+            }
+        }
+    }
+
+    /// How this store is sharded.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The meta shard.
+    pub fn meta(&self) -> &Meta {
+        &self.meta
+    }
+
+    /// The journal shard.
+    pub fn journals(&self) -> &Journals {
+        &self.journals
+    }
+
+    /// The record of `key` just as it is stored, even if its holder is retired.
+    pub fn record(&self, key: &Key) -> Option<&Record> {
+        self.shards[usize::from(self.layout.shard_of(key).0)].1.get(key)
+    }
+
+    /// Every record, just as it is stored.
+    pub fn records(&self) -> impl Iterator<Item = (&Key, &Record)> {
+        self.shards.iter().flat_map(|(_, table)| table)
+    }
+
+    fn owns_keys(&self, shard: Shard, request: &RecordRequest) -> bool {
+        let (keys, facts): (&[Key], &[Fact]) = match request {
+            RecordRequest::Claim { keys, known, .. } => (keys, known),
+            RecordRequest::WriteBack(facts) => (&[], facts),
+            RecordRequest::Read(keys) => (keys, &[]),
+            RecordRequest::Retire(_) | RecordRequest::Scan { .. } => (&[], &[]),
+        };
+        let mut named = keys.iter().chain(facts.iter().map(|fact| &fact.key));
+        named.all(|key| self.layout.shard_of(key) == shard)
+    }
+}

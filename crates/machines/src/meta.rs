@@ -1,0 +1,95 @@
+//! The meta shard: the roster, and the code that has been deployed.
+
+use std::collections::VecDeque;
+
+use leaseflow_protocol::Value;
+use leaseflow_protocol::roster::{DeploymentId, Verdict, View};
+use leaseflow_protocol::store::{MetaRequest, Reply};
+use serde::{Deserialize, Serialize};
+
+use crate::roster::Roster;
+
+/// How many of the latest deployments keep their code.
+const CODES_MAX: usize = 8;
+/// How many keep their nonce, which stops a late repeat from rolling the cluster back.
+const DEPLOYMENTS_MAX: usize = 1024;
+
+/// The whole state of the meta shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meta {
+    roster: Roster,
+    /// The newest first.
+    deployments: VecDeque<Deployment>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Deployment {
+    id: DeploymentId,
+    nonce: u64,
+    code: Option<Value>,
+}
+
+impl Meta {
+    /// Carries out a request. Every replica must be given the same `wall_ms`
+    /// for it, but that clock may jump either way.
+    pub fn apply(&mut self, request: MetaRequest, wall_ms: u64) -> Reply {
+        self.roster.advance_clock(wall_ms);
+        // A renewal is heard before anyone is judged, and told of the verdicts.
+        if let MetaRequest::Renew(renewal) = &request {
+            self.roster.renew(renewal.clone());
+        }
+        self.roster.judge();
+        match request {
+            MetaRequest::Begin { profile, nonce } => match self.roster.begin(profile, nonce) {
+                Some(tenure) => Reply::Begun(tenure, self.view()),
+                None => Reply::Done,
+            },
+            MetaRequest::Renew(renewal) if renewal.revision == self.roster.revision() => {
+                Reply::Done
+            }
+            MetaRequest::Renew(_) | MetaRequest::View => Reply::View(self.view()),
+            MetaRequest::Resign(tenure) => {
+                self.roster.give_up_on(tenure, Verdict::Resigned);
+                Reply::Done
+            }
+            MetaRequest::Retire(tenure) => {
+                self.roster.retire(tenure);
+                Reply::Done
+            }
+            MetaRequest::Deploy { code, nonce } => Reply::Deployed(self.deploy(code, nonce)),
+            MetaRequest::Code(id) => self.code(id),
+        }
+    }
+
+    /// Answers a request that changes nothing. `None` if it must be applied.
+    pub fn query(&self, request: &MetaRequest) -> Option<Reply> {
+        match request {
+            MetaRequest::View => Some(Reply::View(self.view())),
+            MetaRequest::Code(id) => Some(self.code(*id)),
+            _ => None,
+        }
+    }
+
+    /// The roster as it stands.
+    pub fn view(&self) -> View {
+        self.roster.view()
+    }
+
+    fn deploy(&mut self, code: Value, nonce: u64) -> DeploymentId {
+        if let Some(repeated) = self.deployments.iter().find(|known| known.nonce == nonce) {
+            return repeated.id;
+        }
+        let id = self.roster.next_deployment();
+        self.deployments.push_front(Deployment { id, nonce, code: Some(code) });
+        self.deployments.truncate(DEPLOYMENTS_MAX);
+        if let Some(old) = self.deployments.get_mut(CODES_MAX) {
+            old.code = None;
+        }
+        id
+    }
+
+    fn code(&self, id: DeploymentId) -> Reply {
+        let deployment = self.deployments.iter().find(|known| known.id == id);
+        Reply::Code(deployment.and_then(|deployment| deployment.code.clone()))
+    }
+}

@@ -1,0 +1,131 @@
+//! The rules of one record shard: claims, write-backs and retirement.
+//!
+//! A key's stamp never falls, even across the removal of its record, because
+//! only a claim makes a record and it starts above every token ever removed.
+
+use leaseflow_protocol::store::{RecordRequest, Reply};
+use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Token, Value};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::{PAGE_BYTES, Table};
+
+/// Bounds the work of one page of a scan, where few records have values.
+const SCAN_RECORDS_MAX: usize = 16 << 10;
+
+/// All of a record shard but its [`Table`]. Small, and saved atomically with it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Records {
+    retired: RoaringBitmap,
+    /// The highest token of any record that was removed.
+    token_floor: Token,
+}
+
+impl Records {
+    /// Carries out a request. After an error, both `self` and the table's
+    /// unsaved writes must be thrown away.
+    pub fn apply<T: Table>(
+        &mut self,
+        table: &mut T,
+        request: &RecordRequest,
+    ) -> Result<Reply, T::Error> {
+        match request {
+            RecordRequest::Claim { tenure, keys, known } => {
+                self.write_back(table, known)?;
+                let records = keys.iter().map(|key| self.claim(table, *tenure, key));
+                records.collect::<Result<_, _>>().map(Reply::Records)
+            }
+            RecordRequest::WriteBack(facts) => self.write_back(table, facts).map(|()| Reply::Done),
+            RecordRequest::Retire(tenure) => {
+                self.retired.insert(tenure.0);
+                self.retired.optimize();
+                Ok(Reply::Done)
+            }
+            RecordRequest::Read(keys) => self.read(table, keys),
+            RecordRequest::Scan { space, cursor } => self.scan(table, *space, cursor.as_ref()),
+        }
+    }
+
+    /// Answers a request that changes nothing. `None` if it must be applied.
+    pub fn query<T: Table>(
+        &self,
+        table: &T,
+        request: &RecordRequest,
+    ) -> Option<Result<Reply, T::Error>> {
+        match request {
+            RecordRequest::Read(keys) => Some(self.read(table, keys)),
+            RecordRequest::Scan { space, cursor } => {
+                Some(self.scan(table, *space, cursor.as_ref()))
+            }
+            _ => None,
+        }
+    }
+
+    fn is_retired(&self, tenure: Tenure) -> bool {
+        self.retired.contains(tenure.0)
+    }
+
+    fn without_retired_holder(&self, record: Record) -> Record {
+        Record { holder: record.holder.filter(|holder| !self.is_retired(*holder)), ..record }
+    }
+
+    fn claim<T: Table>(&self, table: &mut T, taker: Tenure, key: &Key) -> Result<Record, T::Error> {
+        let stored = table.get(key)?.map(|record| self.without_retired_holder(record));
+        if self.is_retired(taker) {
+            return Ok(stored.unwrap_or_default());
+        }
+        let mut record = stored.unwrap_or(Record { token: self.token_floor, ..Record::default() });
+        // Only a forged fact could have used up the tokens.
+        if record.holder.is_none() && record.token.0 < u64::MAX {
+            record.pass_to(Some(taker));
+            table.put(key, &record);
+        }
+        Ok(record)
+    }
+
+    fn write_back<T: Table>(&mut self, table: &mut T, facts: &[Fact]) -> Result<(), T::Error> {
+        for Fact { key, record } in facts {
+            if table.get(key)?.is_none_or(|stored| stored.stamp() >= record.stamp()) {
+                continue;
+            }
+            if record.is_vacant() {
+                self.token_floor = self.token_floor.max(record.token);
+                table.delete(key);
+            } else {
+                table.put(key, record);
+            }
+        }
+        Ok(())
+    }
+
+    fn read<T: Table>(&self, table: &T, keys: &[Key]) -> Result<Reply, T::Error> {
+        let read = |key| Ok(self.without_retired_holder(table.get(key)?.unwrap_or_default()));
+        keys.iter().map(read).collect::<Result<_, _>>().map(Reply::Records)
+    }
+
+    /// The cursor is the last key looked at. Nothing follows one that no scan gave out.
+    fn scan<T: Table>(
+        &self,
+        table: &T,
+        space: Space,
+        cursor: Option<&Value>,
+    ) -> Result<Reply, T::Error> {
+        let mut facts = Vec::new();
+        let after = cursor.cloned().and_then(Key::decode).filter(|key| key.space() == space);
+        if cursor.is_some() && after.is_none() {
+            return Ok(Reply::Page { facts, cursor: None });
+        }
+        let mut bytes = 0;
+        for (index, fact) in table.scan(space, after.as_ref()).enumerate() {
+            let Fact { key, record } = fact?;
+            if let Some(value) = &record.value {
+                bytes += key.encoded().len() + value.len();
+                facts.push(Fact { key: key.clone(), record: self.without_retired_holder(record) });
+            }
+            if bytes >= PAGE_BYTES || index + 1 >= SCAN_RECORDS_MAX {
+                return Ok(Reply::Page { facts, cursor: Some(key.encoded().into()) });
+            }
+        }
+        Ok(Reply::Page { facts, cursor: None })
+    }
+}

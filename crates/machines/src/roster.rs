@@ -1,0 +1,182 @@
+//! Deciding when to give up on a tenure.
+//!
+//! The roster keeps its own clock, which only runs while requests reach it. So
+//! neither an outage of the store nor a jump of the wall clock expires anybody.
+//! A verdict is final, and a tenure that has one accuses nobody.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::roster::{DeploymentId, Member, Profile, Renewal, Verdict, View};
+use serde::{Deserialize, Serialize};
+
+/// The most that one request moves the clock: a little more than the time between renewals.
+const CLOCK_STEP_MS_MAX: u64 = 250;
+/// A tenure that has been quiet this long has missed a renewal.
+const RENEWAL_MISSED_MS: u64 = 300;
+/// The least time between two `Unreachable` verdicts, in which reports can catch up with the first.
+const UNREACHABLE_GAP_MS: u64 = 1000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    seats: BTreeMap<Tenure, Seat>,
+    tenures_begun: u32,
+    deployment: DeploymentId,
+    revision: u64,
+    clock_ms: u64,
+    last_wall_ms: u64,
+    next_unreachable_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Seat {
+    member: Member,
+    nonce: u64,
+    renewed_ms: u64,
+    /// Those that it cannot reach, in order. All were live when it said so.
+    silent: Vec<Tenure>,
+    /// How many seats have this one in `silent`.
+    accusers: usize,
+}
+
+impl Seat {
+    fn is_live(&self) -> bool {
+        self.member.verdict.is_none()
+    }
+}
+
+impl Roster {
+    pub(crate) fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub(crate) fn view(&self) -> View {
+        let suspects = self.live().filter(|seat| seat.accusers > 0);
+        View {
+            revision: self.revision,
+            members: self.seats.values().map(|seat| seat.member.clone()).collect(),
+            tenures_begun: self.tenures_begun,
+            suspects: suspects.map(|seat| seat.member.tenure).collect(),
+            deployment: self.deployment,
+        }
+    }
+
+    pub(crate) fn advance_clock(&mut self, wall_ms: u64) {
+        self.clock_ms += wall_ms.saturating_sub(self.last_wall_ms).min(CLOCK_STEP_MS_MAX);
+        self.last_wall_ms = wall_ms;
+    }
+
+    /// Makes a new deployment current, and returns its id.
+    pub(crate) fn next_deployment(&mut self) -> DeploymentId {
+        self.deployment.0 += 1;
+        self.revision += 1;
+        self.deployment
+    }
+
+    /// `None` if every id has been used.
+    pub(crate) fn begin(&mut self, profile: Profile, nonce: u64) -> Option<Tenure> {
+        let is_here = |seat: &&Seat| seat.member.profile.peer_address == profile.peer_address;
+        if let Some(seat) = self.seats.values().filter(is_here).find(|seat| seat.nonce == nonce) {
+            return Some(seat.member.tenure);
+        }
+        self.tenures_begun = self.tenures_begun.checked_add(1)?;
+        let replaced = self.live().find(is_here).map(|seat| seat.member.tenure);
+        if let Some(replaced) = replaced {
+            self.give_up_on(replaced, Verdict::Replaced);
+        }
+        let tenure = Tenure(self.tenures_begun);
+        let member = Member { tenure, profile, verdict: None, serving: DeploymentId::default() };
+        let renewed_ms = self.clock_ms;
+        self.seats.insert(tenure, Seat { member, nonce, renewed_ms, silent: vec![], accusers: 0 });
+        self.revision += 1;
+        Some(tenure)
+    }
+
+    pub(crate) fn renew(&mut self, renewal: Renewal) {
+        let Renewal { tenure, serving, mut silent, gone, .. } = renewal;
+        let Some(seat) = self.seats.get_mut(&tenure).filter(|seat| seat.is_live()) else { return };
+        seat.renewed_ms = self.clock_ms;
+        if mem::replace(&mut seat.member.serving, serving) != serving {
+            self.revision += 1;
+        }
+        for other in gone {
+            if self.seats.get(&other).is_some_and(|seat| self.quiet_ms(seat) >= RENEWAL_MISSED_MS) {
+                self.give_up_on(other, Verdict::Gone);
+            }
+        }
+        silent.retain(|other| *other != tenure && self.seats.get(other).is_some_and(Seat::is_live));
+        silent.sort_unstable();
+        silent.dedup();
+        self.replace_accusations(tenure, silent);
+    }
+
+    /// Does nothing unless `tenure` is live.
+    pub(crate) fn give_up_on(&mut self, tenure: Tenure, verdict: Verdict) {
+        let Some(seat) = self.seats.get_mut(&tenure).filter(|seat| seat.is_live()) else { return };
+        seat.member.verdict = Some(verdict);
+        self.revision += 1;
+        self.replace_accusations(tenure, Vec::new());
+    }
+
+    pub(crate) fn retire(&mut self, tenure: Tenure) {
+        if self.seats.get(&tenure).is_some_and(|seat| !seat.is_live()) {
+            self.seats.remove(&tenure);
+            self.revision += 1;
+        }
+    }
+
+    /// Passes the verdicts that time and the standing accusations call for.
+    pub(crate) fn judge(&mut self) {
+        let expired: Vec<Tenure> = self
+            .live()
+            .filter(|seat| self.quiet_ms(seat) >= seat.member.profile.lease_timeout_ms.into())
+            .map(|seat| seat.member.tenure)
+            .collect();
+        for tenure in expired {
+            self.give_up_on(tenure, Verdict::Expired);
+        }
+        if self.clock_ms >= self.next_unreachable_ms
+            && let Some(tenure) = self.most_unreachable()
+        {
+            self.give_up_on(tenure, Verdict::Unreachable);
+            self.next_unreachable_ms = self.clock_ms + UNREACHABLE_GAP_MS;
+        }
+    }
+
+    /// Ties go against the youngest, so a worker that keeps rejoining unseats nobody.
+    fn most_unreachable(&self) -> Option<Tenure> {
+        let (accusers, tenure) = self
+            .live()
+            .filter(|seat| seat.accusers > 0 && self.quiet_ms(seat) < RENEWAL_MISSED_MS)
+            .map(|seat| (seat.accusers, seat.member.tenure))
+            .max()?;
+        (2 * accusers > self.live().count() - 1).then_some(tenure)
+    }
+
+    fn replace_accusations(&mut self, accuser: Tenure, silent: Vec<Tenure>) {
+        let Some(seat) = self.seats.get_mut(&accuser) else { return };
+        let withdrawn = mem::replace(&mut seat.silent, silent.clone());
+        // Adding comes first, so that an accusation that stands leaves the revision alone.
+        for tenure in silent {
+            if let Some(accused) = self.seats.get_mut(&tenure) {
+                accused.accusers += 1;
+                self.revision += u64::from(accused.accusers == 1);
+            }
+        }
+        for tenure in withdrawn {
+            if let Some(accused) = self.seats.get_mut(&tenure) {
+                accused.accusers -= 1;
+                self.revision += u64::from(accused.accusers == 0 && accused.is_live());
+            }
+        }
+    }
+
+    fn live(&self) -> impl Iterator<Item = &Seat> {
+        self.seats.values().filter(|seat| seat.is_live())
+    }
+
+    fn quiet_ms(&self, seat: &Seat) -> u64 {
+        self.clock_ms - seat.renewed_ms
+    }
+}
