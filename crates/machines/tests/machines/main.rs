@@ -1,0 +1,5 @@
+//! One short script for each rule of the store contract.
+
+mod journals;
+mod meta;
+mod records;

@@ -1,0 +1,173 @@
+use leaseflow_machines::Meta;
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::roster::{DeploymentId, Profile, Renewal, Verdict};
+use leaseflow_protocol::store::{MetaRequest, Reply};
+
+/// Tenures are named by their numbers.
+struct Cluster {
+    meta: Meta,
+    wall_ms: u64,
+}
+
+impl Cluster {
+    fn of(workers: u32) -> Self {
+        let mut cluster = Self { meta: Meta::default(), wall_ms: 1 << 40 };
+        for worker in 1..=workers {
+            cluster.begin(worker, 0);
+        }
+        cluster
+    }
+
+    fn apply(&mut self, request: MetaRequest) -> Reply {
+        self.meta.apply(request, self.wall_ms)
+    }
+
+    fn begin(&mut self, worker: u32, nonce: u64) -> u32 {
+        let name = format!("worker-{worker}");
+        let profile =
+            Profile { url: name.clone(), peer_address: name.clone(), name, lease_timeout_ms: 2000 };
+        match self.apply(MetaRequest::Begin { profile, nonce }) {
+            Reply::Begun(tenure, _) => tenure.0,
+            other => panic!("begin was answered with {other:?}"),
+        }
+    }
+
+    fn report(&mut self, tenure: u32, silent: &[u32], gone: &[u32]) -> Reply {
+        self.apply(MetaRequest::Renew(Renewal {
+            tenure: Tenure(tenure),
+            revision: self.meta.view().revision,
+            serving: DeploymentId::default(),
+            silent: silent.iter().copied().map(Tenure).collect(),
+            gone: gone.iter().copied().map(Tenure).collect(),
+        }))
+    }
+
+    /// Lets time pass, while these tenures renew and each lists `silent`.
+    fn pass(&mut self, duration_ms: u64, renewing: &[u32], silent: &[u32]) {
+        for _ in 0..duration_ms / 100 {
+            self.wall_ms += 100;
+            for tenure in renewing {
+                self.report(*tenure, silent, &[]);
+            }
+        }
+    }
+
+    fn verdicts(&self) -> Vec<(u32, Verdict)> {
+        let members = self.meta.view().members.into_iter();
+        members.filter_map(|member| Some((member.tenure.0, member.verdict?))).collect()
+    }
+}
+
+#[test]
+fn a_tenure_that_stops_renewing_expires_for_good() {
+    let mut cluster = Cluster::of(2);
+    cluster.pass(1900, &[1], &[]);
+    assert_eq!(cluster.verdicts(), []);
+    cluster.pass(100, &[1], &[]);
+    cluster.pass(100, &[1, 2], &[]);
+    assert_eq!(cluster.verdicts(), [(2, Verdict::Expired)]);
+}
+
+#[test]
+fn outages_and_clock_jumps_expire_nobody() {
+    let mut cluster = Cluster::of(2);
+    for wall_ms in [1 << 41, 0, u64::MAX, 5] {
+        cluster.wall_ms = wall_ms;
+        cluster.report(1, &[], &[]);
+    }
+    assert_eq!(cluster.verdicts(), []);
+    cluster.pass(2000, &[1], &[]);
+    assert_eq!(cluster.verdicts(), [(2, Verdict::Expired)]);
+}
+
+#[test]
+fn a_tenure_is_gone_only_once_it_has_missed_a_renewal() {
+    let mut cluster = Cluster::of(2);
+    cluster.pass(200, &[1], &[]);
+    cluster.report(1, &[], &[2]);
+    assert_eq!(cluster.verdicts(), []);
+    cluster.pass(100, &[1], &[]);
+    cluster.report(1, &[], &[2]);
+    assert_eq!(cluster.verdicts(), [(2, Verdict::Gone)]);
+}
+
+#[test]
+fn beginning_again_replaces_but_a_repeat_does_not() {
+    let mut cluster = Cluster::of(1);
+    assert_eq!([cluster.begin(1, 7), cluster.begin(1, 7), cluster.begin(1, 0)], [2, 2, 1]);
+    assert_eq!(cluster.verdicts(), [(1, Verdict::Replaced)]);
+}
+
+#[test]
+fn it_takes_most_of_the_others_to_call_a_tenure_unreachable() {
+    let mut cluster = Cluster::of(3);
+    cluster.report(2, &[1, 1, 2, 99], &[]);
+    assert_eq!((cluster.verdicts(), cluster.meta.view().suspects), (vec![], vec![Tenure(1)]));
+    cluster.report(3, &[1], &[]);
+    assert_eq!(cluster.verdicts(), [(1, Verdict::Unreachable)]);
+    assert_eq!(cluster.meta.view().suspects, []);
+}
+
+#[test]
+fn a_paused_tenure_keeps_its_whole_lease_however_many_accuse_it() {
+    let mut cluster = Cluster::of(3);
+    cluster.pass(500, &[1, 2], &[]);
+    cluster.pass(1400, &[1, 2], &[3]);
+    assert_eq!(cluster.verdicts(), []);
+}
+
+#[test]
+fn a_total_cut_unseats_the_youngest_first_and_one_a_second() {
+    let mut cluster = Cluster::of(3);
+    cluster.report(1, &[2, 3], &[]);
+    cluster.pass(1000, &[2, 3, 1], &[1, 2, 3]);
+    assert_eq!(cluster.verdicts(), [(3, Verdict::Unreachable)]);
+    cluster.pass(5000, &[2, 3, 1], &[1, 2, 3]);
+    assert_eq!(cluster.verdicts(), [(2, Verdict::Unreachable), (3, Verdict::Unreachable)]);
+}
+
+#[test]
+fn a_tenure_with_a_verdict_accuses_nobody() {
+    let mut cluster = Cluster::of(3);
+    cluster.report(3, &[1], &[]);
+    cluster.apply(MetaRequest::Resign(Tenure(3)));
+    cluster.pass(500, &[2], &[]);
+    cluster.report(3, &[1, 2], &[1]);
+    assert_eq!(cluster.verdicts(), [(3, Verdict::Resigned)]);
+    assert_eq!(cluster.meta.view().suspects, []);
+}
+
+#[test]
+fn only_news_raises_the_revision() {
+    let mut cluster = Cluster::of(4);
+    assert!(matches!(cluster.report(1, &[2], &[]), Reply::View(_)));
+    assert_eq!(cluster.report(1, &[2], &[]), Reply::Done);
+    assert_eq!(cluster.report(2, &[], &[]), Reply::Done);
+    assert!(matches!(cluster.report(1, &[], &[]), Reply::View(_)));
+}
+
+#[test]
+fn a_tenure_retires_only_after_a_verdict_and_can_still_learn_of_it() {
+    let (mut cluster, tenure) = (Cluster::of(1), Tenure(1));
+    let revision = cluster.meta.view().revision;
+    cluster.apply(MetaRequest::Retire(tenure));
+    assert!(!cluster.meta.view().has_ended(tenure));
+    cluster.apply(MetaRequest::Resign(tenure));
+    cluster.apply(MetaRequest::Retire(tenure));
+    let serving = DeploymentId::default();
+    let renewal = Renewal { tenure, revision, serving, silent: vec![], gone: vec![] };
+    let reply = cluster.apply(MetaRequest::Renew(renewal));
+    assert!(matches!(reply, Reply::View(view) if view.is_retired(tenure)));
+}
+
+#[test]
+fn a_late_repeat_of_a_deploy_rolls_nothing_back() {
+    let mut cluster = Cluster::of(0);
+    let deploy = |nonce: u64| MetaRequest::Deploy { code: nonce.to_string().into(), nonce };
+    for nonce in (1..=20).chain([1]) {
+        assert_eq!(cluster.apply(deploy(nonce)), Reply::Deployed(DeploymentId(nonce)));
+    }
+    assert_eq!(cluster.meta.view().deployment, DeploymentId(20));
+    assert_eq!(cluster.apply(MetaRequest::Code(DeploymentId(19))), Reply::Code(Some("19".into())));
+    assert_eq!(cluster.apply(MetaRequest::Code(DeploymentId(1))), Reply::Code(None));
+}
