@@ -1,0 +1,183 @@
+//! How a worker gets a key, gives it away and forgets it.
+//!
+//! A worker keeps one record for each key, the newest that it knows, and holds
+//! the key only if it adopted that record. It is never told that it was sealed.
+//!
+//! A loan needs no step of its own. It is a handoff followed at once by a new
+//! attempt, whose ask any later holder may answer.
+
+use crate::Rule;
+use crate::network::{Answer, Attempt, Message};
+use crate::record::{Key, Record, Stamp, Tenure, Tenures};
+use crate::sharing::Recalling;
+use crate::world::{World, require, spend, tell};
+
+/// All that one worker knows about one key.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Lease {
+    pub record: Record,
+    pub role: Role,
+    /// The number of the latest attempt. Numbers are never reused.
+    pub attempts: u8,
+    pub attempting: bool,
+    /// The highest stamp recalled during the attempt in progress.
+    pub recalled: Option<Stamp>,
+    /// Set while the holder waits for its sharers to let go.
+    pub recalling: Option<Recalling>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) enum Role {
+    #[default]
+    Bystander,
+    Sharer,
+    Holder,
+}
+
+impl Lease {
+    pub(crate) fn is_untried(&self) -> bool {
+        self.attempts == 0
+    }
+
+    pub(crate) fn keep_if_newer(&mut self, record: Record) {
+        if record.stamp > self.record.stamp {
+            self.record = record;
+        }
+    }
+
+    fn end_attempt(&mut self) {
+        self.attempting = false;
+        self.recalled = None;
+    }
+}
+
+impl Answer {
+    /// The rule that ties this kind of answer to its attempt.
+    pub(crate) fn attempt_rule(self) -> Rule {
+        match self {
+            Self::Share => Rule::ShareMatchesAttempt,
+            Self::ClaimReply | Self::Grant | Self::Moved => Rule::AnswerMatchesAttempt,
+        }
+    }
+}
+
+impl World {
+    pub(crate) fn holds(&self, tenure: Tenure, key: Key) -> bool {
+        self.leases[tenure][key].role == Role::Holder
+    }
+
+    pub(crate) fn is_in_progress(&self, attempt: Attempt) -> bool {
+        let lease = &self.leases[attempt.tenure][attempt.key];
+        lease.attempting && lease.attempts == attempt.number
+    }
+
+    pub(crate) fn awaits(&self, answer: Answer, attempt: Attempt) -> bool {
+        let attempting = self.leases[attempt.tenure][attempt.key].attempting;
+        self.is_in_progress(attempt) || attempting && self.lacks(answer.attempt_rule())
+    }
+
+    /// Abandons any attempt in progress, and both claims and asks under a new one.
+    pub(crate) fn begin_attempt(&mut self, tenure: Tenure, key: Key) -> Option<()> {
+        require(!self.holds(tenure, key))?;
+        spend(&mut self.left.attempts)?;
+        let lease = &mut self.leases[tenure][key];
+        lease.end_attempt();
+        lease.attempts += 1;
+        lease.attempting = true;
+        let attempt = Attempt { tenure, key, number: lease.attempts };
+        self.network.send(Message::Claim { attempt, known: None });
+        self.network.send(Message::Ask(attempt));
+        tell!(self, "{tenure} begins attempt {} to get {key}.", attempt.number);
+        Some(())
+    }
+
+    pub(crate) fn on_answer(
+        &mut self,
+        answer: Answer,
+        attempt: Attempt,
+        record: Record,
+    ) -> Option<()> {
+        require(self.awaits(answer, attempt))?;
+        let Attempt { tenure, key, number } = attempt;
+        let is_hearsay = answer == Answer::Moved && self.follows(Rule::MovedIsNotAdopted);
+        if record.names(tenure) && !is_hearsay {
+            self.adopt(tenure, key, record)?;
+            tell!(self, "{tenure} adopts {key} = {record} from {answer} for attempt {number}.");
+            return Some(());
+        }
+        // To keep a record in its own name would bar the worker from adopting that token.
+        if !record.names(tenure) {
+            self.leases[tenure][key].keep_if_newer(record);
+        }
+        if answer == Answer::Moved {
+            self.network.send(Message::Claim { attempt, known: Some(record) });
+        }
+        tell!(self, "{tenure} learns from {answer} that {key} = {record}.");
+        Some(())
+    }
+
+    fn adopt(&mut self, tenure: Tenure, key: Key, record: Record) -> Option<()> {
+        let is_higher = record.stamp.token > self.leases[tenure][key].record.stamp.token;
+        require(is_higher || self.lacks(Rule::AdoptOnlyHigherToken))?;
+        let lease = &mut self.leases[tenure][key];
+        lease.record = record;
+        lease.role = Role::Holder;
+        lease.end_attempt();
+        Some(())
+    }
+
+    /// Answers any ask ever made, however long ago its attempt ended.
+    pub(crate) fn hand_off(&mut self, holder: Tenure, ask: Attempt) -> Option<()> {
+        let Attempt { tenure: taker, key, number } = ask;
+        let record = self.give_up(holder, key, Some(taker))?;
+        tell!(self, "{holder} hands {key} to {taker}, for {taker}'s attempt {number}.");
+        self.append_fact(holder, key, record);
+        let grant = Message::Answer(Answer::Grant, ask, record);
+        self.send_once_durable(holder, grant, Rule::GrantAfterDurable);
+        Some(())
+    }
+
+    pub(crate) fn hand_to_nobody(&mut self, holder: Tenure, key: Key) -> Option<()> {
+        let record = self.give_up(holder, key, None)?;
+        tell!(self, "{holder} hands {key} to nobody.");
+        self.append_fact(holder, key, record);
+        Some(())
+    }
+
+    fn give_up(&mut self, holder: Tenure, key: Key, taker: Option<Tenure>) -> Option<Record> {
+        require(self.holds(holder, key))?;
+        spend(if taker.is_some() { &mut self.left.handoffs } else { &mut self.left.releases })?;
+        if self.lacks(Rule::HandoffKeepsSharers) {
+            self.leases[holder][key].record.sharers = Tenures::NONE;
+        }
+        let lease = &mut self.leases[holder][key];
+        lease.record.pass_to(taker);
+        lease.role = Role::Bystander;
+        lease.recalling = None;
+        Some(lease.record)
+    }
+
+    /// Tells an asker where the key went, as far as this worker knows.
+    pub(crate) fn redirect(&mut self, tenure: Tenure, ask: Attempt) -> Option<()> {
+        let Lease { record, role, .. } = self.leases[tenure][ask.key];
+        require(role != Role::Holder && record != Record::default())?;
+        spend(&mut self.left.hints)?;
+        tell!(self, "{tenure} redirects {}, since {} has moved.", ask.tenure, ask.key);
+        let moved = Message::Answer(Answer::Moved, ask, record);
+        self.send_once_durable(tenure, moved, Rule::MovedAfterDurable);
+        Some(())
+    }
+
+    /// Evicts a key, held or not, and tells nobody. Any attempt is abandoned with it.
+    pub(crate) fn forget(&mut self, tenure: Tenure, key: Key) -> Option<()> {
+        let Lease { record, attempts, attempting, recalled, .. } = self.leases[tenure][key];
+        require(record != Record::default() || recalled.is_some())?;
+        let is_written_back = self.pipelines[tenure].has_written_back(key);
+        require(is_written_back || self.lacks(Rule::ForgetAfterWriteBack))?;
+        spend(&mut self.left.evictions)?;
+        let attempting = attempting && self.lacks(Rule::NoForgettingMidAttempt);
+        self.leases[tenure][key] = Lease { attempts, attempting, ..Lease::default() };
+        tell!(self, "{tenure} forgets {key}.");
+        Some(())
+    }
+}

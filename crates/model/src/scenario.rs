@@ -1,0 +1,191 @@
+//! The bounds of a search.
+//!
+//! States multiply with every kind of event allowed, so there are several small
+//! scenarios rather than one large one. Each allows the events that could
+//! conspire against one part of the protocol, in every order and by any tenure.
+
+use clap::{Args, value_parser};
+
+use crate::record::{MAX_KEYS, MAX_TENURES};
+
+/// Who takes part, and how much may happen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Args)]
+pub struct Scenario {
+    /// How many tenures there are.
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..=MAX_TENURES as i64))]
+    pub tenures: u8,
+    /// How many keys there are, each on its own shard.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=MAX_KEYS as i64))]
+    pub keys: u8,
+    /// How much may happen.
+    #[command(flatten)]
+    pub budget: Budget,
+}
+
+/// How often each event may happen, over all tenures. Deliveries have no bound.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Args)]
+pub struct Budget {
+    /// Attempts to get a key.
+    #[arg(long, default_value_t)]
+    pub attempts: u8,
+    /// Transactions that only read.
+    #[arg(long, default_value_t)]
+    pub reads: u8,
+    /// Transactions that write.
+    #[arg(long, default_value_t)]
+    pub writes: u8,
+    /// Transactions that delete.
+    #[arg(long, default_value_t)]
+    pub deletes: u8,
+    /// Keys handed to another tenure.
+    #[arg(long, default_value_t)]
+    pub handoffs: u8,
+    /// Keys handed to nobody.
+    #[arg(long, default_value_t)]
+    pub releases: u8,
+    /// Redirections, and replies to claims that failed.
+    #[arg(long, default_value_t)]
+    pub hints: u8,
+    /// Keys forgotten, and shares dropped.
+    #[arg(long, default_value_t)]
+    pub evictions: u8,
+    /// Trims of a journal.
+    #[arg(long, default_value_t)]
+    pub trims: u8,
+    /// Tenures sealed and recovered.
+    #[arg(long, default_value_t)]
+    pub recoveries: u8,
+    /// Shares given.
+    #[arg(long, default_value_t)]
+    pub shares: u8,
+    /// Recalls begun.
+    #[arg(long, default_value_t)]
+    pub recalls: u8,
+}
+
+const NOTHING: Budget = Budget {
+    attempts: 0,
+    reads: 0,
+    writes: 0,
+    deletes: 0,
+    handoffs: 0,
+    releases: 0,
+    hints: 0,
+    evictions: 0,
+    trims: 0,
+    recoveries: 0,
+    shares: 0,
+    recalls: 0,
+};
+
+impl Scenario {
+    /// Holders are recovered at any point in appending, writing back and trimming.
+    pub const RECOVERY: Self = Self {
+        tenures: 2,
+        keys: 1,
+        budget: Budget { attempts: 2, writes: 2, reads: 1, trims: 1, recoveries: 2, ..NOTHING },
+    };
+
+    /// A key goes back and forth, and is evicted on the way.
+    pub const HANDOFFS: Self = Self {
+        tenures: 2,
+        keys: 1,
+        budget: Budget {
+            attempts: 3,
+            writes: 1,
+            reads: 1,
+            handoffs: 2,
+            evictions: 1,
+            recoveries: 1,
+            ..NOTHING
+        },
+    };
+
+    /// Askers hear where a key went, and pass that on to the store.
+    pub const REDIRECTS: Self = Self {
+        tenures: 2,
+        keys: 1,
+        budget: Budget {
+            attempts: 3,
+            writes: 1,
+            reads: 1,
+            handoffs: 1,
+            evictions: 1,
+            hints: 1,
+            recoveries: 1,
+            ..NOTHING
+        },
+    };
+
+    /// A key is deleted, removed and made again, while old facts are still about.
+    pub const REMOVAL: Self = Self {
+        tenures: 2,
+        keys: 1,
+        budget: Budget {
+            attempts: 3,
+            writes: 1,
+            deletes: 1,
+            reads: 1,
+            releases: 1,
+            evictions: 1,
+            ..NOTHING
+        },
+    };
+
+    /// Transactions span two shards, which recovery reaches at different times.
+    pub const TWO_KEYS: Self = Self {
+        tenures: 2,
+        keys: 2,
+        budget: Budget { attempts: 3, writes: 1, reads: 1, recoveries: 1, ..NOTHING },
+    };
+
+    /// Shares and recalls overtake one another.
+    pub const RECALLS: Self = Self {
+        tenures: 2,
+        keys: 1,
+        budget: Budget { attempts: 3, writes: 1, reads: 1, shares: 2, recalls: 2, ..NOTHING },
+    };
+
+    /// A shared key changes hands.
+    pub const SHARE_HANDOFFS: Self = Self {
+        tenures: 2,
+        keys: 1,
+        budget: Budget {
+            attempts: 3,
+            writes: 1,
+            reads: 1,
+            shares: 1,
+            recalls: 1,
+            handoffs: 1,
+            releases: 1,
+            ..NOTHING
+        },
+    };
+
+    /// The holder of a shared key is recovered, or its sharer is.
+    pub const SHARE_RECOVERY: Self = Self {
+        tenures: 3,
+        keys: 1,
+        budget: Budget {
+            attempts: 3,
+            writes: 1,
+            reads: 1,
+            shares: 1,
+            recalls: 1,
+            recoveries: 1,
+            ..NOTHING
+        },
+    };
+
+    /// Every scenario that the tests explore, by name.
+    pub const ALL: [(&str, Self); 8] = [
+        ("recovery", Self::RECOVERY),
+        ("handoffs", Self::HANDOFFS),
+        ("redirects", Self::REDIRECTS),
+        ("removal", Self::REMOVAL),
+        ("two keys", Self::TWO_KEYS),
+        ("recalls", Self::RECALLS),
+        ("share handoffs", Self::SHARE_HANDOFFS),
+        ("share recovery", Self::SHARE_RECOVERY),
+    ];
+}

@@ -1,0 +1,175 @@
+//! The whole state of the model, and every step that can follow it.
+//!
+//! A step is a method on [`World`] that returns `None` where it is not allowed.
+//! Each looks only at what its own actor could know, with one shortcut: the
+//! store's acknowledgements arrive at once. What they report stays true, so a
+//! late one is the same as a worker that is slow to act on it.
+
+use crate::commit::{Access, Pipeline};
+use crate::leases::Lease;
+use crate::ledger::Ledger;
+use crate::network::{Answer, Attempt, Message, Network};
+use crate::record::{Key, PerKey, PerTenure, Tenure};
+use crate::store::{Journal, Shard};
+use crate::{Budget, Rule, Scenario};
+
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub(crate) struct World {
+    pub leases: PerTenure<PerKey<Lease>>,
+    pub pipelines: PerTenure<Pipeline>,
+    pub journals: PerTenure<Journal>,
+    pub shards: PerKey<Shard>,
+    pub network: Network,
+    pub ledger: Ledger,
+    /// What the scenario still allows.
+    pub left: Budget,
+    pub without: Option<Rule>,
+    /// Kept only while a counterexample is retold.
+    pub story: Option<Vec<String>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Step {
+    Deliver(Message),
+
+    BeginAttempt(Tenure, Key),
+    HandOff(Tenure, Attempt),
+    Redirect(Tenure, Attempt),
+    HandToNobody(Tenure, Key),
+    Forget(Tenure, Key),
+
+    Run(Tenure, PerKey<Access>),
+    Trim(Tenure),
+
+    Share(Tenure, Attempt),
+    DropShare(Tenure, Key),
+    Recall(Tenure, Key),
+    ClearSharers(Tenure, Key),
+
+    Seal(Tenure),
+    WriteTailBack(Tenure, Key),
+    Retire(Tenure, Key),
+}
+
+/// Adds a sentence to the story, if one is being told.
+macro_rules! tell {
+    ($world:ident, $($sentence:tt)+) => {
+        if let Some(story) = &mut $world.story {
+            story.push(format!($($sentence)+));
+        }
+    };
+}
+pub(crate) use tell;
+
+/// Disallows the step unless `condition` holds.
+pub(crate) fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+/// Takes one from an allowance, and disallows the step if none is left.
+pub(crate) fn spend(allowance: &mut u8) -> Option<()> {
+    *allowance = allowance.checked_sub(1)?;
+    Some(())
+}
+
+impl World {
+    pub(crate) fn new(scenario: &Scenario, without: Option<Rule>) -> Self {
+        Self { left: scenario.budget, without, ..Self::default() }
+    }
+
+    pub(crate) fn follows(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    pub(crate) fn lacks(&self, rule: Rule) -> bool {
+        self.without == Some(rule)
+    }
+
+    /// Every step worth trying. Not all will be allowed.
+    pub(crate) fn steps(&self, scenario: &Scenario) -> Vec<Step> {
+        let mut steps: Vec<Step> = self.network.messages().map(Step::Deliver).collect();
+        for tenure in (0..scenario.tenures).map(Tenure) {
+            let keys = (0..scenario.keys).map(Key);
+            steps.extend(keys.clone().map(|key| Step::BeginAttempt(tenure, key)));
+            if self.leases[tenure].iter().all(Lease::is_untried) {
+                // Tenures that have done nothing are all alike, so one stands for the rest.
+                break;
+            }
+            steps.extend([Step::Trim(tenure), Step::Seal(tenure)]);
+            steps.extend(self.transactions(tenure).map(|accesses| Step::Run(tenure, accesses)));
+            for key in keys {
+                steps.extend(STEPS_ON_A_KEY.map(|step| step(tenure, key)));
+            }
+            for message in self.network.messages() {
+                if let Message::Ask(ask) = message
+                    && ask.tenure != tenure
+                {
+                    steps.extend(STEPS_ON_AN_ASK.map(|step| step(tenure, ask)));
+                }
+            }
+        }
+        steps
+    }
+
+    pub(crate) fn take(&mut self, step: Step) -> Option<()> {
+        match step {
+            Step::Deliver(message) => self.deliver(message),
+            Step::BeginAttempt(tenure, key) => self.begin_attempt(tenure, key),
+            Step::HandOff(holder, ask) => self.hand_off(holder, ask),
+            Step::Redirect(tenure, ask) => self.redirect(tenure, ask),
+            Step::HandToNobody(holder, key) => self.hand_to_nobody(holder, key),
+            Step::Forget(tenure, key) => self.forget(tenure, key),
+            Step::Run(tenure, accesses) => self.run(tenure, accesses),
+            Step::Trim(tenure) => self.trim(tenure),
+            Step::Share(holder, ask) => self.share(holder, ask),
+            Step::DropShare(sharer, key) => self.drop_share(sharer, key),
+            Step::Recall(holder, key) => self.recall(holder, key),
+            Step::ClearSharers(holder, key) => self.clear_sharers(holder, key),
+            Step::Seal(tenure) => self.seal(tenure),
+            Step::WriteTailBack(tenure, key) => self.write_tail_back(tenure, key),
+            Step::Retire(tenure, key) => self.retire(tenure, key),
+        }?;
+        self.discard_spent_answers();
+        Some(())
+    }
+
+    fn deliver(&mut self, message: Message) -> Option<()> {
+        match message {
+            // A worker has a choice of answers, so each is a step of its own.
+            Message::Ask(_) => None,
+            Message::Claim { attempt, known } => self.on_claim(attempt, known),
+            Message::Answer(Answer::Share, attempt, record) => self.on_share(attempt, record),
+            Message::Answer(answer, attempt, record) => self.on_answer(answer, attempt, record),
+            Message::Append { from, sequence, facts } => self.on_append(from, sequence, facts),
+            Message::WriteBack { from, key, record } => self.on_write_back(from, key, record),
+            Message::Recall(recall) => self.on_recall(recall),
+            Message::Released(recall) => self.on_released(recall),
+        }
+    }
+
+    /// An attempt that has ended never resumes, so answers to it would be ignored
+    /// for ever. Keeping them would only multiply the states.
+    fn discard_spent_answers(&mut self) {
+        let mut network = std::mem::take(&mut self.network);
+        network.discard(|message| match message {
+            Message::Answer(answer, attempt, _) => {
+                self.follows(answer.attempt_rule()) && !self.is_in_progress(attempt)
+            }
+            _ => false,
+        });
+        self.network = network;
+    }
+}
+
+const STEPS_ON_A_KEY: [fn(Tenure, Key) -> Step; 7] = [
+    Step::HandToNobody,
+    Step::Forget,
+    Step::DropShare,
+    Step::Recall,
+    Step::ClearSharers,
+    Step::WriteTailBack,
+    Step::Retire,
+];
+
+const STEPS_ON_AN_ASK: [fn(Tenure, Attempt) -> Step; 3] =
+    [Step::HandOff, Step::Redirect, Step::Share];
