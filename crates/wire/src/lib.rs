@@ -79,6 +79,16 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     }
 }
 
+/// Adds `message` to `buffer` as one frame.
+pub fn encode<T: Serialize>(message: &T, buffer: &mut Vec<u8>) {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; HEADER_BYTES]);
+    postcard::to_io(message, &mut *buffer).expect("our own messages can be encoded");
+    let bytes = buffer.len() - start - HEADER_BYTES;
+    let header = u32::try_from(bytes).expect("messages are far below 4 GiB").to_le_bytes();
+    buffer[start..start + HEADER_BYTES].copy_from_slice(&header);
+}
+
 /// The sending half of a connection.
 pub struct Writer<W> {
     sink: W,
@@ -93,12 +103,7 @@ impl<W: AsyncWrite + Unpin> Writer<W> {
 
     /// Queues a message for the next [`Writer::flush`].
     pub fn push<T: Serialize>(&mut self, message: &T) {
-        let start = self.buffer.len();
-        self.buffer.extend_from_slice(&[0; HEADER_BYTES]);
-        postcard::to_io(message, &mut self.buffer).expect("our own messages can be encoded");
-        let bytes = self.buffer.len() - start - HEADER_BYTES;
-        let header = u32::try_from(bytes).expect("messages are far below 4 GiB").to_le_bytes();
-        self.buffer[start..start + HEADER_BYTES].copy_from_slice(&header);
+        encode(message, &mut self.buffer);
     }
 
     /// How much is waiting to be flushed.
