@@ -1,0 +1,187 @@
+//! What the client does when workers misbehave, played by hand from the worker's side.
+
+use std::time::Duration;
+
+use leaseflow_client::{Answer, Client, Code, Connection, Error, Operation, Outcome, Problem};
+use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
+use leaseflow_wire::{Reader, Writer};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+
+const LONG: Duration = Duration::from_secs(60);
+/// Nothing listens on this port, and no test can be given it.
+const NOWHERE: &str = "http://127.0.0.1:1";
+
+struct Puppet {
+    listener: TcpListener,
+    url: String,
+}
+
+struct Line {
+    reader: Reader<OwnedReadHalf>,
+    writer: Writer<OwnedWriteHalf>,
+}
+
+impl Puppet {
+    async fn new() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        Self { url: format!("http://{}", listener.local_addr().unwrap()), listener }
+    }
+
+    async fn respond(&self, response: &str) -> TcpStream {
+        let (mut stream, _) = self.listener.accept().await.unwrap();
+        let mut head = Vec::new();
+        while !head.ends_with(b"\r\n\r\n") {
+            head.push(stream.read_u8().await.unwrap());
+        }
+        stream.write_all(response.as_bytes()).await.unwrap();
+        stream
+    }
+
+    async fn accept(&self) -> Line {
+        let response =
+            format!("HTTP/1.1 101 OK\r\nConnection: upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n");
+        let (source, sink) = self.respond(&response).await.into_split();
+        Line { reader: Reader::new(source, FRAME_BYTES_MAX), writer: Writer::new(sink) }
+    }
+
+    /// A client that prefers this worker, and has `others` to fall back on.
+    async fn client(&self, others: &[&str]) -> (Client, Line) {
+        let urls = [&[self.url.as_str()], others].concat();
+        let (client, line) = tokio::join!(Client::connect(urls), self.accept());
+        (client.unwrap(), line)
+    }
+}
+
+impl Line {
+    async fn call(&mut self) -> Call {
+        self.reader.next().await.unwrap()
+    }
+
+    async fn answer(&mut self, call: &Call, answer: Answer) {
+        self.writer.push(&Return { number: call.number, answer });
+        self.writer.flush().await.unwrap();
+    }
+}
+
+fn run(id: Option<&str>) -> Operation {
+    Operation::Run { workflow: "pay".into(), arguments: "{}".into(), id: id.map(String::from) }
+}
+
+fn committed(result: &str) -> Answer {
+    Answer::Decided { outcome: Outcome::Committed { result: result.into() }, replayed: false }
+}
+
+fn problem(code: Code) -> Problem {
+    Problem::new(code, "as the test wants")
+}
+
+#[tokio::test]
+async fn answers_find_their_calls_in_any_order() {
+    let worker = Puppet::new().await;
+    let connection = Connection::new(&worker.url).unwrap();
+    let answers = [connection.call(run(None), LONG), connection.call(run(None), LONG)];
+    drop(connection);
+    let mut line = worker.accept().await;
+    let (first, second) = (line.call().await, line.call().await);
+    line.answer(&second, committed("2")).await;
+    line.answer(&second, committed("repeated")).await;
+    line.answer(&first, committed("1")).await;
+    assert_eq!(futures::future::join_all(answers).await, [committed("1"), committed("2")]);
+    assert!(line.reader.next::<Call>().await.is_err(), "an abandoned connection closes");
+}
+
+#[tokio::test]
+async fn a_lost_call_is_unknown_and_is_not_sent_again() {
+    let worker = Puppet::new().await;
+    let connection = Connection::new(&worker.url).unwrap();
+    let lost = connection.call(run(None), LONG);
+    worker.accept().await.call().await;
+    assert!(matches!(lost.await, Answer::Unknown(Problem { code: Code::Unavailable, .. })));
+    let _next = connection.call(run(Some("next")), LONG);
+    assert_eq!(worker.accept().await.call().await.operation, run(Some("next")));
+}
+
+#[tokio::test]
+async fn an_unsent_call_is_refused_only_without_an_id() {
+    let connection = Connection::new(NOWHERE).unwrap();
+    assert!(matches!(connection.call(run(None), LONG).await, Answer::Refused(_)));
+    assert!(matches!(connection.call(run(Some("a")), LONG).await, Answer::Unknown(_)));
+}
+
+#[tokio::test]
+async fn a_silent_worker_times_calls_out_and_is_dialled_again() {
+    let worker = Puppet::new().await;
+    let (connection, _silent) = tokio::join!(Connection::open(&worker.url), worker.accept());
+    let connection = connection.unwrap();
+    let answer = connection.call(run(None), Duration::from_millis(200)).await;
+    assert!(matches!(answer, Answer::Unknown(Problem { code: Code::Timeout, .. })));
+    assert!(matches!(connection.call(run(None), LONG).await, Answer::Unknown(_)));
+    let _next = connection.call(run(Some("next")), LONG);
+    assert_eq!(worker.accept().await.call().await.operation, run(Some("next")));
+}
+
+#[tokio::test]
+async fn a_retry_goes_to_another_worker_under_the_same_id() {
+    let (first, second) = (Puppet::new().await, Puppet::new().await);
+    let (client, mut line) = first.client(&[NOWHERE, &second.url]).await;
+    // Connecting tried every worker, and left a dead socket in the second's backlog.
+    let second = {
+        let address = second.listener.local_addr().unwrap();
+        drop(second.listener);
+        Puppet { listener: TcpListener::bind(address).await.unwrap(), url: second.url }
+    };
+    let outcome = tokio::spawn(async move { client.with_timeout(LONG).run("pay", "{}").await });
+    let original = line.call().await;
+    drop(line);
+    let mut line = second.accept().await;
+    let retry = line.call().await;
+    assert!(original.operation.id().is_some());
+    assert_eq!(retry.operation, original.operation);
+    line.answer(&retry, committed("7")).await;
+    assert_eq!(outcome.await.unwrap(), Ok(Outcome::Committed { result: "7".into() }));
+}
+
+#[tokio::test]
+async fn without_an_id_only_a_refusal_is_retried() {
+    let (client, mut line) = Puppet::new().await.client(&[]).await;
+    let answer = tokio::spawn(async move { client.submit(run(None)).await });
+    let call = line.call().await;
+    line.answer(&call, Answer::Refused(problem(Code::Overloaded))).await;
+    let call = line.call().await;
+    line.answer(&call, Answer::Unknown(problem(Code::Timeout))).await;
+    assert_eq!(answer.await.unwrap(), Answer::Unknown(problem(Code::Timeout)));
+}
+
+#[tokio::test]
+async fn a_missing_workflow_does_not_disown_an_earlier_copy() {
+    let (client, mut line) = Puppet::new().await.client(&[]).await;
+    let answer = tokio::spawn(async move { client.submit(run(Some("a"))).await });
+    let call = line.call().await;
+    line.answer(&call, Answer::Unknown(problem(Code::Timeout))).await;
+    let call = line.call().await;
+    line.answer(&call, Answer::Refused(problem(Code::UnknownWorkflow))).await;
+    assert!(matches!(answer.await.unwrap(), Answer::Unknown(_)));
+}
+
+#[tokio::test]
+async fn retries_end_at_the_deadline() {
+    let (client, line) = Puppet::new().await.client(&[NOWHERE]).await;
+    drop(line);
+    let result = client.with_timeout(Duration::from_millis(100)).run("pay", "{}").await;
+    assert!(matches!(result, Err(Error::Unknown(_))));
+}
+
+#[tokio::test]
+async fn a_wrong_address_says_what_is_wrong() {
+    let complaint = async |url: &str| Client::connect([url]).await.err().unwrap().to_string();
+    assert!(complaint("localhost:7400").await.contains("such as http://"));
+    assert!(complaint(NOWHERE).await.contains("cannot reach http://127.0.0.1:1"));
+    let stranger = Puppet::new().await;
+    for (status, expected) in [(404, "not a Leaseflow worker"), (426, "same version")] {
+        let response = format!("HTTP/1.1 {status} No\r\nContent-Length: 0\r\n\r\n");
+        let (complaint, _) = tokio::join!(complaint(&stranger.url), stranger.respond(&response));
+        assert!(complaint.contains(expected), "{complaint}");
+    }
+}
