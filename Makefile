@@ -1,0 +1,26 @@
+# Everything is built in one profile and for the whole workspace, so that these
+# targets share one build of RocksDB, which is most of the first build's time.
+CARGO_FLAGS := --release --workspace --locked
+
+export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
+
+.PHONY: build demo test setup
+.NOTPARALLEL:
+
+## Leaves the one program at target/release/leaseflow.
+build: setup
+	cargo build $(CARGO_FLAGS)
+
+## Starts a local cluster, settles rides, checks the books and cleans up.
+demo: build
+	scripts/demo
+
+## Formatting, lints and every test.
+test: setup
+	cargo fmt --all --check
+	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
+	cargo test $(CARGO_FLAGS)
+
+## Installs whichever build tools are missing.
+setup:
+	@scripts/setup

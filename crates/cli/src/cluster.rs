@@ -1,0 +1,103 @@
+//! `leaseflow cluster`: a whole cluster on this machine, one process for each node.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use leaseflow_cluster::{Cluster, Role, Spec};
+
+use crate::process::stop_requested;
+
+const WORKERS_DEFAULT: usize = 4;
+const STORES_DEFAULT: usize = 3;
+const BASE_PORT_DEFAULT: u16 = 7400;
+const DIR_DEFAULT: &str = ".leaseflow/cluster";
+
+#[derive(Debug, clap::Subcommand)]
+pub(crate) enum Command {
+    /// Start whichever nodes are not running, and wait until all are ready.
+    Up(UpArgs),
+    /// Stop every node. Their data stays.
+    Down {
+        /// The cluster's folder.
+        #[arg(long, default_value = DIR_DEFAULT)]
+        dir: PathBuf,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct UpArgs {
+    /// The cluster's folder. If it has a cluster already, that keeps its shape.
+    #[arg(long, default_value = DIR_DEFAULT)]
+    dir: PathBuf,
+    /// How many workers. [default: 4]
+    #[arg(long, value_name = "N")]
+    workers: Option<usize>,
+    /// How many store nodes. [default: 3]
+    #[arg(long, value_name = "N")]
+    stores: Option<usize>,
+    /// The first of two ports for each node, and that of worker-0's URL. [default: 7400]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+    /// A flag for every worker, such as --worker-flag=--cache-mib=64.
+    #[arg(long = "worker-flag", value_name = "FLAG", allow_hyphen_values = true)]
+    worker_flags: Vec<String>,
+    /// A flag for every store node.
+    #[arg(long = "store-flag", value_name = "FLAG", allow_hyphen_values = true)]
+    store_flags: Vec<String>,
+}
+
+pub(crate) async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Up(args) => up(args).await,
+        Command::Down { dir } => {
+            Cluster::open(&dir)?.down()?;
+            eprintln!("stopped the cluster in {}", dir.display());
+            Ok(())
+        }
+    }
+}
+
+async fn up(args: UpArgs) -> Result<()> {
+    if Cluster::exists(&args.dir) && !fits(&args, &Cluster::open(&args.dir)?) {
+        eprintln!(
+            "warning: the cluster in {} keeps its size, ports and flags; for others, pass a new --dir",
+            args.dir.display()
+        );
+    }
+    let spec = Spec {
+        worker_flags: args.worker_flags,
+        store_flags: args.store_flags,
+        detached: true,
+        ..Spec::new(
+            std::env::current_exe()?,
+            &args.dir,
+            args.workers.unwrap_or(WORKERS_DEFAULT),
+            args.stores.unwrap_or(STORES_DEFAULT),
+            args.base_port.unwrap_or(BASE_PORT_DEFAULT),
+        )
+    };
+    let stop = stop_requested()?;
+    let cluster = tokio::select! {
+        cluster = Cluster::up(&spec) => cluster?,
+        () = stop => bail!("interrupted; the nodes that this command started are stopped"),
+    };
+    for node in cluster.nodes() {
+        println!("{:<12} {}", node.name, node.url);
+    }
+    let dir = args.dir.display();
+    eprintln!("The cluster is ready. Its logs are in {dir}/logs.");
+    eprintln!("Stop it with: leaseflow cluster down --dir {dir}");
+    Ok(())
+}
+
+/// Whether `cluster` is as every flag that was given asks.
+fn fits(args: &UpArgs, cluster: &Cluster) -> bool {
+    let has_count = |role, count| cluster.with_role(role).count() == count;
+    let has_flags = |role, flags| cluster.with_role(role).all(|node| node.command.ends_with(flags));
+    let base_port = cluster.nodes().first().map(|node| node.http_address.port());
+    args.workers.is_none_or(|count| has_count(Role::Worker, count))
+        && args.stores.is_none_or(|count| has_count(Role::Store, count))
+        && args.base_port.is_none_or(|port| base_port == Some(port))
+        && has_flags(Role::Worker, &args.worker_flags)
+        && has_flags(Role::Store, &args.store_flags)
+}

@@ -1,0 +1,57 @@
+//! What holds for the whole process, whichever command it runs.
+
+use std::io::{self, IsTerminal};
+use std::{panic, process};
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+const LOG_VARIABLE: &str = "LEASEFLOW_LOG";
+
+/// A panic is a broken invariant. Going on without the thread that met it could
+/// give a wrong answer, whereas the cluster is built to survive a crash.
+pub(crate) fn abort_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        process::abort();
+    }));
+}
+
+/// Sends logs to standard error. `LEASEFLOW_LOG` overrides `default_filter`.
+pub(crate) fn start_logging(default_filter: &str) -> Result<()> {
+    let filter = std::env::var(LOG_VARIABLE).unwrap_or_else(|_| default_filter.to_owned());
+    let filter = EnvFilter::try_new(filter).with_context(|| {
+        format!("{LOG_VARIABLE} is malformed; try `debug` or `info,leaseflow_store=debug`")
+    })?;
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        // A log on a full disk or a closed pipe must not stop the node.
+        .log_internal_errors(false)
+        .init();
+    Ok(())
+}
+
+/// The usual soft limit of 1,024 files is too few for a node's connections.
+pub(crate) fn raise_open_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// Catches Ctrl-C and SIGTERM from now on. The future ends at the first of them.
+pub(crate) fn stop_requested() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,33 @@
+//! The flags that every client command shares.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use leaseflow_client::Client;
+
+/// Which cluster to talk to.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Remote {
+    /// A worker's URL. With several, separated by commas, any one that answers will do.
+    #[arg(
+        long = "url",
+        value_name = "URL",
+        env = "LEASEFLOW_URL",
+        value_delimiter = ',',
+        default_value = "http://127.0.0.1:7400"
+    )]
+    pub(crate) urls: Vec<String>,
+    /// How long to wait for each answer, retries included.
+    #[arg(long, value_name = "MS", default_value_t = 30_000)]
+    timeout_ms: u64,
+}
+
+impl Remote {
+    pub(crate) fn timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms)
+    }
+
+    pub(crate) async fn connect(&self) -> Result<Client> {
+        Ok(Client::connect(&self.urls).await?.with_timeout(self.timeout()))
+    }
+}

@@ -1,0 +1,75 @@
+//! `leaseflow run`: one workflow, at most once.
+//!
+//! It always runs under an id, so that an unknown outcome can be asked for again.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail};
+use leaseflow_client::{Error, Outcome, new_id};
+use serde::Serialize;
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
+
+use crate::remote::Remote;
+
+const EXIT_ABORTED: u8 = 3;
+const EXIT_UNKNOWN: u8 = 4;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// The name that the workflow is exported under.
+    name: String,
+    /// Its arguments.
+    #[arg(value_name = "JSON", default_value = "{}", allow_negative_numbers = true)]
+    arguments: String,
+    /// Run at most once for this id. A repeat prints the first outcome.
+    #[arg(long)]
+    id: Option<String>,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+/// An outcome as HTTP spells it.
+#[derive(Serialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+enum Printed<'a> {
+    Committed { result: &'a RawValue },
+    Aborted { code: &'a str, message: &'a str },
+}
+
+pub(crate) async fn run(args: Args) -> Result<ExitCode> {
+    serde_json::from_str::<IgnoredAny>(&args.arguments)
+        .context(r#"the arguments are not JSON, such as '{"cents": 5}'"#)?;
+    let id = args.id.unwrap_or_else(new_id);
+    let client = args.remote.connect().await?;
+    let outcome = match client.run_with_id(&args.name, args.arguments, &id).await {
+        Ok(outcome) => outcome,
+        Err(Error::Unknown(problem)) => {
+            eprintln!("error: {}", problem.message);
+            eprintln!("It may have taken effect, or may yet. To find out, repeat with --id {id}");
+            return Ok(ExitCode::from(EXIT_UNKNOWN));
+        }
+        Err(ref error @ Error::IdReused { ref original }) => {
+            bail!("id_reused: {error}. The first outcome was {}", to_json(original)?)
+        }
+        Err(error) => return Err(error.into()),
+    };
+    writeln!(io::stdout(), "{}", to_json(&outcome)?)?;
+    Ok(match outcome {
+        Outcome::Committed { .. } => ExitCode::SUCCESS,
+        Outcome::Aborted { code, message } => {
+            eprintln!("error: {} aborted with no effects: {code}: {message}", args.name);
+            ExitCode::from(EXIT_ABORTED)
+        }
+    })
+}
+
+fn to_json(outcome: &Outcome) -> Result<String> {
+    Ok(serde_json::to_string(&match outcome {
+        Outcome::Committed { result } => {
+            Printed::Committed { result: serde_json::from_slice(result)? }
+        }
+        Outcome::Aborted { code, message } => Printed::Aborted { code, message },
+    })?)
+}
