@@ -27,7 +27,14 @@ pub(crate) struct Pipeline {
     /// Messages that wait for an entry to be durable.
     held_back: Vec<(Sequence, Message)>,
     /// Facts that no acknowledged write-back covers yet.
-    unwritten: Vec<(Sequence, Key, Stamp)>,
+    unwritten: Vec<Unwritten>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Unwritten {
+    sequence: Sequence,
+    key: Key,
+    stamp: Stamp,
 }
 
 impl Pipeline {
@@ -36,12 +43,16 @@ impl Pipeline {
     }
 
     pub(crate) fn has_written_back(&self, key: Key) -> bool {
-        self.unwritten.iter().all(|&(_, unwritten, _)| unwritten != key)
+        self.newest_unwritten(key).is_none()
+    }
+
+    fn newest_unwritten(&self, key: Key) -> Option<Sequence> {
+        self.unwritten.iter().rfind(|fact| fact.key == key).map(|fact| fact.sequence)
     }
 
     /// A fact is a key's whole state, so it covers all those before it.
     pub(crate) fn on_written_back(&mut self, key: Key, stamp: Stamp) {
-        self.unwritten.retain(|&(_, other, its_stamp)| other != key || its_stamp > stamp);
+        self.unwritten.retain(|fact| fact.key != key || fact.stamp > stamp);
     }
 }
 
@@ -112,23 +123,30 @@ impl World {
         self.pipelines[from].appended += 1;
         let sequence = self.pipelines[from].appended;
         self.network.send(Message::Append { from, sequence, facts });
-        tell!(self, "It sends that to its journal as entry {sequence}.");
+        tell!(self, "It appends entry {sequence}.");
         for key in KEYS {
             let Some(record) = facts[key] else { continue };
-            self.pipelines[from].unwritten.push((sequence, key, record.stamp));
+            self.pipelines[from].unwritten.push(Unwritten { sequence, key, stamp: record.stamp });
             let write_back = Message::WriteBack { from, key, record };
-            self.send_once_durable(from, write_back, Rule::WriteBackAfterDurable);
+            self.send_once_durable(from, key, write_back, Rule::WriteBackAfterDurable);
         }
         sequence
     }
 
-    /// Holds `message` back until all that was appended so far is durable, as `rule` demands.
-    pub(crate) fn send_once_durable(&mut self, from: Tenure, message: Message, rule: Rule) {
-        let Pipeline { appended, durable, .. } = self.pipelines[from];
-        if durable < appended && self.follows(rule) {
-            self.pipelines[from].held_back.push((appended, message));
-        } else {
-            self.network.send(message);
+    /// Holds `message` back until the newest fact about `key` is durable, as `rule` demands.
+    pub(crate) fn send_once_durable(
+        &mut self,
+        from: Tenure,
+        key: Key,
+        message: Message,
+        rule: Rule,
+    ) {
+        let pipeline = &self.pipelines[from];
+        match pipeline.newest_unwritten(key) {
+            Some(sequence) if sequence > pipeline.durable && self.follows(rule) => {
+                self.pipelines[from].held_back.push((sequence, message));
+            }
+            _ => self.network.send(message),
         }
     }
 
@@ -154,7 +172,7 @@ impl World {
     pub(crate) fn trim(&mut self, tenure: Tenure) -> Option<()> {
         let pipeline = &self.pipelines[tenure];
         let through = match pipeline.unwritten.first() {
-            Some(&(sequence, ..)) if self.follows(Rule::TrimAfterWriteBack) => sequence - 1,
+            Some(oldest) if self.follows(Rule::TrimAfterWriteBack) => oldest.sequence - 1,
             _ => pipeline.durable,
         };
         let tail = &mut self.journals[tenure].tail;

@@ -133,7 +133,7 @@ impl World {
         tell!(self, "{holder} hands {key} to {taker}, for {taker}'s attempt {number}.");
         self.append_fact(holder, key, record);
         let grant = Message::Answer(Answer::Grant, ask, record);
-        self.send_once_durable(holder, grant, Rule::GrantAfterDurable);
+        self.send_once_durable(holder, key, grant, Rule::GrantAfterDurable);
         Some(())
     }
 
@@ -162,9 +162,9 @@ impl World {
         let Lease { record, role, .. } = self.leases[tenure][ask.key];
         require(role != Role::Holder && record != Record::default())?;
         spend(&mut self.left.hints)?;
-        tell!(self, "{tenure} redirects {}, since {} has moved.", ask.tenure, ask.key);
+        tell!(self, "{tenure} tells {} that {} has moved.", ask.tenure, ask.key);
         let moved = Message::Answer(Answer::Moved, ask, record);
-        self.send_once_durable(tenure, moved, Rule::MovedAfterDurable);
+        self.send_once_durable(tenure, ask.key, moved, Rule::MovedAfterDurable);
         Some(())
     }
 

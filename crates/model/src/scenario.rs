@@ -101,6 +101,13 @@ impl Scenario {
         },
     };
 
+    /// A key passes down a chain, and any link of it is recovered.
+    pub const THREE_TENURES: Self = Self {
+        tenures: 3,
+        keys: 1,
+        budget: Budget { attempts: 3, writes: 1, reads: 1, handoffs: 2, recoveries: 1, ..NOTHING },
+    };
+
     /// Askers hear where a key went, and pass that on to the store.
     pub const REDIRECTS: Self = Self {
         tenures: 2,
@@ -132,11 +139,49 @@ impl Scenario {
         },
     };
 
+    /// A key is removed while grants and redirections for it are still about.
+    pub const REMOVAL_HANDOFFS: Self = Self {
+        tenures: 2,
+        keys: 1,
+        budget: Budget {
+            attempts: 3,
+            writes: 1,
+            deletes: 1,
+            handoffs: 1,
+            releases: 1,
+            hints: 1,
+            evictions: 1,
+            ..NOTHING
+        },
+    };
+
+    /// A recovered tail has facts about a key that has since been removed.
+    pub const REMOVAL_RECOVERY: Self = Self {
+        tenures: 2,
+        keys: 1,
+        budget: Budget {
+            attempts: 3,
+            writes: 1,
+            deletes: 1,
+            handoffs: 1,
+            releases: 1,
+            recoveries: 1,
+            ..NOTHING
+        },
+    };
+
     /// Transactions span two shards, which recovery reaches at different times.
     pub const TWO_KEYS: Self = Self {
         tenures: 2,
         keys: 2,
         budget: Budget { attempts: 3, writes: 1, reads: 1, recoveries: 1, ..NOTHING },
+    };
+
+    /// Two keys are gathered from different holders.
+    pub const TWO_KEYS_HANDOFFS: Self = Self {
+        tenures: 2,
+        keys: 2,
+        budget: Budget { attempts: 4, writes: 1, reads: 1, handoffs: 1, ..NOTHING },
     };
 
     /// Shares and recalls overtake one another.
@@ -177,15 +222,27 @@ impl Scenario {
         },
     };
 
+    /// One transaction reads a shared key and writes a held one.
+    pub const SHARE_TWO_KEYS: Self = Self {
+        tenures: 2,
+        keys: 2,
+        budget: Budget { attempts: 3, writes: 2, reads: 1, shares: 1, recalls: 1, ..NOTHING },
+    };
+
     /// Every scenario that the tests explore, by name.
-    pub const ALL: [(&str, Self); 8] = [
+    pub const ALL: [(&str, Self); 13] = [
         ("recovery", Self::RECOVERY),
         ("handoffs", Self::HANDOFFS),
+        ("three tenures", Self::THREE_TENURES),
         ("redirects", Self::REDIRECTS),
         ("removal", Self::REMOVAL),
+        ("removal handoffs", Self::REMOVAL_HANDOFFS),
+        ("removal recovery", Self::REMOVAL_RECOVERY),
         ("two keys", Self::TWO_KEYS),
+        ("two keys handoffs", Self::TWO_KEYS_HANDOFFS),
         ("recalls", Self::RECALLS),
         ("share handoffs", Self::SHARE_HANDOFFS),
         ("share recovery", Self::SHARE_RECOVERY),
+        ("share two keys", Self::SHARE_TWO_KEYS),
     ];
 }

@@ -35,7 +35,7 @@ impl World {
         tell!(self, "{holder} shares {key} with {sharer}, for {sharer}'s attempt {number}.");
         self.append_fact(holder, key, record);
         let share = Message::Answer(Answer::Share, ask, record);
-        self.send_once_durable(holder, share, Rule::ShareAfterDurable);
+        self.send_once_durable(holder, key, share, Rule::ShareAfterDurable);
         Some(())
     }
 

@@ -27,3 +27,17 @@ fn every_rule_is_needed() {
         println!("Without {rule:?}:\n{counterexample}\n");
     }
 }
+
+#[test]
+fn a_counterexample_is_a_shortest_one_told_in_words() {
+    let verdict = explore(&Scenario::RECOVERY, Some(Rule::AnswerAfterAppend));
+    let expected = "  \
+  1. A begins attempt 1 to get x.
+  2. A's claim of x for attempt 1 reaches the store. The reply is [nothing, stamp 1.0, held by A].
+  3. A adopts x = [nothing, stamp 1.0, held by A] from the store's reply for attempt 1.
+  4. Recovery seals A's journal.
+  5. A runs a transaction that changes x from nothing to 1. It appends entry 1.
+  6. A runs a transaction that reads x as 1.
+Wrong: A committed a transaction that read x as 1, but the commits that ran before it left nothing.";
+    assert_eq!(verdict.counterexample.map(|story| story.to_string()).as_deref(), Some(expected));
+}
