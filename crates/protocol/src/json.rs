@@ -6,6 +6,8 @@ use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess};
 use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use crate::Value;
+
 /// A digest of a workflow's name and arguments. Spacing, the order of an
 /// object's members and the spelling of numbers and strings do not change it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +20,14 @@ impl Fingerprint {
         let arguments = Digest.deserialize(&mut parser)?;
         parser.end()?;
         Ok(Self(pair(digest(b's', workflow.as_bytes()), arguments).to_le_bytes()))
+    }
+
+    /// A digest of a batch of names and values, byte for byte.
+    pub fn of_pairs(pairs: &[(String, Value)]) -> Self {
+        let digests = pairs
+            .iter()
+            .map(|(name, value)| pair(digest(b's', name.as_bytes()), digest(b'v', value)));
+        Self(digests.fold(0, pair).to_le_bytes())
     }
 }
 

@@ -53,7 +53,7 @@ impl Record {
     /// Moves the lease to `holder`, or to nobody, under the next token.
     pub fn pass_to(&mut self, holder: Option<Tenure>) {
         self.holder = holder;
-        self.token.0 += 1;
+        self.token.0 = self.token.0.saturating_add(1);
     }
 
     /// Whether the record says nothing that its absence would not.

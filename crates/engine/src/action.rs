@@ -1,0 +1,51 @@
+//! What the engine asks its shell to do.
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::request::Answer;
+use leaseflow_protocol::store::Request;
+
+use crate::cache::Slot;
+use crate::journal::Append;
+use crate::message::Attempt;
+use crate::{Envelope, Errand, Part};
+
+/// The shell's name for a client's request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// One thing for the shell to do.
+#[derive(Debug)]
+pub enum Action {
+    /// Answer a client. Every request is answered exactly once.
+    Answer(Ticket, Answer),
+    /// Call the store, and give [`Engine::handle_store`](crate::Engine::handle_store)
+    /// the reply or the failure. One of the two must come.
+    Store(Call, Request),
+    /// Send a message to another worker. It may be lost, repeated or overtaken.
+    Send(Envelope),
+    /// Run [`Part::execute`], and give the result to
+    /// [`Engine::handle_executed`](crate::Engine::handle_executed).
+    Execute(Part),
+}
+
+/// Reminds the engine why it called the store.
+#[derive(Clone, Debug)]
+pub struct Call(pub(crate) Purpose);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Purpose {
+    Begin {
+        nonce: u64,
+    },
+    Renew,
+    Recover(Tenure, Errand),
+    /// Made under this tenure of our own, and meaningless to any later one.
+    Own(Tenure, OwnPurpose),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum OwnPurpose {
+    Append(Append),
+    Claim(Vec<(Slot, Attempt)>),
+    WriteBack(Errand),
+}

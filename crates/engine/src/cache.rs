@@ -1,0 +1,240 @@
+//! The keys that a tenure holds, shares, wants or has lately given away.
+//!
+//! An entry's record is the last that this tenure adopted or journaled. It
+//! names this tenure exactly when the key is held. Deciding what may be
+//! forgotten is left to the caller.
+
+use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
+
+use hashbrown::HashTable;
+use leaseflow_protocol::store::Sequence;
+use leaseflow_protocol::{Key, Record, Tenure};
+use slab::Slab;
+
+use crate::job::JobId;
+use crate::life::{Acquisition, QueuedAsk, Recall};
+use crate::placement::Heat;
+
+/// What a key costs beyond its name and value: the entry, its place in the
+/// index, and the headers of two allocations.
+const OVERHEAD_BYTES: usize = size_of::<Cached>() + 8 + 2 * 16;
+
+/// An entry's place. It is stable while the entry has any [`Activity`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Slot(u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lease {
+    None,
+    /// The record's holder will recall it before writing.
+    Shared,
+    Held,
+}
+
+#[derive(Debug)]
+pub(crate) struct Cached {
+    pub key: Key,
+    record: Record,
+    lease: Lease,
+    /// The last journal entry with a fact about this key.
+    pub journaled_at: Sequence,
+    pub heat: Heat,
+    /// Passes of the clock hand that it survives without another use.
+    pub credit: u8,
+    activity: Option<Box<Activity>>,
+}
+
+/// What is going on around a key. Most keys, most of the time, have none.
+#[derive(Debug, Default)]
+pub(crate) struct Activity {
+    /// The jobs that need the key, in the order that they came.
+    pub users: VecDeque<User>,
+    /// Other workers' asks, oldest workflow first.
+    pub asks: Vec<QueuedAsk>,
+    pub acquisition: Option<Acquisition>,
+    pub recall: Option<Recall>,
+    /// An executor may be writing it.
+    pub running: bool,
+    /// It is on the list of keys to tend.
+    pub stirred: bool,
+    /// When a timer will next stir it.
+    pub wake_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct User {
+    pub job: JobId,
+    pub exclusive: bool,
+    /// The job's round of gathering does not end until the key has come.
+    pub awaiting: bool,
+}
+
+impl Cached {
+    pub(crate) fn record(&self) -> &Record {
+        &self.record
+    }
+
+    pub(crate) fn lease(&self) -> Lease {
+        self.lease
+    }
+
+    pub(crate) fn is_writable(&self) -> bool {
+        self.lease == Lease::Held && self.record.sharers.is_empty()
+    }
+
+    pub(crate) fn is_usable(&self, exclusive: bool) -> bool {
+        if exclusive { self.is_writable() } else { self.lease != Lease::None }
+    }
+
+    pub(crate) fn activity(&self) -> Option<&Activity> {
+        self.activity.as_deref()
+    }
+
+    pub(crate) fn activity_mut(&mut self) -> &mut Activity {
+        self.activity.get_or_insert_default()
+    }
+
+    /// Drops the activity if nothing is going on, and says whether that is so.
+    pub(crate) fn settle(&mut self) -> bool {
+        self.activity.take_if(|activity| {
+            activity.users.is_empty()
+                && activity.asks.is_empty()
+                && activity.acquisition.is_none()
+                && activity.recall.is_none()
+                && !activity.running
+                && !activity.stirred
+        });
+        self.activity.is_none()
+    }
+
+    fn resident_bytes(&self) -> usize {
+        if self.lease == Lease::None {
+            return 0;
+        }
+        let value_bytes = self.record.value.as_ref().map_or(0, |value| value.len());
+        OVERHEAD_BYTES + self.key.encoded().len() + value_bytes
+    }
+}
+
+/// The index is split so that growing it never stalls the engine for long.
+const INDEX_PARTS: usize = 256;
+
+pub(crate) struct Cache {
+    tenure: Tenure,
+    entries: Slab<Cached>,
+    index: Vec<HashTable<Slot>>,
+    resident_bytes: usize,
+    hand: usize,
+}
+
+impl Cache {
+    pub(crate) fn new(tenure: Tenure) -> Self {
+        let index = vec![HashTable::new(); INDEX_PARTS];
+        Self { tenure, entries: Slab::new(), index, resident_bytes: 0, hand: 0 }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// What the held and shared keys take. The others are bounded by the
+    /// number of jobs and the length of the journal.
+    pub(crate) fn resident_bytes(&self) -> usize {
+        self.resident_bytes
+    }
+
+    pub(crate) fn get(&self, slot: Slot) -> Option<&Cached> {
+        self.entries.get(slot.0 as usize)
+    }
+
+    pub(crate) fn find(&self, key: &Key) -> Option<Slot> {
+        let table = &self.index[index_part(key)];
+        table.find(key.stable_hash(), |slot| self[*slot].key == *key).copied()
+    }
+
+    pub(crate) fn find_or_insert(&mut self, key: &Key, now_ms: u64) -> Slot {
+        if let Some(slot) = self.find(key) {
+            return slot;
+        }
+        let place = self.entries.insert(Cached {
+            key: key.clone(),
+            record: Record::default(),
+            lease: Lease::None,
+            journaled_at: Sequence::default(),
+            heat: Heat::new(0.0, now_ms),
+            credit: 0,
+            activity: None,
+        });
+        let slot = Slot(u32::try_from(place).expect("memory runs out before slots do"));
+        let rehash = |slot: &Slot| self.entries[slot.0 as usize].key.stable_hash();
+        self.index[index_part(key)].insert_unique(key.stable_hash(), slot, rehash);
+        slot
+    }
+
+    pub(crate) fn remove(&mut self, slot: Slot) {
+        let entry = self.entries.remove(slot.0 as usize);
+        assert_eq!(entry.lease, Lease::None, "a lease is given up before it is forgotten");
+        let table = &mut self.index[index_part(&entry.key)];
+        let indexed = table.find_entry(entry.key.stable_hash(), |other| *other == slot);
+        indexed.expect("every entry is indexed").remove();
+    }
+
+    /// Changes a record. The key is held afterwards if the record names us.
+    pub(crate) fn update(&mut self, slot: Slot, change: impl FnOnce(&mut Record)) {
+        let tenure = self.tenure;
+        self.account(slot, |entry| {
+            change(&mut entry.record);
+            entry.lease =
+                if entry.record.holder == Some(tenure) { Lease::Held } else { Lease::None };
+        });
+    }
+
+    /// Starts reading a key that another tenure holds.
+    pub(crate) fn share(&mut self, slot: Slot, record: Record) {
+        self.account(slot, |entry| (entry.record, entry.lease) = (record, Lease::Shared));
+    }
+
+    pub(crate) fn drop_share(&mut self, slot: Slot) {
+        if self[slot].lease == Lease::Shared {
+            self.account(slot, |entry| entry.lease = Lease::None);
+        }
+    }
+
+    fn account(&mut self, slot: Slot, change: impl FnOnce(&mut Cached)) {
+        let entry = &mut self.entries[slot.0 as usize];
+        self.resident_bytes -= entry.resident_bytes();
+        change(entry);
+        self.resident_bytes += entry.resident_bytes();
+    }
+
+    /// How many steps take the clock hand all the way round.
+    pub(crate) fn circumference(&self) -> usize {
+        self.entries.capacity()
+    }
+
+    /// Moves the clock hand one step, and gives the lease there if nobody is using it.
+    pub(crate) fn advance_hand(&mut self) -> Option<Slot> {
+        self.hand = (self.hand + 1) % self.circumference().max(1);
+        let entry = self.entries.get(self.hand)?;
+        (entry.lease != Lease::None && entry.activity.is_none()).then_some(Slot(self.hand as u32))
+    }
+}
+
+fn index_part(key: &Key) -> usize {
+    (key.stable_hash() >> 32) as usize % INDEX_PARTS
+}
+
+impl Index<Slot> for Cache {
+    type Output = Cached;
+
+    fn index(&self, slot: Slot) -> &Cached {
+        &self.entries[slot.0 as usize]
+    }
+}
+
+impl IndexMut<Slot> for Cache {
+    fn index_mut(&mut self, slot: Slot) -> &mut Cached {
+        &mut self.entries[slot.0 as usize]
+    }
+}

@@ -1,0 +1,212 @@
+//! The engine's face: one worker, across all of its tenures.
+
+use std::sync::Arc;
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::request::Code;
+use leaseflow_protocol::roster::{DeploymentId, View};
+use leaseflow_protocol::store::{Layout, Reply, Request, Unavailable};
+
+use crate::action::Purpose;
+use crate::life::Life;
+use crate::membership::{Membership, Recoveries};
+use crate::{
+    Action, Call, Config, Counter, Envelope, Executed, Gauges, HotKey, Stats, Submission, Ticket,
+};
+
+/// Timers are looked at this often, so this is also how late one can be.
+pub(crate) const TICK_MS: u64 = 10;
+
+/// One worker.
+///
+/// Hand it any number of events, then call [`Engine::poll_actions`] once: all
+/// that came in between is batched. Times are milliseconds from any origin.
+pub struct Engine {
+    config: Config,
+    layout: Layout,
+    now_ms: u64,
+    membership: Membership,
+    recoveries: Recoveries,
+    life: Option<Life>,
+    actions: Vec<Action>,
+    /// All but the current life's.
+    stats: Stats,
+}
+
+impl Engine {
+    /// A worker with no tenure yet. `seed` must differ each time that it starts.
+    pub fn new(config: Config, layout: Layout, seed: u64) -> Self {
+        Self {
+            config,
+            layout,
+            now_ms: 0,
+            membership: Membership::new(seed),
+            recoveries: Recoveries::default(),
+            life: None,
+            actions: Vec::new(),
+            stats: Stats::default(),
+        }
+    }
+
+    /// Moves time on, never back, and gives the current life.
+    fn life_at(&mut self, now_ms: u64) -> Option<&mut Life> {
+        self.now_ms = self.now_ms.max(now_ms);
+        let life = self.life.as_mut()?;
+        life.set_time(self.now_ms);
+        Some(life)
+    }
+
+    /// A client's request has arrived.
+    pub fn handle_request(&mut self, now_ms: u64, ticket: Ticket, submission: Submission) {
+        self.stats.count(Counter::Requests);
+        if let Some(life) = self.life_at(now_ms).filter(|life| life.is_serving()) {
+            life.handle_request(ticket, submission);
+        } else {
+            let message = "this worker is not in touch with the cluster; try another";
+            self.actions
+                .push(Action::Answer(ticket, submission.not_run(Code::Unavailable, message)));
+        }
+    }
+
+    /// Another worker's message has arrived.
+    pub fn handle_peer(&mut self, now_ms: u64, envelope: Envelope) {
+        let Envelope { from, to, message } = envelope;
+        if let Some(life) = self.life_at(now_ms).filter(|life| life.tenure() == to && from != to) {
+            life.handle_peer(from, message);
+        }
+    }
+
+    /// A connection to `tenure`'s address was refused, so its process is probably dead.
+    pub fn handle_peer_gone(&mut self, now_ms: u64, tenure: Tenure) {
+        if let Some(life) = self.life_at(now_ms) {
+            life.handle_peer_gone(tenure);
+        }
+    }
+
+    /// A [`Part`](crate::Part) has run.
+    pub fn handle_executed(&mut self, now_ms: u64, executed: Executed) {
+        let Executed(part) = executed;
+        if let Some(life) = self.life_at(now_ms).filter(|life| life.tenure() == part.tenure) {
+            life.commit(part);
+        }
+    }
+
+    /// From now on, the shell runs this deployment's code.
+    pub fn handle_deployed(&mut self, deployment: DeploymentId) {
+        self.membership.serving = deployment;
+        self.membership.hurry();
+    }
+
+    /// A call to the store is over.
+    pub fn handle_store(&mut self, now_ms: u64, call: Call, reply: Result<Reply, Unavailable>) {
+        self.life_at(now_ms);
+        match (call.0, reply) {
+            (Purpose::Own(tenure, purpose), reply) => {
+                if let Some(life) = self.life.as_mut().filter(|life| life.tenure() == tenure) {
+                    life.handle_store(purpose, reply);
+                }
+            }
+            (Purpose::Recover(tenure, errand), reply) => {
+                if self.recoveries.handle_store(self.now_ms, tenure, errand, reply) {
+                    self.stats.count(Counter::Recoveries);
+                    self.membership.hurry();
+                }
+            }
+            (Purpose::Begin { nonce }, Ok(Reply::Begun(tenure, view))) => {
+                self.membership.learn(view);
+                if self.life.is_none() && nonce == self.membership.nonce {
+                    self.begin(tenure);
+                }
+                self.spread_view();
+            }
+            (Purpose::Renew, Ok(Reply::View(view))) => {
+                if self.membership.learn(view) {
+                    self.spread_view();
+                }
+            }
+            (Purpose::Begin { .. } | Purpose::Renew, _) => {}
+        }
+        self.end_if_fenced();
+    }
+
+    /// A new tenure starts with no cache and no attempts (rule 12).
+    fn begin(&mut self, tenure: Tenure) {
+        let is_rejoining = self.stats.get(Counter::TenuresBegun) > 0;
+        self.stats.count(Counter::TenuresBegun);
+        let (config, layout) = (self.config.clone(), self.layout.clone());
+        self.life = Some(Life::new(tenure, config, layout, self.now_ms, is_rejoining));
+    }
+
+    fn spread_view(&mut self) {
+        let view = &self.membership.view;
+        self.recoveries.handle_view(self.now_ms, view, self.tenure(), &self.layout);
+        if let Some(life) = &mut self.life {
+            life.handle_view(Arc::clone(view));
+        }
+    }
+
+    fn end_if_fenced(&mut self) {
+        if let Some(life) = self.life.take_if(|life| life.is_fenced()) {
+            self.stats.count(Counter::TenuresEnded);
+            self.stats.merge(&life.end(&mut self.actions));
+            self.membership.start_over();
+        }
+    }
+
+    /// Acts on all that has been handled, and on the time. Perform the actions in order.
+    pub fn poll_actions(&mut self, now_ms: u64) -> impl Iterator<Item = Action> {
+        self.life_at(now_ms);
+        if let Some(life) = &mut self.life {
+            life.poll(&mut self.actions);
+        }
+        if let Some((purpose, request)) =
+            self.membership.poll(self.now_ms, &self.config, self.life.as_ref())
+        {
+            self.actions.push(Action::Store(Call(purpose), Request::Meta(request)));
+        }
+        self.recoveries.poll(self.now_ms, &mut self.actions);
+        let calls = self.actions.iter().filter(|action| matches!(action, Action::Store(..)));
+        self.stats.add(Counter::StoreCalls, calls.count());
+        self.actions.drain(..)
+    }
+
+    /// When to call [`Engine::poll_actions`] again, if nothing happens before.
+    pub fn poll_timeout(&self) -> u64 {
+        (self.now_ms / TICK_MS + 1) * TICK_MS
+    }
+
+    /// The roster, as last heard. It has every tenure that a message is sent to.
+    pub fn view(&self) -> &Arc<View> {
+        &self.membership.view
+    }
+
+    /// The current tenure, if there is one.
+    pub fn tenure(&self) -> Option<Tenure> {
+        self.life.as_ref().map(Life::tenure)
+    }
+
+    /// Whether requests are taken.
+    pub fn is_ready(&self) -> bool {
+        self.life.as_ref().is_some_and(|life| life.is_serving() && !life.is_stalled())
+    }
+
+    /// What has happened since the engine was made.
+    pub fn stats(&self) -> Stats {
+        let mut stats = self.stats.clone();
+        self.life.iter().for_each(|life| stats.merge(life.stats()));
+        stats
+    }
+
+    /// How full it is.
+    pub fn gauges(&self) -> Gauges {
+        self.life.as_ref().map(Life::gauges).unwrap_or_default()
+    }
+
+    /// The hottest keys whose home is here, hottest first.
+    pub fn hot_keys(&self, count_max: usize) -> Vec<HotKey> {
+        let mut keys: Vec<_> = self.life.iter().flat_map(Life::hot_keys).collect();
+        keys.sort_by(|one, other| other.uses_per_second.total_cmp(&one.uses_per_second));
+        keys.truncate(count_max);
+        keys
+    }
+}

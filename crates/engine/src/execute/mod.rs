@@ -1,0 +1,166 @@
+//! Running one part of a batch, on whichever thread the shell likes.
+//!
+//! A part carries copies of its keys' values, so it shares nothing with the
+//! engine. Its workflows run in order, each on the results of the last.
+//!
+//! An id is a key like any other, whose value is the outcome. So an outcome is
+//! written in the same transaction as the effects, and exactly-once needs no
+//! mechanism of its own.
+
+mod transaction;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
+use leaseflow_protocol::{Fingerprint, Key, Space, Tenure, Value};
+use serde::{Deserialize, Serialize};
+
+use self::transaction::Transaction;
+use crate::Submission;
+use crate::cache::Slot;
+use crate::job::{JobId, Want};
+use crate::submission::Priority;
+
+/// Workflows that one executor runs back to back.
+#[derive(Debug)]
+pub struct Part {
+    pub(crate) tenure: Tenure,
+    pub(crate) runs: Vec<Run>,
+    pub(crate) cells: Vec<Cell>,
+    /// Indexes into `cells`. Each run owns a range of them.
+    pub(crate) cell_indexes: Vec<usize>,
+    /// No run starts once this much has been written.
+    pub(crate) written_bytes_max: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Run {
+    pub job: JobId,
+    pub submission: Arc<Submission>,
+    pub cells: Range<usize>,
+    /// If it misses, the runs after it would only change its keys again.
+    pub reserves: bool,
+    pub end: RunEnd,
+}
+
+#[derive(Debug)]
+pub(crate) enum RunEnd {
+    NotStarted,
+    Answered(Answer),
+    /// It needs more than it was given, and had no effects. These are all that it touched.
+    Missed(Vec<Want>),
+}
+
+/// One key, for the length of one part.
+#[derive(Debug)]
+pub(crate) struct Cell {
+    pub slot: Slot,
+    pub key: Key,
+    pub value: Option<Value>,
+    pub writable: bool,
+    pub writes: u32,
+}
+
+/// A [`Part`] that has run.
+#[derive(Debug)]
+pub struct Executed(pub(crate) Part);
+
+impl Part {
+    /// Runs the workflows. This takes as long as they do.
+    pub fn execute(mut self, runner: &mut dyn Runner) -> Executed {
+        let mut written_bytes = 0;
+        for run in &mut self.runs {
+            let indexes = &self.cell_indexes[run.cells.clone()];
+            let mut transaction = Transaction::new(&mut self.cells, indexes);
+            let answer = perform(&run.submission, &mut transaction, runner);
+            run.end = match answer {
+                Ok(answer) if !transaction.has_missed() => {
+                    written_bytes += transaction.commit();
+                    RunEnd::Answered(answer)
+                }
+                _ => RunEnd::Missed(transaction.into_wants()),
+            };
+            let must_wait = run.reserves && matches!(run.end, RunEnd::Missed(_));
+            if must_wait || written_bytes >= self.written_bytes_max {
+                break;
+            }
+        }
+        Executed(self)
+    }
+}
+
+/// The value of an id's key.
+#[derive(Serialize, Deserialize)]
+struct Decision {
+    /// `None` if the id was cancelled before any request with it ran.
+    fingerprint: Option<Fingerprint>,
+    outcome: Outcome,
+}
+
+impl Decision {
+    fn replay(stored: &[u8], fingerprint: Option<Fingerprint>) -> Answer {
+        let Ok(Self { fingerprint: first, outcome }) = postcard::from_bytes(stored) else {
+            let message = "this id's outcome is in a newer format; upgrade this worker";
+            return Answer::Unknown(Problem::new(Code::Unavailable, message));
+        };
+        match first.zip(fingerprint) {
+            Some((first, now)) if first != now => Answer::IdReused { original: outcome },
+            _ => Answer::Decided { outcome, replayed: true },
+        }
+    }
+}
+
+fn perform(
+    submission: &Submission,
+    transaction: &mut Transaction<'_>,
+    runner: &mut dyn Runner,
+) -> Result<Answer, Stop> {
+    let Submission { operation, fingerprint, .. } = submission;
+    if let Some(id) = operation.id()
+        && let Some(stored) = transaction.read(Space::Id, id)?
+    {
+        return Ok(Decision::replay(&stored, *fingerprint));
+    }
+    let outcome = match operation {
+        Operation::Get { key } => return Ok(Answer::Found(transaction.read(Space::User, key)?)),
+        Operation::Outcome { .. } => return Ok(Answer::Undecided),
+        Operation::Cancel { .. } => {
+            aborted("cancelled", "the id was cancelled before it ran".into())
+        }
+        Operation::Import { pairs, .. } => {
+            for (name, value) in pairs {
+                transaction.write(Space::User, name, Some(value.clone()));
+            }
+            Outcome::Committed { result: "null".into() }
+        }
+        Operation::Run { workflow, arguments, .. } => {
+            let Priority { unix_ms: now_unix_ms, seed } = submission.priority;
+            let invocation = Invocation { workflow, arguments, now_unix_ms, seed };
+            match runner.run(invocation, transaction) {
+                Ending::Finished(outcome) => outcome,
+                Ending::Stopped => {
+                    aborted("limit_exceeded", transaction.passed_limit().ok_or(Stop)?)
+                }
+                Ending::UnknownWorkflow => {
+                    let message = format!("no workflow named {workflow:?} is deployed");
+                    return Ok(Answer::Refused(Problem::new(Code::UnknownWorkflow, message)));
+                }
+            }
+        }
+    };
+    if matches!(outcome, Outcome::Aborted { .. }) {
+        transaction.discard_writes();
+    }
+    let decision = Decision { fingerprint: *fingerprint, outcome };
+    if let Some(id) = operation.id() {
+        let stored = postcard::to_stdvec(&decision).expect("an outcome can be encoded");
+        transaction.write(Space::Id, id, Some(stored.into()));
+    }
+    Ok(Answer::Decided { outcome: decision.outcome, replayed: false })
+}
+
+fn aborted(code: &str, message: String) -> Outcome {
+    Outcome::Aborted { code: code.into(), message }
+}

@@ -1,0 +1,160 @@
+//! One run's view of its keys. Its writes stay private until it commits.
+
+use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
+use leaseflow_protocol::workflow::{self, Stop};
+use leaseflow_protocol::{Key, Space, Value};
+
+use super::Cell;
+use crate::job::Want;
+
+/// What a run has done to one key.
+#[derive(Clone, Default)]
+enum Access {
+    #[default]
+    Untouched,
+    Read,
+    Wrote(Option<Value>),
+}
+
+pub(super) struct Transaction<'a> {
+    cells: &'a mut [Cell],
+    /// The cells of the keys that were gathered for this run.
+    gathered: &'a [usize],
+    /// The keys that it touched besides.
+    strays: Vec<Key>,
+    /// One for each gathered key, then one for each stray.
+    accesses: Vec<Access>,
+    user_keys_touched: usize,
+    /// Keys tend to be touched in the order declared, so searches start here.
+    cursor: usize,
+    read_a_stray: bool,
+    passed_limit: Option<String>,
+}
+
+impl<'a> Transaction<'a> {
+    pub(super) fn new(cells: &'a mut [Cell], gathered: &'a [usize]) -> Self {
+        Self {
+            cells,
+            gathered,
+            strays: Vec::new(),
+            accesses: vec![Access::Untouched; gathered.len()],
+            user_keys_touched: 0,
+            cursor: 0,
+            read_a_stray: false,
+            passed_limit: None,
+        }
+    }
+
+    fn cell(&self, place: usize) -> Option<&Cell> {
+        self.gathered.get(place).map(|index| &self.cells[*index])
+    }
+
+    fn key(&self, place: usize) -> &Key {
+        self.cell(place).map_or_else(|| &self.strays[place - self.gathered.len()], |cell| &cell.key)
+    }
+
+    /// Finds the key's place in `accesses`, making one if need be.
+    fn touch(&mut self, space: Space, name: &str) -> usize {
+        let mut places = (self.cursor..self.accesses.len()).chain(0..self.cursor);
+        self.cursor = places.find(|place| self.key(*place).is(space, name)).unwrap_or_else(|| {
+            self.strays.push(Key::new(space, name));
+            self.accesses.push(Access::Untouched);
+            self.accesses.len() - 1
+        });
+        if let access @ Access::Untouched = &mut self.accesses[self.cursor] {
+            *access = Access::Read;
+            self.user_keys_touched += usize::from(space == Space::User);
+        }
+        self.cursor
+    }
+
+    pub(super) fn read(&mut self, space: Space, name: &str) -> Result<Option<Value>, Stop> {
+        let place = self.touch(space, name);
+        match (&self.accesses[place], self.cell(place)) {
+            (Access::Wrote(value), _) | (_, Some(Cell { value, .. })) => Ok(value.clone()),
+            (_, None) => {
+                self.read_a_stray = true;
+                Err(Stop)
+            }
+        }
+    }
+
+    /// Succeeds even without the lease, so that one run discovers many keys.
+    pub(super) fn write(&mut self, space: Space, name: &str, value: Option<Value>) {
+        let place = self.touch(space, name);
+        self.accesses[place] = Access::Wrote(value);
+    }
+
+    pub(super) fn discard_writes(&mut self) {
+        for access in self.accesses.iter_mut().filter(|access| matches!(access, Access::Wrote(_))) {
+            *access = Access::Read;
+        }
+    }
+
+    pub(super) fn passed_limit(&mut self) -> Option<String> {
+        self.passed_limit.take()
+    }
+
+    /// Whether the run needs a lease that it was not given.
+    pub(super) fn has_missed(&self) -> bool {
+        self.read_a_stray
+            || self.accesses.iter().enumerate().any(|(place, access)| {
+                matches!(access, Access::Wrote(_))
+                    && !self.cell(place).is_some_and(|cell| cell.writable)
+            })
+    }
+
+    /// Shows the writes to later runs, and gives their size.
+    pub(super) fn commit(self) -> usize {
+        let mut bytes = 0;
+        for (index, access) in self.gathered.iter().zip(self.accesses) {
+            if let Access::Wrote(value) = access {
+                let cell = &mut self.cells[*index];
+                bytes += cell.key.encoded().len() + value.as_ref().map_or(0, |value| value.len());
+                cell.value = value;
+                cell.writes += 1;
+            }
+        }
+        bytes
+    }
+
+    pub(super) fn into_wants(self) -> Vec<Want> {
+        let places = self.accesses.iter().enumerate();
+        places
+            .filter(|(_, access)| !matches!(access, Access::Untouched))
+            .map(|(place, access)| Want {
+                key: self.key(place).clone(),
+                exclusive: matches!(access, Access::Wrote(_)),
+            })
+            .collect()
+    }
+
+    fn check(&mut self, what: &str, amount: usize, limit: usize) -> Result<(), Stop> {
+        if amount > limit {
+            self.passed_limit = Some(format!("{what}: {amount} is over the limit of {limit}"));
+            return Err(Stop);
+        }
+        Ok(())
+    }
+
+    fn check_key(&mut self, key: &str) -> Result<(), Stop> {
+        self.check("bytes in a key", key.len(), KEY_BYTES_MAX)?;
+        self.touch(Space::User, key);
+        self.check("keys in a workflow", self.user_keys_touched, WORKFLOW_KEYS_MAX)
+    }
+}
+
+impl workflow::Transaction for Transaction<'_> {
+    fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
+        self.check_key(key)?;
+        self.read(Space::User, key)
+    }
+
+    fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
+        self.check_key(key)?;
+        let bytes = value.as_ref().map_or(0, |value| value.len());
+        self.check("bytes in a value", bytes, VALUE_BYTES_MAX)?;
+        self.write(Space::User, key, value);
+        Ok(())
+    }
+}

@@ -1,0 +1,328 @@
+//! Getting one key: claiming it from the store, or asking its holder.
+//!
+//! An attempt follows *leads*: durable records that say where the key was
+//! lately. Whenever a lead goes cold it claims again, and passes the store its
+//! best lead, so that it never has to wait for somebody else's write-back.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use leaseflow_protocol::store::{RecordRequest, Reply, Request, Shard, Unavailable};
+use leaseflow_protocol::{Fact, Key, Record, Stamp, Tenure};
+
+use super::Life;
+use super::commit::Waiter;
+use crate::Counter;
+use crate::action::OwnPurpose;
+use crate::cache::{Lease, Slot};
+use crate::config::RETRY_PAUSE_MS;
+use crate::message::{Ask, AskReply, Attempt, Grant, Message, Terms};
+use crate::placement::Pull;
+
+/// A claim's reply carries values, and so may its leads. This keeps both to a few megabytes.
+const CLAIM_KEYS_MAX: usize = 128;
+
+/// The attempt in progress.
+#[derive(Debug)]
+pub(crate) struct Acquisition {
+    pub(super) attempt: Attempt,
+    pub(super) lead: Record,
+    /// `None` if the key is wanted only to answer other workers' asks.
+    terms: Option<Terms>,
+    step: Step,
+    /// A share with this stamp or an older one has been recalled.
+    pub(super) recalled: Stamp,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    /// Our own handoff must be durable before it can serve as a lead (rule 5).
+    AwaitingJournal,
+    ToAsk,
+    Asking {
+        sent: Terms,
+        until_ms: u64,
+    },
+    /// The lead names a holder that is being recovered.
+    AwaitingRetirement {
+        until_ms: u64,
+    },
+    ToClaim {
+        at_ms: u64,
+    },
+    Claiming,
+}
+
+/// Keys to claim, gathered into one call for each shard.
+#[derive(Default)]
+pub(super) struct Claims {
+    unsent: BTreeMap<Shard, Vec<(Slot, Attempt)>>,
+    backlog: usize,
+}
+
+impl Claims {
+    pub(super) fn backlog(&self) -> usize {
+        self.backlog
+    }
+}
+
+impl Life {
+    /// Starts an attempt on a key that is not held, or adds to the terms of the one in progress.
+    pub(super) fn want(&mut self, slot: Slot, terms: Terms) {
+        let acquisition = self.begin_attempt(slot);
+        acquisition.terms = Some(acquisition.terms.map_or(terms, |others| others.merge(terms)));
+        self.stir(slot);
+    }
+
+    pub(super) fn begin_attempt(&mut self, slot: Slot) -> &mut Acquisition {
+        let entry = &mut self.cache[slot];
+        if entry.activity_mut().acquisition.is_none() {
+            let is_durable = entry.journaled_at <= self.journal.durable();
+            if !is_durable {
+                self.journal.hold(Waiter::Stir(slot));
+            }
+            self.attempts += 1;
+            entry.activity_mut().acquisition = Some(Acquisition {
+                attempt: Attempt(self.attempts),
+                lead: entry.record().clone(),
+                terms: None,
+                step: if is_durable { Step::ToAsk } else { Step::AwaitingJournal },
+                recalled: Stamp::default(),
+            });
+        }
+        self.acquisition(slot)
+    }
+
+    /// Starts the attempt that gets a lent key back, whose ask goes with the grant.
+    pub(super) fn begin_return(&mut self, slot: Slot, terms: Terms) -> Ask {
+        let (from, until_ms) = (self.tenure, self.now_ms + self.config.ask_timeout_ms);
+        self.stir_at(until_ms, slot);
+        let acquisition = self.begin_attempt(slot);
+        (acquisition.terms, acquisition.step) =
+            (Some(terms), Step::Asking { sent: terms, until_ms });
+        Ask { from, attempt: acquisition.attempt, token: acquisition.lead.token, terms }
+    }
+
+    fn acquisition(&mut self, slot: Slot) -> &mut Acquisition {
+        self.cache[slot].activity_mut().acquisition.as_mut().expect("an attempt is in progress")
+    }
+
+    /// Whether a reply is to the attempt in progress, the only kind that counts (rule 6).
+    fn is_current(&mut self, slot: Option<Slot>, attempt: Attempt) -> bool {
+        let activity = slot.and_then(|slot| self.cache.get(slot)?.activity());
+        let current = activity.and_then(|activity| activity.acquisition.as_ref());
+        let is_current = current.is_some_and(|current| current.attempt == attempt);
+        self.stats.add(Counter::StaleGrants, usize::from(!is_current));
+        is_current
+    }
+
+    pub(super) fn tend_acquisition(&mut self, slot: Slot) {
+        let entry = &self.cache[slot];
+        let Some(acquisition) = entry.activity().and_then(|activity| activity.acquisition.as_ref())
+        else {
+            return;
+        };
+        if entry.journaled_at > self.journal.durable() {
+            // A loan's return is tended once its grant has left, too.
+            return;
+        }
+        let holder = acquisition.lead.holder.filter(|holder| *holder != self.tenure);
+        let live_holder = holder.filter(|holder| !self.view.has_ended(*holder));
+        let is_recovering =
+            live_holder.is_none() && holder.is_some_and(|holder| !self.view.is_retired(holder));
+        match (acquisition.step, live_holder.zip(acquisition.terms)) {
+            (Step::Claiming, _) => {}
+            (Step::Asking { until_ms, .. }, Some(_)) if self.now_ms >= until_ms => {
+                self.stats.count(Counter::AsksTimedOut);
+                self.claim(slot);
+            }
+            (Step::Asking { sent, until_ms }, Some((_, terms))) if sent == terms => {
+                self.stir_at(until_ms, slot)
+            }
+            (Step::AwaitingJournal | Step::ToAsk | Step::Asking { .. }, Some((holder, terms))) => {
+                self.ask(slot, holder, terms);
+            }
+            (Step::AwaitingJournal | Step::ToAsk | Step::Asking { .. }, None) if is_recovering => {
+                let until_ms = self.now_ms + self.config.ask_timeout_ms;
+                self.acquisition(slot).step = Step::AwaitingRetirement { until_ms };
+                self.stir_at(until_ms, slot);
+            }
+            (Step::AwaitingRetirement { until_ms }, _)
+                if is_recovering && self.now_ms < until_ms =>
+            {
+                self.stir_at(until_ms, slot);
+            }
+            (Step::ToClaim { at_ms }, _) if self.now_ms < at_ms => self.stir_at(at_ms, slot),
+            _ => self.claim(slot),
+        }
+    }
+
+    fn ask(&mut self, slot: Slot, holder: Tenure, terms: Terms) {
+        let (from, timeout_at_ms) = (self.tenure, self.now_ms + self.config.ask_timeout_ms);
+        let acquisition = self.acquisition(slot);
+        let until_ms = match acquisition.step {
+            Step::Asking { until_ms, .. } => until_ms,
+            _ => timeout_at_ms,
+        };
+        acquisition.step = Step::Asking { sent: terms, until_ms };
+        let ask = Ask { from, attempt: acquisition.attempt, token: acquisition.lead.token, terms };
+        self.stats.count(Counter::Asks);
+        self.send(holder, Message::Ask(self.cache[slot].key.clone(), ask));
+        self.stir_at(until_ms, slot);
+    }
+
+    /// Claims the key, or drops the attempt if nobody wants the key any more.
+    fn claim(&mut self, slot: Slot) {
+        let terms = self.awaited_terms(slot);
+        let activity = self.cache[slot].activity_mut();
+        if terms.is_none() && activity.asks.is_empty() {
+            activity.acquisition = None;
+            return;
+        }
+        let acquisition = self.acquisition(slot);
+        (acquisition.terms, acquisition.step) = (terms, Step::Claiming);
+        let attempt = acquisition.attempt;
+        let shard = self.layout.shard_of(&self.cache[slot].key);
+        self.claims.unsent.entry(shard).or_default().push((slot, attempt));
+    }
+
+    pub(super) fn send_claims(&mut self) {
+        for (shard, claimed) in mem::take(&mut self.claims.unsent) {
+            for claimed in claimed.chunks(self.config.call_keys_max.min(CLAIM_KEYS_MAX)) {
+                let (mut keys, mut known) = (Vec::with_capacity(claimed.len()), Vec::new());
+                for (slot, _) in claimed {
+                    let key = self.cache[*slot].key.clone();
+                    let lead = &self.acquisition(*slot).lead;
+                    if lead.stamp() > Stamp::default() {
+                        known.push(Fact { key: key.clone(), record: lead.clone() });
+                    }
+                    keys.push(key);
+                }
+                self.claims.backlog += keys.len();
+                self.stats.add(Counter::Claims, keys.len());
+                let request = RecordRequest::Claim { tenure: self.tenure, keys, known };
+                self.call_store(
+                    OwnPurpose::Claim(claimed.to_vec()),
+                    Request::Records(shard, request),
+                );
+            }
+        }
+    }
+
+    pub(super) fn handle_claimed(
+        &mut self,
+        claimed: Vec<(Slot, Attempt)>,
+        reply: Result<Reply, Unavailable>,
+    ) {
+        self.claims.backlog = self.claims.backlog.saturating_sub(claimed.len());
+        let mut records =
+            if let Ok(Reply::Records(records)) = reply { records } else { Vec::new() }.into_iter();
+        for (slot, attempt) in claimed {
+            let record = records.next();
+            if !self.is_current(Some(slot), attempt) {
+                continue;
+            }
+            match record {
+                Some(record) if self.may_adopt(slot, &record) => self.adopt(slot, record, false),
+                Some(record) if record.holder.is_some_and(|holder| holder != self.tenure) => {
+                    self.follow(slot, record);
+                    self.acquisition(slot).step = Step::ToAsk;
+                    self.redirect_all_asks(slot);
+                }
+                _ => {
+                    self.acquisition(slot).step =
+                        Step::ToClaim { at_ms: self.now_ms + RETRY_PAUSE_MS }
+                }
+            }
+            self.stir(slot);
+        }
+    }
+
+    pub(super) fn handle_ask_reply(
+        &mut self,
+        from: Tenure,
+        key: &Key,
+        attempt: Attempt,
+        reply: AskReply,
+    ) {
+        let slot = self.cache.find(key);
+        let Some(slot) = self.is_current(slot, attempt).then_some(slot).flatten() else { return };
+        match reply {
+            AskReply::Grant(grant) if self.may_adopt(slot, &grant.record) => {
+                self.handle_grant(slot, grant)
+            }
+            AskReply::Grant(_) => self.stats.count(Counter::StaleGrants),
+            AskReply::Share(record) => self.handle_share(slot, record),
+            AskReply::Moved(record) => {
+                let step = if self.follow(slot, record) {
+                    Step::ToAsk
+                } else {
+                    Step::ToClaim { at_ms: 0 }
+                };
+                self.resume(slot, step);
+            }
+            AskReply::Stay(pull) => self.handle_stay(slot, from, pull),
+        }
+        self.stir(slot);
+    }
+
+    /// Moves on after an ask's reply, unless the attempt has already done so.
+    fn resume(&mut self, slot: Slot, step: Step) {
+        let acquisition = self.acquisition(slot);
+        if matches!(acquisition.step, Step::Asking { .. }) {
+            acquisition.step = step;
+        }
+    }
+
+    pub(super) fn ask_again(&mut self, slot: Slot) {
+        self.resume(slot, Step::ToAsk);
+    }
+
+    /// Takes `record` as the lead if it is newer, and says whether the key has moved.
+    fn follow(&mut self, slot: Slot, record: Record) -> bool {
+        let lead = &mut self.acquisition(slot).lead;
+        let has_moved = record.token > lead.token;
+        if record.stamp() > lead.stamp() {
+            *lead = record;
+        }
+        has_moved
+    }
+
+    /// A token that we have handed away is never adopted again (rule 7).
+    fn may_adopt(&self, slot: Slot, record: &Record) -> bool {
+        record.holder == Some(self.tenure) && record.token > self.cache[slot].record().token
+    }
+
+    fn adopt(&mut self, slot: Slot, record: Record, crossed_workers: bool) {
+        self.cache.update(slot, |cached| *cached = record);
+        self.cache[slot].activity_mut().acquisition = None;
+        self.announce(slot, crossed_workers);
+        if self.awaited_terms(slot).is_some() {
+            self.begin_recall(slot);
+        }
+    }
+
+    fn handle_grant(&mut self, slot: Slot, grant: Grant) {
+        let Grant { record, asks, heat, usage } = grant;
+        let entry = &mut self.cache[slot];
+        entry.heat.add(heat, self.now_ms);
+        if !asks.iter().any(|ask| ask.terms.is_lender) {
+            self.placement.handle_arrival(&entry.key, usage, self.now_ms);
+        }
+        asks.into_iter().for_each(|ask| self.queue_ask(slot, ask));
+        self.adopt(slot, record, true);
+    }
+
+    /// Sends the holder those jobs that would rather travel. Any others ask again.
+    fn handle_stay(&mut self, slot: Slot, holder: Tenure, pull: Pull) {
+        let entry = &mut self.cache[slot];
+        self.placement.handle_hint(entry.key.clone(), holder, pull, self.now_ms);
+        let users = entry.activity_mut().users.iter().filter(|user| user.awaiting);
+        let travellers: Vec<_> =
+            users.map(|user| user.job).filter(|job| self.jobs[*job].anchor < pull).collect();
+        travellers.into_iter().for_each(|job| self.forward(job, holder));
+        self.acquisition(slot).terms = self.awaited_terms(slot);
+        self.ask_again(slot);
+        assert_ne!(self.cache[slot].lease(), Lease::Held, "a held key has no attempt");
+    }
+}

@@ -1,0 +1,182 @@
+//! From an executor's results to a durable answer.
+//!
+//! Results go into the cache and the journal together, and the next batch runs
+//! on them at once: no key is held across a disk write. Only what leaves this
+//! worker waits. Since entries become durable in order, nothing that leaves can
+//! depend on a write that is later lost.
+
+use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
+use leaseflow_protocol::{Fact, Record, Space, Tenure, Version};
+
+use super::Life;
+use crate::action::OwnPurpose;
+use crate::cache::{Lease, Slot};
+use crate::execute::{Cell, RunEnd};
+use crate::job::{JobId, Phase, Want};
+use crate::journal::Append;
+use crate::message::Message;
+use crate::{Counter, Part};
+
+/// The most passes of the clock hand that frequent use can earn a key.
+const CREDIT_MAX: u8 = 3;
+
+/// Something that waits for the journal.
+pub(super) enum Waiter {
+    Answer(JobId),
+    Send(Tenure, Box<Message>),
+    Stir(Slot),
+}
+
+impl Life {
+    /// Puts all of a part in one entry, so that no workflow spans two (rule 10).
+    pub(crate) fn commit(&mut self, part: Part) {
+        self.parts_running -= 1;
+        self.queue_changed = true;
+        let mut missed = Vec::new();
+        for run in part.runs {
+            match run.end {
+                RunEnd::NotStarted => self.make_ready(run.job),
+                RunEnd::Missed(wants) => missed.push((run.job, wants)),
+                RunEnd::Answered(answer) => {
+                    self.record_uses(run.job);
+                    self.let_go(run.job);
+                    self.jobs[run.job].phase = Phase::Committing(answer);
+                    self.journal.hold(Waiter::Answer(run.job));
+                }
+            }
+        }
+        part.cells.into_iter().filter(|cell| cell.writable).for_each(|cell| self.apply(cell));
+        self.journal.boundary(&self.config);
+        missed.into_iter().for_each(|(job, wants)| self.rerun(job, wants));
+    }
+
+    fn record_uses(&mut self, id: JobId) {
+        let job = &self.jobs[id];
+        self.stats.count(Counter::Finished);
+        self.stats.add(Counter::FinishedLocally, usize::from(!job.crossed_workers));
+        for need in &job.needs {
+            let entry = &mut self.cache[need.slot];
+            entry.heat.add(1.0, self.now_ms);
+            entry.credit = (entry.credit + 1).min(CREDIT_MAX);
+            let is_borrowed =
+                entry.activity_mut().asks.iter().any(|queued| queued.ask.terms.is_lender);
+            if entry.lease() == Lease::Held && !is_borrowed {
+                self.placement.record_use(
+                    &entry.key,
+                    &entry.heat,
+                    job.task.entry,
+                    job.anchor,
+                    self.now_ms,
+                );
+            }
+        }
+    }
+
+    fn apply(&mut self, cell: Cell) {
+        let Cell { slot, key, value, writes, .. } = cell;
+        self.stir(slot);
+        let entry = &mut self.cache[slot];
+        let is_first_use = entry.record().version == Version(0) && entry.credit == 1;
+        let activity = entry.activity_mut();
+        activity.running = false;
+        // Most keys that are made are never touched again, like ids and receipts.
+        // Left with us, they would fill the cache, and be slow for others to get.
+        let is_done_with = activity.users.is_empty()
+            && activity.asks.is_empty()
+            && (key.space() == Space::Id || is_first_use && writes > 0);
+        if writes > 0 {
+            self.placement.record_writes(&key, writes);
+            self.write(slot, |record| record.value = value);
+        }
+        if is_done_with {
+            self.release(slot);
+        } else if writes > 0 {
+            self.journal_change(slot, |_| {});
+        }
+    }
+
+    /// Gathers what a run turned out to need.
+    fn rerun(&mut self, id: JobId, wants: Vec<Want>) {
+        self.stats.count(Counter::Reruns);
+        let job = &mut self.jobs[id];
+        let is_wanted = |old: &Want| wants.iter().any(|want| want.key == old.key);
+        let keys_changed = !job.task.discovered.iter().all(is_wanted);
+        job.task.discovered = wants;
+        if keys_changed {
+            self.stats.add(Counter::Reservations, usize::from(!job.reserves));
+            job.reserves = true;
+            self.set_back(id);
+        } else {
+            self.route(id);
+        }
+    }
+
+    /// Changes a held key's record, under its next version. The caller journals it.
+    fn write(&mut self, slot: Slot, change: impl FnOnce(&mut Record)) {
+        assert_eq!(self.cache[slot].lease(), Lease::Held, "only a held key is written");
+        self.cache.update(slot, |record| {
+            change(record);
+            record.version.0 = record.version.0.saturating_add(1);
+        });
+    }
+
+    pub(super) fn journal_write(&mut self, slot: Slot, change: impl FnOnce(&mut Record)) {
+        self.write(slot, change);
+        self.journal_change(slot, |_| {});
+    }
+
+    pub(super) fn journal_change(&mut self, slot: Slot, change: impl FnOnce(&mut Record)) {
+        assert_eq!(self.cache[slot].lease(), Lease::Held, "only a held key is journaled");
+        self.cache.update(slot, change);
+        let entry = &mut self.cache[slot];
+        entry.journaled_at =
+            self.journal.push(Fact { key: entry.key.clone(), record: entry.record().clone() });
+    }
+
+    pub(super) fn send_appends(&mut self) {
+        while let Some((append, request)) = self.journal.poll(self.now_ms, &self.config) {
+            self.stats.count(Counter::Appends);
+            if let JournalRequest::Append { entry, .. } = &request {
+                self.stats.add(Counter::AppendBytes, entry.len());
+            }
+            self.call_store(OwnPurpose::Append(append), Request::Journal(self.tenure, request));
+        }
+    }
+
+    pub(super) fn handle_appended(&mut self, append: Append, reply: Result<Reply, Unavailable>) {
+        if let Ok(Reply::Journal { end, sealed }) = reply {
+            self.sealed |= sealed;
+            while let Some(entry) = self.journal.pop_durable(end, self.now_ms) {
+                self.write_back.push(entry.sequence, entry.facts, entry.fact_bytes);
+                entry.waiting.into_iter().for_each(|waiter| self.wake(waiter));
+            }
+        }
+        if self.journal.rewind_unless_durable(append, self.now_ms) {
+            self.stats.count(Counter::AppendsRewound);
+        }
+    }
+
+    fn wake(&mut self, waiter: Waiter) {
+        match waiter {
+            // The job is gone if its time ran out.
+            Waiter::Answer(id) if !self.jobs.contains_key(id) => {}
+            Waiter::Answer(id) => {
+                let job = self.remove(id);
+                let Phase::Committing(answer) = job.phase else {
+                    unreachable!("a job that waits for the journal has run");
+                };
+                self.reply(job.origin, answer);
+            }
+            Waiter::Send(to, message) => self.send(to, *message),
+            Waiter::Stir(slot) => self.stir_if_present(slot),
+        }
+    }
+
+    pub(super) fn send_write_backs(&mut self) {
+        self.write_back.start(self.now_ms, &self.config, &self.layout, &mut self.stats);
+        while let Some((errand, request)) = self.write_back.poll(self.now_ms, self.tenure) {
+            self.call_store(OwnPurpose::WriteBack(errand), request);
+        }
+        self.forget_departed();
+    }
+}

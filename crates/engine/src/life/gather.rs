@@ -1,0 +1,162 @@
+//! Bringing all of a job's keys to this worker at once.
+//!
+//! Gathering goes in rounds. A round wants every missing key in parallel, and
+//! ends when each has come. If one has left again by then, another round starts.
+//!
+//! It cannot deadlock, since a job keeps a key only from younger jobs, and only
+//! for a while. It cannot starve, since that while doubles with each setback.
+//! And a job that is stuck on one key does not keep pulling the others back,
+//! since its round has not ended.
+
+use std::mem;
+
+use leaseflow_protocol::Space;
+
+use super::Life;
+use crate::Counter;
+use crate::cache::{Cached, Lease, Slot, User};
+use crate::job::{Job, JobId, Need, Phase};
+use crate::message::Terms;
+
+/// Patience stops doubling after this many setbacks.
+const DOUBLINGS_MAX: u32 = 6;
+
+impl Life {
+    /// Starts a round.
+    pub(super) fn gather(&mut self, id: JobId) {
+        self.let_go(id);
+        self.enlist(id);
+        let job = &mut self.jobs[id];
+        let needs = mem::take(&mut job.needs);
+        let is_decided = needs.first().is_some_and(|need| is_decided_id(&self.cache[need.slot]));
+        let mut awaited = 0;
+        for need in needs.iter().filter(|_| !is_decided) {
+            if !self.cache[need.slot].is_usable(need.exclusive) {
+                awaited += 1;
+                self.await_key(id, *need);
+            }
+        }
+        let job = &mut self.jobs[id];
+        job.needs = needs;
+        let patience_ms = self.config.patience_ms << job.setbacks.min(DOUBLINGS_MAX);
+        job.phase = Phase::Gathering { awaited, pins_until_ms: self.now_ms + patience_ms };
+        if awaited == 0 {
+            self.make_ready(id);
+        } else if job.reserves {
+            self.queue.insert((job.priority(), id));
+        }
+    }
+
+    /// Lists the job as a user of each of its keys, once.
+    fn enlist(&mut self, id: JobId) {
+        let Job { task, needs, .. } = &mut self.jobs[id];
+        needs.reserve(task.submission.keys.len());
+        for (key, exclusive) in task.wants() {
+            let slot = self.cache.find_or_insert(key, self.now_ms);
+            let users = &mut self.cache[slot].activity_mut().users;
+            match users.back_mut().filter(|user| user.job == id) {
+                None => {
+                    users.push_back(User { job: id, exclusive, awaiting: false });
+                    needs.push(Need { slot, exclusive });
+                }
+                Some(user) if exclusive => {
+                    user.exclusive = true;
+                    needs
+                        .iter_mut()
+                        .filter(|need| need.slot == slot)
+                        .for_each(|need| need.exclusive = true);
+                }
+                Some(_) => {}
+            }
+        }
+    }
+
+    fn await_key(&mut self, id: JobId, need: Need) {
+        let terms = terms_of(&self.jobs[id], need.exclusive);
+        let entry = &mut self.cache[need.slot];
+        let is_held = entry.lease() == Lease::Held;
+        entry.activity_mut().users.back_mut().expect("it was just enlisted").awaiting = true;
+        if is_held {
+            self.begin_recall(need.slot);
+        } else {
+            self.want(need.slot, terms);
+        }
+    }
+
+    /// The terms that would satisfy every job that awaits the key, if any does.
+    pub(super) fn awaited_terms(&self, slot: Slot) -> Option<Terms> {
+        let users = self.cache[slot].activity()?.users.iter().filter(|user| user.awaiting);
+        users.map(|user| terms_of(&self.jobs[user.job], user.exclusive)).reduce(Terms::merge)
+    }
+
+    /// Tells the jobs that await the key that it has come, or become writable.
+    pub(super) fn announce(&mut self, slot: Slot, crossed_workers: bool) {
+        let entry = &mut self.cache[slot];
+        let (is_writable, is_decided) = (entry.is_writable(), is_decided_id(entry));
+        let mut complete = Vec::new();
+        for user in &mut entry.activity_mut().users {
+            if user.awaiting && (is_writable || !user.exclusive) {
+                user.awaiting = false;
+                let job = &mut self.jobs[user.job];
+                job.crossed_workers |= crossed_workers;
+                let Phase::Gathering { awaited, .. } = &mut job.phase else {
+                    unreachable!("only a gathering job awaits a key");
+                };
+                *awaited -= 1;
+                if *awaited == 0 || is_decided {
+                    complete.push(user.job);
+                }
+            }
+        }
+        complete.into_iter().for_each(|job| self.make_ready(job));
+        // Those who were waiting get their turn before the key moves on.
+        self.cache[slot].activity_mut().asks.iter_mut().for_each(|ask| ask.after_turn = self.turns);
+        self.stir(slot);
+    }
+
+    /// Ends a round. Whether the keys are all still here is checked when the job's turn comes.
+    pub(super) fn make_ready(&mut self, id: JobId) {
+        let needs = &mut self.jobs[id].needs;
+        if needs.first().is_some_and(|need| is_decided_id(&self.cache[need.slot])) {
+            // A replay needs nothing else, and should not wait for anything else.
+            needs[0].exclusive = false;
+            needs.split_off(1).into_iter().for_each(|need| self.delist(id, need.slot));
+        }
+        self.turns += 1;
+        let job = &mut self.jobs[id];
+        job.phase = Phase::Ready { turn: self.turns };
+        self.queue.insert((job.priority(), id));
+        self.queue_changed = true;
+    }
+
+    /// Starts over, with more patience.
+    pub(super) fn set_back(&mut self, id: JobId) {
+        self.stats.count(Counter::Setbacks);
+        self.jobs[id].setbacks += 1;
+        self.route(id);
+    }
+
+    /// Takes the job off the queue, and off its keys' lists.
+    pub(super) fn let_go(&mut self, id: JobId) {
+        let job = &mut self.jobs[id];
+        if matches!(job.phase, Phase::Gathering { .. } | Phase::Ready { .. }) {
+            self.queue_changed |= self.queue.remove(&(job.priority(), id));
+        }
+        mem::take(&mut job.needs).into_iter().for_each(|need| self.delist(id, need.slot));
+    }
+
+    fn delist(&mut self, id: JobId, slot: Slot) {
+        let users = &mut self.cache[slot].activity_mut().users;
+        let place = users.iter().position(|user| user.job == id);
+        users.remove(place.expect("a job is a user of each key that it needs"));
+        self.stir(slot);
+    }
+}
+
+fn terms_of(job: &Job, exclusive: bool) -> Terms {
+    Terms { priority: job.priority(), anchor: job.anchor, exclusive, is_lender: false }
+}
+
+fn is_decided_id(entry: &Cached) -> bool {
+    entry.is_usable(false) && entry.record().value.is_some() && entry.key.space() == Space::Id
+}

@@ -1,0 +1,186 @@
+//! Answering other workers' asks, most often by handing a lease over.
+//!
+//! The handoff is journaled before the grant is sent (rule 3), so whoever
+//! recovers this tenure learns where the key went. It rides in an ordinary
+//! append, and costs the store nothing else. Choosing which keys to give away
+//! is `placement`'s job.
+
+use std::mem;
+
+use leaseflow_protocol::{Key, Record, Tenure};
+
+use super::Life;
+use super::commit::Waiter;
+use crate::Counter;
+use crate::cache::Slot;
+use crate::job::Phase;
+use crate::message::{Ask, AskReply, Grant, Message, Terms};
+use crate::placement::{Heat, Pull, Ruling};
+use crate::submission::Priority;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct QueuedAsk {
+    pub(super) ask: Ask,
+    /// Jobs that were ready by this turn run first, whatever their age. Without
+    /// that, a contested key would do one workflow for each trip.
+    pub(super) after_turn: u64,
+}
+
+impl Life {
+    pub(super) fn handle_ask(&mut self, key: &Key, ask: Ask) {
+        let slot = self.cache.find_or_insert(key, self.now_ms);
+        self.queue_ask(slot, ask);
+        self.stir(slot);
+    }
+
+    /// Keeps the latest ask from each tenure.
+    pub(super) fn queue_ask(&mut self, slot: Slot, ask: Ask) {
+        let asks = &mut self.cache[slot].activity_mut().asks;
+        let mut after_turn = self.turns;
+        if let Some(place) = asks.iter().position(|queued| queued.ask.from == ask.from) {
+            if asks[place].ask.attempt.0 > ask.attempt.0 {
+                return;
+            }
+            after_turn = asks.remove(place).after_turn;
+        }
+        if ask.from != self.tenure {
+            let place =
+                asks.partition_point(|queued| queued.ask.terms.priority <= ask.terms.priority);
+            asks.insert(place, QueuedAsk { ask, after_turn });
+        }
+    }
+
+    /// Answers the asks for a held key, as far as local jobs allow.
+    pub(super) fn serve_asks(&mut self, slot: Slot) {
+        let mut asks = mem::take(&mut self.cache[slot].activity_mut().asks).into_iter();
+        let mut waiting = Vec::new();
+        while let Some(queued @ QueuedAsk { ask, .. }) = asks.next() {
+            match self.placement.rule(&self.cache[slot].key, &ask) {
+                _ if self.view.has_ended(ask.from) => {}
+                Ruling::Stay(pull) => {
+                    self.stats.count(Counter::Stays);
+                    let reply = self.reply_to(slot, ask, AskReply::Stay(pull));
+                    self.send(ask.from, reply);
+                }
+                ruling if !waiting.is_empty() || self.is_pinned(slot, queued, ruling) => {
+                    waiting.push(queued)
+                }
+                Ruling::Share => self.share(slot, ask),
+                ruling => {
+                    return self.hand_off(
+                        slot,
+                        ask,
+                        ruling,
+                        asks.map(|queued| queued.ask).collect(),
+                    );
+                }
+            }
+        }
+        self.cache[slot].activity_mut().asks = waiting;
+    }
+
+    /// Whether a local job comes before the ask. If so, the key will be stirred when it no longer does.
+    fn is_pinned(&mut self, slot: Slot, queued: QueuedAsk, ruling: Ruling) -> bool {
+        let activity = self.cache[slot].activity_mut();
+        let is_share = ruling == Ruling::Share;
+        if activity.running || is_share && activity.recall.is_some() {
+            return true;
+        }
+        let mut pinned_until_ms = 0;
+        for user in activity.users.iter().filter(|user| user.exclusive || !is_share) {
+            let job = &self.jobs[user.job];
+            let is_older = job.priority() < queued.ask.terms.priority;
+            match job.phase {
+                Phase::Ready { turn } if is_older || turn <= queued.after_turn => return true,
+                Phase::Gathering { pins_until_ms, .. } if is_older => {
+                    pinned_until_ms = pinned_until_ms.max(pins_until_ms);
+                }
+                _ => {}
+            }
+        }
+        let is_pinned = pinned_until_ms > self.now_ms;
+        if is_pinned {
+            self.stir_at(pinned_until_ms, slot);
+        }
+        is_pinned
+    }
+
+    /// Gives the key up now. The grant leaves when that is durable, and takes
+    /// the other asks with it, so that none loses its place in line.
+    fn hand_off(&mut self, slot: Slot, ask: Ask, ruling: Ruling, mut asks: Vec<Ask>) {
+        self.stats.count(Counter::Handoffs);
+        self.stats.add(Counter::AffinityMoves, usize::from(ruling == Ruling::Move));
+        self.pass(slot, Some(ask.from));
+        let entry = &mut self.cache[slot];
+        let (mut heat, mut usage) = (0.0, None);
+        if ruling == Ruling::Lend {
+            self.stats.count(Counter::Loans);
+            self.placement.handle_loan(&entry.key);
+            // The borrower's workflows come first, and no later ones.
+            let unix_ms = self.youngest.unix_ms.max(ask.terms.priority.unix_ms);
+            let priority = Priority { unix_ms, seed: u64::MAX };
+            let terms = Terms { priority, anchor: Pull::FIXED, exclusive: true, is_lender: true };
+            asks.push(self.begin_return(slot, terms));
+        } else {
+            heat = mem::replace(&mut entry.heat, Heat::new(0.0, self.now_ms)).uses(self.now_ms);
+            usage = self.placement.handle_departure(&entry.key, Some(ask.from), self.now_ms);
+        }
+        // Those that waited for a recall now wait for the key.
+        if let Some(terms) = self.awaited_terms(slot) {
+            self.want(slot, terms);
+        }
+        let grant = Grant { record: self.cache[slot].record().clone(), asks, heat, usage };
+        let grant = self.reply_to(slot, ask, AskReply::Grant(grant));
+        self.journal.hold(Waiter::Send(ask.from, Box::new(grant)));
+        self.journal.boundary(&self.config);
+    }
+
+    /// Journals that a held key goes to `holder`, or to nobody.
+    pub(super) fn pass(&mut self, slot: Slot, holder: Option<Tenure>) {
+        let activity = self.cache[slot].activity_mut();
+        assert!(!activity.running, "a key does not leave while an executor has it");
+        activity.recall = None;
+        self.journal_change(slot, |record| record.pass_to(holder));
+        self.departed.push_back((self.cache[slot].journaled_at, slot));
+    }
+
+    /// Answers the asks for a key that is not held. An asker who knows of a
+    /// later token than we do may be right that it names us: a grant may be on
+    /// its way, or lost. That ask waits until we have found out.
+    pub(super) fn redirect_asks(&mut self, slot: Slot) {
+        let known = self.last_known(slot).token;
+        let asks = &mut self.cache[slot].activity_mut().asks;
+        let behind: Vec<_> = asks.extract_if(.., |queued| queued.ask.token <= known).collect();
+        if !asks.is_empty() {
+            self.begin_attempt(slot);
+        }
+        behind.into_iter().for_each(|queued| self.redirect(slot, queued.ask));
+    }
+
+    /// For when the store has just said that the key is not ours.
+    pub(super) fn redirect_all_asks(&mut self, slot: Slot) {
+        for queued in mem::take(&mut self.cache[slot].activity_mut().asks) {
+            self.redirect(slot, queued.ask);
+        }
+    }
+
+    fn redirect(&mut self, slot: Slot, ask: Ask) {
+        self.stats.count(Counter::AsksRedirected);
+        let moved = self.reply_to(slot, ask, AskReply::Moved(self.last_known(slot).clone()));
+        if self.cache[slot].journaled_at <= self.journal.durable() {
+            self.send(ask.from, moved);
+        } else {
+            self.journal.hold(Waiter::Send(ask.from, Box::new(moved)));
+        }
+    }
+
+    fn last_known(&self, slot: Slot) -> &Record {
+        let entry = &self.cache[slot];
+        let acquisition = entry.activity().and_then(|activity| activity.acquisition.as_ref());
+        acquisition.map_or(entry.record(), |acquisition| &acquisition.lead)
+    }
+
+    pub(super) fn reply_to(&self, slot: Slot, ask: Ask, reply: AskReply) -> Message {
+        Message::Reply(self.cache[slot].key.clone(), ask.attempt, Box::new(reply))
+    }
+}

@@ -1,0 +1,139 @@
+//! Talking to other workers, and keeping track of who answers.
+
+use std::mem;
+
+use leaseflow_protocol::Tenure;
+
+use super::Life;
+use crate::message::Message;
+use crate::reach::Reach;
+use crate::{Action, Counter, Envelope, Map};
+
+/// Messages that may wait for the roster to tell us where their receivers are.
+const PARKED_MAX: usize = 4096;
+
+pub(super) struct Peers {
+    reach: Reach,
+    parked: Vec<(Tenure, Message)>,
+    /// A worker that was fenced may still be cut off. If it took keys again,
+    /// it would hold everyone up again, so it first shows that it is in touch.
+    on_probation: bool,
+    forwards_sent: u64,
+    /// The highest number that each tenure has put on a forward to us.
+    forwards_seen: Map<Tenure, u64>,
+}
+
+impl Peers {
+    pub(super) fn new(on_probation: bool) -> Self {
+        let (reach, parked, forwards_seen) = Default::default();
+        Self { reach, parked, on_probation, forwards_sent: 0, forwards_seen }
+    }
+
+    pub(super) fn next_forward(&mut self) -> u64 {
+        self.forwards_sent += 1;
+        self.forwards_sent
+    }
+}
+
+impl Life {
+    pub(crate) fn is_serving(&self) -> bool {
+        !self.peers.on_probation
+    }
+
+    /// Whether news from the roster is expected.
+    pub(crate) fn awaits_view(&self) -> bool {
+        !self.peers.parked.is_empty() || self.peers.reach.gone().next().is_some()
+    }
+
+    /// The tenures that are silent, and those that are gone.
+    pub(crate) fn complaints(&self) -> (Vec<Tenure>, Vec<Tenure>) {
+        let Peers { reach, on_probation, .. } = &self.peers;
+        (reach.silent().filter(|_| !on_probation).collect(), reach.gone().collect())
+    }
+
+    pub(super) fn send(&mut self, to: Tenure, message: Message) {
+        if self.view.member(to).is_some() {
+            if message.is_question() {
+                self.peers.reach.expect(to, self.now_ms);
+            }
+            self.stats.count(Counter::PeerMessages);
+            self.actions.push(Action::Send(Envelope { from: self.tenure, to, message }));
+        } else if !self.view.is_retired(to) && self.peers.parked.len() < PARKED_MAX {
+            self.peers.parked.push((to, message));
+        }
+    }
+
+    pub(crate) fn handle_peer(&mut self, from: Tenure, message: Message) {
+        if message.is_response() {
+            self.peers.reach.handle_response(from);
+        }
+        match message {
+            Message::Ask(key, ask) => self.handle_ask(&key, ask),
+            Message::Reply(key, attempt, reply) => {
+                self.handle_ask_reply(from, &key, attempt, *reply)
+            }
+            Message::Recall(key, stamp) => self.handle_recall(from, key, stamp),
+            Message::Released(key, stamp) => self.handle_released(from, &key, stamp),
+            Message::Forward { number, job, timeout_ms, task } => {
+                // One that was overtaken looks like a repeat, and is as good as lost.
+                let seen = self.peers.forwards_seen.entry(from).or_default();
+                if number > *seen {
+                    *seen = number;
+                    self.handle_forward(from, job, timeout_ms, task);
+                }
+            }
+            Message::Answer(job, answer) => self.handle_answer(job, answer),
+            Message::Hints(hints) => {
+                for (key, pull) in hints {
+                    self.placement.handle_hint(key, from, pull, self.now_ms);
+                }
+            }
+            Message::Ping => self.send(from, Message::Pong),
+            Message::Pong => self.review_probation(),
+        }
+    }
+
+    pub(crate) fn handle_peer_gone(&mut self, tenure: Tenure) {
+        if tenure != self.tenure {
+            self.peers.reach.handle_refusal(tenure, self.now_ms);
+        }
+    }
+
+    pub(super) fn review_peers(&mut self) {
+        for (to, message) in mem::take(&mut self.peers.parked) {
+            self.send(to, message);
+        }
+        self.review_probation();
+        if self.peers.on_probation {
+            for tenure in self.others().collect::<Vec<_>>() {
+                self.send(tenure, Message::Ping);
+            }
+        }
+    }
+
+    fn others(&self) -> impl Iterator<Item = Tenure> {
+        self.view.live().map(|member| member.tenure).filter(|tenure| *tenure != self.tenure)
+    }
+
+    fn review_probation(&mut self) {
+        if self.peers.on_probation {
+            let reached = self.others().filter(|other| self.peers.reach.has_reached(*other));
+            self.peers.on_probation = (1 + reached.count()) * 2 < self.view.live().count();
+        }
+    }
+
+    pub(super) fn ping(&mut self) {
+        for suspect in self.view.suspects.iter().filter(|suspect| **suspect != self.tenure) {
+            self.peers.reach.expect(*suspect, self.now_ms);
+        }
+        for tenure in self.peers.reach.poll_pings(self.now_ms, &self.view) {
+            self.send(tenure, Message::Ping);
+        }
+    }
+
+    pub(super) fn review_placement(&mut self) {
+        for (worker, hints) in self.placement.review(self.now_ms, &self.config) {
+            self.send(worker, Message::Hints(hints));
+        }
+    }
+}

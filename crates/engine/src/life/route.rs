@@ -1,0 +1,162 @@
+//! Taking a request in, sending it to its keys, and answering it.
+//!
+//! A job is answered exactly once. One that is not repeatable is never sent or
+//! run again after it has been forwarded.
+
+use std::sync::Arc;
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+
+use super::Life;
+use crate::job::{Job, JobId, Origin, Phase, Task};
+use crate::message::Message;
+use crate::placement::Pull;
+use crate::{Action, Counter, Submission, Ticket};
+
+/// After this many hops a job stays where it is, and the keys come to it.
+const HOPS_MAX: u8 = 3;
+/// A forwarded job is routed again after this many ask timeouts without an answer.
+const FORWARD_TIMEOUT_ASKS: u64 = 4;
+/// How often deadlines are looked at.
+const REVIEW_INTERVAL_MS: u64 = 40;
+
+impl Life {
+    pub(crate) fn handle_request(&mut self, ticket: Ticket, submission: Submission) {
+        let timeout_ms = submission.timeout_ms;
+        let submission = Arc::new(submission);
+        let task = Task { submission, discovered: Vec::new(), entry: self.tenure, hops: 0 };
+        self.admit(Origin::Client(ticket), timeout_ms, task);
+    }
+
+    pub(super) fn handle_forward(&mut self, from: Tenure, job: JobId, timeout_ms: u32, task: Task) {
+        self.admit(Origin::Peer(from, job), timeout_ms, task);
+    }
+
+    fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
+        if let Some(reason) = self.overload() {
+            self.stats.count(Counter::Overloaded);
+            return self.reply(origin, task.submission.not_run(Code::Overloaded, reason));
+        }
+        self.job_bytes += task.submission.bytes();
+        self.youngest = self.youngest.max(task.submission.priority);
+        let job = self.jobs.insert(Job {
+            crossed_workers: task.hops > 0,
+            task,
+            origin,
+            deadline_ms: self.now_ms + u64::from(timeout_ms),
+            phase: Phase::Gathering { awaited: 0, pins_until_ms: 0 },
+            needs: Vec::new(),
+            anchor: Pull::COLD,
+            setbacks: 0,
+            reserves: false,
+        });
+        self.route(job);
+    }
+
+    /// Jobs that wait for an unreachable worker count only against the widest
+    /// bounds, so that they do not shut out those that could run.
+    fn overload(&self) -> Option<&'static str> {
+        let config = &self.config;
+        if self.jobs.len() >= config.jobs_max || self.job_bytes >= config.job_bytes_max {
+            Some("too many requests are in progress; try again shortly")
+        } else if self.queue.len() >= config.backlog_max {
+            Some("too many workflows are waiting to run; try again shortly")
+        } else if self.claims.backlog() >= config.backlog_max
+            || self.gauges().journal_bytes >= config.journal_bytes_max
+        {
+            Some("the store is falling behind; try again shortly")
+        } else {
+            None
+        }
+    }
+
+    /// Sends the job to the home of its hottest key, or starts a round of gathering here.
+    pub(super) fn route(&mut self, id: JobId) {
+        let job = &mut self.jobs[id];
+        let (home, pull) = self.placement.route(job.task.wants().map(|(key, _)| key), &self.view);
+        job.anchor = match job.task.submission.operation {
+            _ if job.task.hops >= HOPS_MAX => Pull::FIXED,
+            Operation::Import { .. } => Pull::FIXED,
+            _ if home != self.tenure => return self.forward(id, home),
+            Operation::Get { .. } | Operation::Outcome { .. } => Pull::NONE,
+            Operation::Run { .. } | Operation::Cancel { .. } => pull,
+        };
+        self.gather(id);
+    }
+
+    pub(super) fn forward(&mut self, id: JobId, to: Tenure) {
+        self.let_go(id);
+        let job = &mut self.jobs[id];
+        job.phase = Phase::Forwarded { to, sent_ms: self.now_ms };
+        let task = Task { hops: job.task.hops + 1, ..job.task.clone() };
+        let timeout_ms = job.deadline_ms.saturating_sub(self.now_ms) as u32;
+        let number = self.peers.next_forward();
+        self.stats.count(Counter::Forwards);
+        self.send(to, Message::Forward { number, job: id, timeout_ms, task });
+    }
+
+    pub(super) fn handle_answer(&mut self, id: JobId, answer: Answer) {
+        if self.jobs.get(id).is_some_and(|job| matches!(job.phase, Phase::Forwarded { .. })) {
+            let job = self.remove(id);
+            self.reply(job.origin, answer);
+        }
+    }
+
+    /// Deals with jobs that are out of time, or whose forward has come to nothing.
+    pub(super) fn review_jobs(&mut self) {
+        if self.now_ms / REVIEW_INTERVAL_MS == self.ticked_ms / REVIEW_INTERVAL_MS {
+            return;
+        }
+        let forward_timeout_ms = FORWARD_TIMEOUT_ASKS * self.config.ask_timeout_ms;
+        for id in self.jobs.keys().collect::<Vec<_>>() {
+            let job = &self.jobs[id];
+            let is_repeatable = job.task.submission.operation.is_repeatable();
+            match job.phase {
+                Phase::Running => {}
+                _ if self.now_ms >= job.deadline_ms => {
+                    self.stats.count(Counter::TimedOut);
+                    self.give_up(id, Code::Timeout, "there was no outcome in the time allowed");
+                }
+                Phase::Forwarded { to, sent_ms } => {
+                    let has_ended = self.view.has_ended(to);
+                    if is_repeatable && (has_ended || self.now_ms >= sent_ms + forward_timeout_ms) {
+                        self.stats.count(Counter::ForwardsRepeated);
+                        self.route(id);
+                    } else if has_ended {
+                        self.give_up(
+                            id,
+                            Code::Unavailable,
+                            "the worker that was running it failed",
+                        );
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn give_up(&mut self, id: JobId, code: Code, message: &str) {
+        let job = self.remove(id);
+        let answer = if job.is_in_doubt() {
+            Answer::Unknown(Problem::new(code, message))
+        } else {
+            job.task.submission.not_run(code, message)
+        };
+        self.reply(job.origin, answer);
+    }
+
+    pub(super) fn remove(&mut self, id: JobId) -> Job {
+        self.let_go(id);
+        let job = self.jobs.remove(id).expect("a job is removed once");
+        self.job_bytes -= job.task.submission.bytes();
+        job
+    }
+
+    pub(super) fn reply(&mut self, origin: Origin, answer: Answer) {
+        match origin {
+            Origin::Client(ticket) => self.actions.push(Action::Answer(ticket, answer)),
+            Origin::Peer(tenure, job) => self.send(tenure, Message::Answer(job, answer)),
+        }
+    }
+}

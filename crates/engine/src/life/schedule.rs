@@ -1,0 +1,102 @@
+//! Forming batches from the ready jobs, whenever an executor is free.
+//!
+//! Jobs are taken oldest first. One that needs a key which an executor still
+//! has is passed over, and so is every younger job that it shares a key with,
+//! so that each key sees its jobs in order. There is no barrier between
+//! batches: a slow workflow delays only its own part and its own keys.
+
+use std::sync::Arc;
+
+use hashbrown::HashSet;
+
+use super::Life;
+use crate::cache::Slot;
+use crate::execute::{Cell, Run, RunEnd};
+use crate::job::{JobId, Phase};
+use crate::{Action, Counter, Map, Part};
+
+/// How many batches' worth of the queue are searched for work that can run.
+const LOOKAHEAD_BATCHES: usize = 4;
+
+impl Life {
+    pub(super) fn schedule(&mut self) {
+        while self.queue_changed && self.parts_running < self.config.executors {
+            self.queue_changed = false;
+            let (batch, bereft) = self.choose_batch();
+            for part in self.graph.split(self.config.executors - self.parts_running) {
+                self.dispatch(part.into_iter().map(|node| batch[node]));
+            }
+            self.queue_changed |= batch.len() == self.config.batch_jobs_max;
+            bereft.into_iter().for_each(|job| self.set_back(job));
+        }
+    }
+
+    /// Fills the graph. Gives the jobs in it, and those that turned out to have lost a key.
+    fn choose_batch(&mut self) -> (Vec<JobId>, Vec<JobId>) {
+        let (mut batch, mut bereft) = (Vec::new(), Vec::new());
+        let mut promised = HashSet::<Slot, foldhash::fast::FixedState>::default();
+        for (_, id) in self.queue.iter().take(self.config.batch_jobs_max * LOOKAHEAD_BATCHES) {
+            let job = &self.jobs[*id];
+            let slots = job.needs.iter().map(|need| need.slot);
+            let writable = slots.filter(|slot| self.cache[*slot].is_writable());
+            let is_taken = |slot| {
+                promised.contains(&slot)
+                    || self.cache[slot].activity().is_some_and(|activity| activity.running)
+            };
+            if let Phase::Gathering { pins_until_ms, .. } = job.phase {
+                promised.extend(writable.filter(|_| self.now_ms < pins_until_ms));
+            } else if !job.needs.iter().all(|need| self.cache[need.slot].is_usable(need.exclusive))
+            {
+                bereft.push(*id);
+            } else if writable.clone().any(is_taken) {
+                promised.extend(writable);
+            } else {
+                self.graph.add(writable);
+                batch.push(*id);
+                if batch.len() == self.config.batch_jobs_max {
+                    break;
+                }
+            }
+        }
+        (batch, bereft)
+    }
+
+    /// This is the moment at which the jobs take effect, if their append turns out to be durable.
+    fn dispatch(&mut self, jobs: impl ExactSizeIterator<Item = JobId>) {
+        let cells_expected = jobs.len() * 8;
+        let mut part = Part {
+            tenure: self.tenure,
+            runs: Vec::with_capacity(jobs.len()),
+            cells: Vec::with_capacity(cells_expected),
+            cell_indexes: Vec::with_capacity(cells_expected),
+            written_bytes_max: self.config.entry_bytes_max,
+        };
+        let mut index_of = Map::with_capacity_and_hasher(cells_expected, Default::default());
+        for id in jobs {
+            let job = &mut self.jobs[id];
+            self.queue.remove(&(job.priority(), id));
+            job.phase = Phase::Running;
+            let first = part.cell_indexes.len();
+            for slot in job.needs.iter().map(|need| need.slot) {
+                part.cell_indexes.push(*index_of.entry(slot).or_insert_with(|| {
+                    let entry = &mut self.cache[slot];
+                    let (key, value) = (entry.key.clone(), entry.record().value.clone());
+                    let writable = entry.is_writable();
+                    entry.activity_mut().running |= writable;
+                    part.cells.push(Cell { slot, key, value, writable, writes: 0 });
+                    part.cells.len() - 1
+                }));
+            }
+            part.runs.push(Run {
+                job: id,
+                submission: Arc::clone(&job.task.submission),
+                cells: first..part.cell_indexes.len(),
+                reserves: job.reserves,
+                end: RunEnd::NotStarted,
+            });
+        }
+        self.parts_running += 1;
+        self.stats.count(Counter::Parts);
+        self.actions.push(Action::Execute(part));
+    }
+}

@@ -1,0 +1,229 @@
+//! Deciding where keys and work should meet.
+//!
+//! Cold keys follow the workflows that need them. Hot keys stay, and work comes
+//! to them. When two hot keys meet, the one that pulls less is lent. A hot key
+//! moves for good only to a worker that clearly uses it most.
+//!
+//! All of this is advice, learned from traffic alone and kept in bounded
+//! memory. Wrong advice costs a hop or a handoff, never a right answer.
+
+mod usage;
+
+use std::collections::BTreeMap;
+
+use leaseflow_protocol::roster::View;
+use leaseflow_protocol::{Key, Tenure};
+
+pub(crate) use self::usage::{Heat, Pull, Usage};
+use crate::message::Ask;
+use crate::{Config, Map};
+
+const REVIEW_INTERVAL_MS: u64 = 500;
+/// A hint that its holder has not repeated for this long is dropped.
+const HINT_LIFETIME_MS: u64 = 10_000;
+
+/// A hot key that this worker holds, for operators.
+#[derive(Clone, Debug)]
+pub struct HotKey {
+    /// Which key.
+    pub key: Key,
+    /// How many workflows use it each second.
+    pub uses_per_second: f32,
+    /// How many workers those enter at, weighted by their shares.
+    pub workers: f32,
+    /// How long it has been hot here.
+    pub held_ms: u64,
+    /// Why it is here.
+    pub reason: &'static str,
+}
+
+/// What to do about another worker's ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ruling {
+    Stay(Pull),
+    Share,
+    Lend,
+    Give,
+    /// Give it to the worker that was invited to ask.
+    Move,
+}
+
+struct Resident {
+    usage: Usage,
+    since_ms: u64,
+    invited: Option<Tenure>,
+    reason: &'static str,
+}
+
+struct Hint {
+    holder: Tenure,
+    pull: Pull,
+    heard_ms: u64,
+}
+
+pub(crate) struct Placement {
+    tenure: Tenure,
+    hot_keys_max: usize,
+    /// The hot keys whose home is here, even while they are on loan.
+    residents: Map<Key, Resident>,
+    /// The hot keys whose home is elsewhere.
+    hints: Map<Key, Hint>,
+    reviewed_ms: u64,
+}
+
+impl Placement {
+    pub(crate) fn new(tenure: Tenure, config: &Config, now_ms: u64) -> Self {
+        let (residents, hints) = Default::default();
+        Self { tenure, hot_keys_max: config.hot_keys_max, residents, hints, reviewed_ms: now_ms }
+    }
+
+    /// The home of the key that pulls hardest, and its pull. With no hot key, that is here.
+    pub(crate) fn route<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a Key>,
+        view: &View,
+    ) -> (Tenure, Pull) {
+        let homes = keys.filter_map(|key| match self.residents.get(key) {
+            Some(resident) => Some((self.tenure, resident.usage.pull())),
+            None => {
+                let hint = self.hints.get(key).filter(|hint| !view.has_ended(hint.holder))?;
+                Some((hint.holder, hint.pull))
+            }
+        });
+        homes.max_by_key(|(_, pull)| *pull).unwrap_or((self.tenure, Pull::COLD))
+    }
+
+    /// Notes that a workflow from `entry` ran here on a held key. `anchor` is
+    /// the pull of whichever key brought it here.
+    pub(crate) fn record_use(
+        &mut self,
+        key: &Key,
+        heat: &Heat,
+        entry: Tenure,
+        anchor: Pull,
+        now_ms: u64,
+    ) {
+        if let Some(resident) = self.residents.get_mut(key) {
+            resident.usage.record_use(entry, anchor);
+        } else if heat.is_hot(now_ms) {
+            self.settle_in(key, Usage::new(entry), "it became hot here", now_ms);
+        }
+    }
+
+    pub(crate) fn record_writes(&mut self, key: &Key, writes: u32) {
+        if let Some(resident) = self.residents.get_mut(key) {
+            resident.usage.record_writes(writes);
+        }
+    }
+
+    fn settle_in(&mut self, key: &Key, usage: Usage, reason: &'static str, now_ms: u64) {
+        if self.residents.len() < self.hot_keys_max {
+            let resident = Resident { usage, since_ms: now_ms, invited: None, reason };
+            self.residents.entry(key.clone()).or_insert(resident);
+        }
+    }
+
+    /// Notes that a key, or a read lease on it, has come here.
+    pub(crate) fn handle_arrival(&mut self, key: &Key, usage: Option<Usage>, now_ms: u64) {
+        self.hints.remove(key);
+        if let Some(usage) = usage {
+            let reason = if usage.favourite(self.tenure).is_none() && usage.is_anchor() {
+                "most of its workflows enter here"
+            } else {
+                "it is used with a hotter key here"
+            };
+            self.settle_in(key, usage, reason, now_ms);
+        }
+    }
+
+    /// Notes that a key has left for good, and gives what its next holder should know.
+    pub(crate) fn handle_departure(
+        &mut self,
+        key: &Key,
+        to: Option<Tenure>,
+        now_ms: u64,
+    ) -> Option<Usage> {
+        let Resident { usage, .. } = self.residents.remove(key)?;
+        self.handle_hint(key.clone(), to?, usage.pull(), now_ms);
+        Some(usage)
+    }
+
+    pub(crate) fn handle_loan(&mut self, key: &Key) {
+        if let Some(resident) = self.residents.get_mut(key) {
+            resident.usage.record_loan();
+        }
+    }
+
+    pub(crate) fn handle_hint(&mut self, key: Key, holder: Tenure, pull: Pull, now_ms: u64) {
+        if pull <= Pull::COLD {
+            self.hints.remove(&key);
+        } else if self.hints.len() < self.hot_keys_max || self.hints.contains_key(&key) {
+            self.hints.insert(key, Hint { holder, pull, heard_ms: now_ms });
+        }
+    }
+
+    pub(crate) fn rule(&self, key: &Key, ask: &Ask) -> Ruling {
+        let resident = self.residents.get(key).filter(|_| !ask.terms.is_lender);
+        let Some(Resident { usage, invited, .. }) = resident else {
+            return if Pull::COLD > ask.terms.anchor {
+                Ruling::Stay(Pull::COLD)
+            } else {
+                Ruling::Give
+            };
+        };
+        if usage.is_read_mostly() && !ask.terms.exclusive {
+            Ruling::Share
+        } else if *invited == Some(ask.from) {
+            Ruling::Move
+        } else if usage.pull() > ask.terms.anchor {
+            Ruling::Stay(usage.pull())
+        } else if usage.is_worth_returning() {
+            Ruling::Lend
+        } else {
+            Ruling::Give
+        }
+    }
+
+    /// Now and then, ages the statistics and chooses the keys that should move.
+    /// Gives the hints to send, to those workers alone that use the keys.
+    pub(crate) fn review(
+        &mut self,
+        now_ms: u64,
+        config: &Config,
+    ) -> BTreeMap<Tenure, Vec<(Key, Pull)>> {
+        let mut hints = BTreeMap::<_, Vec<_>>::new();
+        let elapsed_ms = now_ms - self.reviewed_ms;
+        if elapsed_ms < REVIEW_INTERVAL_MS {
+            return hints;
+        }
+        self.reviewed_ms = now_ms;
+        self.hints.retain(|_, hint| now_ms < hint.heard_ms + HINT_LIFETIME_MS);
+        self.residents.retain(|_, resident| resident.usage.decay(elapsed_ms));
+
+        let mut residents: Vec<_> = self.residents.iter_mut().collect();
+        residents.sort_by_key(|(_, resident)| std::cmp::Reverse(resident.usage.pull()));
+        let mut budget =
+            (u64::from(config.moves_per_second_max) * REVIEW_INTERVAL_MS).div_ceil(1000);
+        for (key, Resident { usage, since_ms, invited, .. }) in residents {
+            let may_move = budget > 0 && now_ms >= *since_ms + config.least_stay_ms;
+            *invited = usage.favourite(self.tenure).filter(|_| may_move && usage.is_anchor());
+            budget -= u64::from(invited.is_some());
+            for worker in usage.workers().filter(|worker| *worker != self.tenure) {
+                // A worker with no hint asks for the key, which is how it accepts an invitation.
+                let pull = if *invited == Some(worker) { Pull::COLD } else { usage.pull() };
+                hints.entry(worker).or_default().push((key.clone(), pull));
+            }
+        }
+        hints
+    }
+
+    pub(crate) fn hot_keys(&self, now_ms: u64) -> impl Iterator<Item = HotKey> {
+        self.residents.iter().map(move |(key, resident)| HotKey {
+            key: key.clone(),
+            uses_per_second: resident.usage.uses_per_second(),
+            workers: resident.usage.spread(),
+            held_ms: now_ms - resident.since_ms,
+            reason: resident.reason,
+        })
+    }
+}

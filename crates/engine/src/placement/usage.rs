@@ -1,0 +1,175 @@
+//! Decayed counts of how keys are used.
+//!
+//! Every cached key has a [`Heat`], which is eight bytes. Only a key that turns
+//! out to be hot earns a [`Usage`], which says who uses it and how.
+
+use std::f32::consts::LN_2;
+
+use leaseflow_protocol::Tenure;
+use serde::{Deserialize, Serialize};
+
+const HALF_LIFE_MS: f32 = 2000.0;
+/// A key is hot from this count, which is about three uses a second.
+const HOT_USES: f32 = 8.0;
+/// It stays hot down to this one, so that it does not flicker.
+const COOLED_USES: f32 = 2.0;
+/// A worker's share is forgotten below this count.
+const FORGOTTEN_USES: f32 = 0.05;
+/// A key is worth sharing when it has this many uses for each write.
+const USES_PER_WRITE_MIN: f32 = 32.0;
+
+fn decay_factor(elapsed_ms: u64) -> f32 {
+    (-(elapsed_ms as f32) / HALF_LIFE_MS).exp2()
+}
+
+/// How much a key has been used lately.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Heat {
+    uses: f32,
+    /// Wraps, which is harmless: a key is idle, and gone, long before.
+    at_ms: u32,
+}
+
+impl Heat {
+    pub(crate) fn new(uses: f32, now_ms: u64) -> Self {
+        Self { uses, at_ms: now_ms as u32 }
+    }
+
+    pub(crate) fn idle_ms(&self, now_ms: u64) -> u32 {
+        (now_ms as u32).wrapping_sub(self.at_ms)
+    }
+
+    pub(crate) fn uses(&self, now_ms: u64) -> f32 {
+        match self.idle_ms(now_ms) {
+            0 => self.uses,
+            idle_ms => self.uses * decay_factor(idle_ms.into()),
+        }
+    }
+
+    pub(crate) fn add(&mut self, uses: f32, now_ms: u64) {
+        *self = Self::new(self.uses(now_ms) + uses, now_ms);
+    }
+
+    pub(crate) fn is_hot(&self, now_ms: u64) -> bool {
+        self.uses(now_ms) >= HOT_USES
+    }
+}
+
+/// How strongly a key draws work to its holder, rather than going to the work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Pull(u64);
+
+impl Pull {
+    /// Less than any key's: the anchor of work that should never move a key.
+    pub(crate) const NONE: Self = Self(0);
+    /// That of a key which is not hot.
+    pub(crate) const COLD: Self = Self(1);
+    /// More than any key's: the anchor of work that cannot travel.
+    pub(crate) const FIXED: Self = Self(u64::MAX);
+}
+
+/// Who uses a hot key, and how.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Usage {
+    /// Uses by the worker that the workflows entered at, in order of tenure.
+    by_entry: Vec<(Tenure, f32)>,
+    uses: f32,
+    /// The sum of the squares in `by_entry`.
+    squares: f32,
+    /// Uses by workflows that had no hotter key.
+    as_anchor: f32,
+    writes: f32,
+    loans: f32,
+}
+
+impl Usage {
+    pub(super) fn new(entry: Tenure) -> Self {
+        let uses = HOT_USES;
+        let by_entry = vec![(entry, uses)];
+        Self { by_entry, uses, squares: uses * uses, as_anchor: 0.0, writes: 0.0, loans: 0.0 }
+    }
+
+    pub(super) fn record_use(&mut self, entry: Tenure, anchor: Pull) {
+        let search = self.by_entry.binary_search_by_key(&entry, |(tenure, _)| *tenure);
+        let place = search.unwrap_or_else(|place| {
+            self.by_entry.insert(place, (entry, 0.0));
+            place
+        });
+        // The pull has drifted a little since the workflow was routed.
+        self.as_anchor += f32::from(self.pull().0 >= anchor.0 / 3 * 2);
+        let count = &mut self.by_entry[place].1;
+        self.squares += 2.0 * *count + 1.0;
+        *count += 1.0;
+        self.uses += 1.0;
+    }
+
+    pub(super) fn record_writes(&mut self, writes: u32) {
+        self.writes += writes as f32;
+    }
+
+    pub(super) fn record_loan(&mut self) {
+        self.loans += 1.0;
+    }
+
+    /// Ages the counts, and says whether the key is still hot.
+    pub(super) fn decay(&mut self, elapsed_ms: u64) -> bool {
+        let factor = decay_factor(elapsed_ms);
+        self.by_entry.retain_mut(|(_, count)| {
+            *count *= factor;
+            *count >= FORGOTTEN_USES
+        });
+        self.uses = self.by_entry.iter().map(|(_, count)| count).sum();
+        self.squares = self.by_entry.iter().map(|(_, count)| count * count).sum();
+        for count in [&mut self.as_anchor, &mut self.writes, &mut self.loans] {
+            *count *= factor;
+        }
+        self.uses >= COOLED_USES
+    }
+
+    pub(super) fn workers(&self) -> impl Iterator<Item = Tenure> {
+        self.by_entry.iter().map(|(tenure, _)| *tenure)
+    }
+
+    pub(super) fn uses_per_second(&self) -> f32 {
+        self.uses * LN_2 * 1000.0 / HALF_LIFE_MS
+    }
+
+    /// How many workers would give the same evenness of use with equal shares.
+    pub(super) fn spread(&self) -> f32 {
+        self.uses * self.uses / self.squares
+    }
+
+    /// Spread outweighs rate. A key that one worker wants can be lent and come
+    /// straight back, but one that all want would never be at home.
+    pub(super) fn pull(&self) -> Pull {
+        if self.is_read_mostly() {
+            return Pull::COLD;
+        }
+        Pull(((self.uses * self.spread().powi(2)) as u64).clamp(2, u64::MAX / 2))
+    }
+
+    pub(super) fn is_read_mostly(&self) -> bool {
+        self.uses >= USES_PER_WRITE_MIN * (self.writes + 1.0)
+    }
+
+    /// Whether it decides where its workflows run, rather than following a hotter key.
+    pub(super) fn is_anchor(&self) -> bool {
+        self.as_anchor * 2.0 > self.uses && !self.is_read_mostly()
+    }
+
+    /// Whether it is used at home more often than it is borrowed.
+    pub(super) fn is_worth_returning(&self) -> bool {
+        self.uses > 2.0 * self.loans + HOT_USES
+    }
+
+    /// The worker that sends most of its workflows, if that is clearly not `holder`.
+    pub(super) fn favourite(&self, holder: Tenure) -> Option<Tenure> {
+        let own = self.by_entry.iter().find(|(tenure, _)| *tenure == holder);
+        let own = own.map_or(0.0, |(_, count)| *count);
+        let (best, count) = self.by_entry.iter().max_by(|one, other| one.1.total_cmp(&other.1))?;
+        // The gain must stand out from chance, and be a real share of the key's traffic.
+        let gain = count - own;
+        (gain > own && gain > 2.0 * (count + own).sqrt() && gain > self.uses / 10.0)
+            .then_some(*best)
+    }
+}

@@ -1,0 +1,107 @@
+//! What the engine counts: for operators, and as proof that tests reach rare branches.
+
+macro_rules! counters {
+    ($($variant:ident $name:literal $help:literal,)*) => {
+        /// Something that happens.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Counter {
+            $(#[doc = $help] $variant,)*
+        }
+
+        impl Counter {
+            /// Every counter.
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            /// Its name in metrics.
+            pub fn name(self) -> &'static str {
+                match self { $(Self::$variant => $name,)* }
+            }
+
+            /// What it counts.
+            pub fn help(self) -> &'static str {
+                match self { $(Self::$variant => $help,)* }
+            }
+        }
+    };
+}
+
+counters! {
+    Requests "requests" "Requests that entered at this worker",
+    Overloaded "overloaded" "Requests turned away for overload",
+    TimedOut "timed_out" "Requests whose time ran out",
+    Finished "finished" "Requests that ran to their end here",
+    FinishedLocally "finished_locally" "Those of them that needed no hop and no other worker's key",
+    Forwards "forwards" "Requests sent on to the holder of their keys",
+    ForwardsRepeated "forwards_repeated" "Forwarded requests routed again for want of an answer",
+    Parts "parts" "Parts of batches given to executors",
+    Reruns "reruns" "Runs that ended at a key that was not gathered",
+    Setbacks "setbacks" "Times that a workflow lost a key before it could run",
+    Reservations "reservations" "Workflows that held others back because their keys kept changing",
+    Claims "claims" "Keys claimed from the store, taken or not",
+    Asks "asks" "Keys asked of other workers",
+    AsksRedirected "asks_redirected" "Asks for a key that had moved on",
+    AsksTimedOut "asks_timed_out" "Asks that got no reply in time",
+    Stays "stays" "Asks answered with: send the work here",
+    Handoffs "handoffs" "Leases handed to another worker, loans included",
+    Loans "loans" "Hot keys lent to another worker",
+    AffinityMoves "affinity_moves" "Hot keys handed to the worker that uses them most",
+    Releases "releases" "Leases handed to nobody",
+    Evictions "evictions" "Keys dropped because they were idle or the cache was full",
+    StaleGrants "stale_grants" "Grants, shares and claims' replies that came too late to count",
+    Shares "shares" "Read leases given",
+    Recalls "recalls" "Times that a key's read leases were recalled",
+    Appends "appends" "Appends sent to the journal",
+    AppendBytes "append_bytes" "Bytes sent to the journal",
+    AppendsRewound "appends_rewound" "Times that appends were sent again",
+    FactsWrittenBack "facts_written_back" "Facts copied from the journal to records",
+    StoreCalls "store_calls" "Calls to the store",
+    PeerMessages "peer_messages" "Messages to other workers",
+    TenuresBegun "tenures_begun" "Tenures that this worker began",
+    TenuresEnded "tenures_ended" "Tenures of this worker that were fenced",
+    Recoveries "recoveries" "Ended tenures that this worker recovered",
+}
+
+/// A value for each [`Counter`].
+#[derive(Clone, Debug)]
+pub struct Stats([u64; Counter::ALL.len()]);
+
+impl Default for Stats {
+    fn default() -> Self {
+        Self([0; Counter::ALL.len()])
+    }
+}
+
+impl Stats {
+    /// How often it has happened.
+    pub fn get(&self, counter: Counter) -> u64 {
+        self.0[counter as usize]
+    }
+
+    /// Adds all of `other`'s counts to these.
+    pub fn merge(&mut self, other: &Self) {
+        for (sum, count) in self.0.iter_mut().zip(other.0) {
+            *sum += count;
+        }
+    }
+
+    pub(crate) fn count(&mut self, counter: Counter) {
+        self.add(counter, 1);
+    }
+
+    pub(crate) fn add(&mut self, counter: Counter, amount: usize) {
+        self.0[counter as usize] += amount as u64;
+    }
+}
+
+/// How full the engine is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Gauges {
+    /// Requests in progress.
+    pub jobs: usize,
+    /// Keys in memory, including those on their way in or out.
+    pub cached_keys: usize,
+    /// What the held and shared keys take.
+    pub cached_bytes: usize,
+    /// The part of the journal that is not written back.
+    pub journal_bytes: usize,
+}

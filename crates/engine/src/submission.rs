@@ -1,0 +1,134 @@
+//! A client's request, checked and ready for the engine.
+
+use leaseflow_protocol::limits::{
+    ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
+    VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX,
+};
+use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_protocol::workflow::{Invocation, Runner};
+use leaseflow_protocol::{Fingerprint, Key, Value};
+use serde::{Deserialize, Serialize};
+
+/// Decides who gets a contested key: the lowest, which is the oldest. A wrong
+/// clock makes this unfair, never unsafe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Priority {
+    pub unix_ms: u64,
+    pub seed: u64,
+}
+
+/// An [`Operation`] that is within the limits, with the keys that it is expected to touch.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Submission {
+    pub(crate) operation: Operation,
+    /// What a later request with the same id must match.
+    pub(crate) fingerprint: Option<Fingerprint>,
+    /// The id's key comes first, if there is one.
+    pub(crate) keys: Vec<Key>,
+    pub(crate) priority: Priority,
+    pub(crate) timeout_ms: u32,
+}
+
+impl Submission {
+    /// Checks `operation`, and asks `runner` for a workflow's keys. That is
+    /// user code, so call this where a wait does no harm. `seed` is random.
+    pub fn new(
+        operation: Operation,
+        timeout_ms: u32,
+        now_unix_ms: u64,
+        seed: u64,
+        runner: &mut dyn Runner,
+    ) -> Result<Self, Problem> {
+        let mut keys = Vec::with_capacity(8);
+        if let Some(id) = operation.id() {
+            check_id(id)?;
+            keys.push(Key::id(id));
+        }
+        let mut fingerprint = None;
+        match &operation {
+            Operation::Run { workflow, arguments, .. } => {
+                check_size("the workflow's name", workflow.len(), KEY_BYTES_MAX)?;
+                check_size("the arguments", arguments.len(), ARGUMENTS_BYTES_MAX)?;
+                fingerprint = Some(Fingerprint::of(workflow, arguments).map_err(|error| {
+                    Problem::new(Code::BadRequest, format!("the arguments are not JSON: {error}"))
+                })?);
+                let hints = runner.keys(Invocation { workflow, arguments, now_unix_ms, seed });
+                let usable = hints.iter().filter(|name| name.len() <= KEY_BYTES_MAX);
+                keys.extend(usable.take(WORKFLOW_KEYS_MAX).map(|name| Key::user(name)));
+            }
+            Operation::Get { key } => {
+                check_size("the key", key.len(), KEY_BYTES_MAX)?;
+                keys.push(Key::user(key));
+            }
+            Operation::Import { pairs, .. } => {
+                check_import(pairs)?;
+                fingerprint = Some(Fingerprint::of_pairs(pairs));
+                keys.extend(pairs.iter().map(|(name, _)| Key::user(name)));
+            }
+            Operation::Outcome { .. } | Operation::Cancel { .. } => {}
+        }
+        let priority = Priority { unix_ms: now_unix_ms, seed };
+        Ok(Self { operation, fingerprint, keys, priority, timeout_ms })
+    }
+
+    /// What the client asked for.
+    pub fn operation(&self) -> &Operation {
+        &self.operation
+    }
+
+    /// The answer when this copy certainly has not run. With an id, another may have.
+    pub(crate) fn not_run(&self, code: Code, message: &str) -> Answer {
+        let problem = Problem::new(code, message);
+        if self.operation.id().is_some() {
+            Answer::Unknown(problem)
+        } else {
+            Answer::Refused(problem)
+        }
+    }
+
+    /// Roughly the memory that it takes.
+    pub(crate) fn bytes(&self) -> usize {
+        let payload = match &self.operation {
+            Operation::Run { arguments, .. } => arguments.len(),
+            Operation::Import { pairs, .. } => import_bytes(pairs),
+            _ => 0,
+        };
+        payload + self.keys.iter().map(|key| key.encoded().len() + 256).sum::<usize>()
+    }
+}
+
+fn check_id(id: &str) -> Result<(), Problem> {
+    if (1..=ID_BYTES_MAX).contains(&id.len()) && id.bytes().all(|byte| byte.is_ascii_graphic()) {
+        return Ok(());
+    }
+    let message = format!("an id must be 1 to {ID_BYTES_MAX} visible ASCII characters");
+    Err(Problem::new(Code::BadRequest, message))
+}
+
+fn check_size(what: &str, bytes: usize, bytes_max: usize) -> Result<(), Problem> {
+    if bytes <= bytes_max {
+        return Ok(());
+    }
+    let message = format!("{what}: {bytes} bytes is over the limit of {bytes_max}");
+    Err(Problem::new(Code::TooLarge, message))
+}
+
+fn import_bytes(pairs: &[(String, Value)]) -> usize {
+    pairs.iter().map(|(name, value)| name.len() + value.len()).sum()
+}
+
+fn check_import(pairs: &[(String, Value)]) -> Result<(), Problem> {
+    if pairs.len() > IMPORT_KEYS_MAX {
+        let message = format!("a batch may import at most {IMPORT_KEYS_MAX} keys; split it");
+        return Err(Problem::new(Code::TooLarge, message));
+    }
+    check_size("the batch", import_bytes(pairs), IMPORT_BYTES_MAX)?;
+    for (name, value) in pairs {
+        check_size("a key", name.len(), KEY_BYTES_MAX)?;
+        check_size("a value", value.len(), VALUE_BYTES_MAX)?;
+        serde_json::from_slice::<serde_json::Value>(value).map_err(|error| {
+            Problem::new(Code::BadRequest, format!("the value of {name:?} is not JSON: {error}"))
+        })?;
+    }
+    Ok(())
+}

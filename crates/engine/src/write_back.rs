@@ -1,0 +1,77 @@
+//! Copying a live tenure's durable facts to their records, then trimming its journal.
+//!
+//! This goes in rounds. A round takes all that is durable when it starts, so a
+//! key that was written a thousand times since the last one is copied once.
+
+use std::mem;
+
+use leaseflow_protocol::store::{JournalRequest, Layout, Request, Sequence};
+use leaseflow_protocol::{Fact, Tenure};
+
+use crate::errands::{Errands, Facts};
+use crate::{Config, Counter, Errand, Stats};
+
+/// The journal up to some entry.
+#[derive(Clone, Copy, Default)]
+struct Stretch {
+    through: Sequence,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct WriteBack {
+    facts: Facts,
+    /// What is durable, and in no round yet.
+    gathered: Stretch,
+    round: Option<Stretch>,
+    next_round_ms: u64,
+    through: Sequence,
+    errands: Errands,
+}
+
+impl WriteBack {
+    /// The last entry whose facts are all in their records.
+    pub(crate) fn through(&self) -> Sequence {
+        self.through
+    }
+
+    pub(crate) fn backlog_bytes(&self) -> usize {
+        self.gathered.bytes + self.round.map_or(0, |round| round.bytes)
+    }
+
+    /// Takes the facts of the next entry, which must be durable (rule 5).
+    pub(crate) fn push(&mut self, sequence: Sequence, facts: Vec<Fact>, bytes: usize) {
+        self.facts.extend(facts);
+        self.gathered = Stretch { through: sequence, bytes: self.gathered.bytes + bytes };
+    }
+
+    /// Starts a round, if one is due.
+    pub(crate) fn start(
+        &mut self,
+        now_ms: u64,
+        config: &Config,
+        layout: &Layout,
+        stats: &mut Stats,
+    ) {
+        let is_due = now_ms >= self.next_round_ms && self.gathered.through > self.through;
+        if is_due && self.errands.is_empty() && self.round.is_none() {
+            stats.add(Counter::FactsWrittenBack, self.facts.len());
+            self.errands.push_facts(&mut self.facts, layout, config.call_keys_max);
+            let bytes = mem::take(&mut self.gathered.bytes);
+            self.round = Some(Stretch { through: self.gathered.through, bytes });
+            self.next_round_ms = now_ms + config.write_back_interval_ms;
+        }
+    }
+
+    pub(crate) fn poll(&mut self, now_ms: u64, tenure: Tenure) -> Option<(Errand, Request)> {
+        if let Some(Stretch { through, .. }) = self.round.take_if(|_| self.errands.is_empty()) {
+            self.through = through;
+            self.errands.push(Request::Journal(tenure, JournalRequest::Trim { through }));
+        }
+        self.errands.poll(now_ms)
+    }
+
+    pub(crate) fn handle(&mut self, errand: Errand, succeeded: bool, now_ms: u64) {
+        self.errands.finish(errand, succeeded, now_ms);
+    }
+}
