@@ -1,0 +1,104 @@
+//! A compiled deployment, and its encoding.
+//!
+//! A bundle holds JavaScript source and never bytecode, which QuickJS would
+//! trust. Nothing in a decoded bundle is trusted either: a bad one fails to load.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use leaseflow_protocol::Value;
+use leaseflow_protocol::limits::DEPLOYMENT_BYTES_MAX;
+use serde::{Deserialize, Serialize};
+
+/// The module that the runtime itself provides.
+pub(crate) const BUILT_IN_MODULE: &str = "leaseflow";
+
+const MAGIC: &[u8] = b"leaseflow-bundle";
+const FORMAT: u8 = 1;
+
+/// A module and everything it imports, as plain JavaScript.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bundle {
+    /// Never empty. The entry comes first.
+    pub(crate) modules: Vec<Module>,
+    pub(crate) sources: Vec<PathBuf>,
+}
+
+/// One source file, compiled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Module {
+    /// The file's path from the entry's folder, as errors show it.
+    pub name: String,
+    pub code: String,
+    /// From each specifier in `code` to the name of the module that it means.
+    pub imports: BTreeMap<String, String>,
+    /// In the order of `code`.
+    pub origins: Vec<Origin>,
+}
+
+/// From this position on, the code came from `source_line`. All three count from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub line: u32,
+    pub column: u32,
+    pub source_line: u32,
+}
+
+/// Why some bytes are not a bundle.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// They are damaged, or something else altogether.
+    #[error("this is not a compiled deployment; make one with `leaseflow deploy FILE`")]
+    Malformed,
+    /// They come from another release.
+    #[error("the deployment has format {0}, not {FORMAT}; deploy with the cluster's own release")]
+    Format(u8),
+    /// There are too many of them.
+    #[error("the deployment is over {DEPLOYMENT_BYTES_MAX} bytes; keep large data in keys")]
+    TooLarge,
+}
+
+impl Bundle {
+    /// The files that this was compiled from. A decoded bundle has none.
+    pub fn sources(&self) -> &[PathBuf] {
+        &self.sources
+    }
+
+    /// The form that is sent and stored. The same sources give the same bytes.
+    pub fn encode(&self) -> Value {
+        let header = [MAGIC, &[FORMAT]].concat();
+        postcard::to_extend(&self.modules, header).expect("a vector takes any module").into()
+    }
+
+    /// The reverse of [`encode`](Self::encode).
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if bytes.len() > DEPLOYMENT_BYTES_MAX {
+            return Err(DecodeError::TooLarge);
+        }
+        match bytes.strip_prefix(MAGIC) {
+            Some([FORMAT, body @ ..]) => match postcard::take_from_bytes::<Vec<Module>>(body) {
+                Ok((modules, [])) if !modules.is_empty() => Ok(Self { modules, sources: vec![] }),
+                _ => Err(DecodeError::Malformed),
+            },
+            Some([format, ..]) => Err(DecodeError::Format(*format)),
+            _ => Err(DecodeError::Malformed),
+        }
+    }
+
+    pub(crate) fn module(&self, name: &str) -> Option<&Module> {
+        self.modules.iter().find(|module| module.name == name)
+    }
+
+    /// The original `file:line` of the innermost frame that is the user's own.
+    pub(crate) fn locate(&self, stack: &str) -> Option<String> {
+        stack.lines().find_map(|frame| {
+            let (frame, column) = frame.strip_suffix(')')?.rsplit_once(':')?;
+            let (frame, line) = frame.rsplit_once(':')?;
+            let module = self.module(frame.split_once(" (")?.1)?;
+            let position = (line.parse().ok()?, column.parse().ok()?);
+            let passed = module.origins.partition_point(|at| (at.line, at.column) <= position);
+            let origin = module.origins.get(passed.saturating_sub(1))?;
+            Some(format!("{}:{}", module.name, origin.source_line))
+        })
+    }
+}

@@ -1,0 +1,105 @@
+//! From one TypeScript, JavaScript or JSON file to one JavaScript module.
+
+use std::path::Path;
+
+use corosensei::on_stack;
+use oxc::allocator::Allocator;
+use oxc::ast::ast::{Program, Statement};
+use oxc::codegen::{Codegen, CodegenOptions};
+use oxc::diagnostics::Diagnostics;
+use oxc::parser::Parser;
+use oxc::semantic::SemanticBuilder;
+use oxc::span::SourceType;
+use oxc::transformer::{TransformOptions, Transformer};
+
+use super::Flaw;
+use crate::bundle::Origin;
+use crate::machine::Stack;
+
+/// oxc recurses without a bound, but each level takes at least a byte of
+/// source. Only the part of a stack that is used costs memory.
+const STACK_BYTES_PER_SOURCE_BYTE: usize = 4 << 10;
+const STACK_BYTES_MIN: usize = 8 << 20;
+
+pub(super) struct Output {
+    pub code: String,
+    pub origins: Vec<Origin>,
+    /// Specifiers, each with its line. Imports of types alone are gone.
+    pub imports: Vec<(String, u32)>,
+}
+
+pub(super) fn transpile(file: &Path, text: &str) -> Result<Output, Flaw> {
+    let language = match file.extension().and_then(|extension| extension.to_str()) {
+        Some("json") => return json_module(text),
+        Some("ts" | "mts") => SourceType::ts().with_module(true),
+        Some("js" | "mjs") => SourceType::mjs(),
+        _ => {
+            let message = "is not a .ts, .mts, .js, .mjs or .json file".to_owned();
+            return Err(Flaw { line: None, message });
+        }
+    };
+    let stack = Stack::new(STACK_BYTES_MIN + text.len() * STACK_BYTES_PER_SOURCE_BYTE)?;
+    on_stack(&stack, || script_module(file, text, language))
+}
+
+fn json_module(text: &str) -> Result<Output, Flaw> {
+    if let Err(error) = serde_json::from_str::<serde::de::IgnoredAny>(text) {
+        return Err(Flaw { line: error.line().try_into().ok(), message: error.to_string() });
+    }
+    // As a literal, a member named `__proto__` would set the prototype instead.
+    let code = format!("export default JSON.parse({});", serde_json::Value::from(text));
+    Ok(Output { code, origins: Vec::new(), imports: Vec::new() })
+}
+
+fn script_module(file: &Path, text: &str, language: SourceType) -> Result<Output, Flaw> {
+    let allocator = Allocator::default();
+    let parsed = Parser::new(&allocator, text, language).parse();
+    check(text, &parsed.diagnostics)?;
+    let mut program = parsed.program;
+
+    let analysis = SemanticBuilder::new_compiler().with_enum_eval(true);
+    let analysed = analysis.with_check_syntax_error(true).build(&program);
+    check(text, &analysed.diagnostics)?;
+    let scoping = analysed.semantic.into_scoping();
+
+    let options = TransformOptions::default();
+    let transformer = Transformer::new(&allocator, file, &options);
+    check(text, &transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
+
+    let options = CodegenOptions { source_map_path: Some(file.to_owned()), ..Default::default() };
+    let generated = Codegen::new().with_options(options).build(&program);
+    let mut origins: Vec<Origin> = (generated.map.iter())
+        .flat_map(|map| map.get_tokens())
+        .map(|token| Origin {
+            line: token.get_dst_line() + 1,
+            column: token.get_dst_col() + 1,
+            source_line: token.get_src_line() + 1,
+        })
+        .collect();
+    origins.dedup_by_key(|origin| (origin.line, origin.source_line));
+    Ok(Output { code: generated.code, origins, imports: imports(text, &program) })
+}
+
+fn imports(text: &str, program: &Program<'_>) -> Vec<(String, u32)> {
+    let specifiers = program.body.iter().filter_map(|statement| match statement {
+        Statement::ImportDeclaration(import) => Some(&import.source),
+        Statement::ExportAllDeclaration(export) => Some(&export.source),
+        Statement::ExportFromDeclaration(export) => Some(&export.source),
+        _ => None,
+    });
+    specifiers.map(|name| (name.value.to_string(), line_at(text, name.span.start))).collect()
+}
+
+fn check(text: &str, diagnostics: &Diagnostics) -> Result<(), Flaw> {
+    let Some(error) = diagnostics.errors().next() else { return Ok(()) };
+    let label = error.labels.iter().find(|label| label.primary()).or(error.labels.last());
+    let help = error.help.as_ref().map(|help| format!(". {help}")).unwrap_or_default();
+    Err(Flaw {
+        line: label.map(|label| line_at(text, label.offset())),
+        message: format!("{}{help}", error.message),
+    })
+}
+
+fn line_at(text: &str, offset: u32) -> u32 {
+    text.bytes().take(offset as usize).fold(1, |line, byte| line + u32::from(byte == b'\n'))
+}

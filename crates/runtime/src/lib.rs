@@ -1,0 +1,22 @@
+//! Compiling workflows, and running them in isolation within limits.
+//!
+//! [`compile`] turns a TypeScript or JavaScript module and its imports into a
+//! [`Bundle`], which is what a cluster stores. A [`Sandbox`] loads a bundle
+//! into QuickJS and runs its workflows.
+//!
+//! One idea gives both isolation and limits. The interpreter lives wholly in a
+//! private heap and stack (`machine`), and after every call that heap is put
+//! back as it was when the module had loaded. So nothing carries over, and a
+//! call can be abandoned at any point without its cooperation: an abort, a
+//! missing key or a limit never unwinds through user code.
+
+mod bundle;
+mod compile;
+mod limits;
+mod machine;
+mod sandbox;
+
+pub use bundle::{Bundle, DecodeError};
+pub use compile::{CompileError, compile};
+pub use limits::{Limits, THREAD_STACK_BYTES};
+pub use sandbox::{Console, LoadError, Sandbox};

@@ -1,0 +1,53 @@
+//! What one call of user code may use, and what it is told when it uses more.
+
+use leaseflow_protocol::limits::{KEY_BYTES_MAX, RESULT_BYTES_MAX, VALUE_BYTES_MAX};
+
+/// Enough stack for a thread that runs a [`Sandbox`](crate::Sandbox). This is
+/// Rust's default: user code runs on a stack of its own, whatever its limit.
+pub const THREAD_STACK_BYTES: usize = 2 << 20;
+
+/// What one call of user code may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// The thread's CPU time, so that being paused or starved costs nothing.
+    /// A call is stopped within about 10 ms of passing it.
+    pub cpu_ms: u32,
+    /// The same, for parsing a bundle and running its top-level code.
+    pub load_cpu_ms: u32,
+    /// Memory, beyond what the loaded module holds. Loading may use as much again.
+    pub memory_bytes: usize,
+    /// The interpreter's stack.
+    pub stack_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { cpu_ms: 100, load_cpu_ms: 2_000, memory_bytes: 64 << 20, stack_bytes: 1 << 20 }
+    }
+}
+
+/// A limit that was passed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Limit {
+    Cpu,
+    Memory,
+    Stack,
+    KeySize,
+    ValueSize,
+    ResultSize,
+}
+
+impl Limits {
+    /// Names the limit, and says what to do about it.
+    pub(crate) fn explain(&self, limit: Limit) -> String {
+        let (name, amount, unit, advice) = match limit {
+            Limit::Cpu => ("CPU", self.cpu_ms as usize, "ms", "look for an endless loop"),
+            Limit::Memory => ("memory", self.memory_bytes >> 10, "KiB", "keep less at once"),
+            Limit::Stack => ("stack", self.stack_bytes >> 10, "KiB", "look for endless recursion"),
+            Limit::KeySize => ("key size", KEY_BYTES_MAX, "bytes", "use a shorter name"),
+            Limit::ValueSize => ("value size", VALUE_BYTES_MAX, "bytes", "split it over keys"),
+            Limit::ResultSize => ("result size", RESULT_BYTES_MAX, "bytes", "return less"),
+        };
+        format!("passed the {name} limit of {amount} {unit}; {advice}")
+    }
+}

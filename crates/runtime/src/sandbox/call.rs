@@ -1,0 +1,221 @@
+//! One call into user code: what it may reach, and what it leaves for the host.
+//!
+//! A call may be abandoned whenever it touches a JavaScript value. So whatever
+//! it allocates is owned here, outside its stack, and read only once it is over.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Deref;
+use std::ptr;
+
+use leaseflow_protocol::workflow::Transaction;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Console;
+use super::load::Program;
+use super::quickjs::{Context, Handle, Permanent, Thrown, quickjs};
+use crate::bundle::Bundle;
+use crate::limits::{Limit, Limits};
+use crate::machine::halt;
+
+/// Longer messages, stacks and lines of output are cut here.
+pub(super) const MESSAGE_BYTES_MAX: usize = 4 << 10;
+/// Longer abort codes and step names are cut here.
+pub(super) const NAME_BYTES_MAX: usize = 256;
+
+/// Why a call gave no result, unless a limit is why.
+#[derive(Clone, Copy)]
+pub(super) enum Failure {
+    /// The transaction said to stop.
+    Stopped,
+    /// It called `abort`, with `code` and `message`.
+    Aborted,
+    /// It threw `message` from `stack`.
+    Threw,
+    /// It did what workflows cannot do.
+    Misused(&'static str),
+}
+
+/// Kept from one call to the next only for their capacity.
+#[derive(Default)]
+pub(super) struct Buffers {
+    /// Text on its way in or out. It never outlasts a call into user code.
+    pub text: Vec<u8>,
+    /// JSON being written. A getter that calls `tx.put` writes after its caller's part.
+    pub json: Vec<u8>,
+    /// The names of the steps in progress, end to end.
+    pub steps: Vec<u8>,
+    /// The step that an exception last left.
+    pub failed_step: Vec<u8>,
+    pub code: Vec<u8>,
+    pub message: Vec<u8>,
+    pub stack: Vec<u8>,
+    /// What `keys` returned.
+    pub keys: Vec<String>,
+}
+
+impl Buffers {
+    pub(super) fn clear(&mut self) {
+        let Self { text, json, steps, failed_step, code, message, stack, keys } = self;
+        [text, json, steps, failed_step, code, message, stack].into_iter().for_each(Vec::clear);
+        keys.clear();
+    }
+}
+
+pub(super) struct Call<'a> {
+    pub bundle: &'a Bundle,
+    /// There is none while the bundle loads.
+    pub program: Option<&'a Program>,
+    /// There is one only while `run` is running.
+    pub transaction: RefCell<Option<&'a mut dyn Transaction>>,
+    pub console: RefCell<Option<&'a mut Console>>,
+    pub buffers: RefCell<&'a mut Buffers>,
+    pub now_unix_ms: u64,
+    pub seed: u64,
+    pub progress: Progress,
+}
+
+/// The part of a call that starts out empty.
+#[derive(Default)]
+pub(super) struct Progress {
+    pub failure: Cell<Option<Failure>>,
+    /// Where the innermost step's name starts in `steps`.
+    pub step_start: Cell<usize>,
+    /// The exception that left `failed_step`.
+    pub failed_step_error: RefCell<Option<Permanent>>,
+    pub lines_logged: Cell<u32>,
+    random_draws: Cell<u64>,
+}
+
+impl Call<'_> {
+    /// Lets the host's functions find this call, for as long as the guest runs.
+    pub(super) fn attach(&self, context: Context) {
+        quickjs!(JS_SetContextOpaque(context.0, ptr::from_ref(self).cast_mut().cast()));
+    }
+
+    /// # Safety
+    /// The result must not outlive the guest's present run, which began with `attach`.
+    pub(super) unsafe fn attached<'a>(context: Context) -> &'a Call<'a> {
+        // SAFETY: the caller's promise.
+        unsafe { &*quickjs!(JS_GetContextOpaque(context.0)).cast() }
+    }
+
+    /// Ends the call. No `catch` or `finally` runs.
+    pub(super) fn fail(&self, failure: Failure) -> ! {
+        self.progress.failure.set(Some(failure));
+        halt(None)
+    }
+
+    /// Ends the call with the pending exception, which nothing caught.
+    pub(super) fn fail_with(&self, context: Context, describe: &Handle, thrown: Thrown) -> ! {
+        let error = context.catch(thrown);
+        if self.left_a_step(&error) {
+            let buffers = &mut **self.buffers.borrow_mut();
+            std::mem::swap(&mut buffers.steps, &mut buffers.failed_step);
+        }
+        let described = describe.call(&context.undefined(), [&error]).and_then(|parts| {
+            let (message, stack) = (parts.item(0)?.text()?, parts.item(1)?.text()?);
+            let mut buffers = self.buffers.borrow_mut();
+            message.append_to(&mut buffers.message, MESSAGE_BYTES_MAX);
+            stack.append_to(&mut buffers.stack, MESSAGE_BYTES_MAX);
+            Ok(())
+        });
+        self.fail(match described {
+            Ok(()) => Failure::Threw,
+            Err(Thrown) => Failure::Misused("threw a value that cannot be shown; throw an Error"),
+        })
+    }
+
+    /// Whether `error` is the exception that left `failed_step`.
+    pub(super) fn left_a_step(&self, error: &Handle) -> bool {
+        self.progress.failed_step_error.borrow().as_ref().is_some_and(|known| known.is(error))
+    }
+
+    /// Copies `json` into the guest as a value.
+    pub(super) fn parse(
+        &self,
+        context: Context,
+        json: impl Deref<Target = [u8]>,
+    ) -> Result<Handle, Thrown> {
+        let mut buffers = self.buffers.borrow_mut();
+        buffers.text.clear();
+        buffers.text.extend_from_slice(&json);
+        // It may own memory, and the guest may be abandoned from here on.
+        drop(json);
+        let source = context.source(&buffers.text);
+        // A syntax error runs JavaScript, which may call the host again.
+        drop(buffers);
+        source.parse_json()
+    }
+
+    /// Copies a string to the `text` buffer, or ends the call with `limit` if it is too long.
+    pub(super) fn copy_text(
+        &self,
+        string: &Handle,
+        bytes_max: usize,
+        limit: Limit,
+    ) -> Result<(), Thrown> {
+        let string = string.text()?;
+        if string.bytes > bytes_max {
+            halt(Some(limit));
+        }
+        let text = &mut self.buffers.borrow_mut().text;
+        text.clear();
+        string.append_to(text, bytes_max);
+        Ok(())
+    }
+
+    /// The next number from 0 up to 1 that the seed gives.
+    pub(super) fn random(&self) -> f64 {
+        let draw = self.progress.random_draws.replace(self.progress.random_draws.get() + 1);
+        let input = [self.seed.to_le_bytes(), draw.to_le_bytes()];
+        let bits = xxh3_64_with_seed(input.as_flattened(), 0) >> (64 - f64::MANTISSA_DIGITS);
+        bits as f64 / (1_u64 << f64::MANTISSA_DIGITS) as f64
+    }
+
+    /// Ends the borrows, and keeps what explains a failure.
+    pub(super) fn finish(self, passed: Option<Limit>) -> Report {
+        Report {
+            passed,
+            failure: self.progress.failure.get(),
+            step_start: self.progress.step_start.get(),
+        }
+    }
+}
+
+/// How a call went.
+pub(super) struct Report {
+    pub passed: Option<Limit>,
+    pub failure: Option<Failure>,
+    step_start: usize,
+}
+
+impl Report {
+    /// What went wrong, if anything, then in which step and where.
+    pub(super) fn explain(
+        &self,
+        limits: &Limits,
+        buffers: &Buffers,
+        bundle: &Bundle,
+    ) -> Option<String> {
+        let what = match (self.passed, self.failure) {
+            (Some(limit), _) => limits.explain(limit),
+            (None, Some(Failure::Misused(how))) => how.to_owned(),
+            (None, Some(Failure::Aborted)) => "abort was called outside a workflow".to_owned(),
+            (None, Some(_)) => lossy(&buffers.message),
+            (None, None) => return None,
+        };
+        let step = buffers.steps.get(self.step_start..).filter(|name| !name.is_empty());
+        let step = step.map(|name| format!("in step \"{}\"", lossy(name)));
+        let place = bundle.locate(&lossy(&buffers.stack)).map(|place| format!("at {place}"));
+        let whereabouts: Vec<String> = step.into_iter().chain(place).collect();
+        Some(if whereabouts.is_empty() {
+            what
+        } else {
+            format!("{what} ({})", whereabouts.join(", "))
+        })
+    }
+}
+
+pub(super) fn lossy(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(bytes).into_owned()
+}

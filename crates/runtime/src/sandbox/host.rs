@@ -1,0 +1,180 @@
+//! The functions that user code can call: `tx`'s methods, `abort`, the clock and the console.
+//!
+//! Each copies its arguments out of the guest before it calls the transaction
+//! or the console, so the guest is never abandoned inside either.
+
+use std::ffi::{CStr, c_int};
+use std::mem::ManuallyDrop;
+use std::{array, str};
+
+use leaseflow_protocol::Value;
+use leaseflow_protocol::limits::KEY_BYTES_MAX;
+use leaseflow_protocol::workflow::{Stop, Transaction};
+use rquickjs_sys as sys;
+
+use super::call::{Call, Failure, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
+use super::json::{self, Purpose};
+use super::quickjs::{Context, Handle, Kind, Thrown, quickjs};
+use crate::limits::Limit;
+use crate::machine::halt;
+
+/// Lines of console output from one call. Later ones are dropped.
+const LINES_LOGGED_MAX: u32 = 100;
+
+/// Missing arguments are `undefined`.
+type Arguments<'a> = [&'a Handle; 2];
+type Function = fn(&Call<'_>, Context, Arguments<'_>) -> Result<Handle, Thrown>;
+
+const FUNCTIONS: [(&CStr, Function); 10] = [
+    (c"get", get),
+    (c"put", put),
+    (c"delete", delete),
+    (c"step", step),
+    (c"abort", abort),
+    (c"now", |call, context, _| Ok(context.number(call.now_unix_ms as f64))),
+    (c"random", |call, context, _| Ok(context.number(call.random()))),
+    (c"isLogging", |call, context, _| Ok(context.number(u8::from(is_logging(call)).into()))),
+    (c"log", log),
+    (c"outOfMemory", |_, _, _| halt(Some(Limit::Memory))),
+];
+
+/// An object with all these functions, for the prelude to hand out.
+pub(super) fn functions(context: Context) -> Result<Handle, Thrown> {
+    let host = context.object()?;
+    let entry = sys::JSCFunctionType { generic_magic: Some(dispatch) };
+    // SAFETY: QuickJS takes every kind of function as this one, and is told the real kind.
+    let (entry, kind) = (unsafe { entry.generic }, sys::JSCFunctionEnum_JS_CFUNC_generic_magic);
+    for (index, (name, _)) in (0..).zip(FUNCTIONS) {
+        let function = quickjs!(JS_NewCFunction2(context.0, entry, name.as_ptr(), 0, kind, index));
+        host.set(name, context.adopt(function)?)?;
+    }
+    Ok(host)
+}
+
+unsafe extern "C" fn dispatch(
+    context: *mut sys::JSContext,
+    _this: sys::JSValue,
+    count: c_int,
+    values: *mut sys::JSValue,
+    function: c_int,
+) -> sys::JSValue {
+    let context = Context(context);
+    let [first, second] = array::from_fn(|index| {
+        // SAFETY: QuickJS passes `count` values.
+        let given = (index < count as usize).then(|| unsafe { values.add(index).read_volatile() });
+        context.borrow(given.unwrap_or(sys::JS_UNDEFINED))
+    });
+    // SAFETY: this returns before the guest does.
+    let call = unsafe { Call::attached(context) };
+    let result = FUNCTIONS[function as usize].1(call, context, [&first, &second]);
+    result.map_or(sys::JS_EXCEPTION, Handle::into_raw)
+}
+
+fn get(call: &Call<'_>, context: Context, [key, _]: Arguments<'_>) -> Result<Handle, Thrown> {
+    match access(call, context, key, |transaction, key, _| transaction.get(key))? {
+        Some(json) => call.parse(context, json),
+        None => Ok(context.undefined()),
+    }
+}
+
+fn put(call: &Call<'_>, context: Context, [key, value]: Arguments<'_>) -> Result<Handle, Thrown> {
+    let start = call.buffers.borrow().json.len();
+    let stored = json::write(call, value, Purpose::Value).and_then(|()| {
+        access(call, context, key, |transaction, key, json| {
+            transaction.set(key, Some(Value::from(&json[start..])))
+        })
+    });
+    call.buffers.borrow_mut().json.truncate(start);
+    stored.map(|()| context.undefined())
+}
+
+fn delete(call: &Call<'_>, context: Context, [key, _]: Arguments<'_>) -> Result<Handle, Thrown> {
+    access(call, context, key, |transaction, key, _| transaction.set(key, None))?;
+    Ok(context.undefined())
+}
+
+/// Checks `key`, then gives `operation` the transaction, the key and the JSON written so far.
+fn access<T>(
+    call: &Call<'_>,
+    context: Context,
+    key: &Handle,
+    operation: impl FnOnce(&mut dyn Transaction, &str, &[u8]) -> Result<T, Stop>,
+) -> Result<T, Thrown> {
+    if key.kind() != Kind::String {
+        return Err(context.throw_type_error(c"a key must be a string; check the arguments"));
+    }
+    call.copy_text(key, KEY_BYTES_MAX, Limit::KeySize)?;
+    let buffers = call.buffers.borrow();
+    let Ok(key) = str::from_utf8(&buffers.text) else {
+        drop(buffers);
+        return Err(context.throw_type_error(c"a key must be Unicode, but has a lone surrogate"));
+    };
+    let mut transaction = call.transaction.borrow_mut();
+    let Some(transaction) = transaction.as_deref_mut() else {
+        call.fail(Failure::Misused("tx was used after run had returned; remove async and await"))
+    };
+    Ok(operation(transaction, key, &buffers.json)
+        .unwrap_or_else(|Stop| call.fail(Failure::Stopped)))
+}
+
+fn step(call: &Call<'_>, context: Context, [name, body]: Arguments<'_>) -> Result<Handle, Thrown> {
+    if name.kind() != Kind::String || !body.is_function() {
+        return Err(context.throw_type_error(c"tx.step takes a name and a function"));
+    }
+    let name = name.text()?;
+    let start = call.buffers.borrow().steps.len();
+    name.append_to(&mut call.buffers.borrow_mut().steps, NAME_BYTES_MAX);
+    let outer_start = call.progress.step_start.replace(start);
+
+    let result = body.call(&context.undefined(), []).map_err(|thrown| {
+        let error = context.catch(thrown);
+        if !call.left_a_step(&error) {
+            let earlier =
+                call.progress.failed_step_error.replace(Some(ManuallyDrop::new(error.clone())));
+            drop(earlier.map(ManuallyDrop::into_inner));
+            let failed_step = &mut call.buffers.borrow_mut().failed_step;
+            failed_step.clear();
+            name.append_to(failed_step, NAME_BYTES_MAX);
+        }
+        context.throw(error)
+    });
+    if result.as_ref().is_ok_and(Handle::is_promise) {
+        call.fail(Failure::Misused("a step returned a promise; remove async and await"));
+    }
+    call.buffers.borrow_mut().steps.truncate(start);
+    call.progress.step_start.set(outer_start);
+    result
+}
+
+fn abort(call: &Call<'_>, context: Context, parts: Arguments<'_>) -> Result<Handle, Thrown> {
+    // An exception from here could be caught, and would hide the abort.
+    let [code, message] = parts.map(|part| match part.kind() {
+        Kind::Undefined => None,
+        _ => part.text().map_err(|thrown| context.catch(thrown)).ok(),
+    });
+    let Some(code) = code else {
+        call.fail(Failure::Misused("abort needs a code: abort(\"no_funds\", \"a message\")"))
+    };
+    let mut buffers = call.buffers.borrow_mut();
+    code.append_to(&mut buffers.code, NAME_BYTES_MAX);
+    if let Some(message) = &message {
+        message.append_to(&mut buffers.message, MESSAGE_BYTES_MAX);
+    }
+    call.fail(Failure::Aborted)
+}
+
+fn is_logging(call: &Call<'_>) -> bool {
+    call.console.borrow().is_some() && call.progress.lines_logged.get() < LINES_LOGGED_MAX
+}
+
+fn log(call: &Call<'_>, context: Context, [line, _]: Arguments<'_>) -> Result<Handle, Thrown> {
+    let line = line.text()?;
+    let text = &mut call.buffers.borrow_mut().text;
+    text.clear();
+    line.append_to(text, MESSAGE_BYTES_MAX);
+    call.progress.lines_logged.update(|lines| lines.saturating_add(1));
+    if let Some(console) = call.console.borrow_mut().as_mut() {
+        console(&String::from_utf8_lossy(text));
+    }
+    Ok(context.undefined())
+}

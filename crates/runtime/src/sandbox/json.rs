@@ -1,0 +1,170 @@
+//! Writing a JavaScript value as JSON.
+//!
+//! Unlike `JSON.stringify`, this refuses whatever would not read back as it
+//! was. The exceptions are ordinary JavaScript's: a property that is
+//! `undefined` is left out, an object's own `toJSON` is obeyed, and -0 is 0.
+
+use std::{iter, str};
+
+use leaseflow_protocol::limits::{RESULT_BYTES_MAX, VALUE_BYTES_MAX};
+
+use super::call::Call;
+use super::load::Program;
+use super::quickjs::{Handle, Kind, Thrown};
+use crate::limits::Limit;
+use crate::machine::halt;
+
+/// serde_json, and so many a client, reads no deeper.
+const DEPTH_MAX: usize = 127;
+/// Every integer up to this has its own `f64`.
+const EXACT_INTEGER_MAX: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    Value,
+    Result,
+}
+
+/// Appends `value` to the call's `json` buffer.
+pub(super) fn write(call: &Call<'_>, value: &Handle, purpose: Purpose) -> Result<(), Thrown> {
+    let program = call.program.expect("nothing is written while a bundle loads");
+    let (bytes_max, limit) = match purpose {
+        Purpose::Value => (VALUE_BYTES_MAX, Limit::ValueSize),
+        Purpose::Result => (RESULT_BYTES_MAX, Limit::ResultSize),
+    };
+    let writer = Writer { call, program, bytes_max, limit };
+    match (purpose, value.kind()) {
+        (Purpose::Result, Kind::Undefined) => writer.push(b"null"),
+        _ => writer.value(value, None)?,
+    }
+    Ok(())
+}
+
+struct Writer<'a, 'call> {
+    call: &'a Call<'call>,
+    program: &'a Program,
+    bytes_max: usize,
+    limit: Limit,
+}
+
+/// An object being written, and those that it is inside.
+struct Nesting<'a> {
+    object: &'a Handle,
+    outer: Option<&'a Nesting<'a>>,
+    depth: usize,
+}
+
+impl Writer<'_, '_> {
+    fn append(&self, write: impl FnOnce(&mut Vec<u8>)) {
+        let json = &mut self.call.buffers.borrow_mut().json;
+        write(json);
+        self.check_size(json);
+    }
+
+    fn check_size(&self, json: &[u8]) {
+        if json.len() > self.bytes_max {
+            halt(Some(self.limit));
+        }
+    }
+
+    fn push(&self, bytes: &[u8]) {
+        self.append(|json| json.extend_from_slice(bytes));
+    }
+
+    fn value(&self, value: &Handle, outer: Option<&Nesting<'_>>) -> Result<(), Thrown> {
+        match value.kind() {
+            Kind::Null => self.push(b"null"),
+            Kind::Boolean(true) => self.push(b"true"),
+            Kind::Boolean(false) => self.push(b"false"),
+            Kind::Number(number) if number.is_finite() => self.number(value, number)?,
+            Kind::String => self.string(value)?,
+            Kind::Object => self.container(value, outer)?,
+            _ => self.reject(value, false)?,
+        }
+        Ok(())
+    }
+
+    fn number(&self, value: &Handle, number: f64) -> Result<(), Thrown> {
+        if number.abs() <= EXACT_INTEGER_MAX && number as i64 as f64 == number {
+            self.push(itoa::Buffer::new().format(number as i64).as_bytes());
+        } else {
+            let text = value.text()?;
+            self.append(|json| text.append_to(json, self.bytes_max));
+        }
+        Ok(())
+    }
+
+    fn string(&self, string: &Handle) -> Result<(), Thrown> {
+        self.call.copy_text(string, self.bytes_max, self.limit)?;
+        let mut borrowed = self.call.buffers.borrow_mut();
+        let buffers = &mut **borrowed;
+        let Ok(text) = str::from_utf8(&buffers.text) else {
+            drop(borrowed);
+            let message = c"JSON cannot carry a lone surrogate; use toWellFormed()";
+            return Err(self.program.context.throw_type_error(message));
+        };
+        serde_json::to_writer(&mut buffers.json, text).expect("a vector takes any string");
+        self.check_size(&buffers.json);
+        Ok(())
+    }
+
+    fn container(&self, object: &Handle, outer: Option<&Nesting<'_>>) -> Result<(), Thrown> {
+        if iter::successors(outer, |nesting| nesting.outer).any(|outer| outer.object.is(object)) {
+            return self.reject(object, true);
+        }
+        let nesting = Nesting { object, outer, depth: outer.map_or(0, |outer| outer.depth) + 1 };
+        if nesting.depth > DEPTH_MAX {
+            let message = c"a value is nested more than 127 deep; flatten it";
+            return Err(self.program.context.throw_type_error(message));
+        }
+        if object.is_array() {
+            return self.array(&nesting);
+        }
+        if object.class() != self.program.plain_class {
+            return self.reject(object, false);
+        }
+        let to_json = object.get(self.program.to_json)?;
+        if to_json.is_function() {
+            return self.value(&to_json.call(object, [])?, Some(&nesting));
+        }
+        self.object(&nesting)
+    }
+
+    fn array(&self, nesting: &Nesting<'_>) -> Result<(), Thrown> {
+        self.push(b"[");
+        for index in 0..nesting.object.length()? {
+            if index > 0 {
+                self.push(b",");
+            }
+            self.value(&nesting.object.item(index)?, Some(nesting))?;
+        }
+        self.push(b"]");
+        Ok(())
+    }
+
+    fn object(&self, nesting: &Nesting<'_>) -> Result<(), Thrown> {
+        self.push(b"{");
+        let mut is_first = true;
+        nesting.object.for_each_property(|name, value| {
+            if value.kind() == Kind::Undefined {
+                return Ok(());
+            }
+            if !std::mem::take(&mut is_first) {
+                self.push(b",");
+            }
+            self.string(name)?;
+            self.push(b":");
+            self.value(value, Some(nesting))
+        })?;
+        self.push(b"}");
+        Ok(())
+    }
+
+    /// Throws an error that says what the value is.
+    fn reject(&self, value: &Handle, is_cycle: bool) -> Result<(), Thrown> {
+        let context = self.program.context;
+        let is_cycle = context.number(u8::from(is_cycle).into());
+        self.program.reject_value.call(&context.undefined(), [value, &is_cycle])?;
+        unreachable!("the prelude always throws")
+    }
+}

@@ -1,0 +1,187 @@
+//! Starting an interpreter and running a bundle's top-level code in it.
+//!
+//! All of this runs as a guest, within limits, and what it builds becomes the snapshot.
+
+use std::cell::RefCell;
+use std::ffi::{c_char, c_void};
+use std::mem::ManuallyDrop;
+use std::{ptr, str};
+
+use foldhash::HashMap;
+use rquickjs_sys as sys;
+
+use super::call::{Call, Failure, MESSAGE_BYTES_MAX};
+use super::host;
+use super::quickjs::{Atom, Context, Handle, Kind, Permanent, Thrown, quickjs};
+use crate::bundle::{BUILT_IN_MODULE, Module};
+use crate::limits::Limit;
+use crate::machine::Allocator;
+
+const PRELUDE: &str = concat!(include_str!("prelude.js"), include_str!("date.js"));
+
+/// Collecting cycles writes to every page of the snapshot, and the rollback
+/// frees everything anyway. So only a call that allocates this much collects.
+const BYTES_BEFORE_COLLECTING: i64 = 8 << 20;
+
+/// The parts of the snapshot that calls start from.
+pub(super) struct Program {
+    pub context: Context,
+    pub tx: Permanent,
+    pub describe_error: Permanent,
+    pub reject_value: Permanent,
+    pub to_json: Atom,
+    /// The class of `{}` and of instances of user classes.
+    pub plain_class: sys::JSClassID,
+}
+
+pub(super) struct Workflow {
+    pub definition: Permanent,
+    pub keys: Permanent,
+    pub run: Permanent,
+}
+
+impl Workflow {
+    pub(super) fn declares_keys(&self) -> bool {
+        self.keys.kind() == Kind::Object
+    }
+}
+
+pub(super) type Workflows = HashMap<String, Workflow>;
+
+/// Loads the call's bundle and fills in `workflows`, or fails the call.
+pub(super) fn load(
+    call: &Call<'_>,
+    allocator: *mut Allocator,
+    workflows: &RefCell<Workflows>,
+) -> Program {
+    let context = Context::new(allocator);
+    call.attach(context);
+    quickjs!(JS_SetModuleLoaderFunc(
+        context.runtime(),
+        Some(resolve),
+        Some(fetch),
+        ptr::null_mut()
+    ));
+    let Ok((program, list_workflows)) = run_prelude(call, context) else {
+        unreachable!("the prelude throws nothing")
+    };
+    let entry = &call.bundle.modules[0];
+    let listed = evaluate(call, context, &entry.name, &entry.code)
+        .and_then(|exports| list_workflows.call(&context.undefined(), [&exports]))
+        .and_then(|list| register(call, &list, workflows));
+    if let Err(thrown) = listed {
+        call.fail_with(context, &program.describe_error, thrown);
+    }
+    settle_heap(context);
+    program
+}
+
+fn run_prelude(call: &Call<'_>, context: Context) -> Result<(Program, Handle), Thrown> {
+    let host = host::functions(context)?;
+    context.global()?.set(c"host", host.clone())?;
+    evaluate(call, context, BUILT_IN_MODULE, PRELUDE)?;
+    let take = |name| host.get(context.atom(name));
+    let program = Program {
+        context,
+        tx: Permanent::new(take(c"tx")?),
+        describe_error: Permanent::new(take(c"describeError")?),
+        reject_value: Permanent::new(take(c"rejectValue")?),
+        to_json: context.atom(c"toJSON"),
+        plain_class: host.class(),
+    };
+    Ok((program, take(c"listWorkflows")?))
+}
+
+fn parse(context: Context, name: &str, code: &str) -> Result<Permanent, Thrown> {
+    context.source(code.as_bytes()).parse_module(&context.source(name.as_bytes()))
+}
+
+fn definition(module: &Handle) -> *mut sys::JSModuleDef {
+    quickjs!(JS_VALUE_GET_PTR(module.raw())).cast()
+}
+
+/// Runs a module to its end, and gives its exports.
+fn evaluate(call: &Call<'_>, context: Context, name: &str, code: &str) -> Result<Handle, Thrown> {
+    let module = parse(context, name, code)?;
+    let promise = context.adopt(quickjs!(JS_EvalFunction(context.0, module.raw())))?;
+    context.run_jobs()?;
+    match quickjs!(JS_PromiseState(context.0, promise.raw())) {
+        sys::JSPromiseStateEnum_JS_PROMISE_FULFILLED => {
+            context.adopt(quickjs!(JS_GetModuleNamespace(context.0, definition(&module))))
+        }
+        sys::JSPromiseStateEnum_JS_PROMISE_REJECTED => {
+            Err(context.throw(context.adopt(quickjs!(JS_PromiseResult(context.0, promise.raw())))?))
+        }
+        _ => call.fail(Failure::Misused("it awaits a promise that never settles")),
+    }
+}
+
+fn register(call: &Call<'_>, list: &Handle, workflows: &RefCell<Workflows>) -> Result<(), Thrown> {
+    for index in 0..list.length()? {
+        let row = list.item(index)?;
+        let field = |index| row.item(index).map(Permanent::new);
+        let workflow = Workflow { definition: field(1)?, keys: field(2)?, run: field(3)? };
+        call.copy_text(&row.item(0)?, MESSAGE_BYTES_MAX, Limit::Memory)?;
+        let name = String::from_utf8_lossy(&call.buffers.borrow().text).into_owned();
+        workflows.borrow_mut().insert(name, workflow);
+    }
+    Ok(())
+}
+
+fn settle_heap(context: Context) {
+    quickjs!(JS_RunGC(context.runtime()));
+    // SAFETY: the structure is only integers.
+    let mut usage: sys::JSMemoryUsage = unsafe { std::mem::zeroed() };
+    quickjs!(JS_ComputeMemoryUsage(context.runtime(), &mut usage));
+    let threshold = usage.malloc_size + BYTES_BEFORE_COLLECTING;
+    quickjs!(JS_SetGCThreshold(context.runtime(), threshold as _));
+}
+
+/// Replaces the `text` buffer with a module's name or specifier.
+fn copy_name(call: &Call<'_>, context: Context, name: *const c_char) -> Result<(), Thrown> {
+    let name = quickjs!(JS_NewStringLen(context.0, name, libc::strlen(name) as _));
+    call.copy_text(&context.adopt(name)?, MESSAGE_BYTES_MAX, Limit::Memory)
+}
+
+fn find_module<'a>(call: &Call<'a>, context: Context, name: *const c_char) -> Option<&'a Module> {
+    copy_name(call, context, name).ok()?;
+    call.bundle.module(str::from_utf8(&call.buffers.borrow().text).ok()?)
+}
+
+const NOT_IN_BUNDLE: Failure =
+    Failure::Misused("a module is not in the deployment; use `import ... from`, not `import()`");
+
+/// Tells QuickJS the name of the module that `specifier` means in `importer`.
+unsafe extern "C" fn resolve(
+    context: *mut sys::JSContext,
+    importer: *const c_char,
+    specifier: *const c_char,
+    _: *mut c_void,
+) -> *mut c_char {
+    let context = Context(context);
+    // SAFETY: this returns before the guest does.
+    let call = unsafe { Call::attached(context) };
+    let name = find_module(call, context, importer).and_then(|importer| {
+        copy_name(call, context, specifier).ok()?;
+        match str::from_utf8(&call.buffers.borrow().text).ok()? {
+            BUILT_IN_MODULE => Some(BUILT_IN_MODULE),
+            specifier => importer.imports.get(specifier).map(String::as_str),
+        }
+    });
+    let name = name.unwrap_or_else(|| call.fail(NOT_IN_BUNDLE));
+    // QuickJS frees it.
+    ManuallyDrop::new(context.source(name.as_bytes())).start
+}
+
+/// Parses a module that QuickJS has not met yet.
+unsafe extern "C" fn fetch(
+    context: *mut sys::JSContext,
+    name: *const c_char,
+    _: *mut c_void,
+) -> *mut sys::JSModuleDef {
+    let context = Context(context);
+    // SAFETY: this returns before the guest does.
+    let call = unsafe { Call::attached(context) };
+    let module = find_module(call, context, name).unwrap_or_else(|| call.fail(NOT_IN_BUNDLE));
+    parse(context, &module.name, &module.code).map_or(ptr::null_mut(), |module| definition(&module))
+}

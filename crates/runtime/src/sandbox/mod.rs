@@ -1,0 +1,215 @@
+//! A loaded bundle, and calling its workflows.
+//!
+//! Every call starts from the same snapshot, taken when the bundle had loaded.
+//! What a call gives depends only on its invocation and the values it reads,
+//! unless it runs out of CPU time.
+
+mod call;
+mod host;
+mod json;
+mod load;
+mod memory;
+mod quickjs;
+
+use std::cell::{Cell, RefCell};
+use std::{io, str};
+
+use leaseflow_protocol::limits::{KEY_BYTES_MAX, WORKFLOW_KEYS_MAX};
+use leaseflow_protocol::request::Outcome;
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
+
+use self::call::{Buffers, Call, Failure, Progress, Report, lossy};
+use self::json::Purpose;
+use self::load::{Program, Workflow, Workflows};
+use self::quickjs::{Handle, Kind, Thrown};
+use crate::bundle::Bundle;
+use crate::limits::{Limit, Limits};
+use crate::machine::Machine;
+
+/// A hint may repeat keys, so it may be longer than the keys a workflow can touch.
+const DECLARED_KEYS_MAX: u32 = 16 * WORKFLOW_KEYS_MAX as u32;
+
+/// Receives each line that user code writes with `console.log` and its kin.
+pub type Console = Box<dyn FnMut(&str) + Send>;
+
+/// Why a bundle cannot be served.
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    /// Its top-level code threw or passed a limit, or its modules do not link.
+    #[error("the module failed to load: {0}")]
+    Failed(String),
+    /// Deploying it would remove every workflow, which is never what was meant.
+    #[error("the module exports no workflow; add `export const name = workflow({{ ... }})`")]
+    NoWorkflows,
+    /// The fault is this machine's, and not the bundle's.
+    #[error("the system refused memory or a timer for a sandbox: {0}")]
+    System(#[from] io::Error),
+}
+
+/// Runs one bundle's workflows, one at a time. Each thread needs its own.
+pub struct Sandbox {
+    machine: Machine,
+    program: Program,
+    workflows: Workflows,
+    bundle: Bundle,
+    limits: Limits,
+    console: Option<Console>,
+    buffers: Buffers,
+}
+
+// SAFETY: its pointers lead only into its own machine, and between calls
+// neither that nor QuickJS holds anything of the thread's.
+unsafe impl Send for Sandbox {}
+
+impl Sandbox {
+    /// Runs the bundle's top-level code. Console output is dropped.
+    pub fn load(bundle: &Bundle, limits: Limits) -> Result<Self, LoadError> {
+        Self::load_with_console(bundle, limits, None)
+    }
+
+    /// Like [`load`](Self::load), and sends console output to `console`.
+    pub fn load_with_console(
+        bundle: &Bundle,
+        limits: Limits,
+        mut console: Option<Console>,
+    ) -> Result<Self, LoadError> {
+        let mut machine = Machine::new(&limits)?;
+        let mut buffers = Buffers::default();
+        let (program, workflows) = (Cell::new(None), RefCell::default());
+        // Every worker must load the same state, so the time and the seed are fixed.
+        let call = Call {
+            bundle,
+            program: None,
+            transaction: RefCell::new(None),
+            console: RefCell::new(console.as_mut()),
+            buffers: RefCell::new(&mut buffers),
+            now_unix_ms: 0,
+            seed: 0,
+            progress: Progress::default(),
+        };
+        let allocator = machine.allocator();
+        let passed = machine.boot(limits.load_cpu_ms, || {
+            program.set(Some(load::load(&call, allocator, &workflows)));
+        });
+        let load_limits = Limits { cpu_ms: limits.load_cpu_ms, ..limits };
+        if let Some(message) = call.finish(passed).explain(&load_limits, &buffers, bundle) {
+            return Err(LoadError::Failed(message));
+        }
+        let program = program.take().expect("a load that did not fail has returned");
+        let workflows: Workflows = workflows.into_inner();
+        if workflows.is_empty() {
+            return Err(LoadError::NoWorkflows);
+        }
+        Ok(Self { machine, program, workflows, bundle: bundle.clone(), limits, console, buffers })
+    }
+
+    /// The names of the exported workflows, in order.
+    pub fn workflows(&self) -> Vec<String> {
+        let mut names: Vec<String> = self.workflows.keys().cloned().collect();
+        names.sort();
+        names
+    }
+
+    /// Runs `body` as a guest, with the workflow's arguments. Gives nothing for an unknown name.
+    fn call(
+        &mut self,
+        invocation: Invocation<'_>,
+        transaction: Option<&mut dyn Transaction>,
+        body: fn(&Call<'_>, &Program, &Workflow, &Handle) -> Result<(), Thrown>,
+    ) -> Option<Report> {
+        let (program, workflow) = (&self.program, self.workflows.get(invocation.workflow)?);
+        self.buffers.clear();
+        let call = Call {
+            bundle: &self.bundle,
+            program: Some(program),
+            transaction: RefCell::new(transaction.map(|shortened| shortened as _)),
+            console: RefCell::new(self.console.as_mut()),
+            buffers: RefCell::new(&mut self.buffers),
+            now_unix_ms: invocation.now_unix_ms,
+            seed: invocation.seed,
+            progress: Progress::default(),
+        };
+        let passed = self.machine.call(self.limits.cpu_ms, || {
+            call.attach(program.context);
+            let arguments = call.parse(program.context, invocation.arguments);
+            if let Err(thrown) =
+                arguments.and_then(|parsed| body(&call, program, workflow, &parsed))
+            {
+                call.fail_with(program.context, &program.describe_error, thrown);
+            }
+        });
+        Some(call.finish(passed))
+    }
+}
+
+impl Runner for Sandbox {
+    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
+        if !self.workflows.get(invocation.workflow).is_some_and(Workflow::declares_keys) {
+            return Vec::new();
+        }
+        match self.call(invocation, None, declare_keys) {
+            Some(Report { passed: None, failure: None, .. }) => {
+                std::mem::take(&mut self.buffers.keys)
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
+        let Some(report) = self.call(invocation, Some(transaction), run_workflow) else {
+            return Ending::UnknownWorkflow;
+        };
+        let buffers = &self.buffers;
+        let aborted = |code: &str, message| Outcome::Aborted { code: code.to_owned(), message };
+        Ending::Finished(match (report.failure, report.passed) {
+            (Some(Failure::Stopped), _) => return Ending::Stopped,
+            (Some(Failure::Aborted), None) => {
+                aborted(&lossy(&buffers.code), lossy(&buffers.message))
+            }
+            (_, passed) => match report.explain(&self.limits, buffers, &self.bundle) {
+                Some(message) if passed.is_some() => aborted("limit_exceeded", message),
+                Some(message) => aborted("exception", message),
+                None => Outcome::Committed { result: buffers.json.as_slice().into() },
+            },
+        })
+    }
+}
+
+fn declare_keys(
+    call: &Call<'_>,
+    _: &Program,
+    workflow: &Workflow,
+    arguments: &Handle,
+) -> Result<(), Thrown> {
+    let keys = workflow.keys.call(&workflow.definition, [arguments])?;
+    let count = if keys.is_array() { keys.length()?.min(DECLARED_KEYS_MAX) } else { 0 };
+    for index in 0..count {
+        let key = keys.item(index)?;
+        // An optional argument that was left out should not cost the rest of the hint.
+        if key.kind() == Kind::String {
+            call.copy_text(&key, KEY_BYTES_MAX, Limit::KeySize)?;
+            let buffers = &mut **call.buffers.borrow_mut();
+            buffers.keys.extend(str::from_utf8(&buffers.text).map(str::to_owned));
+        }
+    }
+    Ok(())
+}
+
+fn run_workflow(
+    call: &Call<'_>,
+    program: &Program,
+    workflow: &Workflow,
+    arguments: &Handle,
+) -> Result<(), Thrown> {
+    let result = workflow.run.call(&workflow.definition, [&program.tx, arguments])?;
+    if result.is_promise() {
+        call.fail(Failure::Misused(
+            "run returned a promise, but workflows are synchronous; remove async and await",
+        ));
+    }
+    json::write(call, &result, Purpose::Result)?;
+    // Dropping a callback that meant to write would commit half a workflow. So
+    // callbacks run, and one that reaches for the transaction fails the whole.
+    call.transaction.take();
+    program.context.run_jobs()
+}

@@ -1,0 +1,83 @@
+// The "leaseflow" module, and the globals that a workflow sees.
+//
+// This runs before any user code. No limit or isolation depends on it: user
+// code that tampers with what is set up here affects only its own call.
+
+const { host } = globalThis;
+for (const name of ["host", "performance", "Atomics", "SharedArrayBuffer"]) delete globalThis[name];
+
+const definitions = new WeakSet();
+
+export function workflow(definition) {
+  if (typeof definition?.run !== "function") {
+    throw new TypeError("a workflow needs a run function: workflow({ run(tx, args) { ... } })");
+  }
+  if (definition.keys != null && typeof definition.keys !== "function") {
+    throw new TypeError("a workflow's keys must be a function: keys: (args) => [...]");
+  }
+  definitions.add(definition);
+  return definition;
+}
+
+export const abort = host.abort;
+
+host.listWorkflows = (module) =>
+  Object.entries(module)
+    .filter(([, exported]) => definitions.has(exported))
+    .map(([name, definition]) => [name, definition, definition.keys, definition.run]);
+
+host.tx = Object.defineProperty(
+  { get: host.get, put: host.put, delete: host.delete, step: host.step },
+  "now",
+  { get: host.now, enumerable: true },
+);
+
+// Errors
+
+function show(value) {
+  try {
+    const plain = typeof value === "object" && !(value instanceof Error);
+    return plain ? JSON.stringify(value) : String(value);
+  } catch {
+    return "[a value that cannot be shown]";
+  }
+}
+
+// A thrown value that is not an Error has nowhere to keep its stack.
+let latestStack = "";
+
+Error.prepareStackTrace = (error, frames) => {
+  // Strings are joined lazily, so one can outgrow the interpreter before it fills the heap.
+  if (error instanceof RangeError && error.message === "invalid string length") host.outOfMemory();
+  if (error instanceof InternalError && error.message === "string too long") host.outOfMemory();
+  latestStack = "";
+  for (const frame of frames) {
+    const place = `${frame.getFileName()}:${frame.getLineNumber()}:${frame.getColumnNumber()}`;
+    latestStack += `    at ${frame.getFunctionName() || "<anonymous>"} (${place})\n`;
+  }
+  return latestStack;
+};
+delete Error.prepareStackTrace;
+
+host.describeError = (error) => {
+  const stack = error instanceof Error ? error.stack : latestStack;
+  return [show(error), String(stack)];
+};
+
+host.rejectValue = (value, isCycle) => {
+  const kind = typeof value === "object" ? value.constructor?.name : typeof value;
+  const what = isCycle ? "a cycle" : kind === "number" || kind === "undefined" ? value : `a ${kind}`;
+  const advice = value instanceof Date ? "use getTime() or toISOString()" : "convert or remove it";
+  throw new TypeError(`JSON cannot carry ${what}; ${advice}`);
+};
+
+// Output, randomness and time
+
+globalThis.console = {};
+for (const level of ["log", "info", "warn", "error", "debug"]) {
+  console[level] = (...values) => {
+    if (host.isLogging()) host.log(values.map(show).join(" "));
+  };
+}
+
+Math.random = host.random;
