@@ -26,6 +26,8 @@ mod message;
 mod placement;
 mod reach;
 mod recovery;
+#[cfg(test)]
+mod scripts;
 mod stats;
 mod submission;
 mod write_back;

@@ -1,0 +1,90 @@
+//! Gathering neither deadlocks nor starves, and a stuck workflow holds up nobody else.
+
+use leaseflow_protocol::request::{Answer, Code};
+
+use super::world::{Kind, World};
+use super::{A, B, C};
+use crate::Counter;
+
+#[test]
+fn the_older_of_two_crossed_workflows_goes_first() {
+    let mut world = World::new();
+    world.place(A, "x");
+    world.place(B, "y");
+    let older = world.submit(B, "add", &["x", "y"], None);
+    let younger = world.submit(A, "add", &["x", "y"], None);
+    world.settle();
+    assert_eq!([older, younger].map(|add| world.result(add)), [[2, 2], [3, 3]]);
+}
+
+#[test]
+fn a_workflow_that_waits_for_a_paused_worker_lets_its_other_keys_go() {
+    let mut world = World::new();
+    world.place(A, "free");
+    world.place(C, "stuck");
+    world.pause(C);
+    let stuck = world.start(A, "add", &["free", "stuck"]);
+    assert_eq!(world.run(A, "add", &["free"]), [2]);
+    let elsewhere = world.start(B, "add", &["free"]);
+    world.wait(50);
+    assert_eq!(world.result(elsewhere), [3]);
+    world.resume(C);
+    world.settle();
+    assert_eq!(world.result(stuck), [4, 2]);
+}
+
+#[test]
+fn a_replay_does_not_wait_for_the_workflows_keys() {
+    let mut world = World::new();
+    world.place(A, "x");
+    world.submit(A, "add", &["x"], Some("id"));
+    world.wait(100);
+    world.pause(A);
+    let replay = world.submit(B, "add", &["x"], Some("id"));
+    world.settle();
+    assert_eq!(world.result(replay), [2]);
+}
+
+#[test]
+fn a_workflow_whose_keys_keep_changing_makes_the_others_wait() {
+    let mut world = World::new();
+    world.place(A, "next");
+    world.hold(A, Kind::ClaimReply);
+    let issue = world.start(A, "issue", &["next"]);
+    for _ in 0..2 {
+        world.start(A, "add", &["next"]);
+        let reply = world.intercept(A, Kind::ClaimReply);
+        world.inject(reply);
+    }
+    assert_eq!((world.result(issue), world.count(Counter::Reservations)), (vec![3], 1));
+}
+
+#[test]
+fn without_an_id_a_workflow_that_never_ran_is_refused_and_with_one_it_is_unknown() {
+    let mut world = World::new();
+    world.hold(A, Kind::Claim);
+    let anonymous = world.submit(A, "add", &["x"], None);
+    let named = world.submit(A, "add", &["x"], Some("id"));
+    world.wait(10_100);
+    assert!(
+        matches!(world.answer(anonymous), Some(Answer::Refused(why)) if why.code == Code::Timeout)
+    );
+    assert!(matches!(world.answer(named), Some(Answer::Unknown(_))));
+    world.release(A, Kind::Claim);
+    assert_eq!(world.run(B, "read", &["x"]), [0]);
+}
+
+#[test]
+fn write_back_that_falls_behind_stops_admission() {
+    let mut world = World::with(|config| config.journal_bytes_max = 1);
+    world.place(A, "x");
+    world.hold(A, Kind::WriteBack);
+    assert_eq!(world.run(A, "add", &["x"]), [2]);
+    let add = world.start(A, "add", &["x"]);
+    assert!(
+        matches!(world.answer(add), Some(Answer::Refused(why)) if why.code == Code::Overloaded)
+    );
+    world.release(A, Kind::WriteBack);
+    world.wait(100);
+    assert_eq!(world.run(A, "add", &["x"]), [3]);
+}

@@ -1,0 +1,16 @@
+//! One short script for each rule and each race, on real engines and the
+//! store's real state machines. A script decides what is held up, and for how long.
+
+mod gathering;
+mod placement;
+mod rules;
+mod sharing;
+mod workflows;
+mod world;
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+/// Long enough for a paused worker to expire and be recovered.
+const FAILOVER_MS: u64 = 3000;

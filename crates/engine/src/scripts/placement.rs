@@ -1,0 +1,68 @@
+//! Cold keys follow the work, hot keys stay, and idle keys go to nobody.
+
+use super::world::World;
+use super::{A, B, C};
+use crate::Counter;
+
+/// Runs each workflow at its worker a hundred times a second.
+fn drive(world: &mut World, seconds: u64, traffic: &[(usize, &[&str])]) {
+    for _ in 0..seconds * 100 {
+        for (worker, keys) in traffic {
+            world.run(*worker, "add", keys);
+        }
+        world.wait(10);
+    }
+}
+
+#[test]
+fn a_key_that_everybody_uses_stays_where_it_is() {
+    let mut world = World::new();
+    let traffic: &[(_, &[_])] = &[(A, &["hot"]), (B, &["hot"]), (C, &["hot"])];
+    drive(&mut world, 1, traffic);
+    let handoffs = world.count(Counter::Handoffs);
+    drive(&mut world, 10, traffic);
+    assert_eq!(world.count(Counter::Handoffs), handoffs);
+}
+
+#[test]
+fn a_hot_key_moves_once_to_the_worker_that_uses_it_most() {
+    let mut world = World::new();
+    drive(&mut world, 3, &[(A, &["hot"])]);
+    drive(&mut world, 1, &[(B, &["hot"])]);
+    assert_eq!(world.holder("hot"), Some(A));
+    drive(&mut world, 5, &[(B, &["hot"])]);
+    assert_eq!((world.holder("hot"), world.count(Counter::Handoffs)), (Some(B), 1));
+}
+
+#[test]
+fn with_no_budget_for_moves_the_work_goes_to_the_key() {
+    let mut world = World::with(|config| config.moves_per_second_max = 0);
+    drive(&mut world, 3, &[(A, &["hot"])]);
+    drive(&mut world, 6, &[(B, &["hot"])]);
+    assert_eq!((world.holder("hot"), world.count(Counter::Forwards)), (Some(A), 600));
+}
+
+#[test]
+fn of_two_hot_keys_the_one_that_fewer_want_is_lent_and_comes_back() {
+    let mut world = World::new();
+    drive(&mut world, 1, &[(A, &["global"]), (B, &["local"])]);
+    let everywhere: &[(_, &[_])] =
+        &[(A, &["global"]), (B, &["global"]), (C, &["global"]), (B, &["local"])];
+    drive(&mut world, 3, everywhere);
+    world.run(B, "add", &["global", "local"]);
+    world.wait(100);
+    assert_eq!(["global", "local"].map(|key| world.holder(key)), [Some(A), Some(B)]);
+    assert_eq!(world.count(Counter::Loans), 1);
+}
+
+#[test]
+fn a_new_key_goes_to_nobody_at_once_and_an_idle_one_in_time() {
+    let mut world = World::with(|config| config.idle_timeout_ms = 1000);
+    world.place(A, "old");
+    world.run(A, "add", &["new"]);
+    world.wait(100);
+    assert_eq!(["old", "new"].map(|key| world.holder(key)), [Some(A), None]);
+    world.wait(2000);
+    world.pause(A);
+    assert_eq!(world.run(B, "read", &["old", "new"]), [1, 1]);
+}

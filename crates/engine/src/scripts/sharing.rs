@@ -1,0 +1,65 @@
+//! Read leases never let a committed workflow see an old value.
+
+use leaseflow_protocol::request::Answer;
+
+use super::world::{Kind, World};
+use super::{A, B, C, FAILOVER_MS};
+use crate::Counter;
+
+/// A holds the tariff, and has read it often enough to share it with whoever asks.
+fn with_a_read_mostly_key() -> World {
+    let mut world = World::new();
+    world.place(A, "tariff");
+    for _ in 0..200 {
+        world.run(A, "read", &["tariff"]);
+    }
+    world
+}
+
+#[test]
+fn a_sharer_reads_without_the_holder_until_a_write_recalls_it() {
+    let mut world = with_a_read_mostly_key();
+    assert_eq!(world.run(B, "read", &["tariff"]), [1]);
+    world.pause(A);
+    assert_eq!(world.run(B, "read", &["tariff"]), [1]);
+    world.resume(A);
+    assert_eq!(world.run(A, "add", &["tariff"]), [2]);
+    assert_eq!(world.run(B, "read", &["tariff"]), [2]);
+    assert_eq!(world.count(Counter::Handoffs), 0);
+}
+
+#[test]
+fn a_write_waits_until_a_silent_sharer_is_retired() {
+    let mut world = with_a_read_mostly_key();
+    world.run(B, "read", &["tariff"]);
+    world.pause(B);
+    let write = world.start(A, "add", &["tariff"]);
+    world.wait(1000);
+    assert_eq!(world.answer(write), None);
+    world.wait(FAILOVER_MS);
+    assert_eq!(world.result(write), [2]);
+    let stale = world.submit(B, "read", &["tariff"], None);
+    world.resume(B);
+    world.settle();
+    assert!(matches!(world.answer(stale), Some(Answer::Unknown(_))));
+}
+
+#[test]
+fn a_share_that_its_recall_overtook_is_not_used() {
+    let mut world = with_a_read_mostly_key();
+    world.hold(B, Kind::Share);
+    world.start(B, "read", &["tariff"]);
+    assert_eq!(world.run(A, "add", &["tariff"]), [2]);
+    world.release(B, Kind::Share);
+    assert_eq!(world.run(B, "read", &["tariff"]), [2]);
+}
+
+#[test]
+fn whoever_succeeds_a_dead_holder_recalls_its_sharers() {
+    let mut world = with_a_read_mostly_key();
+    world.run(B, "read", &["tariff"]);
+    world.pause(A);
+    world.wait(FAILOVER_MS);
+    assert_eq!(world.run(C, "add", &["tariff"]), [2]);
+    assert_eq!(world.run(B, "read", &["tariff"]), [2]);
+}

@@ -1,0 +1,44 @@
+//! The workflows that scripts run. Each takes a list of keys, whose values are counts.
+
+use leaseflow_protocol::request::Outcome;
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
+
+pub(super) struct Workflows;
+
+impl Runner for Workflows {
+    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
+        serde_json::from_slice(invocation.arguments).unwrap()
+    }
+
+    fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
+        let keys = self.keys(invocation);
+        let counts: Result<Vec<u64>, Stop> = match invocation.workflow {
+            "add" => keys.iter().map(|key| add(transaction, key)).collect(),
+            "read" => keys.iter().map(|key| read(transaction, key)).collect(),
+            "issue" => issue(transaction, &keys[0]).map(|number| vec![number]),
+            _ => return Ending::UnknownWorkflow,
+        };
+        counts.map_or(Ending::Stopped, |counts| {
+            Ending::Finished(Outcome::Committed {
+                result: serde_json::to_vec(&counts).unwrap().into(),
+            })
+        })
+    }
+}
+
+fn read(transaction: &mut dyn Transaction, key: &str) -> Result<u64, Stop> {
+    Ok(transaction.get(key)?.map_or(0, |value| serde_json::from_slice(&value).unwrap()))
+}
+
+fn add(transaction: &mut dyn Transaction, key: &str) -> Result<u64, Stop> {
+    let count = read(transaction, key)? + 1;
+    transaction.set(key, Some(count.to_string().into()))?;
+    Ok(count)
+}
+
+/// Takes the next number, and writes a key that is named after it.
+fn issue(transaction: &mut dyn Transaction, counter: &str) -> Result<u64, Stop> {
+    let number = add(transaction, counter)?;
+    add(transaction, &format!("{counter}/{number}"))?;
+    Ok(number)
+}

@@ -1,0 +1,275 @@
+//! Three workers and a store, joined by a network that does as it is told.
+
+use std::collections::HashMap;
+
+use leaseflow_machines::MemoryStore;
+use leaseflow_protocol::Key;
+use leaseflow_protocol::request::{Answer, Operation, Outcome};
+use leaseflow_protocol::roster::Profile;
+use leaseflow_protocol::store::{JournalRequest, Layout, RecordRequest, Reply, Request};
+
+use super::workflows::Workflows;
+use crate::engine::TICK_MS;
+use crate::message::{AskReply, Message};
+use crate::{Action, Call, Config, Counter, Engine, Envelope, Submission, Ticket};
+
+/// What a script can hold up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    Append,
+    AppendReply,
+    Claim,
+    ClaimReply,
+    WriteBack,
+    Roster,
+    Grant,
+    Share,
+    Other,
+}
+
+/// A call that a worker made, or something on its way to that worker.
+#[derive(Clone)]
+pub(super) struct Packet {
+    worker: usize,
+    kind: Kind,
+    body: Body,
+}
+
+#[derive(Clone)]
+enum Body {
+    Call(Call, Request),
+    Reply(Call, Reply),
+    Peer(Envelope),
+}
+
+pub(super) struct World {
+    /// Makes claims arrive without their leads, which are only a shortcut.
+    pub drops_leads: bool,
+    store: MemoryStore,
+    engines: Vec<Engine>,
+    paused: Vec<usize>,
+    held: Vec<(usize, Kind)>,
+    packets: Vec<Packet>,
+    answers: HashMap<Ticket, Answer>,
+    tickets: u64,
+    now_ms: u64,
+}
+
+impl World {
+    pub(super) fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    pub(super) fn with(adjust: impl Fn(&mut Config)) -> Self {
+        let layout = Layout::even(2);
+        let engine = |index: u64| {
+            let (name, url, peer_address) = (index.to_string(), String::new(), index.to_string());
+            let mut config =
+                Config::new(Profile { name, url, peer_address, lease_timeout_ms: 2000 });
+            adjust(&mut config);
+            Engine::new(config, layout.clone(), index << 32)
+        };
+        let mut world = Self {
+            drops_leads: false,
+            engines: (0..3).map(engine).collect(),
+            store: MemoryStore::new(layout),
+            paused: Vec::new(),
+            held: Vec::new(),
+            packets: Vec::new(),
+            answers: HashMap::new(),
+            tickets: 0,
+            now_ms: 0,
+        };
+        world.wait(500);
+        world
+    }
+
+    /// Leaves `worker` holding `key`, with a count of 1 that is written back.
+    pub(super) fn place(&mut self, worker: usize, key: &str) {
+        assert_eq!(self.run(worker, "read", &[key]), [0]);
+        assert_eq!(self.run(worker, "add", &[key]), [1]);
+        self.wait(100);
+    }
+
+    /// Sends a request, and delivers nothing.
+    pub(super) fn submit(
+        &mut self,
+        worker: usize,
+        workflow: &str,
+        keys: &[&str],
+        id: Option<&str>,
+    ) -> Ticket {
+        self.tickets += 1;
+        let arguments = serde_json::to_vec(keys).unwrap().into();
+        let operation =
+            Operation::Run { workflow: workflow.into(), arguments, id: id.map(Into::into) };
+        let submission =
+            Submission::new(operation, 10_000, self.now_ms, self.tickets, &mut Workflows);
+        self.engines[worker].handle_request(self.now_ms, Ticket(self.tickets), submission.unwrap());
+        Ticket(self.tickets)
+    }
+
+    /// Sends a request, and delivers all that can be delivered.
+    pub(super) fn start(&mut self, worker: usize, workflow: &str, keys: &[&str]) -> Ticket {
+        let ticket = self.submit(worker, workflow, keys, None);
+        self.settle();
+        ticket
+    }
+
+    /// Runs a workflow that must commit with no time passing.
+    #[track_caller]
+    pub(super) fn run(&mut self, worker: usize, workflow: &str, keys: &[&str]) -> Vec<u64> {
+        let ticket = self.start(worker, workflow, keys);
+        self.result(ticket)
+    }
+
+    pub(super) fn answer(&self, ticket: Ticket) -> Option<&Answer> {
+        self.answers.get(&ticket)
+    }
+
+    #[track_caller]
+    pub(super) fn result(&self, ticket: Ticket) -> Vec<u64> {
+        match self.answer(ticket) {
+            Some(Answer::Decided { outcome: Outcome::Committed { result }, .. }) => {
+                serde_json::from_slice(result).unwrap()
+            }
+            other => panic!("expected a commit, not {other:?}"),
+        }
+    }
+
+    /// The count in the key's record.
+    pub(super) fn stored(&self, key: &str) -> u64 {
+        let value = self.store.record(&Key::user(key)).and_then(|record| record.value.as_ref());
+        value.map_or(0, |value| serde_json::from_slice(value).unwrap())
+    }
+
+    /// The worker that the key's record names.
+    pub(super) fn holder(&self, key: &str) -> Option<usize> {
+        let holder = self.store.record(&Key::user(key))?.holder?;
+        self.engines.iter().position(|engine| engine.tenure() == Some(holder))
+    }
+
+    /// A counter's sum over all workers.
+    pub(super) fn count(&self, counter: Counter) -> u64 {
+        self.engines.iter().map(|engine| engine.stats().get(counter)).sum()
+    }
+
+    pub(super) fn pause(&mut self, worker: usize) {
+        self.paused.push(worker);
+    }
+
+    pub(super) fn resume(&mut self, worker: usize) {
+        self.paused.retain(|paused| *paused != worker);
+    }
+
+    pub(super) fn hold(&mut self, worker: usize, kind: Kind) {
+        self.held.push((worker, kind));
+    }
+
+    pub(super) fn release(&mut self, worker: usize, kind: Kind) {
+        self.held.retain(|held| *held != (worker, kind));
+        self.settle();
+    }
+
+    /// Takes the oldest such packet out of the network.
+    #[track_caller]
+    pub(super) fn intercept(&mut self, worker: usize, kind: Kind) -> Packet {
+        let place =
+            self.packets.iter().position(|packet| (packet.worker, packet.kind) == (worker, kind));
+        self.packets.remove(place.expect("no such packet is in flight"))
+    }
+
+    /// Delivers a packet, whatever is being held.
+    pub(super) fn inject(&mut self, packet: Packet) {
+        self.deliver(packet);
+        self.settle();
+    }
+
+    pub(super) fn wait(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / TICK_MS {
+            self.now_ms += TICK_MS;
+            self.settle();
+        }
+    }
+
+    pub(super) fn settle(&mut self) {
+        loop {
+            for worker in 0..self.engines.len() {
+                while !self.paused.contains(&worker) && self.poll(worker) {}
+            }
+            let is_free = |packet: &Packet| {
+                !self.held.contains(&(packet.worker, packet.kind))
+                    && !self.paused.contains(&packet.worker)
+            };
+            let Some(place) = self.packets.iter().position(is_free) else { return };
+            let packet = self.packets.remove(place);
+            self.deliver(packet);
+        }
+    }
+
+    /// Says whether the worker did anything.
+    fn poll(&mut self, worker: usize) -> bool {
+        let actions: Vec<_> = self.engines[worker].poll_actions(self.now_ms).collect();
+        let did_anything = !actions.is_empty();
+        for action in actions {
+            match action {
+                Action::Answer(ticket, answer) => {
+                    assert_eq!(self.answers.insert(ticket, answer), None)
+                }
+                Action::Execute(part) => {
+                    self.engines[worker].handle_executed(self.now_ms, part.execute(&mut Workflows));
+                }
+                Action::Store(call, request) => {
+                    let kind = request_kind(&request);
+                    self.packets.push(Packet { worker, kind, body: Body::Call(call, request) });
+                }
+                Action::Send(envelope) => {
+                    let member = self.engines[worker].view().member(envelope.to).unwrap();
+                    let (worker, kind) =
+                        (member.profile.name.parse().unwrap(), message_kind(&envelope));
+                    self.packets.push(Packet { worker, kind, body: Body::Peer(envelope) });
+                }
+            }
+        }
+        did_anything
+    }
+
+    fn deliver(&mut self, Packet { worker, kind, body }: Packet) {
+        match body {
+            Body::Call(call, mut request) => {
+                if let Request::Records(_, RecordRequest::Claim { known, .. }) = &mut request {
+                    known.retain(|_| !self.drops_leads);
+                }
+                let body = Body::Reply(call, self.store.apply(request, self.now_ms).unwrap());
+                let kind = match kind {
+                    Kind::Append => Kind::AppendReply,
+                    Kind::Claim => Kind::ClaimReply,
+                    _ => Kind::Other,
+                };
+                self.packets.push(Packet { worker, kind, body });
+            }
+            Body::Reply(call, reply) => {
+                self.engines[worker].handle_store(self.now_ms, call, Ok(reply))
+            }
+            Body::Peer(envelope) => self.engines[worker].handle_peer(self.now_ms, envelope),
+        }
+    }
+}
+
+fn request_kind(request: &Request) -> Kind {
+    match request {
+        Request::Journal(_, JournalRequest::Append { .. }) => Kind::Append,
+        Request::Records(_, RecordRequest::Claim { .. }) => Kind::Claim,
+        Request::Records(_, RecordRequest::WriteBack(_)) => Kind::WriteBack,
+        Request::Meta(_) => Kind::Roster,
+        _ => Kind::Other,
+    }
+}
+
+fn message_kind(envelope: &Envelope) -> Kind {
+    match &envelope.message {
+        Message::Reply(.., reply) if matches!(**reply, AskReply::Grant(_)) => Kind::Grant,
+        Message::Reply(.., reply) if matches!(**reply, AskReply::Share(_)) => Kind::Share,
+        _ => Kind::Other,
+    }
+}
