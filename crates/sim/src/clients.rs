@@ -1,0 +1,199 @@
+//! The clients, who make the most of what the contract allows.
+//!
+//! They send an id to several workers at once, cancel it, look it up, reuse it
+//! and send it again long after. A workflow with no id is sent only once. No
+//! time passes between a client and a worker, so real-time order is as strict
+//! as it can be.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
+use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
+use tracing::debug;
+
+use crate::agenda::MS;
+use crate::dice::Dice;
+use crate::history::{Call, Receipt};
+use crate::violation::{Checked, require};
+use crate::worker::Input;
+use crate::workload::Workload;
+use crate::world::{Event, World};
+
+/// The pause before a retry stops doubling after this many.
+const BACKOFF_DOUBLINGS_MAX: u32 = 8;
+
+pub(crate) struct Clients {
+    pub(crate) workload: Workload,
+    /// While this holds, overload is the only excuse for a request with no outcome.
+    pub(crate) expect_service: bool,
+    /// The chance that a request goes to the worker now in favour, which draws hot keys to it.
+    favouritism: f64,
+    /// The chance of each trick with an id.
+    pub(crate) mischief: f64,
+    impatience: f64,
+    /// The calls that await an answer, and their workers.
+    open: BTreeMap<usize, usize>,
+    /// The requests that are sent until they get a real answer, and how often each has failed.
+    owed: BTreeMap<usize, u32>,
+    /// How many events on the agenda will send something.
+    planned: usize,
+}
+
+impl Clients {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        Self {
+            workload: Workload::draw(dice),
+            expect_service: false,
+            favouritism: dice.pick(&[0.0, 0.0, 0.8, 0.95]),
+            mischief: dice.pick(&[0.0, 0.03, 0.2]),
+            impatience: dice.pick(&[0.0, 0.1, 0.5]),
+            open: BTreeMap::new(),
+            owed: BTreeMap::new(),
+            planned: 0,
+        }
+    }
+
+    pub(crate) fn are_done(&self) -> bool {
+        self.open.is_empty() && self.planned == 0
+    }
+
+    /// The requests that still lack an answer.
+    pub(crate) fn waiting(&self, calls: &[Call]) -> BTreeSet<usize> {
+        self.open.keys().map(|call| calls[*call].request).chain(self.owed.keys().copied()).collect()
+    }
+}
+
+impl World {
+    pub(crate) fn plan_new_request(&mut self, delay_us: u64) {
+        self.clients.planned += 1;
+        self.agenda.after(delay_us, Event::NewRequest);
+    }
+
+    fn plan_send(&mut self, request: usize, delay_us: u64) {
+        self.clients.planned += 1;
+        self.agenda.after(delay_us, Event::Send(request));
+    }
+
+    /// Sends a repeatable request until it gets a real answer.
+    pub(crate) fn insist_on(&mut self, request: usize, delay_us: u64) {
+        self.clients.owed.insert(request, 0);
+        self.plan_send(request, delay_us);
+    }
+
+    pub(crate) fn new_request(&mut self) {
+        self.clients.planned -= 1;
+        let (request, mischief) = (self.history.requests.len(), self.clients.mischief);
+        let recent = request.checked_sub(1 + self.dice.below(8));
+        let reused_id = recent.filter(|_| self.dice.chance(mischief / 2.0));
+        let reused_id = reused_id.and_then(|recent| self.history.requests[recent].id());
+        let operation =
+            self.clients.workload.operation(&mut self.dice, request, reused_id.map(String::from));
+        let id = operation.id().map(String::from);
+        self.history.add_request(operation);
+        let Some(id) = id else { return self.plan_send(request, 0) };
+        self.insist_on(request, 0);
+        for trick in
+            [None, Some(Operation::Cancel { id: id.clone() }), Some(Operation::Outcome { id })]
+        {
+            if self.dice.chance(mischief) {
+                let request = trick.map_or(request, |trick| self.history.add_request(trick));
+                let delay_us = self.dice.magnitude(1..=2000 * MS);
+                self.plan_send(request, delay_us);
+            }
+        }
+    }
+
+    pub(crate) fn send_request(&mut self, request: usize) {
+        self.clients.planned -= 1;
+        let worker = match self.dice.chance(self.clients.favouritism) {
+            true => (self.now_us() / (3000 * MS)) as usize % self.workers.len(),
+            false => self.dice.below(self.workers.len()),
+        };
+        if self.workers[worker].engine().is_none() {
+            return self.retry(request);
+        }
+        let is_impatient =
+            !self.clients.expect_service && self.dice.chance(self.clients.impatience);
+        let timeout_ms = match is_impatient {
+            true => self.dice.magnitude(1..=1000) as u32,
+            false => TIMEOUT_MS_DEFAULT,
+        };
+        let call = self.history.add_call(request);
+        let operation = &self.history.requests[request];
+        debug!(
+            "{} call {call} to worker {worker}: request {request}, {operation:?}",
+            self.now_us()
+        );
+        self.clients.open.insert(call, worker);
+        self.receive(worker, Input::Request { call, timeout_ms });
+    }
+
+    pub(crate) fn answer(&mut self, call: usize, answer: Answer) -> Checked {
+        let request = self.history.calls[call].request;
+        let was_open = self.clients.open.remove(&call).is_some();
+        require!(was_open, Invariant, "call {call} was answered again, with {answer:?}");
+        self.tally.add(name_of(&answer), 1);
+        if let Answer::Refused(problem) | Answer::Unknown(problem) = &answer {
+            let is_excused = !self.clients.expect_service || problem.code == Code::Overloaded;
+            require!(is_excused, Progress, "with no fault, request {request} got {answer:?}");
+            self.retry(request);
+        } else {
+            self.clients.owed.remove(&request);
+        }
+        if let Answer::Decided { outcome, .. } = &answer {
+            self.ledger.check_acknowledged(&self.history, request, outcome)?;
+            self.read_back(outcome);
+        }
+        self.history.add_answer(call, answer);
+        Ok(())
+    }
+
+    /// A stale read is likeliest just after the write was acknowledged.
+    fn read_back(&mut self, outcome: &Outcome) {
+        if self.dice.chance(self.clients.mischief)
+            && let Some(receipt) = Receipt::of(outcome)
+            && let Some((key, _)) = self.history.runs[receipt.run].writes.first()
+        {
+            let request = self.history.add_request(Operation::Get { key: key.clone() });
+            self.plan_send(request, 0);
+        }
+    }
+
+    /// The worker has died, and taken its connections with it.
+    pub(crate) fn drop_calls_to(&mut self, worker: usize) {
+        let dropped: Vec<_> = self.clients.open.extract_if(.., |_, at| *at == worker).collect();
+        dropped.into_iter().for_each(|(call, _)| self.retry(self.history.calls[call].request));
+    }
+
+    fn retry(&mut self, request: usize) {
+        let Some(failures) = self.clients.owed.get_mut(&request) else { return };
+        *failures += 1;
+        let delay_us = self.dice.within(1..=(5 * MS) << (*failures).min(BACKOFF_DOUBLINGS_MAX));
+        match &self.history.requests[request] {
+            Operation::Run { id: Some(id), .. }
+                if self.dice.chance(self.clients.mischief / 2.0) =>
+            {
+                self.clients.owed.remove(&request);
+                let cancel = self.history.add_request(Operation::Cancel { id: id.clone() });
+                self.insist_on(cancel, delay_us);
+            }
+            _ => self.plan_send(request, delay_us),
+        }
+    }
+}
+
+fn name_of(answer: &Answer) -> &'static str {
+    match answer {
+        Answer::Decided { replayed: true, .. } => "answer_replayed",
+        Answer::Decided { outcome: Outcome::Committed { .. }, .. } => "answer_committed",
+        Answer::Decided { outcome: Outcome::Aborted { code, .. }, .. } if code == "cancelled" => {
+            "answer_cancelled"
+        }
+        Answer::Decided { .. } => "answer_aborted",
+        Answer::Undecided => "answer_undecided",
+        Answer::Found(_) => "answer_found",
+        Answer::IdReused { .. } => "answer_id_reused",
+        Answer::Refused(_) => "answer_refused",
+        Answer::Unknown(_) => "answer_unknown",
+    }
+}

@@ -1,0 +1,168 @@
+//! What goes wrong. Each seed has its own few kinds of fault, and each fault ends by itself.
+
+use leaseflow_engine::Engine;
+use leaseflow_protocol::store::{JournalRequest, RecordRequest, Request};
+use tracing::debug;
+
+use crate::agenda::MS;
+use crate::dice::Dice;
+use crate::network::{Cut, Node};
+use crate::world::{Event, World};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    /// The process dies, and its machine says so.
+    Kill,
+    /// The machine goes silent.
+    PowerLoss,
+    RestartAll,
+    Pause,
+    StuckExecutors,
+    ClockJump,
+    /// A firewall makes a live worker look dead.
+    FalseRefusal,
+    Isolate,
+    CutFromStore,
+    CutFromShard,
+    Partition,
+    ShardOutage,
+    StoreOutage,
+}
+
+const FAULTS: [(Fault, &str); 13] = [
+    (Fault::Kill, "fault_kill"),
+    (Fault::PowerLoss, "fault_power_loss"),
+    (Fault::RestartAll, "fault_restart_all"),
+    (Fault::Pause, "fault_pause"),
+    (Fault::StuckExecutors, "fault_stuck_executors"),
+    (Fault::ClockJump, "fault_clock_jump"),
+    (Fault::FalseRefusal, "fault_false_refusal"),
+    (Fault::Isolate, "fault_isolate"),
+    (Fault::CutFromStore, "fault_cut_from_store"),
+    (Fault::CutFromShard, "fault_cut_from_shard"),
+    (Fault::Partition, "fault_partition"),
+    (Fault::ShardOutage, "fault_shard_outage"),
+    (Fault::StoreOutage, "fault_store_outage"),
+];
+
+#[derive(Debug)]
+pub(crate) struct Faults {
+    mix: Vec<(Fault, &'static str)>,
+    /// The chance that a worker is struck just as it recovers another.
+    ambush_chance: f64,
+    /// How many more may strike.
+    pub(crate) budget: u64,
+    /// When the last of those so far is over.
+    pub(crate) over_us: u64,
+}
+
+impl Faults {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        let ambush_chance = dice.pick(&[0.0, 0.1, 0.4]);
+        Self { mix: dice.swarm(&FAULTS), ambush_chance, budget: 0, over_us: 0 }
+    }
+}
+
+impl World {
+    /// Faults at random times seldom land within the few milliseconds of a recovery.
+    pub(crate) fn consider_ambush(&mut self, worker: usize, request: &Request) {
+        let is_recovering = matches!(
+            request,
+            Request::Journal(_, JournalRequest::Seal)
+                | Request::Records(_, RecordRequest::Retire(_))
+        );
+        if is_recovering && self.faults.budget > 0 && self.dice.chance(self.faults.ambush_chance) {
+            self.tally.add("ambushes", 1);
+            self.agenda.after(self.dice.magnitude(1..=20 * MS), Event::Fault(Some(worker)));
+        }
+    }
+
+    pub(crate) fn strike(&mut self, victim: Option<usize>) {
+        let Some(budget) = self.faults.budget.checked_sub(1) else { return };
+        self.faults.budget = budget;
+        let (fault, name) = self.dice.pick(&self.faults.mix);
+        let victim = victim.unwrap_or_else(|| self.dice.below(self.workers.len()));
+        let duration_us = match self.dice.below(200) {
+            0 => 60_000 * MS,
+            1..100 => self.dice.magnitude(MS..=1000 * MS),
+            _ => self.dice.within(500 * MS..=4000 * MS),
+        };
+        let until_us = self.now_us() + duration_us;
+        debug!("{} fault: {fault:?} on worker {victim} until {until_us}", self.now_us());
+        self.tally.add(name, 1);
+        self.faults.over_us = self.faults.over_us.max(until_us);
+        self.inflict(fault, victim, until_us);
+    }
+
+    fn inflict(&mut self, fault: Fault, victim: usize, until_us: u64) {
+        let one = vec![Node::Worker(victim)];
+        let workers: Vec<_> = (0..self.workers.len()).map(Node::Worker).collect();
+        let journals = (0..Node::JOURNAL_SHARDS).map(Node::Journals);
+        let records = self.store.layout().shards().map(Node::Records);
+        let store: Vec<_> = journals.chain(records).chain([Node::Meta]).collect();
+        let shard = vec![self.dice.pick(&store)];
+        match fault {
+            Fault::Kill => self.crash(victim, true, until_us),
+            Fault::PowerLoss => self.crash(victim, false, until_us),
+            Fault::RestartAll => {
+                for worker in 0..workers.len() {
+                    let restart_us = self.dice.within(self.now_us()..=until_us);
+                    self.crash(worker, false, restart_us);
+                }
+            }
+            Fault::Pause => self.workers[victim].paused_until_us = until_us,
+            Fault::StuckExecutors => self.workers[victim].executors_stuck_until_us = until_us,
+            Fault::ClockJump => self.jump_clock(victim),
+            Fault::FalseRefusal => self.refuse_everyone(victim),
+            Fault::Isolate => self.cut(one, [workers, store].concat(), until_us),
+            Fault::CutFromStore => self.cut(one, store, until_us),
+            Fault::CutFromShard => self.cut(one, shard, until_us),
+            Fault::Partition => {
+                let is_with_victim = |node: &Node| *node == one[0] || self.dice.chance(0.25);
+                let (near, far) = workers.into_iter().partition(is_with_victim);
+                self.cut(near, far, until_us);
+            }
+            Fault::ShardOutage => self.cut(workers, shard, until_us),
+            Fault::StoreOutage => self.cut(workers, store, until_us),
+        }
+    }
+
+    fn crash(&mut self, victim: usize, refuses: bool, restart_us: u64) {
+        if refuses {
+            self.refuse_everyone(victim);
+        }
+        self.stop(victim);
+        self.workers[victim].refuses = refuses;
+        self.agenda.at(restart_us, Event::Start(victim));
+    }
+
+    fn refuse_everyone(&mut self, victim: usize) {
+        let Some(tenure) = self.workers[victim].engine().and_then(Engine::tenure) else { return };
+        for caller in (0..self.workers.len()).filter(|caller| *caller != victim) {
+            self.refuse_connection(victim, tenure, caller);
+        }
+    }
+
+    fn jump_clock(&mut self, victim: usize) {
+        let jump_ms = self.dice.magnitude(10..=10_000_000);
+        let error_ms = jump_ms as i64 * self.dice.pick(&[-1, 1]);
+        match self.dice.below(3) {
+            0 => self.workers[victim].clock_lead_ms += jump_ms,
+            1 => self.workers[victim].wall_clock_error_ms = error_ms,
+            _ => self.store_clock_error_ms = error_ms,
+        }
+    }
+
+    /// Cuts one way, the other, or both.
+    fn cut(&mut self, near: Vec<Node>, far: Vec<Node>, until_us: u64) {
+        let holds = self.dice.chance(0.4);
+        let (outward, inward) = self.dice.pick(&[(true, true), (true, false), (false, true)]);
+        debug!("cut {near:?} from {far:?}: outward {outward}, inward {inward}, holds {holds}");
+        if outward {
+            self.network.cut(Cut { from: near.clone(), to: far.clone(), until_us, holds });
+        }
+        if inward {
+            self.network.cut(Cut { from: far, to: near, until_us, holds });
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! One simulation, from start to end.
+//!
+//! 1. Clients send bursts of requests while faults strike.
+//! 2. The faults end, and every id must reach an outcome.
+//! 3. The healed cluster must serve a burst with no excuse but overload, and
+//!    then come to rest with nothing left over.
+//! 4. Every worker dies in the middle of a last burst. Once they are back,
+//!    every key is read and every id is sent again.
+
+use std::collections::BTreeSet;
+
+use leaseflow_engine::Engine;
+use leaseflow_protocol::request::Operation;
+use tracing::debug;
+
+use crate::Tally;
+use crate::agenda::MS;
+use crate::check::check;
+use crate::history::History;
+use crate::violation::{Checked, require};
+use crate::world::{Event, World};
+
+/// How long a cluster with no faults may take over anything that it is waited for.
+const PATIENCE_US: u64 = 30_000 * MS;
+/// How often a wait looks at whether it is over.
+const GLANCE_US: u64 = 20 * MS;
+/// By this long after the last fault, its late messages have come and its verdicts been passed.
+const AFTERMATH_US: u64 = 4500 * MS;
+/// A cache whose idle timeout is at most this is waited for until it is empty.
+const IDLE_TIMEOUT_MS_MAX: u32 = 1000;
+
+impl World {
+    pub(crate) fn run(mut self) -> Checked<(History, Tally)> {
+        self.await_roster()?;
+        self.suffer()?;
+        self.await_clients()?;
+        self.await_roster()?;
+
+        debug!("{} phase: the healed cluster serves", self.now_us());
+        self.clients.expect_service = true;
+        self.plan_burst(0);
+        self.await_clients()?;
+        self.await_rest()?;
+
+        debug!("{} phase: everything restarts", self.now_us());
+        self.clients.expect_service = false;
+        let burst_us = self.plan_burst(0);
+        self.run_for(burst_us)?;
+        self.restart_everything();
+        self.await_clients()?;
+        self.read_everything()?;
+        self.await_rest()?;
+
+        check(&self.history)?;
+        (0..self.workers.len()).for_each(|worker| self.stop(worker));
+        Ok((self.history, self.tally))
+    }
+
+    /// One seed in ten has no faults, and so no excuse for a slow answer.
+    fn suffer(&mut self) -> Checked {
+        let is_calm = self.dice.chance(0.1);
+        let duration_us = self.dice.within(500 * MS..=6000 * MS);
+        let fault_chance = if is_calm { 0.0 } else { self.dice.pick(&[0.1, 0.3, 0.8]) };
+        self.clients.expect_service = is_calm;
+        if !is_calm {
+            self.network.add_noise(&mut self.dice);
+            self.faults.budget = self.dice.within(2..=24);
+        }
+        // Faults do most harm when there is work in flight.
+        for _ in 0..self.dice.within(4..=20) {
+            let start_us = self.dice.within(0..=duration_us);
+            let burst_us = self.plan_burst(start_us);
+            if self.dice.chance(fault_chance) {
+                let delay_us = start_us + self.dice.within(0..=burst_us + 10 * MS);
+                self.agenda.after(delay_us, Event::Fault(None));
+            }
+        }
+        self.run_for(duration_us + 1000 * MS)?;
+        self.faults.budget = 0;
+        self.run_for(self.faults.over_us.saturating_sub(self.now_us()))?;
+        debug!("{} phase: the faults are over", self.now_us());
+        self.network.quieten();
+        self.run_for(if is_calm { 0 } else { AFTERMATH_US })
+    }
+
+    /// Returns how long the burst lasts.
+    fn plan_burst(&mut self, start_us: u64) -> u64 {
+        let burst_us = self.dice.magnitude(MS..=1000 * MS);
+        for _ in 0..self.dice.within(5..=60) {
+            let delay_us = start_us + self.dice.within(0..=burst_us);
+            self.plan_new_request(delay_us);
+        }
+        burst_us
+    }
+
+    fn restart_everything(&mut self) {
+        for worker in 0..self.workers.len() {
+            self.stop(worker);
+            self.agenda.after(self.dice.magnitude(MS..=500 * MS), Event::Start(worker));
+        }
+    }
+
+    fn read_everything(&mut self) -> Checked {
+        self.await_roster()?;
+        self.history.final_restart = Some(self.history.next_moment());
+        let written = self.history.runs.iter().flat_map(|run| &run.writes);
+        let mut keys: BTreeSet<String> = written.map(|(key, _)| key.clone()).collect();
+        let mut requests = Vec::new();
+        for (request, operation) in self.history.requests.iter().enumerate() {
+            if let Operation::Import { pairs, .. } = operation {
+                keys.extend(pairs.iter().map(|(key, _)| key.clone()));
+            }
+            requests.extend(operation.id().map(|_| request));
+        }
+        requests
+            .extend(keys.into_iter().map(|key| self.history.add_request(Operation::Get { key })));
+        for (place, request) in requests.into_iter().enumerate() {
+            self.insist_on(request, place as u64 * 200);
+        }
+        self.await_clients()
+    }
+
+    /// Runs until `check` passes, and fails as it does if that takes too long.
+    fn wait_until(&mut self, check: impl Fn(&Self) -> Checked) -> Checked {
+        let deadline_us = self.now_us() + PATIENCE_US;
+        while check(self).is_err() && self.now_us() < deadline_us {
+            self.run_for(GLANCE_US)?;
+        }
+        check(self)
+    }
+
+    pub(crate) fn await_clients(&mut self) -> Checked {
+        self.wait_until(|world| {
+            let waiting = || world.clients.waiting(&world.history.calls);
+            require!(world.clients.are_done(), Progress, "requests {:?} never ended", waiting());
+            Ok(())
+        })
+    }
+
+    pub(crate) fn await_roster(&mut self) -> Checked {
+        self.wait_until(Self::check_roster)
+    }
+
+    fn await_rest(&mut self) -> Checked {
+        self.wait_until(|world| {
+            world.check_roster()?;
+            world.check_workers_at_rest()?;
+            let bytes = world.store.journals().untrimmed_bytes();
+            require!(bytes == 0, Progress, "{bytes} bytes of journal were never trimmed");
+            Ok(())
+        })?;
+        self.ledger.check_written_back(&self.store)
+    }
+
+    /// Every worker has a live tenure, and every other tenure has been retired.
+    fn check_roster(&self) -> Checked {
+        let view = self.store.meta().view();
+        for (index, worker) in self.workers.iter().enumerate() {
+            let tenure =
+                worker.engine().filter(|engine| engine.is_ready()).and_then(Engine::tenure);
+            let is_live = tenure.is_some_and(|tenure| !view.has_ended(tenure));
+            require!(is_live, Progress, "worker {index} never became ready");
+        }
+        let is_settled = view.members.len() == self.workers.len() && view.suspects.is_empty();
+        require!(is_settled, Progress, "the roster never settled: {view:?}");
+        Ok(())
+    }
+
+    fn check_workers_at_rest(&self) -> Checked {
+        for (index, worker) in self.workers.iter().enumerate() {
+            let gauges = worker.engine().map(Engine::gauges).unwrap_or_default();
+            let is_emptied = worker.config.idle_timeout_ms <= IDLE_TIMEOUT_MS_MAX;
+            let is_at_rest = gauges.jobs == 0
+                && gauges.journal_bytes == 0
+                && gauges.cached_bytes <= worker.config.cache_bytes_max
+                && (gauges.cached_keys == 0 || gauges.cached_bytes > 0 && !is_emptied);
+            require!(is_at_rest, Progress, "worker {index} never came to rest: {gauges:?}");
+        }
+        Ok(())
+    }
+}

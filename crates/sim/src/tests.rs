@@ -1,0 +1,82 @@
+//! The part of the simulation that runs with every `cargo test`.
+
+use std::thread;
+
+use leaseflow_engine::Counter;
+use leaseflow_protocol::request::Answer;
+
+use crate::dice::Dice;
+use crate::history::{Cell, Receipt};
+use crate::workload::Workload;
+use crate::world::World;
+use crate::{Tally, simulate};
+
+const SEEDS: u64 = 400;
+const THREADS: u64 = 4;
+
+/// What the simulator counts for itself, besides faults and answers.
+const RARE_EVENTS: [&str; 4] =
+    ["ambushes", "appends_after_seal", "claims_after_removal", "claims_from_the_retired"];
+
+#[test]
+fn a_few_hundred_seeds_keep_the_promises_and_reach_every_rare_branch() {
+    let run_share = |first: u64| {
+        let run = |seed| simulate(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+        (first..SEEDS).step_by(THREADS as usize).map(run).collect::<Vec<_>>()
+    };
+    let threads: Vec<_> =
+        (0..THREADS).map(|first| thread::spawn(move || run_share(first))).collect();
+    let mut total = Tally::default();
+    for tally in threads.into_iter().flat_map(|thread| thread.join().unwrap()) {
+        total.merge(&tally);
+    }
+    for name in Counter::ALL.iter().map(|counter| counter.name()).chain(RARE_EVENTS) {
+        assert!(total.0.get(name).is_some_and(|count| *count > 0), "no seed reached {name}");
+    }
+    let kinds = |prefix| total.0.keys().filter(|name| name.starts_with(prefix)).count();
+    assert_eq!((kinds("fault_"), kinds("answer_")), (13, 9), "{total:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..20 {
+        let [first, second] = [(); 2].map(|()| World::new(seed).run().unwrap());
+        assert!(first == second, "seed {seed} went two ways");
+    }
+}
+
+/// The numbers that each request of a script saw, when they were sent one at a time.
+fn run_serially(script_seed: u64, cluster_seed: u64) -> Vec<Vec<Option<u64>>> {
+    let mut dice = Dice::new(script_seed);
+    let mut workload = Workload::draw(&mut dice);
+    let script: Vec<_> =
+        (0..150).map(|request| workload.operation(&mut dice, request, None)).collect();
+    let mut world = World::new(cluster_seed);
+    world.history.requests = script.clone();
+    world.clients.expect_service = true;
+    world.clients.mischief = 0.0;
+    world.await_roster().unwrap();
+    for request in 0..script.len() {
+        world.insist_on(request, 0);
+        world.await_clients().unwrap();
+    }
+    let numbers = |(_, _, answer): (_, _, &Answer)| match answer {
+        Answer::Decided { outcome, .. } => Some(Receipt::of(outcome)?.numbers),
+        Answer::Found(value) => {
+            Some(vec![value.as_deref().and_then(Cell::parse).map(|cell| cell.number)])
+        }
+        _ => None,
+    };
+    world.history.answers().filter_map(numbers).collect()
+}
+
+#[test]
+fn placement_and_limits_do_not_change_a_serial_script() {
+    for script_seed in 0..12 {
+        let expected = run_serially(script_seed, 0);
+        for cluster_seed in (1..=6).map(|cluster| script_seed * 6 + cluster) {
+            let results = run_serially(script_seed, cluster_seed);
+            assert!(results == expected, "script {script_seed} differs on cluster {cluster_seed}");
+        }
+    }
+}

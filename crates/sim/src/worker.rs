@@ -1,0 +1,255 @@
+//! The simulator's shell around one engine, in place of the server's.
+//!
+//! Inputs wait in an inbox until the worker is next polled, as they would in
+//! its sockets. A pause is just a poll that comes very late.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use leaseflow_engine::{
+    Action, Call, Config, Counter, Engine, Envelope, Executed, Submission, Ticket,
+};
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::roster::Profile;
+use leaseflow_protocol::store::{Reply, Unavailable};
+use tracing::debug;
+
+use crate::agenda::MS;
+use crate::dice::Dice;
+use crate::network::Node;
+use crate::violation::Checked;
+use crate::world::{EPOCH_UNIX_MS, Event, World};
+
+#[derive(Debug)]
+pub(crate) enum Input {
+    Request { call: usize, timeout_ms: u32 },
+    Peer(Envelope),
+    PeerGone(Tenure),
+    Store(u64, Result<Reply, Unavailable>),
+    Executed(Executed),
+}
+
+pub(crate) struct Worker {
+    pub(crate) config: Config,
+    process: Option<Process>,
+    /// While it is down, its machine is up and refuses connections.
+    pub(crate) refuses: bool,
+    pub(crate) paused_until_us: u64,
+    pub(crate) executors_stuck_until_us: u64,
+    /// How far its monotonic clock has run ahead.
+    pub(crate) clock_lead_ms: u64,
+    pub(crate) wall_clock_error_ms: i64,
+    /// The longest that an input waits for a poll, and so how much is batched.
+    poll_delay_us: u64,
+    execution_us: u64,
+}
+
+/// All that a crash loses.
+struct Process {
+    engine: Engine,
+    inbox: Vec<Input>,
+    store_calls: BTreeMap<u64, Call>,
+    poll_us: u64,
+}
+
+impl Worker {
+    pub(crate) fn draw_all(dice: &mut Dice) -> Vec<Self> {
+        let lease_timeout_ms = dice.pick(&[2000, 2000, 1000, 500]);
+        let tightness = dice.pick(&[0.0, 0.1, 0.3, 0.7]);
+        let count = dice.pick(&[1, 2, 2, 3, 3, 3, 4, 5, 7]);
+        let draw = |index: u64| {
+            let (name, peer_address) = (format!("worker-{index}"), index.to_string());
+            let profile = Profile { name, url: String::new(), peer_address, lease_timeout_ms };
+            Self {
+                config: draw_config(dice, profile, tightness),
+                process: None,
+                refuses: false,
+                paused_until_us: 0,
+                executors_stuck_until_us: 0,
+                clock_lead_ms: dice.magnitude(1..=1 << 40),
+                wall_clock_error_ms: 0,
+                poll_delay_us: dice.magnitude(1..=MS),
+                execution_us: dice.magnitude(10..=2 * MS),
+            }
+        };
+        (0..count).map(draw).collect()
+    }
+
+    /// `None` while it is down.
+    pub(crate) fn engine(&self) -> Option<&Engine> {
+        self.process.as_ref().map(|process| &process.engine)
+    }
+
+    pub(crate) fn await_store(&mut self, number: u64, call: Call) {
+        self.process.as_mut().expect("it has just called").store_calls.insert(number, call);
+    }
+}
+
+/// Each limit has a chance, `tightness`, of being far below its default.
+fn draw_config(dice: &mut Dice, profile: Profile, tightness: f64) -> Config {
+    let usual = Config::new(profile);
+    let (executors, idle_timeout_ms) = (dice.within(1..=4), dice.pick(&[50, 1000, 600_000]));
+    let least_stay_ms = dice.pick(&[0, usual.least_stay_ms]);
+    let mut limit = |usual: usize, tight| match dice.chance(tightness) {
+        true => dice.magnitude(tight) as usize,
+        false => usual,
+    };
+    Config {
+        executors: executors as usize,
+        cache_bytes_max: limit(usual.cache_bytes_max, 1..=8000),
+        idle_timeout_ms,
+        jobs_max: limit(usual.jobs_max, 8..=200),
+        job_bytes_max: limit(usual.job_bytes_max, 20_000..=500_000),
+        backlog_max: limit(usual.backlog_max, 4..=200),
+        journal_bytes_max: limit(usual.journal_bytes_max, 4000..=100_000),
+        batch_jobs_max: limit(usual.batch_jobs_max, 1..=16),
+        entry_bytes_max: limit(usual.entry_bytes_max, 1..=2000),
+        appends_in_flight_max: limit(usual.appends_in_flight_max, 1..=16),
+        call_keys_max: limit(usual.call_keys_max, 1..=8),
+        write_back_interval_ms: limit(usual.write_back_interval_ms as usize, 1..=500) as u64,
+        patience_ms: limit(usual.patience_ms as usize, 1..=50) as u64,
+        ask_timeout_ms: limit(usual.ask_timeout_ms as usize, 10..=250) as u64,
+        hot_keys_max: limit(usual.hot_keys_max, 1..=4),
+        least_stay_ms,
+        moves_per_second_max: limit(usual.moves_per_second_max as usize, 1..=4) as u32,
+        ..usual
+    }
+}
+
+impl World {
+    /// Does nothing if the worker is running.
+    pub(crate) fn start(&mut self, index: usize) {
+        let (worker, now_us) = (&mut self.workers[index], self.agenda.now_us());
+        if worker.process.is_none() {
+            debug!("{now_us} worker {index} starts with {:?}", worker.config);
+            let (config, layout) = (worker.config.clone(), self.store.layout().clone());
+            let engine = Engine::new(config, layout, self.dice.seed());
+            let (inbox, store_calls) = Default::default();
+            worker.process = Some(Process { engine, inbox, store_calls, poll_us: u64::MAX });
+            worker.paused_until_us = 0;
+            self.poll_by(index, now_us);
+        }
+    }
+
+    /// Does nothing if the worker is down.
+    pub(crate) fn stop(&mut self, index: usize) {
+        let Some(process) = self.workers[index].process.take() else { return };
+        debug!("{} worker {index} stops", self.now_us());
+        let stats = process.engine.stats();
+        Counter::ALL.iter().for_each(|counter| self.tally.add(counter.name(), stats.get(*counter)));
+        self.drop_calls_to(index);
+    }
+
+    pub(crate) fn receive(&mut self, index: usize, input: Input) {
+        let worker = &mut self.workers[index];
+        match (&mut worker.process, input) {
+            (Some(process), Input::Store(number, _))
+                if !process.store_calls.contains_key(&number) => {}
+            (Some(process), input) => {
+                process.inbox.push(input);
+                let poll_us = self.agenda.now_us() + self.dice.within(0..=worker.poll_delay_us);
+                self.poll_by(index, poll_us);
+            }
+            (None, Input::Peer(Envelope { from, to, .. })) if worker.refuses => {
+                if let Some(sender) = self.worker_with(from) {
+                    self.refuse_connection(index, to, sender);
+                }
+            }
+            (None, _) => {}
+        }
+    }
+
+    fn worker_with(&self, tenure: Tenure) -> Option<usize> {
+        self.workers
+            .iter()
+            .position(|worker| worker.engine().and_then(Engine::tenure) == Some(tenure))
+    }
+
+    /// Tells `caller` that the address of `tenure`, which is `refuser`'s, refused it.
+    pub(crate) fn refuse_connection(&mut self, refuser: usize, tenure: Tenure, caller: usize) {
+        for arrival_us in self.arrivals_us(Node::Worker(refuser), Node::Worker(caller)) {
+            self.agenda.at(arrival_us, Event::Input(caller, Input::PeerGone(tenure)));
+        }
+    }
+
+    fn poll_by(&mut self, index: usize, poll_us: u64) {
+        let Worker { process: Some(process), paused_until_us, .. } = &mut self.workers[index]
+        else {
+            return;
+        };
+        let poll_us = poll_us.max(*paused_until_us);
+        if poll_us < process.poll_us {
+            process.poll_us = poll_us;
+            self.agenda.at(poll_us, Event::Poll(index));
+        }
+    }
+
+    pub(crate) fn poll(&mut self, index: usize) -> Checked {
+        let (worker, now_us) = (&mut self.workers[index], self.agenda.now_us());
+        let Some(process) = worker.process.as_mut().filter(|process| process.poll_us == now_us)
+        else {
+            return Ok(());
+        };
+        process.poll_us = u64::MAX;
+        if now_us < worker.paused_until_us {
+            self.poll_by(index, now_us);
+            return Ok(());
+        }
+        let now_ms = now_us / MS + worker.clock_lead_ms;
+        let unix_ms =
+            (EPOCH_UNIX_MS + now_us / MS).saturating_add_signed(worker.wall_clock_error_ms);
+        let engine = &mut process.engine;
+        for input in mem::take(&mut process.inbox) {
+            debug!("{now_us} worker {index} takes {input:?}");
+            match input {
+                Input::Request { call, timeout_ms } => {
+                    let operation = self.history.requests[self.history.calls[call].request].clone();
+                    let (seed, runner) = (self.dice.seed(), &mut self.history);
+                    let submission = Submission::new(operation, timeout_ms, unix_ms, seed, runner);
+                    let submission = submission.expect("every request is within the limits");
+                    engine.handle_request(now_ms, Ticket(call as u64), submission);
+                }
+                Input::Peer(envelope) => engine.handle_peer(now_ms, envelope),
+                Input::PeerGone(tenure) => engine.handle_peer_gone(now_ms, tenure),
+                Input::Store(number, reply) => {
+                    if let Some(call) = process.store_calls.remove(&number) {
+                        engine.handle_store(now_ms, call, reply);
+                    }
+                }
+                Input::Executed(executed) => engine.handle_executed(now_ms, executed),
+            }
+        }
+        let actions: Vec<Action> = engine.poll_actions(now_ms).collect();
+        let timeout_us = now_us + engine.poll_timeout().saturating_sub(now_ms).max(1) * MS;
+        self.poll_by(index, timeout_us);
+        actions.into_iter().try_for_each(|action| self.perform(index, action))
+    }
+
+    fn perform(&mut self, index: usize, action: Action) -> Checked {
+        let (worker, now_us) = (&self.workers[index], self.now_us());
+        debug!("{now_us} worker {index} gives {action:?}");
+        match action {
+            Action::Answer(Ticket(call), answer) => return self.answer(call as usize, answer),
+            Action::Store(call, request) => self.call_store(index, call, request),
+            Action::Send(envelope) => {
+                let view = worker.engine().expect("it has just been polled").view();
+                let Some(member) = view.member(envelope.to) else {
+                    assert!(view.is_retired(envelope.to), "the view has every receiver");
+                    return Ok(());
+                };
+                let to = member.profile.peer_address.parse().expect("an address is an index");
+                for arrival_us in self.arrivals_us(Node::Worker(index), Node::Worker(to)) {
+                    self.agenda.at(arrival_us, Event::Input(to, Input::Peer(envelope.clone())));
+                }
+            }
+            Action::Execute(part) => {
+                // A part shares nothing, so all that matters is when its result comes back.
+                let executed = Input::Executed(part.execute(&mut self.history));
+                let started_us = now_us.max(worker.executors_stuck_until_us);
+                let done_us = started_us + self.dice.within(1..=worker.execution_us);
+                self.agenda.at(done_us, Event::Input(index, executed));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,166 @@
+//! The simulation's user code, written in Rust.
+//!
+//! Each run is noted in the [`History`], whatever the engine then makes of it.
+//! No choice that a workflow makes depends on which run it is, so a serial
+//! script has one right result.
+
+use leaseflow_protocol::Value;
+use leaseflow_protocol::request::{Operation, Outcome};
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
+use serde::{Deserialize, Serialize};
+
+use crate::history::{Cell, History, Receipt, Run, Writer};
+
+const WORKFLOW: &str = "program";
+/// What is in an account that has never been written.
+pub(crate) const OPENING_BALANCE: u64 = 100;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Program {
+    /// Reads some keys, and adds one to each of some others.
+    Append { reads: Vec<String>, writes: Vec<String> },
+    /// Credits first, so that an abort has a write to take back.
+    Transfer { from: String, to: String, amount: u64 },
+    /// Reads every account.
+    Audit { accounts: Vec<String> },
+    /// Each key's number picks the next key. Adds one to the last.
+    Follow { keys: Vec<String>, depth: u8 },
+    /// Adds one to a counter, and creates the key that the count names.
+    Enrol { counter: String },
+    /// Deletes each key that exists, and creates each that does not.
+    Toggle { keys: Vec<String> },
+    /// Writes without reading.
+    Overwrite { key: String, number: u64 },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Arguments {
+    pub(crate) request: usize,
+    pub(crate) program: Program,
+    /// The hint, which may be incomplete or wrong.
+    pub(crate) declared: Vec<String>,
+    pub(crate) padding_bytes: usize,
+}
+
+impl Arguments {
+    pub(crate) fn parse(arguments: &[u8]) -> Self {
+        serde_json::from_slice(arguments).expect("the engine passes arguments on unchanged")
+    }
+
+    pub(crate) fn to_operation(&self, id: Option<String>) -> Operation {
+        let arguments = serde_json::to_vec(self).expect("arguments are plain data").into();
+        Operation::Run { workflow: WORKFLOW.into(), arguments, id }
+    }
+}
+
+impl Program {
+    /// The keys that it is sure to touch.
+    pub(crate) fn known_keys(&self) -> Vec<String> {
+        match self {
+            Self::Append { reads, writes } => [&reads[..], writes].concat(),
+            Self::Transfer { from, to, .. } => vec![from.clone(), to.clone()],
+            Self::Audit { accounts: keys } | Self::Toggle { keys } => keys.clone(),
+            Self::Follow { keys, .. } => keys[..1].to_vec(),
+            Self::Enrol { counter: key } | Self::Overwrite { key, .. } => vec![key.clone()],
+        }
+    }
+
+    /// Returns whether to commit.
+    fn run(&self, keys: &mut Noted<'_>) -> Result<bool, Stop> {
+        match self {
+            Self::Append { reads, writes } => {
+                reads.iter().try_for_each(|key| keys.get(key).map(drop))?;
+                writes.iter().try_for_each(|key| keys.increment(key).map(drop))?;
+            }
+            Self::Transfer { from, to, amount } => {
+                let credited = keys.get(to)?.unwrap_or(OPENING_BALANCE) + amount;
+                keys.set(to, Some(credited))?;
+                let balance = keys.get(from)?.unwrap_or(OPENING_BALANCE);
+                let Some(left) = balance.checked_sub(*amount) else { return Ok(false) };
+                keys.set(from, Some(left))?;
+            }
+            Self::Audit { accounts } => {
+                accounts.iter().try_for_each(|account| keys.get(account).map(drop))?;
+            }
+            Self::Follow { keys: names, depth } => {
+                let mut index = 0;
+                for _ in 0..*depth {
+                    let number = keys.get(&names[index])?.unwrap_or(0);
+                    index = (index + 1 + number as usize) % names.len();
+                }
+                keys.increment(&names[index])?;
+            }
+            Self::Enrol { counter } => {
+                let count = keys.increment(counter)?;
+                keys.increment(&format!("{counter}/{count}"))?;
+            }
+            Self::Toggle { keys: names } => {
+                for name in names {
+                    let exists = keys.get(name)?.is_some();
+                    keys.set(name, (!exists).then_some(0))?;
+                }
+            }
+            Self::Overwrite { key, number } => keys.set(key, Some(*number))?,
+        }
+        Ok(true)
+    }
+}
+
+/// A transaction over numbers, which notes what it reads and writes.
+struct Noted<'a> {
+    transaction: &'a mut dyn Transaction,
+    run: Run,
+    receipt: Receipt,
+    padding_bytes: usize,
+}
+
+impl Noted<'_> {
+    fn get(&mut self, key: &str) -> Result<Option<u64>, Stop> {
+        let value = self.transaction.get(key)?;
+        let number = value.as_deref().and_then(Cell::parse).map(|cell| cell.number);
+        self.receipt.numbers.push(number);
+        match self.run.writes.iter().find(|(written, _)| written == key) {
+            Some((_, own)) => assert_eq!(value, *own, "a workflow reads its own write to {key}"),
+            None => self.run.reads.push((key.into(), value)),
+        }
+        Ok(number)
+    }
+
+    fn set(&mut self, key: &str, number: Option<u64>) -> Result<(), Stop> {
+        let (by, padding) = (Writer::Run(self.receipt.run), "-".repeat(self.padding_bytes));
+        let value = number.map(|number| Cell { by, number, padding }.to_value());
+        self.run.writes.retain(|(written, _)| written != key);
+        self.run.writes.push((key.into(), value.clone()));
+        self.transaction.set(key, value)
+    }
+
+    fn increment(&mut self, key: &str) -> Result<u64, Stop> {
+        let number = self.get(key)?.unwrap_or(0) + 1;
+        self.set(key, Some(number))?;
+        Ok(number)
+    }
+}
+
+impl Runner for History {
+    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
+        Arguments::parse(invocation.arguments).declared
+    }
+
+    fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
+        let Arguments { request, program, padding_bytes, .. } =
+            Arguments::parse(invocation.arguments);
+        let at = self.next_moment();
+        let run = Run { request, at, reads: Vec::new(), writes: Vec::new(), outcome: None };
+        let receipt = Receipt { run: self.runs.len(), numbers: Vec::new() };
+        let mut noted = Noted { transaction, run, receipt, padding_bytes };
+        let outcome = program.run(&mut noted).ok().map(|commit| {
+            let receipt = serde_json::to_string(&noted.receipt).expect("a receipt is plain data");
+            match commit {
+                true => Outcome::Committed { result: Value::from(receipt) },
+                false => Outcome::Aborted { code: "insufficient_funds".into(), message: receipt },
+            }
+        });
+        self.runs.push(Run { outcome: outcome.clone(), ..noted.run });
+        outcome.map_or(Ending::Stopped, Ending::Finished)
+    }
+}

@@ -1,0 +1,157 @@
+//! Making up requests.
+//!
+//! Keys come in families, so that the order of every key's values can be
+//! worked out afterwards. Only `list` keys are imported, each at most once.
+//! Only `note` keys are deleted or written blindly, and a delete always has an
+//! id, since it leaves no value to show that it happened.
+
+use std::collections::BTreeSet;
+
+use leaseflow_protocol::request::Operation;
+
+use crate::dice::Dice;
+use crate::history::{Cell, Writer};
+use crate::workflows::{Arguments, Program};
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Append,
+    Read,
+    Get,
+    Import,
+    Bank,
+    Follow,
+    Enrol,
+    Notes,
+    Hot,
+    TwoHot,
+    ReadMostly,
+}
+
+const KINDS: [Kind; 11] = {
+    use Kind::*;
+    [Append, Read, Get, Import, Bank, Follow, Enrol, Notes, Hot, TwoHot, ReadMostly]
+};
+
+/// One seed's mix of requests.
+#[derive(Debug)]
+pub(crate) struct Workload {
+    kinds: Vec<Kind>,
+    family_size: usize,
+    keys_max: u64,
+    id_chance: f64,
+    undeclared_chance: f64,
+    padding_bytes_max: u64,
+    imported: BTreeSet<String>,
+}
+
+impl Workload {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        Self {
+            kinds: dice.swarm(&KINDS),
+            family_size: dice.magnitude(2..=100) as usize,
+            keys_max: dice.magnitude(1..=12),
+            id_chance: dice.pick(&[0.0, 0.5, 0.9, 1.0]),
+            undeclared_chance: dice.pick(&[0.0, 0.0, 0.2, 1.0]),
+            padding_bytes_max: dice.pick(&[0, 0, 16, 400]),
+            imported: BTreeSet::new(),
+        }
+    }
+
+    /// Makes up request number `request`. If it is a workflow, it uses `reused_id`.
+    pub(crate) fn operation(
+        &mut self,
+        dice: &mut Dice,
+        request: usize,
+        reused_id: Option<String>,
+    ) -> Operation {
+        let own_id = format!("request-{request}");
+        let program = match dice.pick(&self.kinds) {
+            Kind::Get => return Operation::Get { key: self.any_key(dice) },
+            Kind::Import => return self.import(dice, request, own_id),
+            Kind::Append => {
+                Program::Append { reads: self.keys(dice, "list"), writes: self.keys(dice, "list") }
+            }
+            Kind::Read => {
+                let reads = (0..dice.within(1..=self.keys_max)).map(|_| self.any_key(dice));
+                Program::Append { reads: reads.collect(), writes: Vec::new() }
+            }
+            Kind::Bank => self.bank(dice),
+            Kind::Follow => {
+                let keys = (0..6).map(|_| self.key(dice, "list")).collect();
+                Program::Follow { keys, depth: dice.within(1..=4) as u8 }
+            }
+            Kind::Enrol => Program::Enrol { counter: dice.pick(&["counter/0", "hot/0"]).into() },
+            Kind::Notes if dice.chance(0.8) => Program::Toggle { keys: self.keys(dice, "note") },
+            Kind::Notes => Program::Overwrite { key: self.key(dice, "note"), number: 7 },
+            Kind::Hot => {
+                let hot = dice.pick(&["hot/0", "hot/1"]);
+                self.beside_a_cold_key(dice, &[], &[hot])
+            }
+            Kind::TwoHot => self.beside_a_cold_key(dice, &[], &["hot/0", "hot/1"]),
+            Kind::ReadMostly if dice.chance(0.03) => self.beside_a_cold_key(dice, &[], &["tariff"]),
+            Kind::ReadMostly => self.beside_a_cold_key(dice, &["tariff"], &[]),
+        };
+        let has_id = matches!(program, Program::Toggle { .. }) || dice.chance(self.id_chance);
+        let mut declared = program.known_keys();
+        declared.retain(|_| !dice.chance(self.undeclared_chance));
+        if dice.chance(self.undeclared_chance / 4.0) {
+            declared.push(self.any_key(dice));
+        }
+        let padding_bytes = dice.within(0..=self.padding_bytes_max) as usize;
+        let id = reused_id.or(has_id.then_some(own_id));
+        Arguments { request, program, declared, padding_bytes }.to_operation(id)
+    }
+
+    fn key(&self, dice: &mut Dice, family: &str) -> String {
+        format!("{family}/{}", dice.below(self.family_size))
+    }
+
+    fn keys(&self, dice: &mut Dice, family: &str) -> Vec<String> {
+        (0..dice.within(1..=self.keys_max)).map(|_| self.key(dice, family)).collect()
+    }
+
+    /// Mostly a key that this workload writes.
+    fn any_key(&self, dice: &mut Dice) -> String {
+        match dice.pick(&self.kinds) {
+            Kind::Bank => dice.pick(&self.accounts()),
+            Kind::Notes => self.key(dice, "note"),
+            Kind::Hot | Kind::TwoHot | Kind::Enrol => dice.pick(&["hot/0", "hot/1"]).into(),
+            Kind::ReadMostly => "tariff".into(),
+            _ => self.key(dice, "list"),
+        }
+    }
+
+    fn accounts(&self) -> Vec<String> {
+        (0..self.family_size.min(12)).map(|index| format!("account/{index}")).collect()
+    }
+
+    fn bank(&self, dice: &mut Dice) -> Program {
+        let accounts = self.accounts();
+        if dice.chance(0.15) {
+            return Program::Audit { accounts };
+        }
+        let (from, to) = (dice.pick(&accounts), dice.pick(&accounts));
+        Program::Transfer { from, to, amount: dice.within(1..=120) }
+    }
+
+    fn beside_a_cold_key(&self, dice: &mut Dice, reads: &[&str], writes: &[&str]) -> Program {
+        let owned = |keys: &[&str]| keys.iter().map(|key| key.to_string()).collect::<Vec<_>>();
+        let mut writes = owned(writes);
+        if dice.chance(0.8) {
+            writes.push(self.key(dice, "list"));
+        }
+        Program::Append { reads: owned(reads), writes }
+    }
+
+    fn import(&mut self, dice: &mut Dice, request: usize, id: String) -> Operation {
+        let mut keys = self.keys(dice, "list");
+        keys.retain(|key| self.imported.insert(key.clone()));
+        keys.push(format!("imported/{request}"));
+        let value = Cell { by: Writer::Import(request), number: 3, padding: String::new() };
+        Operation::Import {
+            id,
+            pairs: keys.into_iter().map(|key| (key, value.to_value())).collect(),
+        }
+    }
+}
