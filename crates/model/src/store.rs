@@ -139,7 +139,7 @@ impl World {
         Some(())
     }
 
-    /// Waits only for this shard's part of the tail, which covers waiting for all of it.
+    /// Waits only for this shard's part of the tail, so the shards go at their own pace.
     pub(crate) fn retire(&mut self, tenure: Tenure, key: Key) -> Option<()> {
         require(self.journals[tenure].sealed)?;
         let is_recovered = self.shards[key].recovered.contains(tenure);
