@@ -24,7 +24,7 @@ pub struct Lease {
 }
 
 /// The answer to `GET /v1/status`: one worker, and the cluster as it last saw it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// The worker's name.
     pub name: String,
@@ -38,4 +38,23 @@ pub struct Status {
     pub workflows: Vec<String>,
     /// Every worker, and the deployment that they should serve.
     pub view: View,
+    /// Where it reaches the store.
+    pub store_addresses: Vec<String>,
+    /// The hottest keys that it holds, hottest first.
+    pub hot_keys: Vec<HotKey>,
+}
+
+/// A key that many workflows use.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HotKey {
+    /// Its name.
+    pub key: String,
+    /// How many workflows use it each second.
+    pub uses_per_second: f32,
+    /// How many workers those enter at, weighted by their shares.
+    pub workers: f32,
+    /// How long it has been hot at this worker.
+    pub held_ms: u64,
+    /// Why it is at this worker.
+    pub reason: String,
 }

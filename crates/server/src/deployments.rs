@@ -1,0 +1,102 @@
+//! Publishing code to the cluster, and following what is published.
+//!
+//! The engine hears of a deployment only once every thread here serves it, and
+//! tells the roster in turn. So when the roster says that all serve it, they do.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use leaseflow_protocol::Value;
+use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::roster::DeploymentId;
+use leaseflow_protocol::store::{MetaRequest, Reply, Request};
+use leaseflow_runtime::{Bundle, Limits, LoadError, Sandbox};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::driver::Input;
+use crate::sandboxes::{self, Slot};
+use crate::shell::{Shell, misfit};
+
+const RELOAD_PAUSE: Duration = Duration::from_secs(1);
+const ROLLOUT_POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// What this worker serves.
+#[derive(Clone, Default)]
+pub(crate) struct Deployment {
+    pub(crate) id: DeploymentId,
+    pub(crate) workflows: Vec<String>,
+}
+
+/// Loads each deployment that the roster names.
+pub(crate) async fn follow(shell: Arc<Shell>, slots: Arc<[Slot]>) {
+    let mut standing = shell.standing.subscribe();
+    loop {
+        let serving = shell.deployment.borrow().id;
+        let newer = standing.wait_for(|standing| standing.view.deployment > serving).await;
+        let id = newer.map(|standing| standing.view.deployment).expect("the shell has the sender");
+        match load(&shell, id, slots.clone()).await {
+            Ok(workflows) => {
+                tracing::info!("serving deployment {}: {}", id.0, workflows.join(", "));
+                shell.deployment.send_replace(Deployment { id, workflows });
+                shell.tell_engine(Input::Deployed(id));
+            }
+            Err(reason) => {
+                tracing::error!("cannot serve deployment {}, and will try again: {reason}", id.0);
+                sleep(RELOAD_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn load(shell: &Shell, id: DeploymentId, slots: Arc<[Slot]>) -> Result<Vec<String>, String> {
+    let Reply::Code(Some(code)) = shell.ask_store(Request::Meta(MetaRequest::Code(id))).await
+    else {
+        return Err("the store no longer has its code".to_owned());
+    };
+    let log_console = shell.config.log_console;
+    off_the_runtime(move || {
+        let bundle = Bundle::decode(&code).map_err(|error| error.to_string())?;
+        sandboxes::switch(&slots, &bundle, log_console).map_err(|error| error.to_string())
+    })
+    .await
+}
+
+/// Loads `code` and throws it away, to name its workflows or say what is wrong with it.
+/// `turn` lasts as long as the loading, even if the caller gives up.
+pub(crate) async fn try_out(
+    code: Value,
+    turn: OwnedSemaphorePermit,
+) -> Result<Vec<String>, Problem> {
+    off_the_runtime(move || {
+        let _turn = turn;
+        let bundle = Bundle::decode(&code)
+            .map_err(|error| Problem::new(Code::BadRequest, error.to_string()))?;
+        let sandbox = Sandbox::load(&bundle, Limits::default()).map_err(|error| {
+            let ours = matches!(error, LoadError::System(_));
+            Problem::new(if ours { Code::Unavailable } else { Code::BadRequest }, error.to_string())
+        })?;
+        Ok(sandbox.workflows())
+    })
+    .await
+}
+
+/// Makes `code` current, and waits until every live worker serves it or something newer.
+pub(crate) async fn publish(shell: &Shell, code: Value) -> Result<DeploymentId, Problem> {
+    let request = Request::Meta(MetaRequest::Deploy { code, nonce: rand::random() });
+    let Reply::Deployed(id) = shell.ask_store(request).await else { return Err(misfit()) };
+    while shell.current_view().await?.live().any(|member| member.serving < id) {
+        sleep(ROLLOUT_POLL_INTERVAL).await;
+    }
+    Ok(id)
+}
+
+async fn off_the_runtime<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(done) => done,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and this task with it.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,202 @@
+//! The thread that owns the engine.
+//!
+//! It hands the engine everything that has arrived, and only then polls it. So
+//! the busier the worker is, the more each batch, append and write carries. It
+//! never waits for anything but its next input.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use leaseflow_engine::{
+    Action, Call, Engine, Envelope, Executed, Gauges, HotKey, Part, Stats, Submission, Ticket,
+};
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::request::{Answer, Code, Problem};
+use leaseflow_protocol::roster::{DeploymentId, Profile};
+use leaseflow_protocol::store::{PendingReply, Reply, Unavailable};
+use slab::Slab;
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::task::coop::unconstrained;
+
+use crate::peers::Peers;
+use crate::request::Asker;
+use crate::shell::{Shell, Standing};
+
+const REPORTED_HOT_KEYS_MAX: usize = 20;
+
+pub(crate) enum Input {
+    Submissions(Vec<(Submission, Asker)>),
+    /// The permit holds the connection back until these are handled.
+    Envelopes(Vec<Envelope>, OwnedSemaphorePermit),
+    PeerGone(Tenure),
+    Executed(Executed),
+    Deployed(DeploymentId),
+    Report(oneshot::Sender<Report>),
+    Stop,
+}
+
+/// A look inside the engine.
+#[derive(Default)]
+pub(crate) struct Report {
+    pub(crate) stats: Stats,
+    pub(crate) gauges: Gauges,
+    pub(crate) hot_keys: Vec<HotKey>,
+}
+
+pub(crate) struct Driver {
+    shell: Arc<Shell>,
+    engine: Engine,
+    origin: Instant,
+    /// A ticket is an index into this.
+    askers: Slab<Asker>,
+    peers: Peers,
+    standing: Standing,
+    serving: DeploymentId,
+    /// What was current when the tenure began. A deploy waits only for workers
+    /// that are live, so anything older may already have been reported as gone.
+    required: DeploymentId,
+    /// Waiting for the required code. The engine gives out only a few at a time.
+    parts: Vec<Part>,
+}
+
+async fn remember(call: Call, reply: PendingReply) -> (Call, Result<Reply, Unavailable>) {
+    (call, reply.await)
+}
+
+impl Driver {
+    pub(crate) fn new(shell: Arc<Shell>, profile: Profile) -> Self {
+        let config = leaseflow_engine::Config {
+            executors: shell.config.executors,
+            cache_bytes_max: shell.config.cache_bytes,
+            ..leaseflow_engine::Config::new(profile)
+        };
+        Self {
+            engine: Engine::new(config, shell.store.layout().clone(), rand::random()),
+            origin: Instant::now(),
+            askers: Slab::new(),
+            peers: Peers::new(shell.clone()),
+            standing: Standing::default(),
+            serving: DeploymentId::default(),
+            required: DeploymentId::default(),
+            parts: Vec::new(),
+            shell,
+        }
+    }
+
+    /// Runs until [`Input::Stop`]. The thread is its own, so it yields to nobody.
+    pub(crate) async fn run(self, inbox: mpsc::UnboundedReceiver<Input>) {
+        unconstrained(self.drive(inbox)).await;
+    }
+
+    async fn drive(mut self, mut inbox: mpsc::UnboundedReceiver<Input>) {
+        let mut calls = FuturesUnordered::new();
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        let (mut inputs, mut replies) = (Vec::new(), Vec::new());
+        loop {
+            tokio::select! {
+                biased;
+                _ = inbox.recv_many(&mut inputs, usize::MAX) => {}
+                Some(reply) = calls.next() => replies.push(reply),
+                () = &mut timer => {}
+            }
+            replies.extend(std::iter::from_fn(|| calls.next().now_or_never().flatten()));
+
+            let now_ms = self.origin.elapsed().as_millis() as u64;
+            for (call, reply) in replies.drain(..) {
+                self.engine.handle_store(now_ms, call, reply);
+            }
+            self.update_standing();
+            for input in inputs.drain(..) {
+                if self.handle(now_ms, input).is_break() {
+                    return;
+                }
+            }
+            self.act(now_ms, |call, reply| calls.push(remember(call, reply)));
+
+            let due = (self.origin + Duration::from_millis(self.engine.poll_timeout())).into();
+            if timer.deadline() != due {
+                timer.as_mut().reset(due);
+            }
+        }
+    }
+
+    fn handle(&mut self, now_ms: u64, input: Input) -> ControlFlow<()> {
+        let has_code = self.has_code();
+        let engine = &mut self.engine;
+        match input {
+            Input::Submissions(submissions) if !has_code => {
+                let message = "this worker is loading the current deployment; try another";
+                for (submission, asker) in submissions {
+                    let problem = Problem::new(Code::Unavailable, message);
+                    let answer =
+                        Answer::turned_away(submission.operation().id().is_some(), problem);
+                    asker.answer(answer, Instant::now(), &self.shell.metrics);
+                }
+            }
+            Input::Submissions(submissions) => {
+                for (submission, asker) in submissions {
+                    let ticket = Ticket(self.askers.insert(asker) as u64);
+                    engine.handle_request(now_ms, ticket, submission);
+                }
+            }
+            Input::Envelopes(envelopes, _place) => {
+                envelopes.into_iter().for_each(|envelope| engine.handle_peer(now_ms, envelope));
+            }
+            Input::PeerGone(tenure) => engine.handle_peer_gone(now_ms, tenure),
+            Input::Executed(executed) => engine.handle_executed(now_ms, executed),
+            Input::Deployed(deployment) => {
+                self.serving = deployment;
+                engine.handle_deployed(deployment);
+            }
+            Input::Report(reply) => {
+                let hot_keys = engine.hot_keys(REPORTED_HOT_KEYS_MAX);
+                drop(reply.send(Report {
+                    stats: engine.stats(),
+                    gauges: engine.gauges(),
+                    hot_keys,
+                }));
+            }
+            Input::Stop => return ControlFlow::Break(()),
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn act(&mut self, now_ms: u64, mut await_reply: impl FnMut(Call, PendingReply)) {
+        let (shell, view, now) = (&*self.shell, self.engine.view().clone(), Instant::now());
+        for action in self.engine.poll_actions(now_ms) {
+            match action {
+                Action::Answer(Ticket(index), answer) => {
+                    self.askers.remove(index as usize).answer(answer, now, &shell.metrics);
+                }
+                Action::Store(call, request) => await_reply(call, shell.store.call(request)),
+                Action::Send(envelope) => self.peers.send(envelope, &view),
+                Action::Execute(part) => self.parts.push(part),
+            }
+        }
+        if self.has_code() && !self.parts.is_empty() {
+            shell.parts.put(self.parts.drain(..));
+        }
+    }
+
+    fn update_standing(&mut self) {
+        let (view, tenure, old) = (self.engine.view(), self.engine.tenure(), &self.standing);
+        if tenure != old.tenure {
+            old.tenure.inspect(|old| tracing::warn!("{old} was fenced"));
+            tenure.inspect(|new| tracing::info!("began {new}"));
+            self.required = view.deployment;
+        }
+        let ready = self.engine.is_ready() && self.has_code();
+        if (view.revision, tenure, ready) != (old.view.revision, old.tenure, old.ready) {
+            self.peers.forget_retired(view);
+            self.standing = Standing { view: view.clone(), tenure, ready };
+            self.shell.standing.send_replace(self.standing.clone());
+        }
+    }
+
+    fn has_code(&self) -> bool {
+        self.serving >= self.required
+    }
+}

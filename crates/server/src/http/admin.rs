@@ -1,0 +1,156 @@
+//! The HTTP calls that are not transactions.
+//!
+//! They go to the store directly, past the engine's admission control, so each
+//! kind has a small bound of its own on how many run at once.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, TryStreamExt};
+use leaseflow_protocol::admin::{Deployed, HotKey, Lease, Status};
+use leaseflow_protocol::limits::{DEPLOYMENT_BYTES_MAX, KEY_BYTES_MAX};
+use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::{Fact, Key, Value};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
+
+use super::reading;
+use super::spelling::{self, Failure};
+use crate::shell::Shell;
+use crate::{deployments, records};
+
+const TRIAL_LOADS_MAX: usize = 2;
+const EXPORTS_MAX: usize = 4;
+const LEASE_LOOKUPS_MAX: usize = 64;
+
+/// Turns at each kind of call.
+pub(crate) struct Turns {
+    trial_loads: Arc<Semaphore>,
+    exports: Arc<Semaphore>,
+    lease_lookups: Arc<Semaphore>,
+}
+
+impl Turns {
+    pub(crate) fn new() -> Self {
+        Self {
+            trial_loads: Arc::new(Semaphore::new(TRIAL_LOADS_MAX)),
+            exports: Arc::new(Semaphore::new(EXPORTS_MAX)),
+            lease_lookups: Arc::new(Semaphore::new(LEASE_LOOKUPS_MAX)),
+        }
+    }
+}
+
+pub(super) async fn deploy(
+    State(shell): State<Arc<Shell>>,
+    request: Request,
+) -> Result<Json<Deployed>, Failure> {
+    let (head, body) = request.into_parts();
+    let (code, _pass) = reading::body(body, DEPLOYMENT_BYTES_MAX, &shell.admission).await?;
+    let (code, deadline) = (Value::from(code), deadline(&head.headers)?);
+    let turn = turn(&shell.turns.trial_loads, deadline).await?;
+    let workflows = deployments::try_out(code.clone(), turn).await?;
+    let publishing = deployments::publish(&shell, code);
+    let late = "the deployment has not reached every worker yet; see the status for who is behind";
+    let deployment = by(deadline, late, publishing).await.map_err(Failure::Unknown)?;
+    Ok(Json(Deployed { deployment, workflows }))
+}
+
+pub(super) async fn lease(
+    State(shell): State<Arc<Shell>>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Json<Lease>, Failure> {
+    let (key, deadline) = (reading::decode(reading::path_tail(&uri))?, deadline(&headers)?);
+    if key.len() > KEY_BYTES_MAX {
+        let message = format!("a key is at most {KEY_BYTES_MAX} bytes");
+        return Err(Problem::new(Code::TooLarge, message).into());
+    }
+    let _turn = turn(&shell.turns.lease_lookups, deadline).await?;
+    Ok(Json(by(deadline, STORE_IS_LATE, records::lease(&shell, Key::user(&key))).await?))
+}
+
+pub(super) async fn export(
+    State(shell): State<Arc<Shell>>,
+    headers: HeaderMap,
+) -> Result<Response, Failure> {
+    let deadline = deadline(&headers)?;
+    let turn = turn(&shell.turns.exports, deadline).await?;
+    by(deadline, STORE_IS_LATE, records::write_back_every_journal(&shell)).await?;
+    let chunks = records::scan(shell).map_ok(move |page| {
+        let _held_until_the_end = &turn;
+        lines(&page)
+    });
+    let chunks = chunks.map(|chunk| chunk.map_err(|problem| io::Error::other(problem.message)));
+    Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)).into_response())
+}
+
+fn lines(page: &[Fact]) -> Vec<u8> {
+    let mut lines = Vec::new();
+    for Fact { key, record } in page {
+        let Some(value) = &record.value else { continue };
+        // An imported value keeps its spacing. In JSON, a raw line break is never inside a string.
+        let pair = spelling::pair(key.name(), value);
+        lines.extend(pair.into_iter().filter(|byte| !matches!(byte, b'\n' | b'\r')));
+        lines.push(b'\n');
+    }
+    lines
+}
+
+pub(super) async fn status(State(shell): State<Arc<Shell>>) -> Json<Status> {
+    let hot_keys = shell.report().await.hot_keys.into_iter().map(|hot| HotKey {
+        key: hot.key.name().to_owned(),
+        uses_per_second: hot.uses_per_second,
+        workers: hot.workers,
+        held_ms: hot.held_ms,
+        reason: hot.reason.to_owned(),
+    });
+    let standing = shell.standing.borrow().clone();
+    let deployment = shell.deployment.borrow().clone();
+    Json(Status {
+        name: shell.config.name.clone(),
+        tenure: standing.tenure,
+        ready: shell.reason_not_ready().is_none(),
+        serving: deployment.id,
+        workflows: deployment.workflows,
+        view: (*standing.view).clone(),
+        store_addresses: shell.config.store_addresses.clone(),
+        hot_keys: hot_keys.collect(),
+    })
+}
+
+pub(super) async fn readiness(State(shell): State<Arc<Shell>>) -> (StatusCode, String) {
+    match shell.reason_not_ready() {
+        None => (StatusCode::OK, "ok\n".to_owned()),
+        Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+    }
+}
+
+pub(super) async fn metrics(State(shell): State<Arc<Shell>>) -> impl IntoResponse {
+    let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(header::CONTENT_TYPE, content_type)], crate::metrics::render(&shell).await)
+}
+
+const STORE_IS_LATE: &str = "the store did not answer in time; check its status";
+
+fn deadline(headers: &HeaderMap) -> Result<Instant, Problem> {
+    Ok(Instant::now() + Duration::from_millis(reading::timeout_ms(headers)?.into()))
+}
+
+async fn by<T>(
+    deadline: Instant,
+    if_late: &str,
+    work: impl Future<Output = Result<T, Problem>>,
+) -> Result<T, Problem> {
+    timeout_at(deadline, work).await.unwrap_or_else(|_| Err(Problem::new(Code::Timeout, if_late)))
+}
+
+async fn turn(turns: &Arc<Semaphore>, deadline: Instant) -> Result<OwnedSemaphorePermit, Problem> {
+    let waiting = async { Ok(turns.clone().acquire_owned().await.expect("it is never closed")) };
+    by(deadline, "too many calls of this kind are under way; try again later", waiting).await
+}

@@ -1,0 +1,90 @@
+//! The worker's HTTP port: connections, and which call goes where.
+//!
+//! Every request that is HTTP at all gets JSON back, whatever is wrong with it.
+
+mod admin;
+mod batch;
+mod operations;
+mod reading;
+mod spelling;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{Method, StatusCode, Uri};
+use axum::response::Response;
+use axum::routing::{get, post};
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpListener;
+use tokio::sync::OwnedSemaphorePermit;
+
+pub(crate) use self::admin::Turns;
+use crate::shell::Shell;
+use crate::tasks::Door;
+
+const CONNECTIONS_MAX: usize = 16 << 10;
+const HEAD_BYTES_MAX: usize = 64 << 10;
+/// Longer than clients' pools keep a connection, so that they are the ones to close it.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// A connection's place at the door, which it keeps if it is upgraded.
+type Place = Arc<OwnedSemaphorePermit>;
+
+pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
+    let door = Door::new(listener, CONNECTIONS_MAX);
+    let router = TowerToHyperService::new(router(shell.clone()));
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    http.max_buf_size(HEAD_BYTES_MAX).half_close(true).title_case_headers(true);
+    loop {
+        let (stream, place) = door.accept().await;
+        let (router, place) = (router.clone(), Place::new(place));
+        let service = service_fn(move |mut request: hyper::Request<_>| {
+            if request.uri().path() == leaseflow_protocol::batch::PATH {
+                request.extensions_mut().insert(place.clone());
+            }
+            router.call(request)
+        });
+        let connection = http.serve_connection(TokioIo::new(stream), service).with_upgrades();
+        shell.tasks.spawn(async move {
+            if let Err(error) = connection.await {
+                tracing::debug!("an HTTP connection ended: {error}");
+            }
+        });
+    }
+}
+
+fn router(shell: Arc<Shell>) -> Router {
+    Router::new()
+        .route("/v1/workflows/{*name}", post(operations::run))
+        .route("/v1/outcomes/{*id}", get(operations::outcome).post(operations::cancel))
+        .route("/v1/keys/{*key}", get(operations::get))
+        .route("/v1/leases/{*key}", get(admin::lease))
+        // A wildcard never matches nothing, but the empty string is a key like any other.
+        .route("/v1/keys/", get(operations::get))
+        .route("/v1/leases/", get(admin::lease))
+        .route(leaseflow_protocol::batch::PATH, get(batch::upgrade))
+        .route("/v1/deployments", post(admin::deploy))
+        .route("/v1/export", get(admin::export))
+        .route("/v1/status", get(admin::status))
+        .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(admin::readiness))
+        .route("/metrics", get(admin::metrics))
+        .fallback(no_such_call)
+        .method_not_allowed_fallback(wrong_method)
+        .with_state(shell)
+}
+
+async fn no_such_call(uri: Uri) -> Response {
+    let message = format!("nothing is at {}; workflows are at /v1/workflows/NAME", uri.path());
+    spelling::refusal(StatusCode::NOT_FOUND, "not_found", &message)
+}
+
+async fn wrong_method(method: Method, uri: Uri) -> Response {
+    let message = format!("{} does not take {method}; see the Allow header", uri.path());
+    spelling::refusal(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", &message)
+}

@@ -1,0 +1,97 @@
+//! The HTTP calls that are transactions. Each is one [`Operation`].
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::extract::{Request as HttpRequest, State};
+use axum::http::{HeaderMap, Uri};
+use axum::response::Response;
+use leaseflow_protocol::limits::ARGUMENTS_BYTES_MAX;
+use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use tokio::sync::oneshot;
+
+use super::reading::{self, decode, path_tail};
+use super::spelling::{self, Failure};
+use crate::admission::Pass;
+use crate::request::{Asker, Request, Route};
+use crate::shell::Shell;
+
+pub(super) async fn run(
+    State(shell): State<Arc<Shell>>,
+    request: HttpRequest,
+) -> Result<Response, Failure> {
+    let (head, body) = request.into_parts();
+    let body = reading::body(body, ARGUMENTS_BYTES_MAX, &shell.admission).await;
+    let workflow = decode(path_tail(&head.uri))?;
+    let id = reading::id(&head.headers)?;
+    let timeout_ms = reading::timeout_ms(&head.headers)?;
+    let answer = match body {
+        Ok((arguments, pass)) => {
+            let operation = Operation::Run { workflow, arguments: arguments.into(), id };
+            perform(&shell, operation, timeout_ms, pass).await
+        }
+        Err(problem) if matches!(problem.code, Code::BadRequest | Code::TooLarge) => {
+            return Err(problem.into());
+        }
+        Err(problem) => turn_away(&shell, id.is_some(), problem),
+    };
+    Ok(spelling::answer(answer, ""))
+}
+
+pub(super) async fn get(
+    State(shell): State<Arc<Shell>>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Response, Failure> {
+    ask(&shell, path_tail(&uri), &headers, |key| Operation::Get { key }).await
+}
+
+pub(super) async fn outcome(
+    State(shell): State<Arc<Shell>>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Response, Failure> {
+    ask(&shell, path_tail(&uri), &headers, |id| Operation::Outcome { id }).await
+}
+
+pub(super) async fn cancel(
+    State(shell): State<Arc<Shell>>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Response, Failure> {
+    let Some(id) = path_tail(&uri).strip_suffix("/cancel") else {
+        return Err(reading::malformed("to cancel an id, POST to /v1/outcomes/ID/cancel").into());
+    };
+    ask(&shell, id, &headers, |id| Operation::Cancel { id }).await
+}
+
+/// Performs an operation on the key or id that the path names.
+async fn ask(
+    shell: &Shell,
+    encoded_subject: &str,
+    headers: &HeaderMap,
+    operation: fn(String) -> Operation,
+) -> Result<Response, Failure> {
+    let subject = decode(encoded_subject)?;
+    let timeout_ms = reading::timeout_ms(headers)?;
+    let operation = operation(subject.clone());
+    let answer = match shell.admission.admit(operation.size_bytes()) {
+        Ok(pass) => perform(shell, operation, timeout_ms, pass).await,
+        Err(problem) => turn_away(shell, operation.id().is_some(), problem),
+    };
+    Ok(spelling::answer(answer, &subject))
+}
+
+async fn perform(shell: &Shell, operation: Operation, timeout_ms: u32, pass: Pass) -> Answer {
+    let (sender, receiver) = oneshot::channel();
+    let asker = Asker { route: Route::Http(sender), admitted: Instant::now(), pass };
+    shell.intake.put([Request { operation, timeout_ms, asker }]);
+    let stopped = |_| Problem::new(Code::Unavailable, "this worker stopped; ask another");
+    receiver.await.map_err(stopped).unwrap_or_else(Answer::Unknown)
+}
+
+fn turn_away(shell: &Shell, has_id: bool, problem: Problem) -> Answer {
+    let answer = Answer::turned_away(has_id, problem);
+    shell.metrics.answered(&answer);
+    answer
+}

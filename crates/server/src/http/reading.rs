@@ -1,0 +1,85 @@
+//! Reading the parts of an HTTP request, none of which can be trusted.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::{HeaderMap, Uri};
+use futures::StreamExt;
+use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
+use leaseflow_protocol::request::{Code, Problem};
+use percent_encoding::percent_decode_str;
+
+use crate::admission::{Admission, Pass};
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+/// How much of an unwanted body is read and dropped. Closing a socket on unread
+/// bytes resets it, and the client would see that instead of the reason.
+const DISCARDED_BYTES_MAX: usize = 256 << 20;
+
+/// What follows `/v1/COLLECTION/` in the path, still encoded.
+pub(super) fn path_tail(uri: &Uri) -> &str {
+    uri.path().splitn(4, '/').nth(3).unwrap_or_default()
+}
+
+pub(super) fn decode(encoded: &str) -> Result<String, Problem> {
+    let decoded = percent_decode_str(encoded).decode_utf8();
+    decoded.map(String::from).map_err(|_| malformed("the path must be percent-encoded UTF-8"))
+}
+
+/// The id as it was sent. The engine checks its length and its characters.
+pub(super) fn id(headers: &HeaderMap) -> Result<Option<String>, Problem> {
+    Ok(only(headers, "idempotency-key")?.map(String::from))
+}
+
+pub(super) fn timeout_ms(headers: &HeaderMap) -> Result<u32, Problem> {
+    let Some(text) = only(headers, "leaseflow-timeout-ms")? else { return Ok(TIMEOUT_MS_DEFAULT) };
+    match text.parse::<u64>() {
+        Ok(timeout_ms) => Ok(u32::try_from(timeout_ms).unwrap_or(u32::MAX)),
+        Err(_) => Err(malformed("Leaseflow-Timeout-Ms must be a whole number of milliseconds")),
+    }
+}
+
+fn only<'a>(headers: &'a HeaderMap, name: &'static str) -> Result<Option<&'a str>, Problem> {
+    let mut values = headers.get_all(name).into_iter();
+    match (values.next().map(|value| value.to_str()), values.next()) {
+        (None, _) => Ok(None),
+        (Some(Ok(text)), None) => Ok(Some(text)),
+        _ => Err(malformed(format!("the {name} header must be sent once, in visible ASCII"))),
+    }
+}
+
+/// Reads a body of at most `bytes_max`. Only bytes that have arrived are
+/// charged to `admission`, so announcing a large body reserves nothing.
+pub(super) async fn body(
+    body: Body,
+    bytes_max: usize,
+    admission: &Admission,
+) -> Result<(Vec<u8>, Pass), Problem> {
+    let reading = async {
+        let mut chunks = body.into_data_stream();
+        let mut kept = admission.admit(0).map(|pass| (Vec::new(), pass));
+        let mut seen_bytes = 0;
+        while seen_bytes <= DISCARDED_BYTES_MAX
+            && let Some(chunk) = chunks.next().await
+        {
+            let chunk = chunk.map_err(|error| malformed(format!("the body broke off: {error}")))?;
+            seen_bytes += chunk.len();
+            if seen_bytes > bytes_max {
+                let message = format!("the body is over the limit of {bytes_max} bytes");
+                kept = Err(Problem::new(Code::TooLarge, message));
+            }
+            kept = kept.and_then(|(mut bytes, mut pass)| {
+                admission.charge(&mut pass, chunk.len())?;
+                bytes.extend_from_slice(&chunk);
+                Ok((bytes, pass))
+            });
+        }
+        kept
+    };
+    let late = |_| Err(malformed(format!("the body did not arrive within {BODY_TIMEOUT:?}")));
+    tokio::time::timeout(BODY_TIMEOUT, reading).await.unwrap_or_else(late)
+}
+
+pub(super) fn malformed(message: impl Into<String>) -> Problem {
+    Problem::new(Code::BadRequest, message)
+}

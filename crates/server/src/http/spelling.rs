@@ -1,0 +1,131 @@
+//! Answers, spelled as HTTP.
+//!
+//! An outcome's body depends on the outcome alone, so a replay is the same to
+//! the byte on every worker.
+
+use axum::body::Body;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use leaseflow_protocol::request::{Answer, Code, Outcome, Problem};
+use serde::Serialize;
+
+/// A request that has no outcome, as a handler's error.
+pub(super) enum Failure {
+    Refused(Problem),
+    Unknown(Problem),
+}
+
+impl From<Problem> for Failure {
+    fn from(problem: Problem) -> Self {
+        Self::Refused(problem)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let (status, word, problem) = match self {
+            Self::Refused(problem) => (refused_status(problem.code), "refused", problem),
+            Self::Unknown(problem) => (unknown_status(problem.code), "unknown", problem),
+        };
+        json(status, explained(word, problem.code, &problem.message))
+    }
+}
+
+fn refused_status(code: Code) -> StatusCode {
+    match code {
+        Code::BadRequest => StatusCode::BAD_REQUEST,
+        Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+        Code::UnknownWorkflow => StatusCode::NOT_FOUND,
+        Code::Overloaded | Code::Unavailable | Code::Timeout => StatusCode::SERVICE_UNAVAILABLE,
+    }
+}
+
+fn unknown_status(code: Code) -> StatusCode {
+    match code {
+        Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        Code::Timeout => StatusCode::GATEWAY_TIMEOUT,
+        _ => StatusCode::SERVICE_UNAVAILABLE,
+    }
+}
+
+/// `subject` is the key or the id that was asked about.
+pub(super) fn answer(answer: Answer, subject: &str) -> Response {
+    match answer {
+        Answer::Decided { outcome, replayed } => {
+            let status = match outcome {
+                Outcome::Committed { .. } => StatusCode::OK,
+                Outcome::Aborted { .. } => StatusCode::CONFLICT,
+            };
+            let mut response = json(status, outcome_body(&outcome));
+            if replayed {
+                let headers = response.headers_mut();
+                headers.insert("idempotent-replayed", HeaderValue::from_static("true"));
+            }
+            response
+        }
+        Answer::Undecided => absent(&format!("the id {subject:?} has no outcome yet")),
+        Answer::Found(None) => absent(&format!("the key {subject:?} has no value")),
+        Answer::Found(Some(value)) => json(StatusCode::OK, pair(subject, &value)),
+        Answer::IdReused { original } => {
+            let message = "the id was first used with another workflow or other arguments";
+            let refusal = explained("refused", "id_reused", message);
+            let body = with_member(refusal, "original", &outcome_body(&original));
+            json(StatusCode::UNPROCESSABLE_ENTITY, body)
+        }
+        Answer::Refused(problem) => Failure::Refused(problem).into_response(),
+        Answer::Unknown(problem) => Failure::Unknown(problem).into_response(),
+    }
+}
+
+/// A refusal that only HTTP has, such as a wrong path.
+pub(super) fn refusal(status: StatusCode, code: &str, message: &str) -> Response {
+    json(status, explained("refused", code, message))
+}
+
+/// `{"key", "value"}`, around a value that is already JSON.
+pub(super) fn pair(key: &str, value: &[u8]) -> Vec<u8> {
+    with_member([br#"{"key":"#, &encode(&key)[..], b"}"].concat(), "value", value)
+}
+
+/// Has no `status`, because each of those says something about effects.
+fn absent(message: &str) -> Response {
+    let body = serde_json::json!({ "code": "not_found", "message": message });
+    json(StatusCode::NOT_FOUND, encode(&body))
+}
+
+fn outcome_body(outcome: &Outcome) -> Vec<u8> {
+    match outcome {
+        Outcome::Committed { result } => {
+            [br#"{"status":"committed","result":"#, &result[..], b"}"].concat()
+        }
+        Outcome::Aborted { code, message } => explained("aborted", code, message),
+    }
+}
+
+fn explained(status: &str, code: impl Serialize, message: &str) -> Vec<u8> {
+    #[derive(Serialize)]
+    struct Explained<'a, C> {
+        status: &'a str,
+        code: C,
+        message: &'a str,
+    }
+    encode(&Explained { status, code, message })
+}
+
+/// Adds to a JSON object, without parsing `value` or changing a byte of it.
+fn with_member(mut object: Vec<u8>, name: &str, value: &[u8]) -> Vec<u8> {
+    object.pop();
+    [&object, &b",\""[..], name.as_bytes(), b"\":", value, b"}"].concat()
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("strings and objects of them can be encoded")
+}
+
+fn json(status: StatusCode, body: Vec<u8>) -> Response {
+    let mut response = Response::new(Body::from(body));
+    *response.status_mut() = status;
+    let headers = response.headers_mut();
+    headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response
+}

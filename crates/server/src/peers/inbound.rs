@@ -1,0 +1,82 @@
+//! Connections that other workers open to this one.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use leaseflow_wire::{Error, Reader, Writer};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::{Echo, FORMAT_VERSION, FRAME_BYTES_MAX, Frame, Hello, PATIENCE, Welcome};
+use crate::driver::Input;
+use crate::shell::Shell;
+use crate::tasks::Door;
+
+const CONNECTIONS_MAX: usize = 4096;
+/// Reads of one connection that the engine has not yet seen. Beyond them, the
+/// sender's outbox fills, and it is the sender that drops messages.
+const UNSEEN_READS_MAX: usize = 4;
+/// A sender probes far more often than this.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+
+pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
+    let door = Door::new(listener, CONNECTIONS_MAX);
+    loop {
+        let (stream, place) = door.accept().await;
+        let shell = shell.clone();
+        shell.tasks.clone().spawn(async move {
+            let Err(error) = receive(&shell, stream).await;
+            tracing::debug!("a connection from a peer ended: {error}");
+            drop(place);
+        });
+    }
+}
+
+async fn receive(shell: &Shell, mut stream: TcpStream) -> Result<Infallible, Error> {
+    let (source, sink) = stream.split();
+    let (mut reader, mut writer) = (Reader::new(source, FRAME_BYTES_MAX), Writer::new(sink));
+    let hello = timeout(PATIENCE, reader.next()).await.map_err(io::Error::from)??;
+    let welcome = judge(shell, &hello);
+    writer.push(&welcome);
+    writer.flush().await?;
+    welcome.map_err(io::Error::other)?;
+
+    let unseen_reads = Arc::new(Semaphore::new(UNSEEN_READS_MAX));
+    loop {
+        let mut next = Some(timeout(SILENCE_MAX, reader.next()).await.map_err(io::Error::from)??);
+        let mut envelopes = Vec::new();
+        while let Some(frame) = next {
+            match frame {
+                Frame::Envelope(envelope) => envelopes.push(envelope),
+                Frame::Probe => writer.push(&Echo),
+            }
+            next = reader.buffered()?;
+        }
+        if !envelopes.is_empty() {
+            let place = unseen_reads.clone().acquire_owned().await.expect("it is never closed");
+            shell.tell_engine(Input::Envelopes(envelopes, place));
+        }
+        timeout(PATIENCE, writer.flush()).await.map_err(io::Error::from)??;
+    }
+}
+
+fn judge(shell: &Shell, hello: &Hello) -> Welcome {
+    let (name, sender) = (&shell.config.name, &hello.sender);
+    if hello.format_version != FORMAT_VERSION {
+        return Err(format!(
+            "{name} speaks peer format {FORMAT_VERSION} and {sender} speaks {}; \
+             run the same version on every worker",
+            hello.format_version
+        ));
+    }
+    if hello.cluster_id != shell.config.cluster_id {
+        return Err(format!(
+            "{name} belongs to cluster {} and {sender} to {}; check the peer addresses",
+            shell.config.cluster_id, hello.cluster_id
+        ));
+    }
+    Ok(())
+}

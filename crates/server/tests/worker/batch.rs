@@ -1,0 +1,88 @@
+//! The batched protocol, under more work than one connection's buffers hold.
+
+use futures::future::join_all;
+use leaseflow_client::{Answer, Code, Connection, Operation, Outcome, Problem, Value};
+use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
+use leaseflow_wire::{Reader, Writer};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::fixture::{Node, PATIENCE, cluster, eventually};
+
+/// A connection that has been upgraded, with no client library in the way.
+pub(crate) async fn upgraded(node: &Node) -> TcpStream {
+    let mut stream = TcpStream::connect(&node.worker.url()["http://".len()..]).await.unwrap();
+    let request =
+        format!("GET /v1/batch HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n");
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(stream.read_u8().await.unwrap());
+    }
+    assert!(head.starts_with(b"HTTP/1.1 101"));
+    stream
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_call_gets_its_own_answer() {
+    let (_store, [node]) = cluster().await;
+    let echo = async |number: u32| {
+        let result = Value::from(number.to_string());
+        assert_eq!(
+            node.client.run("echo", result.clone()).await,
+            Ok(Outcome::Committed { result })
+        );
+    };
+    join_all((0..5000).map(echo)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_oversized_call_fails_alone() {
+    let (_store, [node]) = cluster().await;
+    let connection = Connection::open(node.worker.url()).await.unwrap();
+    let get = |bytes| connection.call(Operation::Get { key: "k".repeat(bytes) }, PATIENCE);
+    let answers = join_all([get(1), get(FRAME_BYTES_MAX), get(513), get(1)]).await;
+    let too_large =
+        |answer| matches!(answer, &Answer::Refused(Problem { code: Code::TooLarge, .. }));
+    assert!(too_large(&answers[1]) && too_large(&answers[2]));
+    assert_eq!([&answers[0], &answers[3]], [&Answer::Found(None); 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_that_does_not_read_holds_bounded_memory() {
+    const CALLS: u64 = 2000;
+    let (_store, [node]) = cluster().await;
+    let value = Value::from(format!("\"{}\"", "v".repeat(60_000)));
+    node.client.import([("large".to_owned(), value.clone())]).await.unwrap();
+    let (source, sink) = upgraded(&node).await.into_split();
+    let mut writer = Writer::new(sink);
+    for number in 0..CALLS {
+        let operation = Operation::Get { key: "large".to_owned() };
+        writer.push(&Call { number, timeout_ms: 60_000, operation });
+    }
+    writer.flush().await.unwrap();
+    eventually(async || node.metric(r#"leaseflow_answers_total{status="unknown"}"#).await > 0.0)
+        .await;
+    assert_eq!(node.add(&["bystander"]).await, [1]);
+
+    let mut reader = Reader::new(source, FRAME_BYTES_MAX);
+    let mut numbers = Vec::new();
+    for _ in 0..CALLS {
+        let Return { number, answer } = reader.next().await.unwrap();
+        assert!(
+            matches!(answer, Answer::Unknown(_)) || answer == Answer::Found(Some(value.clone()))
+        );
+        numbers.push(number);
+    }
+    numbers.sort_unstable();
+    assert!(numbers.into_iter().eq(0..CALLS));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_runaway_hint_is_skipped_rather_than_waited_for_each_time() {
+    let (_store, [node]) = cluster().await;
+    // Their `keys` would take 200 CPU seconds in all, which is beyond the clients' patience.
+    for outcome in join_all((0..2000).map(|_| node.client.run("spin", "null"))).await {
+        assert_eq!(outcome, Ok(Outcome::Committed { result: "\"ran\"".into() }));
+    }
+}

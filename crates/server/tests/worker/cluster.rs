@@ -1,0 +1,163 @@
+//! Several workers together: peers, deployments, exports, and coming and going.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use futures::TryStreamExt;
+use futures::future::join_all;
+use leaseflow_client::{Answer, Code, Connection, Error, Operation, Outcome, Problem, Value};
+use leaseflow_protocol::store::{Layout, PendingReply, RecordRequest, Request, Store};
+use leaseflow_server::{Config, StartError, Worker};
+use serde_json::{Value as Json, json};
+
+use crate::fixture::{
+    Node, PATIENCE, TestStore, bundle, cluster, config, deploy_workflows, eventually, join,
+};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn workers_share_keys_and_lose_no_update() {
+    let (_store, nodes) = cluster::<3>().await;
+    let keys: Vec<String> = (0..30).map(|index| format!("key-{index}")).collect();
+    let add = async |turn: usize| {
+        nodes[turn % 3].add(&[&keys[turn % 30], &keys[(turn * 7 + 1) % 30]]).await;
+    };
+    join_all((0..1500).map(add)).await;
+    for key in &keys {
+        assert_eq!(nodes[0].value(key).await, Some("100".into()));
+    }
+    assert!(nodes[1].metric("leaseflow_peer_bytes_total").await > 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_worker_is_recovered_without_waiting_for_its_lease() {
+    let (_store, [victim, survivor]) = cluster().await;
+    victim.hold(&["a"]).await;
+    drop(victim);
+    assert_eq!(survivor.add(&["a"]).await, [2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_of_another_cluster_is_not_listened_to() {
+    let (store, [native]) = cluster().await;
+    let stranger = join(&store, Config { cluster_id: "other".into(), ..config("stranger") }).await;
+    let tenures = [native.tenure().await, stranger.tenure().await];
+    native.hold(&["a"]).await;
+    let connection = Connection::open(stranger.worker.url()).await.unwrap();
+    let get = || connection.call(Operation::Get { key: "a".into() }, PATIENCE / 200);
+    let answer = get().await;
+    // The roster may settle it by giving up on one of the two, but no lease passes directly.
+    let is_settled = tenures.iter().any(|tenure| store.has_ended(*tenure));
+    assert!(is_settled || !matches!(answer, Answer::Found(_)));
+    assert_eq!(native.metric("leaseflow_peer_bytes_total").await, 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shutting_down_finishes_what_was_admitted_and_resigns() {
+    let (store, [leaving, staying]) = cluster().await;
+    let tenure = leaving.tenure().await;
+    let connection = Connection::open(leaving.worker.url()).await.unwrap();
+    let add = Operation::Run { workflow: "add".into(), arguments: r#"["a"]"#.into(), id: None };
+    store.journals_stuck.store(true, SeqCst);
+    let admitted = connection.call(add.clone(), PATIENCE);
+    eventually(async || leaving.metric("leaseflow_requests_total").await == 1.0).await;
+    let shutdown = tokio::spawn(leaving.worker.shutdown());
+    eventually(async || !leaving.client.status().await.unwrap().ready).await;
+    assert!(matches!(connection.call(add, PATIENCE).await, Answer::Refused(_)));
+
+    store.journals_stuck.store(false, SeqCst);
+    assert!(matches!(admitted.await, Answer::Decided { .. }));
+    shutdown.await.unwrap();
+    assert!(store.has_ended(tenure));
+    assert_eq!(staying.add(&["a"]).await, [2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deploy_returns_once_every_worker_serves_it() {
+    let (store, [first, second]) = cluster().await;
+    let module = |body: &str| {
+        let header = r#"import { workflow } from "leaseflow";"#;
+        bundle(&format!("{header} export const version = workflow({{ run: () => {body} }});"))
+    };
+    let version = async |node: &Node| node.run("version", &leaseflow_client::new_id(), "0").await;
+    let original = first.run("echo", "kept", "1").await;
+    for number in 1..=3 {
+        let deployed = first.client.deploy(module(&number.to_string())).await.unwrap();
+        assert_eq!(deployed.workflows, ["version"]);
+        assert_eq!(version(&second).await.json()["result"], number);
+    }
+    assert_eq!(second.run("echo", "kept", "1").await.text, original.text);
+
+    let broken = first.client.deploy(bundle("throw new Error('broken');")).await;
+    assert!(matches!(broken, Err(Error::Refused(Problem { code: Code::BadRequest, .. }))));
+    let late = join(&store, config("late")).await;
+    for node in [&first, &second, &late] {
+        assert_eq!(version(node).await.json()["result"], 3);
+    }
+}
+
+/// A worker's way to the store, on which its own write-backs are lost.
+struct Forgetful(Arc<TestStore>);
+
+impl Store for Forgetful {
+    fn layout(&self) -> &Layout {
+        self.0.layout()
+    }
+
+    fn call(&self, request: Request) -> PendingReply {
+        match request {
+            Request::Records(_, RecordRequest::WriteBack(_)) => Box::pin(std::future::pending()),
+            request => self.0.call(request),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_has_writes_that_are_only_in_a_journal() {
+    let store = TestStore::new();
+    let writer = Node::start(config("writer"), Arc::new(Forgetful(store.clone()))).await;
+    let exporter = join(&store, config("exporter")).await;
+    writer.worker.ready().await;
+    deploy_workflows(&writer).await;
+    let mut expected: BTreeMap<String, Json> =
+        (0..2500).map(|index| (format!("key\n{index}"), json!({ "index": [index] }))).collect();
+    let pretty = |(key, value): (&String, &Json)| (key.clone(), Value::from(format!("{value:#}")));
+    writer.client.import(expected.iter().map(pretty)).await.unwrap();
+    assert!(matches!(writer.client.run("add", r#"["a"]"#).await, Ok(Outcome::Committed { .. })));
+    expected.insert("a".into(), json!(1));
+
+    let chunks: Vec<_> = exporter.client.export().await.unwrap().try_collect().await.unwrap();
+    let mut exported = BTreeMap::new();
+    for line in String::from_utf8(chunks.concat()).unwrap().lines() {
+        let pair: Json = serde_json::from_str(line).unwrap();
+        let key = pair["key"].as_str().unwrap().to_owned();
+        assert_eq!(exported.insert(key, pair["value"].clone()), None);
+    }
+    assert_eq!(exported, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lease_shows_a_handoff_before_it_is_written_back() {
+    let (store, [first, second]) = cluster().await;
+    assert_eq!(first.get("/v1/leases/a").await.json(), json!({ "holder": null, "token": 0 }));
+    store.records_stuck.store(true, SeqCst);
+    first.hold(&["a"]).await;
+    second.hold(&["b", "c", "d"]).await;
+    let before = second.client.lease("a").await.unwrap();
+    assert_eq!(before.holder.as_deref(), Some("worker-0"));
+    second.add(&["a", "b", "c", "d"]).await;
+    let after = first.client.lease("a").await.unwrap();
+    assert_eq!(after.holder.as_deref(), Some("worker-1"));
+    assert!(after.token > before.token);
+}
+
+#[tokio::test]
+async fn a_port_in_use_is_named_and_is_free_after_a_shutdown() {
+    let store = TestStore::new();
+    let first = Worker::start(config("first"), store.clone()).await.unwrap();
+    let listen = first.url()["http://".len()..].parse().unwrap();
+    let start = || Worker::start(Config { listen, ..config("second") }, store.clone());
+    assert!(matches!(start().await, Err(StartError::PortInUse { address }) if address == listen));
+    first.shutdown().await;
+    start().await.unwrap().ready().await;
+}

@@ -1,0 +1,222 @@
+//! A cluster in this process, and the workflows that the tests run on it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use leaseflow_client::{Client, Outcome};
+use leaseflow_machines::MemoryStore;
+use leaseflow_protocol::store::{
+    JournalRequest, Layout, PendingReply, RecordRequest, Request, Store, Unavailable,
+};
+use leaseflow_protocol::{Tenure, Value};
+use leaseflow_server::{Config, Worker};
+use parking_lot::Mutex;
+use reqwest::Method;
+use serde_json::Value as Json;
+
+/// Long enough that only a hang reaches it.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+
+const WORKFLOWS: &str = r#"
+import { workflow, abort } from "leaseflow";
+
+export const add = workflow({
+  keys: (keys: string[]) => keys,
+  run(tx, keys) {
+    return keys.map((key) => (tx.put(key, (tx.get(key) ?? 0) + 1), tx.get(key)));
+  },
+});
+export const echo = workflow({ run: (tx, value) => value });
+export const refuse = workflow({ run: () => abort("no", "a \"quoted\" reason") });
+export const spin = workflow({ keys() { for (;;); }, run: () => "ran" });
+"#;
+
+/// A store in memory with switches for the faults that the shell must handle.
+pub(crate) struct TestStore {
+    layout: Layout,
+    origin: Instant,
+    memory: Mutex<MemoryStore>,
+    pub(crate) down: AtomicBool,
+    /// Appends fail, so that requests stay in flight.
+    pub(crate) journals_stuck: AtomicBool,
+    /// Write-backs fail, so that records fall behind the journals.
+    pub(crate) records_stuck: AtomicBool,
+}
+
+impl TestStore {
+    pub(crate) fn new() -> Arc<Self> {
+        let layout = Layout::even(3);
+        Arc::new(Self {
+            memory: Mutex::new(MemoryStore::new(layout.clone())),
+            layout,
+            origin: Instant::now(),
+            down: AtomicBool::new(false),
+            journals_stuck: AtomicBool::new(false),
+            records_stuck: AtomicBool::new(false),
+        })
+    }
+
+    pub(crate) fn has_ended(&self, tenure: Tenure) -> bool {
+        self.memory.lock().meta().view().has_ended(tenure)
+    }
+}
+
+impl Store for TestStore {
+    fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    fn call(&self, request: Request) -> PendingReply {
+        let stuck = match request {
+            Request::Journal(_, JournalRequest::Append { .. }) => &self.journals_stuck,
+            Request::Records(_, RecordRequest::WriteBack(_)) => &self.records_stuck,
+            _ => &self.down,
+        };
+        let reply = if stuck.load(Ordering::SeqCst) || self.down.load(Ordering::SeqCst) {
+            Err(Unavailable("the test has cut it off".to_owned()))
+        } else {
+            self.memory.lock().apply(request, self.origin.elapsed().as_millis() as u64)
+        };
+        Box::pin(std::future::ready(reply))
+    }
+}
+
+/// Leases last so long that a busy machine ends no tenure, and no test passes by expiry.
+pub(crate) fn config(name: &str) -> Config {
+    let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
+    Config { lease_timeout_ms: 600_000, ..Config::new(name, "test", any_port, any_port) }
+}
+
+pub(crate) fn bundle(source: &str) -> Vec<u8> {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("workflows.ts");
+    std::fs::write(&path, source).unwrap();
+    leaseflow_runtime::compile(&path).unwrap().encode().to_vec()
+}
+
+/// A worker, and the ways to talk to it.
+pub(crate) struct Node {
+    pub(crate) worker: Worker,
+    pub(crate) client: Client,
+    http: reqwest::Client,
+}
+
+pub(crate) struct Response {
+    pub(crate) status: u16,
+    pub(crate) replayed: bool,
+    pub(crate) text: String,
+}
+
+impl Response {
+    pub(crate) fn json(&self) -> Json {
+        serde_json::from_str(&self.text).unwrap_or_else(|_| panic!("not JSON: {}", self.text))
+    }
+
+    /// Such as `400 refused bad_request`.
+    pub(crate) fn summary(&self) -> String {
+        let json = self.json();
+        let words = ["status", "code"].into_iter().filter_map(|name| json[name].as_str());
+        words.fold(self.status.to_string(), |summary, word| format!("{summary} {word}"))
+    }
+}
+
+impl Node {
+    pub(crate) async fn start(config: Config, store: Arc<dyn Store>) -> Self {
+        let worker = Worker::start(config, store).await.unwrap();
+        let client = Client::connect([worker.url()]).await.unwrap().with_timeout(PATIENCE);
+        Self { worker, client, http: reqwest::Client::builder().no_proxy().build().unwrap() }
+    }
+
+    pub(crate) async fn call(
+        &self,
+        method: Method,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: impl Into<Vec<u8>>,
+    ) -> Response {
+        let mut request = self.http.request(method, format!("{}{path}", self.worker.url()));
+        for (name, value) in headers {
+            request = request.header(*name, value.as_bytes());
+        }
+        let response = request.body(body.into()).send().await.unwrap();
+        let replayed = response.headers().get("Idempotent-Replayed").is_some_and(|is| is == "true");
+        Response {
+            status: response.status().as_u16(),
+            replayed,
+            text: response.text().await.unwrap(),
+        }
+    }
+
+    pub(crate) async fn get(&self, path: &str) -> Response {
+        self.call(Method::GET, path, &[], "").await
+    }
+
+    pub(crate) async fn run(&self, workflow: &str, id: &str, arguments: &str) -> Response {
+        let path = format!("/v1/workflows/{workflow}");
+        self.call(Method::POST, &path, &[("Idempotency-Key", id)], arguments).await
+    }
+
+    /// Adds one to each key, and gives their new values.
+    pub(crate) async fn add(&self, keys: &[&str]) -> Vec<u64> {
+        match self.client.run("add", serde_json::to_string(keys).unwrap()).await.unwrap() {
+            Outcome::Committed { result } => serde_json::from_slice(&result).unwrap(),
+            aborted => panic!("{aborted:?}"),
+        }
+    }
+
+    /// Creates `keys` with the value 1, and leaves this worker holding them.
+    pub(crate) async fn hold(&self, keys: &[&str]) {
+        self.add(keys).await;
+        let name = self.client.status().await.unwrap().name;
+        for key in keys {
+            // A new key is let go at once, and stays only when it is used again.
+            self.value(key).await;
+            assert_eq!(self.client.lease(key).await.unwrap().holder.as_ref(), Some(&name));
+        }
+    }
+
+    pub(crate) async fn value(&self, key: &str) -> Option<Value> {
+        self.client.get(key).await.unwrap()
+    }
+
+    pub(crate) async fn tenure(&self) -> Tenure {
+        self.client.status().await.unwrap().tenure.unwrap()
+    }
+
+    pub(crate) async fn metric(&self, name: &str) -> f64 {
+        let text = self.get("/metrics").await.text;
+        let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        value.unwrap_or_else(|| panic!("no {name} in {text}")).parse().unwrap()
+    }
+}
+
+/// Workers that are ready, and serve [`WORKFLOWS`].
+pub(crate) async fn cluster<const COUNT: usize>() -> (Arc<TestStore>, [Node; COUNT]) {
+    let store = TestStore::new();
+    let mut nodes = Vec::new();
+    for index in 0..COUNT {
+        nodes.push(join(&store, config(&format!("worker-{index}"))).await);
+    }
+    deploy_workflows(&nodes[0]).await;
+    (store, nodes.try_into().ok().unwrap())
+}
+
+pub(crate) async fn join(store: &Arc<TestStore>, config: Config) -> Node {
+    let node = Node::start(config, store.clone()).await;
+    node.worker.ready().await;
+    node
+}
+
+pub(crate) async fn deploy_workflows(node: &Node) {
+    node.client.deploy(bundle(WORKFLOWS)).await.unwrap();
+}
+
+pub(crate) async fn eventually(condition: impl AsyncFn() -> bool) {
+    let start = Instant::now();
+    while !condition().await {
+        assert!(start.elapsed() < PATIENCE, "it never happened");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}

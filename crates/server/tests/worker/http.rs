@@ -1,0 +1,136 @@
+//! The HTTP contract, status by status and byte by byte.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::Method;
+use serde_json::json;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use crate::fixture::{Node, TestStore, cluster, config, eventually};
+
+const ECHO: &str = "/v1/workflows/echo";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn outcomes_replay_unchanged_on_any_worker() {
+    let (_store, [first, second]) = cluster().await;
+    let aborted = r#"{"status":"aborted","code":"no","message":"a \"quoted\" reason"}"#;
+    for (workflow, status, body) in
+        [("add", 200, r#"{"status":"committed","result":[1]}"#), ("refuse", 409, aborted)]
+    {
+        let original = first.run(workflow, workflow, r#"["a"]"#).await;
+        assert_eq!((original.status, original.replayed, &*original.text), (status, false, body));
+        let cancel = format!("/v1/outcomes/{workflow}/cancel");
+        for replay in [
+            second.run(workflow, workflow, r#" [ "\u0061" ] "#).await,
+            second.get(&format!("/v1/outcomes/{workflow}")).await,
+            first.call(Method::POST, &cancel, &[], "").await,
+        ] {
+            assert_eq!((replay.status, replay.replayed, &*replay.text), (status, true, body));
+        }
+        let reused = second.run(workflow, workflow, r#"["b"]"#).await;
+        assert_eq!(reused.summary(), "422 refused id_reused");
+        assert_eq!(reused.json()["original"], original.json());
+    }
+    assert_eq!(second.get("/v1/keys/a").await.text, r#"{"key":"a","value":1}"#);
+    assert_eq!(second.get("/v1/keys/b").await.summary(), "404 not_found");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cancelled_id_never_runs() {
+    let (_store, [node]) = cluster().await;
+    assert_eq!(node.get("/v1/outcomes/a%2Fcancel").await.summary(), "404 not_found");
+    let cancelled = node.call(Method::POST, "/v1/outcomes/a/cancel/cancel", &[], "").await;
+    assert_eq!(cancelled.summary(), "409 aborted cancelled");
+    assert_eq!(node.run("add", "a/cancel", r#"["a"]"#).await.text, cancelled.text);
+    assert_eq!(node.value("a").await, None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_may_be_any_text() {
+    let (_store, [node]) = cluster().await;
+    for key in
+        ["", "a/b//c/", "100%25 + \"x\"?#", "na\u{ef}ve \u{1f695}\n\0", &"\u{e9}".repeat(256)]
+    {
+        node.add(&[key]).await;
+        let path = format!("/v1/keys/{}", utf8_percent_encode(key, NON_ALPHANUMERIC));
+        assert_eq!(node.get(&path).await.json(), json!({ "key": key, "value": 1 }));
+        assert_eq!(node.client.lease(key).await.unwrap().holder.unwrap(), "worker-0");
+    }
+    assert_eq!(node.get("/v1/keys/a/b//c/").await.json()["value"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn whatever_is_wrong_with_a_request_is_refused_in_json() {
+    let (_store, [node]) = cluster().await;
+    let post = async |path, headers: &[_], body: &[u8]| {
+        node.call(Method::POST, path, headers, body).await.summary()
+    };
+    for body in [&b""[..], b"{", b"1 2", b"\"\xff\"", &[b'['; 100_000]] {
+        assert_eq!(post(ECHO, &[], body).await, "400 refused bad_request");
+    }
+    let long_id = "x".repeat(257);
+    for headers in [
+        &[("Idempotency-Key", "")][..],
+        &[("Idempotency-Key", "a b")],
+        &[("Idempotency-Key", "\u{e9}")],
+        &[("Idempotency-Key", &long_id)],
+        &[("Idempotency-Key", "a"), ("Idempotency-Key", "b")],
+        &[("Leaseflow-Timeout-Ms", "-1")],
+    ] {
+        assert_eq!(post(ECHO, headers, b"1").await, "400 refused bad_request");
+    }
+    let padded = |bytes: usize| format!("1{}", " ".repeat(bytes - 1)).into_bytes();
+    assert_eq!(post(ECHO, &[], &padded(1 << 20)).await, "200 committed");
+    assert_eq!(post(ECHO, &[], &padded((1 << 20) + 1)).await, "413 refused too_large");
+    assert_eq!(post(ECHO, &[], &padded(32 << 20)).await, "413 refused too_large");
+    assert_eq!(post("/v1/workflows/nope", &[], b"1").await, "404 refused unknown_workflow");
+    assert_eq!(post("/v1/outcomes/a", &[], b"").await, "400 refused bad_request");
+    assert_eq!(post("/v1/deployments", &[], b"source").await, "400 refused bad_request");
+    for (path, expected) in [
+        ("/v1/keys/%ff", "400 refused bad_request"),
+        (&format!("/v1/keys/{}", "k".repeat(513)), "413 refused too_large"),
+        (&format!("/v1/leases/{}", "k".repeat(513)), "413 refused too_large"),
+        ("/v2", "404 refused not_found"),
+        (ECHO, "405 refused method_not_allowed"),
+        ("/v1/batch", "426 refused upgrade_required"),
+    ] {
+        assert_eq!(node.get(path).await.summary(), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn without_the_store_only_a_request_with_no_id_is_refused() {
+    let store = TestStore::new();
+    store.down.store(true, SeqCst);
+    let node = Node::start(config("early"), store.clone()).await;
+    assert_eq!(node.get("/healthz").await.status, 200);
+    assert_eq!(node.get("/readyz").await.status, 503);
+    assert!(!node.client.status().await.unwrap().ready);
+    assert_eq!(node.run("echo", "a", "1").await.summary(), "503 unknown unavailable");
+    assert_eq!(node.call(Method::POST, ECHO, &[], "1").await.summary(), "503 refused unavailable");
+    store.down.store(false, SeqCst);
+    node.worker.ready().await;
+    assert_eq!(node.get("/readyz").await.status, 200);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn neither_a_timeout_nor_hanging_up_loses_a_workflow() {
+    let (store, [node]) = cluster().await;
+    store.journals_stuck.store(true, SeqCst);
+    let mut stream = TcpStream::connect(&node.worker.url()["http://".len()..]).await.unwrap();
+    let request =
+        "POST /v1/workflows/add HTTP/1.1\r\nIdempotency-Key: a\r\nContent-Length: 5\r\n\r\n[\"a\"]";
+    stream.write_all(request.as_bytes()).await.unwrap();
+    eventually(async || node.metric("leaseflow_requests_total").await == 1.0).await;
+    drop(stream);
+    let headers = [("Idempotency-Key", "b"), ("Leaseflow-Timeout-Ms", "50")];
+    let late = node.call(Method::POST, "/v1/workflows/add", &headers, r#"["b"]"#).await;
+    assert_eq!(late.summary(), "504 unknown timeout");
+
+    store.journals_stuck.store(false, SeqCst);
+    eventually(async || node.get("/v1/outcomes/a").await.status == 200).await;
+    assert_eq!(node.run("add", "b", r#"["b"]"#).await.json()["result"], json!([1]));
+    assert_eq!(node.metric("leaseflow_admitted_bytes").await, 0.0);
+}

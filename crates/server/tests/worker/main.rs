@@ -1,0 +1,7 @@
+//! Whole workers in this process, over real sockets, on a store in memory.
+
+mod batch;
+mod cluster;
+mod fixture;
+mod fuzz;
+mod http;
