@@ -1,0 +1,118 @@
+//! The command line, and defaults that suit the machine's size.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use clap::value_parser;
+
+use crate::scenario::Scenario;
+
+/// The command line of `leaseflow bench`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// What to measure. Several scenarios are run in turn
+    #[arg(required = true, value_name = "SCENARIO")]
+    pub(crate) scenarios: Vec<Scenario>,
+    /// Run the scenarios alternately this many times, and give each one's range
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    pub(crate) runs: u32,
+    /// Print each report as one line of JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+    /// Draw each run's course over time as an SVG file in this folder
+    #[arg(long, value_name = "DIR")]
+    pub(crate) plots: Option<PathBuf>,
+    #[command(flatten, next_help_heading = "Load")]
+    pub(crate) load: LoadArgs,
+    #[command(flatten, next_help_heading = "Cluster")]
+    pub(crate) cluster: ClusterArgs,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub(crate) struct LoadArgs {
+    /// Requests a second, or for `overload` the sustainable rate [default: found by a search]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=10_000_000))]
+    pub(crate) rate: Option<u32>,
+    /// How long to measure [default: 60, or 120 for a storm]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=86_400))]
+    pub(crate) seconds: Option<u32>,
+    /// Seconds of load before measuring
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    #[arg(value_parser = value_parser!(u32).range(0..=3_600))]
+    pub(crate) warm_up: u32,
+    /// 1 is 40 million riders and 2 million drivers [default: 0.001 for each core]
+    #[arg(long, value_parser = within(1e-6, 50.0))]
+    scale: Option<f64>,
+    /// Repeats an earlier run's traffic [default: a new one for each run]
+    #[arg(long)]
+    pub(crate) seed: Option<u64>,
+    /// Send plain HTTP instead of the batched protocol
+    #[arg(long)]
+    pub(crate) http: bool,
+    /// The share of the cities' rides that draw on one global promo, such as 0.2
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = within(0.0, 1.0))]
+    pub(crate) global_promo: f64,
+    /// Extra rides a second in `hot-promo` and `paused-owner`
+    #[arg(long, value_name = "RATE", default_value_t = 5_000)]
+    #[arg(value_parser = value_parser!(u32).range(1..=10_000_000))]
+    pub(crate) hot_rate: u32,
+    /// Keys a second that each worker wants from others in `storm-flood`
+    #[arg(long, value_name = "RATE", default_value_t = 5_600)]
+    #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
+    pub(crate) flood_rate: u32,
+    /// Threads that send [default: one for every eight cores]
+    #[arg(long)]
+    senders: Option<NonZeroUsize>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub(crate) struct ClusterArgs {
+    /// Use the running cluster that this worker is in, instead of starting one
+    #[arg(long, conflicts_with_all = ["workers", "stores", "worker_flags", "store_flags"])]
+    pub(crate) url: Option<String>,
+    /// With --url: the store nodes, so that their CPU and memory are counted
+    #[arg(long, value_name = "URLS", value_delimiter = ',', requires = "url")]
+    pub(crate) store_urls: Vec<String>,
+    /// Workers to start [default: one for every four cores, and at least two]
+    #[arg(long)]
+    workers: Option<NonZeroUsize>,
+    /// Store nodes to start
+    #[arg(long, default_value_t = 3)]
+    pub(crate) stores: usize,
+    /// Where to make the cluster's temporary folder [default: the system's place for them]
+    #[arg(long)]
+    pub(crate) dir: Option<PathBuf>,
+    /// Added to each worker's command, such as "--cache-mib 512"
+    #[arg(long, value_name = "FLAGS", allow_hyphen_values = true, value_delimiter = ' ')]
+    pub(crate) worker_flags: Vec<String>,
+    /// Added to each store node's command
+    #[arg(long, value_name = "FLAGS", allow_hyphen_values = true, value_delimiter = ' ')]
+    pub(crate) store_flags: Vec<String>,
+}
+
+impl LoadArgs {
+    pub(crate) fn scale(&self) -> f64 {
+        self.scale.unwrap_or(core_count() as f64 / 1000.0)
+    }
+
+    pub(crate) fn sender_count(&self) -> usize {
+        self.senders.map_or(core_count().div_ceil(8), usize::from)
+    }
+}
+
+impl ClusterArgs {
+    pub(crate) fn worker_count(&self) -> usize {
+        self.workers.map_or((core_count() / 4).max(2), usize::from)
+    }
+}
+
+pub(crate) fn core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn within(min: f64, max: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {
+    move |text| {
+        let number = text.parse().ok().filter(|number| (min..=max).contains(number));
+        number.ok_or_else(|| format!("give a number from {min} to {max}"))
+    }
+}

@@ -1,0 +1,141 @@
+//! Holding a system's books against what its clients were told.
+//!
+//! The books are read once, in any order, and not kept. An account costs nine
+//! bytes here, and a ride five with its line in the ledger.
+
+use std::collections::HashMap;
+
+use super::ledger::{NO_RECEIPT, digest};
+use super::{Page, Violations};
+use crate::job::{Account, Kind, Population, Receipt, Ticket};
+
+/// What an audit found.
+#[derive(Clone, Debug, Default, serde::Serialize)]
+pub(crate) struct Books {
+    pub(crate) accounts: u64,
+    pub(crate) receipts: u64,
+    /// Wrong answers during the run, and then faults in the books.
+    pub(crate) violations: Violations,
+}
+
+pub(crate) struct Audit<'a> {
+    population: &'a Population,
+    ledger: &'a [Page],
+    /// By kind and index: how much of each account's change no receipt explains yet.
+    unexplained_cents: [Vec<i64>; Kind::ALL.len()],
+    has_balance: [Vec<bool>; Kind::ALL.len()],
+    /// By page and line.
+    has_receipt: Vec<Vec<bool>>,
+    /// The last balances of the riders whose rides aborted.
+    short_wallets: HashMap<u32, i64, foldhash::fast::RandomState>,
+    created_cents: i128,
+    books: Books,
+}
+
+impl<'a> Audit<'a> {
+    /// Every id in `ledger` must have its final outcome, and each page be at its number.
+    pub(crate) fn new(population: &'a Population, ledger: &'a [Page]) -> Self {
+        let count = |kind| population.count(kind) as usize;
+        let short_riders = ledger.iter().flat_map(|page| &page.short).flat_map(|ride| &ride.riders);
+        let mut audit = Self {
+            population,
+            ledger,
+            unexplained_cents: Kind::ALL.map(|kind| vec![0; count(kind)]),
+            has_balance: Kind::ALL.map(|kind| vec![false; count(kind)]),
+            has_receipt: ledger.iter().map(|page| vec![false; page.lines.len()]).collect(),
+            short_wallets: short_riders.map(|rider| (*rider, 0)).collect(),
+            created_cents: 0,
+            books: Books::default(),
+        };
+        for page in ledger {
+            audit.books.violations.merge(&page.violations);
+            page.transfers.iter().for_each(|transfer| audit.explain(transfer.postings()));
+        }
+        audit
+    }
+
+    /// Notes something in the books that should not be there.
+    pub(crate) fn object(&mut self, description: String) {
+        self.books.violations.add(description);
+    }
+
+    pub(crate) fn balance(&mut self, account: Account, cents: i64) {
+        let (kind, index) = (account.kind as usize, account.index as usize);
+        match self.has_balance[kind].get_mut(index) {
+            None => return self.object(format!("{account:?} was never opened")),
+            Some(true) => return self.object(format!("{account:?} is in the books twice")),
+            Some(seen) => *seen = true,
+        }
+        if cents < 0 {
+            self.object(format!("{account:?} is negative, at {cents} cents"));
+        }
+        let change = cents.saturating_sub(self.population.opening_cents(account));
+        let unexplained = &mut self.unexplained_cents[kind][index];
+        *unexplained = unexplained.saturating_add(change);
+        self.created_cents += i128::from(change);
+        self.books.accounts += 1;
+        if account.kind == Kind::Wallet {
+            self.short_wallets.entry(account.index).and_modify(|last| *last = cents);
+        }
+    }
+
+    pub(crate) fn receipt(&mut self, ticket: Ticket, receipt: &Receipt) {
+        let (page, line) = (ticket.page as usize, ticket.line as usize);
+        let expected = self.ledger.get(page).and_then(|page| page.lines.get(line));
+        let fault = match expected.copied() {
+            None | Some(NO_RECEIPT) => "did not commit, yet has a receipt",
+            Some(_) if std::mem::replace(&mut self.has_receipt[page][line], true) => {
+                "has a second receipt"
+            }
+            Some(expected) if expected != digest(receipt) => {
+                "has a receipt that differs from its answer"
+            }
+            Some(_) => {
+                self.books.receipts += 1;
+                return self.explain(receipt.postings());
+            }
+        };
+        self.object(format!("{ticket:?} {fault}: {receipt:?}"));
+    }
+
+    pub(crate) fn finish(mut self) -> Books {
+        let violations = &mut self.books.violations;
+        if self.created_cents != 0 {
+            violations.add(format!("money is not conserved: {:+} cents", self.created_cents));
+        }
+        for (page, has_receipt) in self.ledger.iter().zip(&self.has_receipt) {
+            for (line, (digest, found)) in (0..).zip(page.lines.iter().zip(has_receipt)) {
+                if *digest != NO_RECEIPT && !found {
+                    let ticket = Ticket { page: page.number, line };
+                    violations.add(format!("{ticket:?} committed, yet has no receipt"));
+                }
+            }
+            // Wallets only fall, so one that was short then is short still.
+            for ride in &page.short {
+                let is_short = |(rider, share)| self.short_wallets[rider] < i64::from(share);
+                if !ride.riders.iter().zip(ride.shares(0)).any(is_short) {
+                    violations.add(format!("{ride:?} aborted, yet its riders can pay"));
+                }
+            }
+        }
+        for account in self.population.accounts() {
+            let (kind, index) = (account.kind as usize, account.index as usize);
+            let cents = self.unexplained_cents[kind][index];
+            if !self.has_balance[kind][index] {
+                violations.add(format!("{account:?} is missing"));
+            } else if cents != 0 {
+                violations.add(format!("{account:?} differs from its receipts by {cents:+} cents"));
+            }
+        }
+        self.books
+    }
+
+    fn explain(&mut self, postings: impl IntoIterator<Item = (Account, i64)>) {
+        for (Account { kind, index }, cents) in postings {
+            if let Some(unexplained) = self.unexplained_cents[kind as usize].get_mut(index as usize)
+            {
+                *unexplained = unexplained.saturating_sub(cents);
+            }
+        }
+    }
+}

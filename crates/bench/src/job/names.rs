@@ -1,0 +1,129 @@
+//! Opaque names for accounts, and ids that look like any client's random UUIDs.
+//!
+//! Each is a number scrambled under a salt, so the books can be read back with
+//! no table of names. Every run has a new salt, whatever its seed: runs on one
+//! cluster share no key and no id.
+
+use arrayvec::ArrayString;
+use uuid::{Builder, Uuid};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Account;
+
+const FEISTEL_ROUNDS: u64 = 4;
+/// The part of a UUID's lower half that its variant leaves free.
+const UUID_LOW_MASK: u64 = u64::MAX >> 2;
+
+/// Where a request with an id is recorded in the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Ticket {
+    pub(crate) page: u16,
+    pub(crate) line: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Names {
+    salt: u64,
+}
+
+impl Names {
+    pub(crate) fn fresh() -> Self {
+        Self { salt: rand::random() }
+    }
+
+    /// Sixteen hexadecimal digits: the run's mark, then the scrambled index.
+    pub(crate) fn name(self, index: u32) -> ArrayString<16> {
+        let (mut left, mut right) = ((index >> 16) as u16, index as u16);
+        for round in 0..FEISTEL_ROUNDS {
+            (left, right) = (right, left ^ self.round_key(round, right));
+        }
+        let bits = u64::from(self.mark()) << 32 | u64::from(left) << 16 | u64::from(right);
+        let digit =
+            |place: u32| char::from(b"0123456789abcdef"[(bits >> (4 * place)) as usize & 15]);
+        let mut name = ArrayString::new();
+        (0..16).rev().for_each(|place| name.push(digit(place)));
+        name
+    }
+
+    /// The inverse of [`Names::name`], or `None` for a name that is not this run's.
+    pub(crate) fn index(self, name: &str) -> Option<u32> {
+        let bits = u64::from_str_radix(name, 16).ok()?;
+        let (mut left, mut right) = ((bits >> 16) as u16, bits as u16);
+        for round in (0..FEISTEL_ROUNDS).rev() {
+            (left, right) = (right ^ self.round_key(round, left), left);
+        }
+        (bits >> 32 == u64::from(self.mark())).then_some(u32::from(left) << 16 | u32::from(right))
+    }
+
+    /// The name of the run's one tariff.
+    pub(crate) fn tariff(self) -> ArrayString<16> {
+        self.name(0)
+    }
+
+    /// The key of an account, as the example's workflows spell it.
+    pub(crate) fn key(self, account: Account) -> String {
+        [PREFIXES[account.kind as usize], ":", &self.name(account.index)].concat()
+    }
+
+    /// The inverse of [`Names::key`].
+    pub(crate) fn account(self, key: &str) -> Option<Account> {
+        let (prefix, name) = key.split_once(':')?;
+        let kind = PREFIXES.iter().position(|known| *known == prefix)?;
+        Some(super::Kind::ALL[kind].account(self.index(name)?))
+    }
+
+    pub(crate) fn id(self, ticket: Ticket) -> Uuid {
+        let number = u64::from(ticket.page) << 32 | u64::from(ticket.line);
+        let version_4 = |high, low| {
+            Builder::from_random_bytes(Uuid::from_u64_pair(high, low).into_bytes()).into_uuid()
+        };
+        let (high, _) = version_4(self.hash(number), 0).as_u64_pair();
+        version_4(high, number ^ self.hash(high))
+    }
+
+    /// The inverse of [`Names::id`], or `None` for an id that is not this run's.
+    pub(crate) fn ticket(self, id: Uuid) -> Option<Ticket> {
+        let (high, low) = id.as_u64_pair();
+        let number = (low ^ self.hash(high)) & UUID_LOW_MASK;
+        let ticket = Ticket { page: u16::try_from(number >> 32).ok()?, line: number as u32 };
+        (self.id(ticket) == id).then_some(ticket)
+    }
+
+    fn mark(self) -> u32 {
+        self.salt as u32
+    }
+
+    fn round_key(self, round: u64, half: u16) -> u16 {
+        self.hash(round << 16 | u64::from(half)) as u16
+    }
+
+    fn hash(self, number: u64) -> u64 {
+        xxh3_64_with_seed(&number.to_le_bytes(), self.salt)
+    }
+}
+
+/// In the order of [`super::Kind::ALL`].
+const PREFIXES: [&str; 5] = ["wallet", "driver", "fees", "promo", "savings"];
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::job::Kind;
+
+    proptest! {
+        #[test]
+        fn a_run_reads_back_its_own_names_and_no_others(
+            salt: u64, kind in 0..Kind::ALL.len(), index: u32, page: u16, line: u32,
+        ) {
+            let (ours, theirs) = (Names { salt }, Names { salt: salt ^ 1 });
+            let (account, ticket) = (Kind::ALL[kind].account(index), Ticket { page, line });
+            prop_assert_eq!(ours.account(&ours.key(account)), Some(account));
+            prop_assert_eq!(ours.account(&theirs.key(account)), None);
+            prop_assert_eq!(ours.ticket(ours.id(ticket)), Some(ticket));
+            prop_assert_eq!(ours.ticket(theirs.id(ticket)), None);
+            prop_assert_eq!(ours.id(ticket).get_version_num(), 4);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Seeing one request through to its final outcome, as a careful client would.
+
+use std::time::{Duration, Instant};
+
+use crate::job::{Call, Reply};
+
+const BACKOFF_FIRST: Duration = Duration::from_millis(10);
+const BACKOFF_MAX: Duration = Duration::from_secs(1);
+
+/// One sender's connections to the system under test, whose entries are numbered.
+pub(crate) trait Gateway {
+    /// Sends `call` once, and waits a bounded time.
+    async fn send(&self, entry: usize, call: &Call) -> Attempt;
+
+    /// Gives the outcome of a call that has an id, first aborting it if it has none.
+    async fn cancel(&self, entry: usize, call: &Call) -> Attempt;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Attempt {
+    Decided {
+        reply: Reply,
+        /// Whether an earlier attempt with this id decided it.
+        replayed: bool,
+    },
+    /// No outcome yet, because the entry has too much to do.
+    Busy,
+    /// No outcome yet, and another entry may do better.
+    Lost,
+    /// An answer that a correct system never gives.
+    Wrong(String),
+}
+
+/// The last attempt of one copy of a request.
+pub(super) struct Exchange {
+    pub(super) attempt: Attempt,
+    pub(super) ended: Instant,
+    pub(super) resent: u32,
+}
+
+/// Makes attempts until one is final, or the next would start after `deadline`.
+pub(super) async fn persist(
+    mut entry: usize,
+    entry_count: usize,
+    deadline: Instant,
+    attempt_at: impl AsyncFn(usize) -> Attempt,
+) -> Exchange {
+    let (mut backoff, mut resent) = (BACKOFF_FIRST, 0);
+    loop {
+        let attempt = attempt_at(entry).await;
+        let ended = Instant::now();
+        let is_open = matches!(attempt, Attempt::Busy | Attempt::Lost);
+        if !is_open || ended + backoff > deadline {
+            return Exchange { attempt, ended, resent };
+        }
+        if attempt == Attempt::Lost {
+            entry = (entry + rand::random_range(1..entry_count.max(2))) % entry_count;
+        }
+        tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+        backoff = BACKOFF_MAX.min(2 * backoff);
+        resent += 1;
+    }
+}

@@ -1,0 +1,98 @@
+//! Putting traffic on a system, in an open loop.
+//!
+//! Every wait is timed from when its request was due, so a slow system or a slow
+//! generator can only make the figures worse. The system is reached through a
+//! [`Gateway`], and nothing here knows which system it is.
+
+mod exchange;
+mod pacer;
+mod sender;
+mod timeline;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+pub(crate) use exchange::{Attempt, Gateway};
+use futures::future::try_join_all;
+pub(crate) use timeline::{Summary, Timeline, Waits};
+use tokio::sync::oneshot;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::check::{Page, Referee};
+use crate::traffic::{Schedule, Share, Traffic};
+
+/// Time for the senders to start before anything is due.
+const START_DELAY: Duration = Duration::from_millis(200);
+
+/// One stretch of load, as all its senders share it.
+pub(crate) struct Load {
+    pub(crate) traffic: Arc<Traffic>,
+    referee: Arc<Referee>,
+    /// When the warm-up starts.
+    pub(crate) start: Instant,
+    /// So far, for showing progress.
+    pub(crate) committed: AtomicU64,
+}
+
+impl Load {
+    /// A load that starts in a moment.
+    pub(crate) fn new(traffic: Traffic, referee: Arc<Referee>) -> Arc<Self> {
+        let start = Instant::now() + START_DELAY;
+        Arc::new(Self { traffic: Arc::new(traffic), referee, start, committed: 0.into() })
+    }
+
+    /// Runs it on `sender_count` threads, each with its own gateway, and adds their
+    /// pages to `ledger`. Dropping the future stops them.
+    pub(crate) async fn drive<G: Gateway>(
+        self: &Arc<Self>,
+        sender_count: usize,
+        seed: u64,
+        ledger: &mut Vec<Page>,
+        connect: impl Fn() -> Result<G> + Clone + Send + 'static,
+    ) -> Result<Timeline> {
+        let count = sender_count.min(self.traffic.worker_count);
+        let senders = (0..count).map(|index| {
+            let page_number = ledger.len() + index;
+            let seed = xxh3_64_with_seed(&page_number.to_le_bytes(), seed);
+            let schedule = Schedule::new(self.traffic.clone(), Share { index, count }, seed);
+            let page = Page::new(page_number as u16, self.requests_max());
+            let (load, connect) = (self.clone(), connect.clone());
+            on_own_thread(async move || {
+                let gateway = connect()?;
+                let releases = pacer::spawn(schedule, load.start);
+                sender::Sender::new(&load, page).run(&gateway, releases).await
+            })
+        });
+        let mut whole = Timeline::default();
+        for (page, timeline) in try_join_all(senders).await? {
+            ledger.push(page);
+            whole.merge(&timeline);
+        }
+        Ok(whole)
+    }
+
+    fn requests_max(&self) -> usize {
+        let plan = &self.traffic.plan;
+        let per_second: f64 = plan.streams.iter().map(|stream| stream.per_second).sum();
+        (1.1 * per_second) as usize * plan.measured().end
+    }
+}
+
+async fn on_own_thread<T: Send + 'static>(
+    work: impl AsyncFnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (mut sender, receiver) = oneshot::channel();
+    thread::spawn(move || {
+        runtime.block_on(async {
+            tokio::select! {
+                result = work() => drop(sender.send(result)),
+                () = sender.closed() => {}
+            }
+        });
+    });
+    receiver.await.context("a thread of the generator panicked")?
+}

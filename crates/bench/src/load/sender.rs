@@ -1,0 +1,169 @@
+//! One thread of the generator: it sends what its pacer releases, has each answer
+//! judged, and records it.
+//!
+//! When it returns, every id that it issued has a final outcome on its page. Ids
+//! that it gave up on are cancelled to get one, but stay infinitely late.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use futures::future::OptionFuture;
+use futures::stream::{self, FuturesUnordered, StreamExt};
+use tokio::sync::mpsc::Receiver;
+
+use super::exchange::{Exchange, persist};
+use super::timeline::Ending;
+use super::{Attempt, Gateway, Load, Timeline};
+use crate::check::{Bounds, Page};
+use crate::job::{Call, Reply, Request};
+use crate::traffic::{Arrival, Class};
+
+/// A request due beyond this is not sent, and counts as infinitely late.
+const WAITING_MAX: usize = 250_000;
+const CANCELS_AT_ONCE: usize = 256;
+const CANCEL_PATIENCE: Duration = Duration::from_secs(120);
+
+pub(super) struct Sender<'a> {
+    load: &'a Load,
+    page: Page,
+    timeline: Timeline,
+    given_up: Vec<Sent>,
+}
+
+struct Sent {
+    call: Call,
+    bounds: Bounds,
+    class: Class,
+    due: Duration,
+    entry: usize,
+}
+
+impl<'a> Sender<'a> {
+    pub(super) fn new(load: &'a Load, page: Page) -> Self {
+        Self { load, page, timeline: Timeline::default(), given_up: Vec::new() }
+    }
+
+    pub(super) async fn run(
+        mut self,
+        gateway: &impl Gateway,
+        mut releases: Receiver<Vec<Arrival>>,
+    ) -> Result<(Page, Timeline)> {
+        let mut waiting = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                Some(release) = releases.recv() => {
+                    let now = self.load.start.elapsed();
+                    for arrival in release {
+                        let Arrival { class, due, copy_entry, .. } = arrival;
+                        self.timeline.send_lags.record(Some(now.saturating_sub(due)));
+                        if waiting.len() < WAITING_MAX {
+                            let sent = self.prepare(arrival);
+                            waiting.push(send(self.load, gateway, sent, copy_entry));
+                        } else {
+                            self.timeline.record(Ending { class, due, answered: None, resent: 0 });
+                        }
+                    }
+                }
+                Some((sent, original, copy)) = waiting.next() => self.finish(sent, original, copy),
+                else => break,
+            }
+        }
+        self.cancel_given_up(gateway).await?;
+        Ok((self.page, self.timeline))
+    }
+
+    fn prepare(&mut self, Arrival { due, entry, class, mut request, .. }: Arrival) -> Sent {
+        if let Request::PublishTariff { version } = &mut request {
+            *version = self.load.referee.next_tariff_version();
+        }
+        let ticket = (!request.is_read_only()).then(|| self.page.issue_ticket());
+        let bounds = self.load.referee.bounds(&request);
+        Sent { call: Call { ticket, request }, bounds, class, due, entry }
+    }
+
+    fn finish(&mut self, sent: Sent, original: Exchange, copy: Option<Exchange>) {
+        // The wait is the original's even if its copy was quicker: a copy is no hedge.
+        let mut first: Option<(&Reply, bool, Instant)> = None;
+        for exchange in [Some(&original), copy.as_ref()].into_iter().flatten() {
+            match (&exchange.attempt, first) {
+                (Attempt::Busy | Attempt::Lost, _) => {}
+                (Attempt::Wrong(description), _) => self.object(&sent, description),
+                (Attempt::Decided { reply, replayed }, None) => {
+                    self.accept(&sent, reply);
+                    first = Some((reply, *replayed, exchange.ended));
+                }
+                (Attempt::Decided { reply, replayed }, Some((first, first_replayed, _))) => {
+                    if sent.call.ticket.is_none() {
+                        self.accept(&sent, reply);
+                    } else if reply != first {
+                        self.object(&sent, &format!("its copies disagree: {first:?}, {reply:?}"));
+                    } else if !replayed && !first_replayed {
+                        self.object(&sent, "both of its copies ran");
+                    }
+                }
+            }
+        }
+        let answered = first.map(|(reply, _, at)| (at - self.load.start, reply.is_commit()));
+        let Sent { class, due, .. } = sent;
+        self.timeline.record(Ending { class, due, answered, resent: original.resent });
+        match answered {
+            Some((_, true)) => drop(self.load.committed.fetch_add(1, Relaxed)),
+            None if sent.call.ticket.is_some() => self.given_up.push(sent),
+            _ => {}
+        }
+    }
+
+    async fn cancel_given_up(&mut self, gateway: &impl Gateway) -> Result<()> {
+        let entry_count = self.load.traffic.worker_count;
+        let cancel = |sent: Sent| async move {
+            let attempt_at = async |entry| gateway.cancel(entry, &sent.call).await;
+            let deadline = Instant::now() + CANCEL_PATIENCE;
+            let attempt = persist(sent.entry, entry_count, deadline, attempt_at).await.attempt;
+            (sent, attempt)
+        };
+        let given_up = stream::iter(std::mem::take(&mut self.given_up));
+        let mut cancels = given_up.map(cancel).buffer_unordered(CANCELS_AT_ONCE);
+        while let Some((sent, attempt)) = cancels.next().await {
+            match attempt {
+                Attempt::Decided { reply: Reply::Cancelled, .. } => {}
+                Attempt::Decided { reply, .. } => self.accept(&sent, &reply),
+                Attempt::Wrong(description) => self.object(&sent, &description),
+                Attempt::Busy | Attempt::Lost => bail!(
+                    "{:?} could not even be cancelled within {CANCEL_PATIENCE:?}, so the books \
+                     cannot be checked; see the nodes' logs",
+                    sent.call
+                ),
+            }
+        }
+        Ok(())
+    }
+
+    fn accept(&mut self, sent: &Sent, reply: &Reply) {
+        if let Err(fault) = self.load.referee.judge(&sent.call.request, sent.bounds, reply) {
+            self.object(sent, &format!("{fault}: {reply:?}, {:?}", sent.bounds));
+        }
+        self.page.record(&sent.call, reply);
+    }
+
+    fn object(&mut self, sent: &Sent, fault: &str) {
+        let Sent { call, due, entry, .. } = sent;
+        self.page.violations.add(format!("{call:?}, due at {due:.3?} at entry {entry}: {fault}"));
+    }
+}
+
+async fn send(
+    load: &Load,
+    gateway: &impl Gateway,
+    sent: Sent,
+    copy_entry: Option<usize>,
+) -> (Sent, Exchange, Option<Exchange>) {
+    let deadline = load.start + sent.due + load.traffic.plan.patience;
+    let call = &sent.call;
+    let attempt_at = async move |entry| gateway.send(entry, call).await;
+    let exchange = |entry| persist(entry, load.traffic.worker_count, deadline, attempt_at);
+    // Boxed, so that the many requests with no copy do not carry room for one.
+    let copy = OptionFuture::from(copy_entry.map(|entry| Box::pin(exchange(entry))));
+    let (original, copy) = futures::join!(exchange(sent.entry), copy);
+    (sent, original, copy)
+}

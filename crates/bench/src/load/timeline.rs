@@ -1,0 +1,220 @@
+//! What happened in each second of a stretch of load.
+//!
+//! A wait belongs to the second in which its request was due, and a commit to the
+//! second in which it was answered. So a stall shows as late requests where it
+//! began, and as no progress for as long as it lasted.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use serde::Serialize;
+
+use crate::traffic::Class;
+
+/// Stands for the wait of a request with no final outcome.
+const NEVER_US: u64 = 3_600_000_000;
+
+/// Waits, to within 1%, rounded up.
+#[derive(Clone, Debug)]
+pub(crate) struct Waits(Histogram<u32>);
+
+impl Default for Waits {
+    fn default() -> Self {
+        Self(Histogram::new(2).expect("two digits are within the library's range"))
+    }
+}
+
+impl Waits {
+    /// `None` is infinitely late.
+    pub(crate) fn record(&mut self, wait: Option<Duration>) {
+        let micros = wait.map_or(NEVER_US, |wait| (wait.as_micros() as u64).min(NEVER_US));
+        self.0.record(micros).expect("the histogram grows as needed");
+    }
+
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("the histogram grows as needed");
+    }
+
+    pub(crate) fn count(&self) -> u64 {
+        self.0.len()
+    }
+
+    pub(crate) fn quantile_ms(&self, quantile: f64) -> f64 {
+        match self.0.value_at_quantile(quantile) {
+            NEVER_US.. => f64::INFINITY,
+            micros => micros as f64 / 1e3,
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+struct Second {
+    waits: Waits,
+    committed: u64,
+    aborted: u64,
+    unanswered: u64,
+    resent: u64,
+}
+
+/// Some classes of request over some seconds. In JSON an infinite wait is `null`.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) struct Summary {
+    pub(crate) due: u64,
+    pub(crate) committed: u64,
+    pub(crate) aborted: u64,
+    /// Given up with no final outcome.
+    pub(crate) unanswered: u64,
+    /// Attempts after the first.
+    pub(crate) resent: u64,
+    pub(crate) committed_per_second: f64,
+    pub(crate) p50_ms: f64,
+    pub(crate) p99_ms: f64,
+    pub(crate) p999_ms: f64,
+    pub(crate) worst_second_p99_ms: f64,
+    pub(crate) longest_ms: f64,
+}
+
+/// How one request ended. Times are from the start of the warm-up.
+pub(crate) struct Ending {
+    pub(crate) class: Class,
+    pub(crate) due: Duration,
+    /// When its final outcome came, and whether that was a commit.
+    pub(crate) answered: Option<(Duration, bool)>,
+    pub(crate) resent: u32,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Timeline {
+    by_class: [Vec<Second>; Class::ALL.len()],
+    /// For each millisecond, the earliest commit of a hot ride that was due in it.
+    hot_commits: Vec<Duration>,
+    /// How late requests were sent, which is the generator's part in their waits.
+    pub(crate) send_lags: Waits,
+}
+
+impl Timeline {
+    pub(crate) fn record(&mut self, Ending { class, due, answered, resent }: Ending) {
+        let second = self.second(class, due.as_secs() as usize);
+        second.waits.record(answered.map(|(at, _)| at.saturating_sub(due)));
+        second.resent += u64::from(resent);
+        match answered {
+            None => second.unanswered += 1,
+            Some((_, false)) => second.aborted += 1,
+            Some((at, true)) => {
+                self.second(class, at.as_secs() as usize).committed += 1;
+                if class == Class::HotRides {
+                    self.note_hot_commit(due.as_millis() as usize, at);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn merge(&mut self, other: &Self) {
+        for class in Class::ALL {
+            for (index, theirs) in other.by_class[class as usize].iter().enumerate() {
+                let ours = self.second(class, index);
+                ours.waits.merge(&theirs.waits);
+                ours.committed += theirs.committed;
+                ours.aborted += theirs.aborted;
+                ours.unanswered += theirs.unanswered;
+                ours.resent += theirs.resent;
+            }
+        }
+        for (due_ms, at) in other.hot_commits.iter().enumerate() {
+            self.note_hot_commit(due_ms, *at);
+        }
+        self.send_lags.merge(&other.send_lags);
+    }
+
+    pub(crate) fn summary(&self, classes: &[Class], seconds: Range<usize>) -> Summary {
+        let (mut all, mut worst_second_p99_ms) = (Second::default(), 0.0_f64);
+        for index in seconds.clone() {
+            let mut waits = Waits::default();
+            for second in classes.iter().filter_map(|at| self.by_class[*at as usize].get(index)) {
+                waits.merge(&second.waits);
+                all.committed += second.committed;
+                all.aborted += second.aborted;
+                all.unanswered += second.unanswered;
+                all.resent += second.resent;
+            }
+            worst_second_p99_ms = worst_second_p99_ms.max(waits.quantile_ms(0.99));
+            all.waits.merge(&waits);
+        }
+        Summary {
+            due: all.waits.count(),
+            committed: all.committed,
+            aborted: all.aborted,
+            unanswered: all.unanswered,
+            resent: all.resent,
+            committed_per_second: all.committed as f64 / seconds.len() as f64,
+            p50_ms: all.waits.quantile_ms(0.5),
+            p99_ms: all.waits.quantile_ms(0.99),
+            p999_ms: all.waits.quantile_ms(0.999),
+            worst_second_p99_ms,
+            longest_ms: all.waits.quantile_ms(1.0),
+        }
+    }
+
+    /// The first commit among the hot rides that were due after `moment`.
+    pub(crate) fn first_hot_commit_after(&self, moment: Duration) -> Option<Duration> {
+        let later = self.hot_commits.iter().skip(moment.as_millis() as usize + 1);
+        later.copied().min().filter(|at| *at != Duration::MAX)
+    }
+
+    fn note_hot_commit(&mut self, due_ms: usize, at: Duration) {
+        if self.hot_commits.len() <= due_ms {
+            self.hot_commits.resize(due_ms + 1, Duration::MAX);
+        }
+        self.hot_commits[due_ms] = self.hot_commits[due_ms].min(at);
+    }
+
+    fn second(&mut self, class: Class, index: usize) -> &mut Second {
+        let seconds = &mut self.by_class[class as usize];
+        if seconds.len() <= index {
+            seconds.resize_with(index + 1, Second::default);
+        }
+        &mut seconds[index]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ride(class: Class, due_ms: u64, answered_ms: Option<u64>) -> Ending {
+        let answered = answered_ms.map(|at| (Duration::from_millis(at), true));
+        Ending { class, due: Duration::from_millis(due_ms), answered, resent: 0 }
+    }
+
+    #[test]
+    fn a_request_with_no_outcome_is_infinitely_late() {
+        let (mut timeline, mut other) = (Timeline::default(), Timeline::default());
+        (0..1000).for_each(|ms| timeline.record(ride(Class::Rides, 2 * ms, Some(2 * ms + 1))));
+        (0..8).for_each(|ms| other.record(ride(Class::Rides, 1000 + ms, None)));
+        timeline.merge(&other);
+        let summary = timeline.summary(&Class::ALL, 0..2);
+        assert_eq!((summary.due, summary.committed, summary.unanswered), (1008, 1000, 8));
+        assert!((1.0..1.01).contains(&summary.p99_ms));
+        assert_eq!((summary.p999_ms, summary.worst_second_p99_ms), (f64::INFINITY, f64::INFINITY));
+    }
+
+    #[test]
+    fn a_late_commit_does_not_count_towards_the_rate_when_it_was_due() {
+        let mut timeline = Timeline::default();
+        timeline.record(ride(Class::Rides, 500, Some(2500)));
+        let summary = timeline.summary(&Class::ALL, 0..1);
+        assert_eq!((summary.due, summary.committed), (1, 0));
+        assert!(summary.p50_ms >= 2000.0);
+    }
+
+    #[test]
+    fn answers_already_on_their_way_do_not_end_an_outage() {
+        let mut timeline = Timeline::default();
+        for (due_ms, answered_ms) in [(999, 1002), (1005, 4000), (3000, 3200)] {
+            timeline.record(ride(Class::HotRides, due_ms, Some(answered_ms)));
+        }
+        let served = timeline.first_hot_commit_after(Duration::from_secs(1));
+        assert_eq!(served, Some(Duration::from_millis(3200)));
+    }
+}

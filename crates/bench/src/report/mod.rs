@@ -1,0 +1,225 @@
+//! What a run found. These types are the JSON report, and `text` and `plot` are
+//! two more views of them.
+//!
+//! An infinite wait and a metric that no node gave are both `null` in JSON.
+
+mod plot;
+mod text;
+
+use serde::Serialize;
+pub(crate) use text::Ranges;
+
+use crate::check::Books;
+use crate::load::Summary;
+use crate::scenario::{P99_MS_MAX, Scenario};
+use crate::testbed::{Floors, Metric};
+use crate::traffic::Class;
+use crate::workload::Stretch;
+
+/// Below this share of its requests answered in time, a cluster is falling behind.
+const KEPT_UP_SHARE_MIN: f64 = 0.95;
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Report {
+    pub(crate) scenario: Scenario,
+    pub(crate) seed: u64,
+    pub(crate) setting: Setting,
+    pub(crate) floors: Floors,
+    #[serde(flatten)]
+    pub(crate) measured: Measured,
+    pub(crate) books: Books,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Setting {
+    /// Of the generator's machine.
+    pub(crate) cores: usize,
+    pub(crate) workers: usize,
+    /// Those whose metrics were read.
+    pub(crate) stores: usize,
+    pub(crate) scale: f64,
+    pub(crate) protocol: &'static str,
+}
+
+#[derive(Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Measured {
+    Load(Box<Figures>),
+    Moves(Vec<Cost>),
+}
+
+/// A stretch of load, after its warm-up.
+#[derive(Debug, Serialize)]
+pub(crate) struct Figures {
+    warm_up_s: u32,
+    seconds: u32,
+    event_s: [u32; 2],
+    /// Distinct settles committed.
+    settles_per_second: f64,
+    all: Summary,
+    classes: Vec<ClassSummary>,
+    /// For each committed workflow.
+    cpu_us: Cpu,
+    /// Commits for each second of CPU that workers and store nodes used.
+    committed_per_core_second: f64,
+    send_lag_p99_ms: f64,
+    local_share: f64,
+    lease_moves_per_second: f64,
+    findings: Vec<Finding>,
+    /// Every rate that a search tried, in order.
+    curve: Vec<Point>,
+    course: Vec<Moment>,
+}
+
+#[derive(Debug, Serialize)]
+struct ClassSummary {
+    class: Class,
+    #[serde(flatten)]
+    summary: Summary,
+}
+
+#[derive(Debug, Serialize)]
+struct Cpu {
+    workers: f64,
+    stores: f64,
+    generator: f64,
+}
+
+/// One second.
+#[derive(Debug, Serialize)]
+struct Moment {
+    due: u64,
+    committed: u64,
+    p50_ms: f64,
+    p99_ms: f64,
+    lease_moves: f64,
+    forwards: f64,
+    local_share: f64,
+    store_calls: f64,
+    claims: f64,
+    worker_cores: f64,
+    store_cores: f64,
+    resident_bytes: f64,
+}
+
+impl Figures {
+    pub(crate) fn new(stretch: &Stretch, curve: Vec<Point>, findings: Vec<Finding>) -> Self {
+        let Stretch { plan, timeline, .. } = stretch;
+        let summary = |classes: &[Class]| timeline.summary(classes, plan.measured());
+        let (all, change) = (summary(&Class::ALL), stretch.change(plan.measured()));
+        let classes = Class::ALL.map(|class| ClassSummary { class, summary: summary(&[class]) });
+        let each_us = |metric| 1e6 * change[metric] / all.committed as f64;
+        let cpu_us = Cpu {
+            workers: each_us(Metric::WorkerCpuSeconds),
+            stores: each_us(Metric::StoreCpuSeconds),
+            generator: each_us(Metric::GeneratorCpuSeconds),
+        };
+        Self {
+            warm_up_s: plan.warm_up_s,
+            seconds: plan.length_s,
+            event_s: [plan.event_s.start, plan.event_s.end],
+            settles_per_second: summary(&Class::SETTLES).committed_per_second,
+            all,
+            classes: classes.into_iter().filter(|class| class.summary.due > 0).collect(),
+            committed_per_core_second: 1e6 / (cpu_us.workers + cpu_us.stores),
+            cpu_us,
+            send_lag_p99_ms: timeline.send_lags.quantile_ms(0.99),
+            local_share: change.local_share(),
+            lease_moves_per_second: change[Metric::LeaseMoves] / f64::from(plan.length_s),
+            findings,
+            curve,
+            course: plan.measured().map(|second| Moment::new(stretch, second)).collect(),
+        }
+    }
+}
+
+impl Moment {
+    fn new(stretch: &Stretch, second: usize) -> Self {
+        let Summary { due, committed, p50_ms, p99_ms, .. } =
+            stretch.timeline.summary(&Class::ALL, second..second + 1);
+        let change = stretch.change(second..second + 1);
+        Self {
+            due,
+            committed,
+            p50_ms,
+            p99_ms,
+            lease_moves: change[Metric::LeaseMoves],
+            forwards: change[Metric::Forwards],
+            local_share: change.local_share(),
+            store_calls: change[Metric::StoreCalls],
+            claims: change[Metric::Claims],
+            worker_cores: change[Metric::WorkerCpuSeconds],
+            store_cores: change[Metric::StoreCpuSeconds],
+            resident_bytes: stretch.readings[second + 1][Metric::ResidentBytes],
+        }
+    }
+}
+
+/// One rate that a search tried.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) struct Point {
+    pub(crate) offered_per_second: f64,
+    pub(crate) seconds: u32,
+    #[serde(flatten)]
+    pub(crate) all: Summary,
+}
+
+impl Point {
+    pub(crate) fn keeps_up(&self) -> bool {
+        let answered = self.all.committed + self.all.aborted;
+        answered as f64 >= KEPT_UP_SHARE_MIN * self.all.due as f64
+    }
+
+    pub(crate) fn holds(&self) -> bool {
+        self.all.p99_ms <= P99_MS_MAX && self.keeps_up()
+    }
+}
+
+/// A figure that a scenario is run for.
+#[derive(Debug, Serialize)]
+pub(crate) struct Finding {
+    name: String,
+    value: f64,
+    unit: &'static str,
+    goal: Option<Goal>,
+    met: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Goal {
+    AtMost(f64),
+    AtLeast(f64),
+}
+
+impl Finding {
+    pub(crate) fn plain(name: impl Into<String>, value: f64, unit: &'static str) -> Self {
+        Self { name: name.into(), value, unit, goal: None, met: None }
+    }
+
+    pub(crate) fn new(name: impl Into<String>, value: f64, unit: &'static str, goal: Goal) -> Self {
+        let met = match goal {
+            Goal::AtMost(limit) => value <= limit,
+            Goal::AtLeast(limit) => value >= limit,
+        };
+        Self { goal: Some(goal), met: Some(met), ..Self::plain(name, value, unit) }
+    }
+}
+
+/// What one workflow costs in one of `transfer`'s cases, beyond what an idle cluster spends.
+#[derive(Debug, Serialize)]
+pub(crate) struct Cost {
+    pub(crate) case: &'static str,
+    pub(crate) clients: u32,
+    pub(crate) p50_ms: f64,
+    pub(crate) p99_ms: f64,
+    pub(crate) worker_cpu_us: f64,
+    pub(crate) store_cpu_us: f64,
+    pub(crate) lease_moves: f64,
+    pub(crate) claims: f64,
+    pub(crate) forwards: f64,
+    pub(crate) appends: f64,
+    pub(crate) store_calls: f64,
+    pub(crate) peer_messages: f64,
+    pub(crate) peer_bytes: f64,
+}

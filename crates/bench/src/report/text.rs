@@ -1,0 +1,228 @@
+//! A report as people read it.
+
+use std::fmt::{Display, Formatter, Result};
+
+use indicatif::HumanCount;
+
+use super::{ClassSummary, Cost, Figures, Finding, Goal, Measured, Point, Report, Setting};
+use crate::check::Books;
+use crate::load::Summary;
+use crate::scenario::P99_MS_MAX;
+use crate::testbed::{Floor, Floors};
+use crate::traffic::Class;
+
+/// A shorter run may not see compaction.
+const SECONDS_MIN: u32 = 60;
+const WAIT_HEADINGS: [&str; 6] =
+    ["commits/s", "p50 ms", "p99 ms", "p99.9 ms", "worst 1 s", "longest"];
+
+/// As many decimals as suit its size.
+fn number(value: f64) -> String {
+    match value.abs() {
+        size if size.is_nan() => "n/a".to_owned(),
+        f64::INFINITY => "never".to_owned(),
+        ..0.005 => "0".to_owned(),
+        ..10.0 => format!("{value:.2}"),
+        ..100.0 => format!("{value:.1}"),
+        _ if value < 0.0 => format!("{value:.0}"),
+        _ => HumanCount(value.round() as u64).to_string(),
+    }
+}
+
+fn row(out: &mut Formatter<'_>, label: &str, cells: impl IntoIterator<Item: Display>) -> Result {
+    write!(out, "  {label:<15}")?;
+    cells.into_iter().try_for_each(|cell| write!(out, "{cell:>12}"))?;
+    writeln!(out)
+}
+
+fn note(out: &mut Formatter<'_>, label: &str, text: &str) -> Result {
+    writeln!(out, "  {label:<11}{text}")
+}
+
+impl Display for Report {
+    fn fmt(&self, out: &mut Formatter<'_>) -> Result {
+        let Setting { cores, workers, stores, scale, protocol } = self.setting;
+        writeln!(
+            out,
+            "\n{}: {workers} workers, {stores} store nodes, {cores} cores, scale {scale}, \
+             {protocol} protocol, seed {}\n",
+            self.scenario, self.seed
+        )?;
+        match &self.measured {
+            Measured::Load(figures) => figures.fmt(out)?,
+            Measured::Moves(costs) => write_costs(out, costs)?,
+        }
+        write_floors(out, &self.floors)?;
+        write_books(out, &self.books)
+    }
+}
+
+impl Display for Figures {
+    fn fmt(&self, out: &mut Formatter<'_>) -> Result {
+        if !self.curve.is_empty() {
+            write_curve(out, &self.curve)?;
+        }
+        let (rate, what) = match self.settles_per_second {
+            0.0 => (self.all.committed_per_second, "workflows"),
+            settles => (settles, "settles"),
+        };
+        let Self { seconds, warm_up_s, .. } = *self;
+        write!(out, "  {} {what} a second at p99 {} ms", number(rate), number(self.all.p99_ms))?;
+        writeln!(out, ", for {seconds} s after {warm_up_s} s of warm-up")?;
+        if seconds < SECONDS_MIN {
+            writeln!(out, "  (a run under {SECONDS_MIN} s may not include compaction)")?;
+        }
+        writeln!(out)?;
+        row(out, "", WAIT_HEADINGS)?;
+        for ClassSummary { class, summary } in &self.classes {
+            write_waits(out, label(*class), summary)?;
+        }
+        if self.classes.len() > 1 {
+            write_waits(out, "all", &self.all)?;
+        }
+        writeln!(out)?;
+        self.findings.iter().try_for_each(|finding| writeln!(out, "  {finding}"))?;
+        if !self.findings.is_empty() {
+            writeln!(out)?;
+        }
+        self.write_details(out)
+    }
+}
+
+impl Figures {
+    fn write_details(&self, out: &mut Formatter<'_>) -> Result {
+        let Summary { due, aborted, unanswered, resent, .. } = self.all;
+        let [due, aborted, unanswered, resent] = [due, aborted, unanswered, resent].map(HumanCount);
+        let text =
+            format!("{due} due, {aborted} aborted, {unanswered} unanswered, {resent} resent");
+        note(out, "requests", &text)?;
+
+        let [workers, stores, per_core] =
+            [self.cpu_us.workers, self.cpu_us.stores, self.committed_per_core_second].map(number);
+        let text = format!("{workers} µs a commit in workers, {stores} in the store");
+        note(out, "CPU", &format!("{text}: {per_core} a second per core"))?;
+
+        let [local, moves] = [100.0 * self.local_share, self.lease_moves_per_second].map(number);
+        note(out, "leases", &format!("{local}% of workflows local, {moves} moves a second"))?;
+
+        let [cpu, lag] = [self.cpu_us.generator, self.send_lag_p99_ms].map(number);
+        note(
+            out,
+            "generator",
+            &format!("{cpu} µs a commit; sent late by p99 {lag} ms, which counts"),
+        )
+    }
+}
+
+impl Display for Finding {
+    fn fmt(&self, out: &mut Formatter<'_>) -> Result {
+        let figure = format!("{:<48}{:>10} {:<9}", self.name, number(self.value), self.unit);
+        let verdict = if self.met == Some(true) { "met" } else { "MISSED" };
+        match self.goal {
+            None => out.write_str(figure.trim_end()),
+            Some(Goal::AtMost(max)) => write!(out, "{figure} {verdict}: at most {}", number(max)),
+            Some(Goal::AtLeast(min)) => write!(out, "{figure} {verdict}: at least {}", number(min)),
+        }
+    }
+}
+
+fn label(class: Class) -> &'static str {
+    match class {
+        Class::Rides => "rides",
+        Class::HotRides => "hot rides",
+        Class::Reads => "reads",
+        Class::Transfers => "transfers",
+        Class::Tariffs => "new tariffs",
+    }
+}
+
+fn write_waits(out: &mut Formatter<'_>, label: &str, summary: &Summary) -> Result {
+    let Summary { committed_per_second, p50_ms, p99_ms, p999_ms, .. } = *summary;
+    let (worst, longest) = (summary.worst_second_p99_ms, summary.longest_ms);
+    row(out, label, [committed_per_second, p50_ms, p99_ms, p999_ms, worst, longest].map(number))
+}
+
+fn write_curve(out: &mut Formatter<'_>, curve: &[Point]) -> Result {
+    let mut points = curve.to_vec();
+    points.sort_by(|a, b| a.offered_per_second.total_cmp(&b.offered_per_second));
+    row(out, "offered/s", WAIT_HEADINGS)?;
+    for Point { offered_per_second, seconds, all } in &points {
+        write_waits(out, &format!("{}, {seconds} s", number(*offered_per_second)), all)?;
+    }
+    if !curve.iter().any(Point::holds) {
+        writeln!(out, "  No rate held p99 within {P99_MS_MAX} ms.")?;
+    }
+    writeln!(out)
+}
+
+fn write_costs(out: &mut Formatter<'_>, costs: &[Cost]) -> Result {
+    type Measure = fn(&Cost) -> f64;
+    let measures: [(&str, Measure); 11] = [
+        ("p50 ms", |cost| cost.p50_ms),
+        ("p99 ms", |cost| cost.p99_ms),
+        ("worker CPU µs", |cost| cost.worker_cpu_us),
+        ("store CPU µs", |cost| cost.store_cpu_us),
+        ("lease moves", |cost| cost.lease_moves),
+        ("claims", |cost| cost.claims),
+        ("forwards", |cost| cost.forwards),
+        ("store calls", |cost| cost.store_calls),
+        ("  appends", |cost| cost.appends),
+        ("peer messages", |cost| cost.peer_messages),
+        ("peer bytes", |cost| cost.peer_bytes),
+    ];
+    for crowd in costs.chunk_by(|a, b| a.clients == b.clients) {
+        row(out, &format!("{} at a time", crowd[0].clients), crowd.iter().map(|cost| cost.case))?;
+        for (label, measure) in measures {
+            row(out, label, crowd.iter().map(measure).map(number))?;
+        }
+        writeln!(out)?;
+    }
+    Ok(())
+}
+
+fn write_floors(out: &mut Formatter<'_>, floors: &Floors) -> Result {
+    let show = |Floor { p50_ms, p99_ms }| format!("p50 {p50_ms:.3}, p99 {p99_ms:.3} ms");
+    let (fdatasync, round_trip) = (show(floors.fdatasync), show(floors.round_trip));
+    note(out, "floors", &format!("fdatasync {fdatasync}; round trip {round_trip}"))?;
+    if floors.commit_p99_ms() > P99_MS_MAX {
+        let text = format!("These alone rule out {P99_MS_MAX} ms here");
+        note(out, "", &format!("{text}. A run without --rate gives the whole curve."))?;
+    }
+    Ok(())
+}
+
+fn write_books(out: &mut Formatter<'_>, books: &Books) -> Result {
+    let [accounts, receipts, wrong] =
+        [books.accounts, books.receipts, books.violations.count].map(HumanCount);
+    if books.violations.count == 0 {
+        let text = format!("balanced: {accounts} accounts, {receipts} receipts, no wrong answer");
+        return note(out, "books", &text);
+    }
+    note(out, "books", &format!("WRONG in {wrong} places, among them:"))?;
+    books.violations.examples.iter().try_for_each(|example| writeln!(out, "    {example}"))
+}
+
+/// The lowest and highest figures of each scenario over its runs.
+pub(crate) struct Ranges<'a>(pub(crate) &'a [Report]);
+
+impl Display for Ranges<'_> {
+    fn fmt(&self, out: &mut Formatter<'_>) -> Result {
+        let summary = |report: &Report| match &report.measured {
+            Measured::Load(figures) => Some((report.scenario, figures.all)),
+            Measured::Moves(_) => None,
+        };
+        let mut runs: Vec<_> = self.0.iter().filter_map(summary).collect();
+        runs.sort_by_key(|(scenario, _)| *scenario as usize);
+        for runs in runs.chunk_by(|a, b| a.0 == b.0) {
+            let range = |figure: fn(&Summary) -> f64| {
+                let values = || runs.iter().map(|(_, all)| figure(all));
+                let [low, high] = [f64::min, f64::max].map(|pick| values().fold(f64::NAN, pick));
+                format!("{} to {}", number(low), number(high))
+            };
+            let (rate, p99) = (range(|all| all.committed_per_second), range(|all| all.p99_ms));
+            let (scenario, count) = (runs[0].0, runs.len());
+            writeln!(out, "{scenario}, {count} runs: {rate} commits a second, at p99 {p99} ms")?;
+        }
+        Ok(())
+    }
+}

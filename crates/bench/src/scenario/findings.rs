@@ -1,0 +1,74 @@
+//! What a storm and an overload are judged by.
+
+use std::ops::Range;
+
+use super::P99_MS_MAX;
+use crate::report::Finding;
+use crate::report::Goal::{AtLeast, AtMost};
+use crate::testbed::Metric;
+use crate::traffic::Class;
+use crate::workload::Stretch;
+
+const STORM_P99_MS_MAX: f64 = 25.0;
+/// How many times its calm value a second's p99 may be, and still be normal.
+const P99_RATIO_MAX: f64 = 2.0;
+/// How much of its locality a cluster must regain after a storm.
+const LOCALITY_REGAINED_MIN: f64 = 0.9;
+const GOODPUT_PERCENT_MIN: f64 = 80.0;
+const RECOVERY_S_MAX: f64 = 5.0;
+
+pub(super) fn storm(stretch: &Stretch) -> Vec<Finding> {
+    let Stretch { plan, timeline, .. } = stretch;
+    let Range { start, end } = plan.event_s;
+    let [calm_ms, worst_ms] = [0..start, start..plan.length_s]
+        .map(|seconds| timeline.summary(&Class::ALL, plan.window(seconds)).worst_second_p99_ms);
+
+    // In a run of full length, the five seconds up to 30 s after the shift's end.
+    let settled_s = (end - start) / 2;
+    let settled = end + settled_s - settled_s.div_ceil(6)..end + settled_s;
+    let [local_before, local_after] = [0..start, settled]
+        .map(|seconds| 100.0 * stretch.change(plan.window(seconds)).local_share());
+    let local_goal = AtLeast(LOCALITY_REGAINED_MIN * local_before);
+    let moves = stretch.change(plan.window(start..end))[Metric::LeaseMoves];
+    vec![
+        Finding::plain("worst one-second p99 before the shift", calm_ms, "ms"),
+        Finding::new("  from then on", worst_ms, "ms", AtMost(STORM_P99_MS_MAX)),
+        Finding::new("  against before", worst_ms / calm_ms, "times", AtMost(P99_RATIO_MAX)),
+        Finding::plain("lease moves in the shift", moves / f64::from(end - start), "a second"),
+        Finding::plain("local workflows before the shift", local_before, "%"),
+        Finding::new(format!("  {settled_s} s after its end"), local_after, "%", local_goal),
+    ]
+}
+
+pub(super) fn overload(stretch: &Stretch, sustainable_per_second: f64) -> Vec<Finding> {
+    let Stretch { plan, timeline, readings } = stretch;
+    let Range { start, end } = plan.event_s;
+    let summary = |seconds| timeline.summary(&Class::ALL, plan.window(seconds));
+    let goodput = summary(start..end).committed_per_second;
+    let goodput_percent = 100.0 * goodput / sustainable_per_second;
+
+    let normal_ms = P99_MS_MAX.max(P99_RATIO_MAX * summary(0..start).p99_ms);
+    let is_slow = |second: &u32| summary(*second..second + 1).p99_ms > normal_ms;
+    let recovery_s = match (end..plan.length_s).rfind(is_slow) {
+        None => 0.0,
+        Some(last) if last + 1 == plan.length_s => f64::INFINITY,
+        Some(last) => f64::from(last + 1 - end),
+    };
+    let recovery = format!("p99 stays within {normal_ms:.0} ms again after");
+
+    let peak_mib = |seconds| {
+        let bytes = readings[plan.window(seconds)].iter().map(|at| at[Metric::ResidentBytes]);
+        bytes.fold(f64::NAN, f64::max) / f64::from(1 << 20)
+    };
+    let middle = start.midpoint(end);
+    vec![
+        Finding::plain("sustainable rate", sustainable_per_second, "a second"),
+        Finding::plain("goodput at twice that", goodput, "a second"),
+        Finding::new("  against it", goodput_percent, "%", AtLeast(GOODPUT_PERCENT_MIN)),
+        Finding::new(recovery, recovery_s, "s", AtMost(RECOVERY_S_MAX)),
+        Finding::plain("all nodes' peak memory before the overload", peak_mib(0..start), "MiB"),
+        Finding::plain("  in its first half", peak_mib(start..middle), "MiB"),
+        Finding::plain("  in its second half", peak_mib(middle..end), "MiB"),
+        Finding::plain("  after it", peak_mib(end..plan.length_s), "MiB"),
+    ]
+}

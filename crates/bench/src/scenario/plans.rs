@@ -1,0 +1,128 @@
+//! Each scenario's population and traffic.
+//!
+//! An event takes a fixed part of its run, so a shorter run has the same shape.
+
+use std::time::Duration;
+
+use super::{Scenario, promo, transfer};
+use crate::args::LoadArgs;
+use crate::job::{DISCOUNT_CENTS, Kind, Population};
+use crate::traffic::{Plan, Shape, Source, Storm, Stream};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Where the rate is meant to be too high. Clients that never gave up would still
+/// be working off their own backlog long after the overload had ended.
+const OVERLOAD_PATIENCE: Duration = Duration::from_secs(2);
+const PROBE_WARM_UP_S: u32 = 2;
+const PROBE_LENGTH_S: u32 = 5;
+const READ_ONLY_SHARE: f64 = 0.3;
+/// The part of a run for which the global promo's budget lasts.
+const PROMO_LIFE_SHARE: f64 = 0.8;
+/// Reads of the promo for each hot ride, in `paused-owner`.
+const HOT_READS_PER_RIDE: f64 = 0.1;
+/// How often a flood wants each of its keys.
+const FLOOD_LAP_S: u32 = 5;
+
+pub(super) struct Plans<'a> {
+    scenario: Scenario,
+    args: &'a LoadArgs,
+    worker_count: usize,
+    length_s: u32,
+}
+
+impl<'a> Plans<'a> {
+    pub(super) fn new(scenario: Scenario, args: &'a LoadArgs, worker_count: usize) -> Self {
+        let length_s = args.seconds.unwrap_or(if scenario.is_storm() { 120 } else { 60 });
+        Self { scenario, args, worker_count, length_s }
+    }
+
+    pub(super) fn population(&self) -> Population {
+        let population = Population::at_scale(self.args.scale());
+        match self.scenario {
+            Scenario::Transfer => Population::of_savings(transfer::ACCOUNT_COUNT),
+            Scenario::Uniform => Population::of_savings(population.count(Kind::Wallet)),
+            Scenario::StormFlood => population
+                .with_savings(self.args.flood_rate * FLOOD_LAP_S * self.worker_count as u32),
+            Scenario::HotPromo | Scenario::PausedOwner => {
+                let life_s =
+                    f64::from(self.args.warm_up) + PROMO_LIFE_SHARE * f64::from(self.length_s);
+                let rides = (f64::from(self.args.hot_rate) * life_s) as i64;
+                // Not a whole number of discounts, so that the last ride gets part of one.
+                population.with_global_promo(rides * i64::from(DISCOUNT_CENTS) + 1)
+            }
+            _ => population,
+        }
+    }
+
+    /// A short stretch of the scenario's traffic without its event.
+    pub(super) fn probe(&self, rate: f64) -> Plan {
+        let plan = self.calm(rate);
+        let warm_up_s = plan.warm_up_s.min(PROBE_WARM_UP_S);
+        let length_s = plan.length_s.min(PROBE_LENGTH_S);
+        Plan {
+            warm_up_s,
+            length_s,
+            event_s: length_s..length_s,
+            patience: OVERLOAD_PATIENCE,
+            ..plan
+        }
+    }
+
+    pub(super) fn full(&self, rate: f64) -> Plan {
+        let mut plan = self.calm(rate);
+        let hot_rate = f64::from(self.args.hot_rate);
+        let hot_rides = Stream::constant(Source::HotRides, hot_rate);
+        let event_start_s = self.length_s / 6;
+        if self.scenario == Scenario::Overload || self.scenario.is_storm() {
+            plan.event_s = event_start_s..event_start_s + self.length_s / 2;
+        }
+        match self.scenario {
+            Scenario::HotPromo => plan.streams.push(hot_rides),
+            Scenario::PausedOwner => {
+                let hot_reads = Stream::constant(Source::HotReads, HOT_READS_PER_RIDE * hot_rate);
+                plan.streams.extend([hot_rides, hot_reads]);
+                plan.event_s = event_start_s..event_start_s + promo::PAUSE_S;
+            }
+            Scenario::Overload => {
+                let half = Stream::constant(Source::Cities, 0.5 * rate);
+                plan.streams =
+                    vec![half, Stream { per_second: 1.5 * rate, event_only: true, ..half }];
+                plan.patience = OVERLOAD_PATIENCE;
+            }
+            Scenario::StormFlood => {
+                // A transfer has two keys, each of which is already at its worker once in a while.
+                let workers = self.worker_count as f64;
+                let foreign_keys = 2.0 * (1.0 - 1.0 / workers);
+                let per_second = f64::from(self.args.flood_rate) * workers / foreign_keys;
+                plan.streams.push(Stream::constant(Source::FloodTransfers, per_second));
+            }
+            _ => {}
+        }
+        plan
+    }
+
+    fn calm(&self, rate: f64) -> Plan {
+        let mut shape = Shape { global_promo_share: self.args.global_promo, ..Shape::default() };
+        let mut streams = vec![Stream::constant(Source::Cities, rate)];
+        match self.scenario {
+            Scenario::Scattered => shape.scattered = true,
+            Scenario::Mixed => {
+                (shape.read_only_share, shape.reads_tariff) = (READ_ONLY_SHARE, true);
+                streams.push(Stream::constant(Source::Tariffs, 1.0));
+            }
+            Scenario::StormWake => shape.storm = Some(Storm::Waking),
+            Scenario::StormReroute => shape.storm = Some(Storm::Rerouting),
+            Scenario::Uniform => streams[0].source = Source::UniformTransfers,
+            _ => {}
+        }
+        let (warm_up_s, length_s) = (self.args.warm_up, self.length_s);
+        Plan {
+            warm_up_s,
+            length_s,
+            streams,
+            shape,
+            event_s: length_s..length_s,
+            patience: PATIENCE,
+        }
+    }
+}

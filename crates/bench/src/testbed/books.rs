@@ -1,0 +1,160 @@
+//! Importing the opening balances, and exporting the books for an audit.
+//!
+//! Keys that other runs or other users left in the cluster are passed over.
+
+use std::borrow::Cow;
+use std::io;
+
+use anyhow::{Context, Result};
+use arrayvec::ArrayVec;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use leaseflow_client::Value;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tokio::io::AsyncBufReadExt;
+use tokio_util::io::StreamReader;
+use uuid::Uuid;
+
+use super::Testbed;
+use crate::check::Audit;
+use crate::job::{Account, DISCOUNT_CENTS, Kind, Names, Population, Receipt, fee_percent};
+
+const IMPORT_ACCOUNTS_MAX: usize = 1000;
+const IMPORTS_AT_ONCE_PER_WORKER: usize = 2;
+
+impl Testbed {
+    /// Deals the accounts to the workers in turn, with no regard for who will use them.
+    pub(crate) async fn open_accounts(
+        &self,
+        names: Names,
+        population: &Population,
+        progress: &ProgressBar,
+    ) -> Result<()> {
+        let fee_percent = fee_percent(Some(0));
+        let tariff = format!(r#"{{"version":0,"feePercent":{fee_percent}}}"#);
+        self.clients[0].import([(format!("tariff:{}", names.tariff()), tariff.into())]).await?;
+
+        let pair = |account| (names.key(account), opening_value(population, account));
+        let batches = stream::iter(population.accounts().map(pair)).chunks(IMPORT_ACCOUNTS_MAX);
+        let imports = batches.zip(stream::iter(self.clients.iter().cycle())).map(Ok);
+        let import = |(batch, client): (Vec<_>, &leaseflow_client::Client)| {
+            let client = client.clone();
+            async move {
+                let count = batch.len() as u64;
+                client.import(batch).await.map(|()| progress.inc(count))
+            }
+        };
+        let at_once = IMPORTS_AT_ONCE_PER_WORKER * self.workers();
+        imports.try_for_each_concurrent(at_once, import).await.context("cannot open the accounts")
+    }
+
+    pub(crate) async fn balance(&self, key: &str) -> Result<i64> {
+        let value = self.clients[0].get(key).await?.with_context(|| format!("{key} is gone"))?;
+        Ok(serde_json::from_slice::<Balance>(&value)?.cents)
+    }
+
+    pub(crate) async fn read_books(
+        &self,
+        names: Names,
+        audit: &mut Audit<'_>,
+        progress: &ProgressBar,
+    ) -> Result<()> {
+        let export = self.clients[0].export().await.context("cannot export the books")?;
+        let mut export = StreamReader::new(export.map_err(io::Error::other));
+        let mut line = String::new();
+        while export.read_line(&mut line).await? > 0 {
+            if enter(&line, names, audit).is_none() {
+                audit.object(format!("the export has a line that should not be there: {line}"));
+            }
+            line.clear();
+            progress.inc(1);
+        }
+        Ok(())
+    }
+}
+
+fn opening_value(population: &Population, account: Account) -> Value {
+    let cents = population.opening_cents(account);
+    match account.kind {
+        Kind::Promo => format!(r#"{{"cents":{cents},"centsPerRide":{DISCOUNT_CENTS}}}"#).into(),
+        _ => format!(r#"{{"cents":{cents}}}"#).into(),
+    }
+}
+
+#[derive(Deserialize)]
+struct Line<'a> {
+    #[serde(borrow)]
+    key: Cow<'a, str>,
+    value: &'a RawValue,
+}
+
+#[derive(Deserialize)]
+struct Balance {
+    cents: i64,
+}
+
+#[derive(Deserialize)]
+struct StoredReceipt<'a> {
+    #[serde(borrow)]
+    riders: ArrayVec<&'a str, 4>,
+    shares: ArrayVec<u32, 4>,
+    driver: &'a str,
+    city: &'a str,
+    promo: Option<&'a str>,
+    fare: u32,
+    discount: u32,
+    fee: u32,
+}
+
+impl StoredReceipt<'_> {
+    /// `None` unless every name in it is this run's.
+    fn resolve(self, names: Names) -> Option<Receipt> {
+        let Self { shares, fare, discount, fee, .. } = self;
+        let riders = self.riders.iter().map(|name| names.index(name)).collect::<Option<_>>()?;
+        let (driver, city) = (names.index(self.driver)?, names.index(self.city)?);
+        let promo = self.promo.map_or(Some(None), |name| names.index(name).map(Some))?;
+        Some(Receipt { riders, shares, driver, city, promo, fare, discount, fee })
+    }
+}
+
+/// Enters one line of an export, or gives `None` if no workflow of this run could have written it.
+fn enter(line: &str, names: Names, audit: &mut Audit<'_>) -> Option<()> {
+    let Line { key, value } = serde_json::from_str(line).ok()?;
+    if let Some(account) = names.account(&key) {
+        audit.balance(account, serde_json::from_str::<Balance>(value.get()).ok()?.cents);
+    } else if let Some(id) = key.strip_prefix("receipt:") {
+        let ticket = Uuid::try_parse(id).ok().and_then(|id| names.ticket(id));
+        let stored = serde_json::from_str::<StoredReceipt<'_>>(value.get()).ok();
+        match (ticket, stored.and_then(|stored| stored.resolve(names))) {
+            (Some(ticket), Some(receipt)) => audit.receipt(ticket, &receipt),
+            (None, None) => {}
+            (Some(_), None) | (None, Some(_)) => return None,
+        }
+    }
+    Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_receipt_that_names_our_accounts_under_a_strange_id_is_not_passed_over() {
+        let (ours, theirs, population) =
+            (Names::fresh(), Names::fresh(), Population::of_savings(0));
+        let line = |ids: Names, accounts: Names| {
+            let (id, name) = (ids.id(crate::job::Ticket { page: 0, line: 0 }), accounts.name(0));
+            let receipt = serde_json::json!({
+                "riders": [name], "shares": [500], "driver": name, "city": name,
+                "fare": 500, "discount": 0, "fee": 100,
+            });
+            serde_json::json!({ "key": format!("receipt:{id}"), "value": receipt }).to_string()
+        };
+        let mut audit = Audit::new(&population, &[]);
+        assert!(enter(&line(ours, ours), ours, &mut audit).is_some());
+        assert!(enter(&line(theirs, theirs), ours, &mut audit).is_some());
+        assert!(enter(&line(theirs, ours), ours, &mut audit).is_none());
+        assert!(enter(&line(ours, theirs), ours, &mut audit).is_none());
+    }
+}

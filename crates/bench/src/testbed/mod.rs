@@ -1,0 +1,139 @@
+//! The Leaseflow cluster under test, reached only as any user would reach it.
+//!
+//! A cluster that was started here is killed, and its folder removed, when the
+//! [`Testbed`] is dropped. One that was named by URL is never stopped or paused.
+
+mod books;
+mod clients;
+mod floors;
+mod http;
+mod meter;
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Error, Result, anyhow, ensure};
+pub(crate) use clients::Clients;
+pub(crate) use floors::{Floor, Floors};
+use leaseflow_client::{Client, Lease};
+use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec};
+pub(crate) use meter::{Meter, Metric, Reading};
+use tempfile::TempDir;
+use tokio::process::Command;
+
+use crate::args::ClusterArgs;
+
+/// The example's modules, with its entry first.
+const SOURCES: [(&str, &str); 3] = [
+    ("index.ts", include_str!("../../../../examples/kestrel/index.ts")),
+    ("settle.ts", include_str!("../../../../examples/kestrel/settle.ts")),
+    ("accounts.ts", include_str!("../../../../examples/kestrel/accounts.ts")),
+];
+/// For setting up and checking, which are not timed and may be large.
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub(crate) struct Testbed {
+    /// One for each worker, which it prefers to the others.
+    clients: Vec<Client>,
+    worker_urls: Vec<String>,
+    store_urls: Vec<String>,
+    /// Before `folder`, so that the nodes are gone before their files are.
+    own: Option<(Guard, Ports)>,
+    folder: TempDir,
+}
+
+impl Testbed {
+    pub(crate) async fn open(args: &ClusterArgs) -> Result<Self> {
+        let parent = args.dir.clone().unwrap_or_else(env::temp_dir);
+        let folder = std::fs::create_dir_all(&parent)
+            .and_then(|()| TempDir::with_prefix_in("leaseflow-bench-", &parent))
+            .with_context(|| format!("cannot write in {}; pass another --dir", parent.display()))?;
+        let (worker_urls, store_urls, own) = match &args.url {
+            Some(url) => (discover_workers(url).await?, args.store_urls.clone(), None),
+            None => {
+                let (cluster, ports) = start(args, folder.path()).await?;
+                let stores = cluster.with_role(Role::Store).map(|node| node.url.clone()).collect();
+                (cluster.worker_urls(), stores, Some((cluster, ports)))
+            }
+        };
+        let mut clients = Vec::new();
+        for url in &worker_urls {
+            clients.push(Client::connect([url]).await?.with_timeout(ADMIN_TIMEOUT));
+        }
+        Ok(Self { clients, worker_urls, store_urls, own, folder })
+    }
+
+    pub(crate) fn workers(&self) -> usize {
+        self.worker_urls.len()
+    }
+
+    pub(crate) fn stores(&self) -> usize {
+        self.store_urls.len()
+    }
+
+    pub(crate) fn worker_urls(&self) -> Vec<String> {
+        self.worker_urls.clone()
+    }
+
+    pub(crate) fn meter(&self) -> Result<Meter> {
+        Meter::new(&self.worker_urls, &self.store_urls)
+    }
+
+    pub(crate) async fn floors(&self) -> Result<Floors> {
+        Floors::measure(self.folder.path(), &self.worker_urls[0]).await
+    }
+
+    /// Deploys the Kestrel example with `leaseflow deploy`, in place of whatever is deployed.
+    pub(crate) async fn deploy(&self) -> Result<()> {
+        for (name, source) in SOURCES {
+            std::fs::write(self.folder.path().join(name), source)?;
+        }
+        let mut command = Command::new(env::current_exe()?);
+        command.arg("deploy").arg(self.folder.path().join(SOURCES[0].0));
+        let output = command.args(["--url", &self.worker_urls[0]]).kill_on_drop(true).output();
+        let output = output.await?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "cannot deploy the example: {}", complaint.trim());
+        Ok(())
+    }
+
+    pub(crate) async fn lease(&self, key: &str) -> Result<Lease> {
+        Ok(self.clients[0].lease(key).await?)
+    }
+
+    pub(crate) fn node(&self, name: &str) -> Result<&Node> {
+        self.own.as_ref().context("only a cluster started here has nodes to signal")?.0.node(name)
+    }
+
+    /// Stops the cluster, and adds to `error` where its logs have been left.
+    pub(crate) fn keep_logs(self, error: Error) -> Error {
+        let Self { own: Some((cluster, _)), folder, .. } = self else { return error };
+        let data: Vec<PathBuf> = cluster.nodes().iter().map(|node| node.dir.clone()).collect();
+        drop(cluster);
+        // Data that will not go is only more to look at.
+        data.iter().for_each(|dir| drop(std::fs::remove_dir_all(dir)));
+        anyhow!("{error:#}\nThe nodes' logs are in {}", folder.keep().display())
+    }
+}
+
+async fn start(args: &ClusterArgs, folder: &Path) -> Result<(Guard, Ports)> {
+    let (workers, stores) = (args.worker_count(), args.stores);
+    eprintln!("starting {workers} workers and {stores} store nodes in {}", folder.display());
+    let ports = Ports::reserve(Spec::port_count(workers, stores))?;
+    let spec = Spec {
+        worker_flags: args.worker_flags.clone(),
+        store_flags: args.store_flags.clone(),
+        ..Spec::new(env::current_exe()?, folder, workers, stores, ports.base())
+    };
+    Ok((Cluster::up(&spec).await?.down_on_drop(), ports))
+}
+
+/// In an order that is the same for everyone who asks.
+async fn discover_workers(url: &str) -> Result<Vec<String>> {
+    let view = Client::connect([url]).await?.status().await?.view;
+    let mut urls: Vec<String> = view.live().map(|member| member.profile.url.clone()).collect();
+    ensure!(!urls.is_empty(), "{url} knows of no live worker; see `leaseflow status`");
+    urls.sort();
+    Ok(urls)
+}

@@ -1,0 +1,119 @@
+//! Which requests are due, when, and at which worker.
+//!
+//! Traffic is a sum of Poisson streams, and depends on nothing but its [`Plan`]
+//! and a seed. It is never told who holds a lease.
+
+mod cities;
+mod draw;
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::time::Duration;
+
+pub(crate) use draw::Traffic;
+pub(crate) use schedule::{Schedule, Share};
+
+use crate::job::Request;
+
+/// One stretch of load. Its times are seconds from the end of the warm-up.
+#[derive(Clone, Debug)]
+pub(crate) struct Plan {
+    pub(crate) warm_up_s: u32,
+    pub(crate) length_s: u32,
+    pub(crate) streams: Vec<Stream>,
+    pub(crate) shape: Shape,
+    /// When the scenario's event happens: a storm's shift, or an overload.
+    pub(crate) event_s: Range<u32>,
+    /// How long after it was due a request is still sent again.
+    pub(crate) patience: Duration,
+}
+
+impl Plan {
+    /// The seconds that count, numbered from the start of the warm-up.
+    pub(crate) fn measured(&self) -> Range<usize> {
+        self.window(0..self.length_s)
+    }
+
+    /// Numbers `seconds` from the start of the warm-up.
+    pub(crate) fn window(&self, seconds: Range<u32>) -> Range<usize> {
+        (self.warm_up_s + seconds.start) as usize..(self.warm_up_s + seconds.end) as usize
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stream {
+    pub(crate) source: Source,
+    pub(crate) per_second: f64,
+    /// Whether it flows only during [`Plan::event_s`].
+    pub(crate) event_only: bool,
+}
+
+impl Stream {
+    pub(crate) fn constant(source: Source, per_second: f64) -> Self {
+        Self { source, per_second, event_only: false }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    /// The cities' everyday requests, as the [`Shape`] has them.
+    Cities,
+    /// Rides on the global promo.
+    HotRides,
+    /// Reads of the global promo.
+    HotReads,
+    /// New versions of the tariff, at even intervals.
+    Tariffs,
+    /// Transfers between any two savings accounts, at any worker.
+    UniformTransfers,
+    /// Like those during the event. Outside it, each worker keeps to its own accounts.
+    FloodTransfers,
+}
+
+/// How the cities' requests differ from steady ones.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Shape {
+    pub(crate) scattered: bool,
+    pub(crate) read_only_share: f64,
+    pub(crate) reads_tariff: bool,
+    pub(crate) global_promo_share: f64,
+    pub(crate) storm: Option<Storm>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Storm {
+    /// Idle cities become the busiest.
+    Waking,
+    /// Every city's entry worker changes.
+    Rerouting,
+}
+
+/// Requests whose waits are reported apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Class {
+    Rides,
+    HotRides,
+    Reads,
+    Transfers,
+    Tariffs,
+}
+
+impl Class {
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Rides, Self::HotRides, Self::Reads, Self::Transfers, Self::Tariffs];
+    pub(crate) const SETTLES: [Self; 2] = [Self::Rides, Self::HotRides];
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Arrival {
+    /// From the start of the warm-up.
+    pub(crate) due: Duration,
+    pub(crate) entry: usize,
+    /// Where its copy goes, if it is sent twice.
+    pub(crate) copy_entry: Option<usize>,
+    pub(crate) class: Class,
+    pub(crate) request: Request,
+}

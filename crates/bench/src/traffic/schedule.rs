@@ -1,0 +1,79 @@
+//! One sender's arrivals, in the order that they are due.
+//!
+//! Each sender draws every stream at its full rate, and keeps the requests that
+//! enter at its own workers. What it keeps is Poisson too, so senders need no
+//! word with each other, and each fills a few connections rather than all.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Exp1;
+
+use super::{Arrival, Source, Stream, Traffic};
+
+/// One of `count` senders, which has every `count`th worker from `index`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Share {
+    pub(crate) index: usize,
+    pub(crate) count: usize,
+}
+
+pub(crate) struct Schedule {
+    traffic: Arc<Traffic>,
+    share: Share,
+    random: SmallRng,
+    flows: Vec<Flow>,
+}
+
+struct Flow {
+    stream: Stream,
+    due_s: f64,
+    end_s: f64,
+}
+
+impl Flow {
+    fn advance(&mut self, random: &mut SmallRng) {
+        let gap = if self.stream.source == Source::Tariffs { 1.0 } else { random.sample(Exp1) };
+        self.due_s += gap / self.stream.per_second;
+    }
+}
+
+impl Schedule {
+    /// Senders must have different seeds.
+    pub(crate) fn new(traffic: Arc<Traffic>, share: Share, seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let plan = &traffic.plan;
+        let start = |&stream: &Stream| {
+            let (whole, event) = (0..plan.measured().end, plan.window(plan.event_s.clone()));
+            let span = if stream.event_only { event } else { whole };
+            let mut flow = Flow { stream, due_s: span.start as f64, end_s: span.end as f64 };
+            flow.advance(&mut random);
+            flow
+        };
+        let flows = plan.streams.iter().map(start).collect();
+        Self { traffic, share, random, flows }
+    }
+}
+
+impl Iterator for Schedule {
+    type Item = Arrival;
+
+    fn next(&mut self) -> Option<Arrival> {
+        let Self { traffic, share, random, flows } = self;
+        loop {
+            let flowing = flows.iter_mut().filter(|flow| flow.due_s < flow.end_s);
+            let flow = flowing.min_by(|a, b| a.due_s.total_cmp(&b.due_s))?;
+            let (source, due_s) = (flow.stream.source, flow.due_s);
+            flow.advance(random);
+            let origin = traffic.origin(source, due_s, random);
+            if origin.entry % share.count == share.index {
+                let (class, request) = traffic.request(source, origin, random);
+                let copy_entry = traffic.copy_entry(origin.entry, random);
+                let due = Duration::from_secs_f64(due_s);
+                return Some(Arrival { due, entry: origin.entry, copy_entry, class, request });
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Set-up, run and check: one population on one testbed.
+//!
+//! Any number of stretches may be run between the set-up and the check, which
+//! covers them all, warm-ups included.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+
+use crate::args::LoadArgs;
+use crate::check::{Audit, Books, Page, Referee};
+use crate::job::{Names, Population};
+use crate::load::{Load, Timeline};
+use crate::testbed::{Clients, Reading, Testbed};
+use crate::traffic::{Plan, Traffic};
+
+pub(crate) struct Workload<'a> {
+    pub(crate) testbed: &'a Testbed,
+    pub(crate) names: Names,
+    pub(crate) population: Population,
+    pub(crate) ledger: Vec<Page>,
+    args: &'a LoadArgs,
+    seed: u64,
+    referee: Arc<Referee>,
+}
+
+/// A plan, and what came of it.
+pub(crate) struct Stretch {
+    pub(crate) plan: Plan,
+    pub(crate) timeline: Timeline,
+    /// The nodes' metrics at each whole second from the start of the warm-up.
+    pub(crate) readings: Vec<Reading>,
+}
+
+impl Stretch {
+    /// How the nodes' metrics changed over `seconds` from the start of the warm-up.
+    pub(crate) fn change(&self, seconds: Range<usize>) -> Reading {
+        self.readings[seconds.end] - self.readings[seconds.start]
+    }
+}
+
+impl<'a> Workload<'a> {
+    pub(crate) async fn set_up(
+        testbed: &'a Testbed,
+        population: Population,
+        args: &'a LoadArgs,
+        seed: u64,
+    ) -> Result<Self> {
+        let (names, count, started) = (Names::fresh(), population.account_count(), Instant::now());
+        testbed.deploy().await?;
+        testbed.open_accounts(names, &population, &progress("opening accounts", count)).await?;
+        eprintln!("opened {} accounts in {:.1?}", HumanCount(count), started.elapsed());
+        let referee = Arc::new(Referee::new(population.clone()));
+        Ok(Self { testbed, names, population, ledger: Vec::new(), args, seed, referee })
+    }
+
+    /// Makes connections, on whichever thread it is called.
+    pub(crate) fn connector(&self) -> impl Fn() -> Result<Clients> + Clone + Send + use<> {
+        let (urls, names, http) = (self.testbed.worker_urls(), self.names, self.args.http);
+        move || Clients::new(&urls, names, http)
+    }
+
+    pub(crate) async fn run(&mut self, plan: Plan) -> Result<Stretch> {
+        Ok(self.run_beside(plan, async |_| Ok(())).await?.0)
+    }
+
+    /// Runs `plan`, and at the same time `action`, which is told when the warm-up starts.
+    pub(crate) async fn run_beside<T>(
+        &mut self,
+        plan: Plan,
+        action: impl AsyncFnOnce(Instant) -> Result<T>,
+    ) -> Result<(Stretch, T)> {
+        let traffic = Traffic::new(plan.clone(), self.population.clone(), self.testbed.workers());
+        let (connect, sender_count) = (self.connector(), self.args.sender_count());
+        let load = Load::new(traffic, self.referee.clone());
+        let (timeline, readings, acted) = tokio::try_join!(
+            load.drive(sender_count, self.seed, &mut self.ledger, connect),
+            watch(self.testbed, &load),
+            action(load.start),
+        )?;
+        Ok((Stretch { plan, timeline, readings }, acted))
+    }
+
+    pub(crate) async fn check(self) -> Result<Books> {
+        let mut audit = Audit::new(&self.population, &self.ledger);
+        let expected = self.population.account_count()
+            + self.ledger.iter().map(Page::receipt_count).sum::<u64>();
+        let progress = progress("checking the books", expected);
+        self.testbed.read_books(self.names, &mut audit, &progress).await?;
+        Ok(audit.finish())
+    }
+}
+
+/// Reads the nodes' metrics each second, and shows how the load is going.
+async fn watch(testbed: &Testbed, load: &Load) -> Result<Vec<Reading>> {
+    let measured = load.traffic.plan.measured();
+    let progress = progress("warming up", measured.end as u64);
+    let mut meter = testbed.meter()?;
+    let (mut readings, mut committed_before) = (Vec::new(), 0);
+    for second in 0..=measured.end {
+        sleep_until_second(load.start, second).await;
+        let committed = load.committed.load(Relaxed);
+        let phase = if second < measured.start { "warming up" } else { "measuring" };
+        progress
+            .set_message(format!("{phase}: {} a second", HumanCount(committed - committed_before)));
+        progress.set_position(second as u64);
+        committed_before = committed;
+        readings.push(meter.read().await);
+    }
+    Ok(readings)
+}
+
+pub(crate) async fn sleep_until_second(start: Instant, second: usize) {
+    tokio::time::sleep_until((start + Duration::from_secs(second as u64)).into()).await;
+}
+
+/// A bar that shows only on a terminal, and is cleared when dropped.
+pub(crate) fn progress(message: &'static str, length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{bar:30} {human_pos}/{human_len}  {msg}");
+    ProgressBar::new(length).with_style(style.expect("the template is sound")).with_message(message)
+}
