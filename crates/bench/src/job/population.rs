@@ -17,7 +17,8 @@ const CITY_RIDERS_MIN: u32 = 10;
 const AMPLE_CENTS: i64 = 100_000_000_000;
 /// A ride or two.
 const SCANT_CENTS: i64 = 2_500;
-const SCANT_WALLET_ONE_IN: u32 = 500;
+/// A prime, so that they fall on frequent riders too, whatever the size of a city.
+const SCANT_WALLET_ONE_IN: u32 = 491;
 const SCANT_PROMO_ONE_IN: u32 = 50;
 
 /// What an account is for.
