@@ -34,6 +34,8 @@ enum Command {
     Import(import::Args),
     /// Print every key as JSON lines.
     Export(export::Args),
+    /// Measure a ride-settling job on a real cluster, and check its books.
+    Bench(Box<leaseflow_bench::Args>),
     /// Check the promises on a real cluster, under faults.
     Verify(leaseflow_verify::Args),
 }
@@ -57,6 +59,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Get(args) => get::run(args).await?,
             Command::Import(args) => import::run(args).await?,
             Command::Export(args) => export::run(args).await?,
+            Command::Bench(args) => leaseflow_bench::run(*args).await?,
             Command::Verify(args) => leaseflow_verify::run(args).await?,
         }
         Ok(ExitCode::SUCCESS)
