@@ -66,6 +66,14 @@ pub(crate) struct Ask {
     pub terms: Terms,
 }
 
+impl Ask {
+    /// The lowest goes first. A forward that is repeated leaves copies of one
+    /// request at two workers, and without a tie-break each would give way for ever.
+    pub(crate) fn rank(&self) -> (Priority, Tenure) {
+        (self.terms.priority, self.from)
+    }
+}
+
 /// How badly a key is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Terms {

@@ -44,8 +44,7 @@ impl Life {
             after_turn = asks.remove(place).after_turn;
         }
         if ask.from != self.tenure {
-            let place =
-                asks.partition_point(|queued| queued.ask.terms.priority <= ask.terms.priority);
+            let place = asks.partition_point(|queued| queued.ask.rank() <= ask.rank());
             asks.insert(place, QueuedAsk { ask, after_turn });
         }
     }
@@ -89,7 +88,7 @@ impl Life {
         let mut pinned_until_ms = 0;
         for user in activity.users.iter().filter(|user| user.exclusive || !is_share) {
             let job = &self.jobs[user.job];
-            let is_older = job.priority() < queued.ask.terms.priority;
+            let is_older = (job.priority(), self.tenure) < queued.ask.rank();
             match job.phase {
                 Phase::Ready { turn } if is_older || turn <= queued.after_turn => return true,
                 Phase::Gathering { pins_until_ms, .. } if is_older => {

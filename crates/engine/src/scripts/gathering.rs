@@ -18,6 +18,19 @@ fn the_older_of_two_crossed_workflows_goes_first() {
 }
 
 #[test]
+fn of_two_crossed_copies_of_one_request_only_one_gives_way() {
+    let mut world = World::new();
+    world.place(A, "x");
+    world.place(B, "y");
+    world.ties_priorities = true;
+    world.hold(A, Kind::Grant);
+    world.hold(B, Kind::Grant);
+    world.submit(A, "add", &["x", "y"], None);
+    world.start(B, "add", &["x", "y"]);
+    assert_eq!(world.count(Counter::Handoffs), 1);
+}
+
+#[test]
 fn a_workflow_that_waits_for_a_paused_worker_lets_its_other_keys_go() {
     let mut world = World::new();
     world.place(A, "free");

@@ -45,6 +45,8 @@ enum Body {
 pub(super) struct World {
     /// Makes claims arrive without their leads, which are only a shortcut.
     pub drops_leads: bool,
+    /// Gives all requests one priority, as copies of one forwarded request have.
+    pub ties_priorities: bool,
     store: MemoryStore,
     engines: Vec<Engine>,
     paused: Vec<usize>,
@@ -71,6 +73,7 @@ impl World {
         };
         let mut world = Self {
             drops_leads: false,
+            ties_priorities: false,
             engines: (0..3).map(engine).collect(),
             store: MemoryStore::new(layout),
             paused: Vec::new(),
@@ -103,8 +106,8 @@ impl World {
         let arguments = serde_json::to_vec(keys).unwrap().into();
         let operation =
             Operation::Run { workflow: workflow.into(), arguments, id: id.map(Into::into) };
-        let submission =
-            Submission::new(operation, 10_000, self.now_ms, self.tickets, &mut Workflows);
+        let seed = if self.ties_priorities { 0 } else { self.tickets };
+        let submission = Submission::new(operation, 10_000, self.now_ms, seed, &mut Workflows);
         self.engines[worker].handle_request(self.now_ms, Ticket(self.tickets), submission.unwrap());
         Ticket(self.tickets)
     }
