@@ -1,0 +1,56 @@
+//! The tests that every [`Store`] must pass.
+//!
+//! Each is an async function that takes a new, empty store, and panics if that
+//! breaks the contract. [`tests!`] makes a test of every one. They inject no
+//! faults, since those differ from store to store.
+
+pub mod journals;
+pub mod meta;
+pub mod records;
+
+use leaseflow_protocol::store::{Reply, Request, Store};
+
+const ATTEMPTS_MAX: usize = 60;
+
+/// Defines a `#[tokio::test]` for each part of the contract. Takes an async
+/// function that returns a new store, and whatever must live as long as it does.
+#[macro_export]
+macro_rules! tests {
+    ($open:path) => {
+        $crate::tests!($open =>
+            journals::only_the_next_entry_is_taken,
+            journals::pipelined_appends_all_land,
+            journals::a_seal_fences_appends_that_race_it,
+            journals::a_journal_can_be_sealed_before_it_is_begun,
+            journals::reads_are_paged_and_skip_what_is_trimmed,
+            meta::a_tenure_begins_once_and_ends_for_ever,
+            meta::a_tenure_that_stops_renewing_expires,
+            meta::a_deployment_happens_once,
+            records::one_of_many_claimants_wins,
+            records::a_key_is_free_once_its_holder_is_retired,
+            records::only_a_newer_fact_is_written_back,
+            records::a_late_fact_does_not_bring_a_removed_record_back,
+            records::a_scan_gives_each_value_of_its_space_once,
+        );
+    };
+    ($open:path => $($module:ident::$test:ident,)*) => {$(
+        #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+        async fn $test() {
+            let (store, _guard) = $open().await;
+            $crate::$module::$test(&store).await;
+        }
+    )*};
+}
+
+/// Repeats `request` until it is answered, as a worker would.
+pub async fn insist(store: &dyn Store, request: Request) -> Reply {
+    let mut attempts = 1;
+    loop {
+        match store.call(request.clone()).await {
+            Ok(reply) => return reply,
+            Err(error) => assert!(attempts < ATTEMPTS_MAX, "{error}"),
+        }
+        attempts += 1;
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+}

@@ -1,0 +1,82 @@
+//! Tenures and deployments.
+
+use std::time::Duration;
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::roster::{DeploymentId, Profile, Renewal, Verdict, View};
+use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
+
+use crate::insist;
+
+const LONG_LEASE_MS: u32 = 600_000;
+
+async fn ask(store: &dyn Store, request: MetaRequest) -> Reply {
+    insist(store, Request::Meta(request)).await
+}
+
+async fn begin(store: &dyn Store, address: &str, nonce: u64, lease_timeout_ms: u32) -> Tenure {
+    let (name, url, peer_address) = (address.into(), address.into(), address.into());
+    let profile = Profile { name, url, peer_address, lease_timeout_ms };
+    match ask(store, MetaRequest::Begin { profile, nonce }).await {
+        Reply::Begun(tenure, view) if view.member(tenure).is_some() => tenure,
+        other => panic!("beginning got {other:?}"),
+    }
+}
+
+async fn view(store: &dyn Store) -> View {
+    match ask(store, MetaRequest::View).await {
+        Reply::View(view) => view,
+        other => panic!("a view got {other:?}"),
+    }
+}
+
+async fn verdict(store: &dyn Store, tenure: Tenure) -> Option<Verdict> {
+    view(store).await.member(tenure).expect("it is not retired").verdict
+}
+
+async fn renew(store: &dyn Store, tenure: Tenure) {
+    let (serving, silent, gone) = (DeploymentId(0), Vec::new(), Vec::new());
+    ask(store, MetaRequest::Renew(Renewal { tenure, revision: 0, serving, silent, gone })).await;
+}
+
+/// A repeat gets the same tenure, a successor replaces it, and nothing revives it.
+pub async fn a_tenure_begins_once_and_ends_for_ever(store: &dyn Store) {
+    let first = begin(store, "here", 1, LONG_LEASE_MS).await;
+    assert_eq!(begin(store, "here", 1, LONG_LEASE_MS).await, first);
+    let second = begin(store, "here", 2, LONG_LEASE_MS).await;
+    assert!(second > first);
+    renew(store, first).await;
+    assert_eq!(verdict(store, first).await, Some(Verdict::Replaced));
+    ask(store, MetaRequest::Retire(first)).await;
+    renew(store, first).await;
+    assert!(view(store).await.is_retired(first));
+    ask(store, MetaRequest::Resign(second)).await;
+    assert_eq!(verdict(store, second).await, Some(Verdict::Resigned));
+}
+
+/// The store's own clock drives this, while somebody else renews.
+pub async fn a_tenure_that_stops_renewing_expires(store: &dyn Store) {
+    let silent = begin(store, "silent", 1, 300).await;
+    let steady = begin(store, "steady", 2, LONG_LEASE_MS).await;
+    for _ in 0..1000 {
+        renew(store, steady).await;
+        if verdict(store, silent).await.is_some() {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(30)).await;
+    }
+    assert_eq!(verdict(store, silent).await, Some(Verdict::Expired));
+    assert_eq!(verdict(store, steady).await, None);
+}
+
+/// A late repeat does not put old code back.
+pub async fn a_deployment_happens_once(store: &dyn Store) {
+    let deploy = |code: &str, nonce| ask(store, MetaRequest::Deploy { code: code.into(), nonce });
+    assert_eq!(deploy("old", 7).await, Reply::Deployed(DeploymentId(1)));
+    assert_eq!(deploy("new", 8).await, Reply::Deployed(DeploymentId(2)));
+    assert_eq!(deploy("old", 7).await, Reply::Deployed(DeploymentId(1)));
+    assert_eq!(view(store).await.deployment, DeploymentId(2));
+    let code = |id| ask(store, MetaRequest::Code(DeploymentId(id)));
+    assert_eq!(code(2).await, Reply::Code(Some("new".into())));
+    assert_eq!(code(3).await, Reply::Code(None));
+}

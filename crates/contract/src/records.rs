@@ -1,0 +1,129 @@
+//! Claiming, writing back, retiring and scanning.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use leaseflow_protocol::store::{RecordRequest, Reply, Request, Store};
+use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Value, Version};
+
+use crate::insist;
+
+async fn ask_about(store: &dyn Store, key: &Key, request: RecordRequest) -> Reply {
+    insist(store, Request::Records(store.layout().shard_of(key), request)).await
+}
+
+fn only_record(reply: Reply) -> Record {
+    match reply {
+        Reply::Records(mut records) if records.len() == 1 => records.remove(0),
+        other => panic!("asking for one record got {other:?}"),
+    }
+}
+
+async fn claim(store: &dyn Store, tenure: u32, key: &Key, known: Vec<Fact>) -> Record {
+    let claim = RecordRequest::Claim { tenure: Tenure(tenure), keys: vec![key.clone()], known };
+    only_record(ask_about(store, key, claim).await)
+}
+
+async fn read(store: &dyn Store, key: &Key) -> Record {
+    only_record(ask_about(store, key, RecordRequest::Read(vec![key.clone()])).await)
+}
+
+async fn write_back(store: &dyn Store, key: &Key, record: &Record) {
+    let facts = vec![Fact { key: key.clone(), record: record.clone() }];
+    assert_eq!(ask_about(store, key, RecordRequest::WriteBack(facts)).await, Reply::Done);
+}
+
+fn changed(record: &Record, value: Option<Value>) -> Record {
+    Record { value, version: Version(record.version.0 + 1), ..record.clone() }
+}
+
+/// Claims `key` for tenure 1, and gives it `value`.
+pub async fn put(store: &dyn Store, key: &Key, value: Value) -> Record {
+    let record = changed(&claim(store, 1, key, Vec::new()).await, Some(value));
+    write_back(store, key, &record).await;
+    record
+}
+
+/// Every value in `space`, from all the shards.
+pub async fn scan_all(store: &dyn Store, space: Space) -> BTreeMap<Key, Value> {
+    let mut all = BTreeMap::new();
+    for shard in store.layout().shards() {
+        let mut cursor = None;
+        loop {
+            let reply =
+                insist(store, Request::Records(shard, RecordRequest::Scan { space, cursor }));
+            let Reply::Page { facts, cursor: next } = reply.await else { panic!("not a page") };
+            for Fact { key, record } in facts {
+                let value = record.value.expect("a scan gives only records with values");
+                assert!(all.insert(key, value).is_none(), "a scan gave a key twice");
+            }
+            let Some(next) = next else { break };
+            cursor = Some(next);
+        }
+    }
+    all
+}
+
+/// And all of them are told who did.
+pub async fn one_of_many_claimants_wins(store: &dyn Store) {
+    let key = Key::user("contested");
+    let told = join_all((1..=20).map(|tenure| claim(store, tenure, &key, Vec::new()))).await;
+    assert!(told[0].holder.is_some());
+    assert!(told.iter().all(|record| *record == told[0]), "{told:?}");
+}
+
+/// It keeps its value and gets a higher token, and the retired tenure takes nothing more.
+pub async fn a_key_is_free_once_its_holder_is_retired(store: &dyn Store) {
+    let key = Key::user("orphan");
+    let held = put(store, &key, "1".into()).await;
+    assert_eq!(claim(store, 2, &key, Vec::new()).await, held);
+    ask_about(store, &key, RecordRequest::Retire(Tenure(1))).await;
+    assert_eq!(read(store, &key).await.holder, None);
+    assert_eq!(claim(store, 1, &key, Vec::new()).await.holder, None);
+    let taken = claim(store, 2, &key, Vec::new()).await;
+    assert_eq!((taken.holder, &taken.value), (Some(Tenure(2)), &held.value));
+    assert!(taken.token > held.token);
+}
+
+/// Whether it comes as a write-back or with a claim.
+pub async fn only_a_newer_fact_is_written_back(store: &dyn Store) {
+    let key = Key::user("busy");
+    let old = put(store, &key, "1".into()).await;
+    let new = changed(&old, Some("2".into()));
+    write_back(store, &key, &new).await;
+    write_back(store, &key, &old).await;
+    assert_eq!(read(store, &key).await, new);
+
+    let mut released = changed(&new, Some("3".into()));
+    released.pass_to(None);
+    let taken = claim(store, 2, &key, vec![Fact { key: key.clone(), record: released }]).await;
+    assert_eq!((taken.holder, taken.value), (Some(Tenure(2)), Some("3".into())));
+}
+
+/// Neither while it is gone, nor once the key has been claimed again.
+pub async fn a_late_fact_does_not_bring_a_removed_record_back(store: &dyn Store) {
+    let key = Key::user("deleted");
+    let late = put(store, &key, "1".into()).await;
+    let mut vacant = changed(&late, None);
+    vacant.pass_to(None);
+    write_back(store, &key, &vacant).await;
+    write_back(store, &key, &late).await;
+    assert!(read(store, &key).await.is_vacant());
+
+    let reborn = claim(store, 2, &key, Vec::new()).await;
+    assert!(reborn.token > vacant.token);
+    write_back(store, &key, &late).await;
+    assert_eq!(read(store, &key).await, reborn);
+}
+
+/// Over several pages, and leaving out keys that are only claimed.
+pub async fn a_scan_gives_each_value_of_its_space_once(store: &dyn Store) {
+    let count = 60 * store.layout().shards().len();
+    let entry = |n: usize| (Key::user(&format!("é/{n}")), Value::from(vec![n as u8; 40 << 10]));
+    let expected: BTreeMap<_, _> = (0..count).map(entry).collect();
+    join_all(expected.iter().map(|(key, value)| put(store, key, value.clone()))).await;
+    put(store, &Key::id("é/0"), "outcome".into()).await;
+    claim(store, 1, &Key::user("unwritten"), Vec::new()).await;
+    assert!(scan_all(store, Space::User).await == expected);
+    assert_eq!(scan_all(store, Space::Id).await, [(Key::id("é/0"), "outcome".into())].into());
+}
