@@ -1,0 +1,225 @@
+//! A client's calls to one group, in order, through every change of leader.
+//!
+//! Calls are sent without waiting for replies. When the leader is lost, those
+//! still unanswered are sent again to the next, which the contract allows. A
+//! leader that only goes quiet is not dropped, since it may just be busy: the
+//! lane asks the other replicas, and moves when one of them has a later term.
+
+use std::collections::VecDeque;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture, select_all};
+use leaseflow_protocol::Value;
+use leaseflow_protocol::store::{PendingReply, Request, Unavailable};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, Interval, MissedTickBehavior, sleep};
+
+use crate::consensus::{Leadership, decode, encode, request_bytes};
+use crate::machine::Answer;
+use crate::net::{Connection, Directory, MESSAGE_BYTES_MAX, Purpose, Service, Writer, within};
+use crate::shape::{Group, NodeIndex};
+
+/// Outlasts an election, so that most calls never notice one.
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a leader may owe a reply before the lane looks for a later one.
+const QUIET_MAX: Duration = Duration::from_millis(100);
+const REDIAL_DELAY: Duration = Duration::from_millis(25);
+const TICK: Duration = Duration::from_millis(25);
+/// Bounds every queue in a lane. A call beyond it fails at once.
+const QUEUED_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
+const FLUSH_BYTES: usize = 256 << 10;
+
+pub(super) struct Lane {
+    group: Group,
+    calls: mpsc::UnboundedSender<Call>,
+    room: Arc<Semaphore>,
+}
+
+/// An encoded request, which takes up room until it is neither awaited nor unsent.
+struct Queued {
+    bytes: Value,
+    _room: OwnedSemaphorePermit,
+}
+
+struct Call {
+    request: Arc<Queued>,
+    deadline: Instant,
+    /// Dropped if no answer comes in time.
+    answer: oneshot::Sender<Value>,
+}
+
+impl Lane {
+    pub(super) fn new(directory: &Directory, group: Group) -> Self {
+        let (calls, incoming) = mpsc::unbounded_channel();
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let directory = directory.clone();
+        tokio::spawn(Driver { directory, group, incoming, waiting: VecDeque::new(), ticks }.run());
+        Self { group, calls, room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)) }
+    }
+
+    pub(super) fn call(&self, request: &Request) -> Result<PendingReply, Unavailable> {
+        let (group, request) = (self.group, Value::from(encode(request)));
+        if request.len() > MESSAGE_BYTES_MAX {
+            return Err(Unavailable(format!("a request is over {MESSAGE_BYTES_MAX} bytes")));
+        }
+        let room = self.room.clone().try_acquire_many_owned(request_bytes(&request) as u32);
+        let room = room.map_err(|_| Unavailable(format!("too much is queued for {group}")))?;
+        let (answer, answered) = oneshot::channel();
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        let request = Arc::new(Queued { bytes: request, _room: room });
+        self.calls.send(Call { request, deadline, answer }).ok();
+        Ok(Box::pin(async move {
+            let silent = |_| Unavailable(format!("no leader of {group} answered in time"));
+            let answer = decode::<Answer>(&answered.await.map_err(silent)?);
+            answer.map_err(|error| error.to_string()).flatten().map_err(Unavailable)
+        }))
+    }
+}
+
+struct Leader {
+    leadership: Leadership,
+    connection: Connection,
+}
+
+struct Driver {
+    directory: Directory,
+    group: Group,
+    incoming: mpsc::UnboundedReceiver<Call>,
+    /// Unanswered, the oldest first.
+    waiting: VecDeque<Call>,
+    ticks: Interval,
+}
+
+impl Driver {
+    async fn run(mut self) {
+        while let Some(call) = self.incoming.recv().await {
+            self.waiting.push_back(call);
+            while let Some(mut leader) = self.find_leader().await {
+                while let Some(later) = self.converse(leader).await {
+                    leader = later;
+                }
+                // A leader that is handing over still says that it leads.
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+    }
+
+    /// Gives up once no call is waiting.
+    async fn find_leader(&mut self) -> Option<Leader> {
+        let mut seeking = self.seek(None);
+        while !self.waiting.is_empty() {
+            tokio::select! {
+                biased;
+                _ = self.ticks.tick() => drop(self.expire()),
+                leader = &mut seeking => return Some(leader),
+                Some(call) = self.incoming.recv() => self.waiting.push_back(call),
+            }
+        }
+        None
+    }
+
+    /// Talks to `leader` until it is lost, or until a later one is found.
+    async fn converse(&mut self, leader: Leader) -> Option<Leader> {
+        let Connection { mut reader, writer } = leader.connection;
+        let (outbox, unsent) = mpsc::unbounded_channel();
+        let send = |call: &Call| outbox.send(call.request.clone()).unwrap_or(());
+        let mut sending = pin!(transmit(writer, unsent));
+        self.waiting.iter().for_each(send);
+
+        let mut rival: Option<BoxFuture<'static, Leader>> = None;
+        let mut heard_at = Instant::now();
+        // Calls that were sent and have expired. Their answers come first.
+        let mut abandoned = 0;
+        loop {
+            let owed = abandoned + self.waiting.len();
+            tokio::select! {
+                biased;
+                answer = reader.next() => {
+                    let answer = answer.ok()?;
+                    (heard_at, rival) = (Instant::now(), None);
+                    if abandoned > 0 {
+                        abandoned -= 1;
+                    } else {
+                        self.waiting.pop_front()?.answer.send(answer).ok();
+                    }
+                }
+                _ = self.ticks.tick(), if owed > 0 => {
+                    abandoned += self.expire();
+                    if heard_at.elapsed() >= CALL_TIMEOUT {
+                        return None;
+                    }
+                    if heard_at.elapsed() >= QUIET_MAX && rival.is_none() {
+                        rival = Some(self.seek(Some(leader.leadership)));
+                    }
+                }
+                Some(later) = OptionFuture::from(rival.as_mut()) => return Some(later),
+                call = self.incoming.recv(), if owed == 0 || !self.incoming.is_closed() => {
+                    let call = call?;
+                    if owed == 0 {
+                        heard_at = Instant::now();
+                    }
+                    send(&call);
+                    self.waiting.push_back(call);
+                }
+                _ = &mut sending => return None,
+            }
+        }
+    }
+
+    /// Fails the calls that are out of time, and says how many.
+    fn expire(&mut self) -> usize {
+        let now = Instant::now();
+        let expired = self.waiting.iter().take_while(|call| call.deadline <= now).count();
+        self.waiting.drain(..expired);
+        expired
+    }
+
+    /// Waits for any replica to say that it leads, later than `after`.
+    fn seek(&self, after: Option<Leadership>) -> BoxFuture<'static, Leader> {
+        let (directory, group) = (self.directory.clone(), self.group);
+        let courting = directory.shape.replicas_of(group).into_iter().map(|node| {
+            let directory = directory.clone();
+            Box::pin(async move {
+                loop {
+                    match within(CALL_TIMEOUT, await_election(&directory, group, node)).await {
+                        Ok(leader) if Some(leader.leadership) > after => return leader,
+                        Ok(_) => sleep(QUIET_MAX).await,
+                        Err(_) => sleep(REDIAL_DELAY).await,
+                    }
+                }
+            })
+        });
+        select_all(courting).map(|(leader, ..)| leader).boxed()
+    }
+}
+
+async fn await_election(
+    directory: &Directory,
+    group: Group,
+    node: NodeIndex,
+) -> io::Result<Leader> {
+    let mut connection = directory.dial(node, Purpose::Replica(group, Service::Requests)).await?;
+    Ok(Leader { leadership: connection.receive().await?, connection })
+}
+
+/// Apart from reading, so that neither waits for the other.
+async fn transmit(
+    mut writer: Writer,
+    mut unsent: mpsc::UnboundedReceiver<Arc<Queued>>,
+) -> Result<(), leaseflow_wire::Error> {
+    while let Some(request) = unsent.recv().await {
+        writer.push(&request.bytes);
+        while writer.queued_bytes() < FLUSH_BYTES
+            && let Ok(request) = unsent.try_recv()
+        {
+            writer.push(&request.bytes);
+        }
+        writer.flush().await?;
+    }
+    Ok(())
+}

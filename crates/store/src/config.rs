@@ -1,0 +1,141 @@
+//! What a node needs to be told, and why it may refuse to start.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use crate::FORMAT;
+use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
+
+const SHARED_MEMORY: &str = "/dev/shm";
+
+/// How to run one store node.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// For people, such as `store-0`.
+    pub name: String,
+    /// Its data folder.
+    pub directory: PathBuf,
+    /// The cluster that it belongs to.
+    pub cluster: ClusterId,
+    /// How the store is divided.
+    pub shape: Shape,
+    /// Its own place in `peers`.
+    pub index: NodeIndex,
+    /// Every store node's peer address, as this node should dial it.
+    pub peers: Vec<String>,
+    /// Where it listens for other store nodes and for workers.
+    pub peer_listen: SocketAddr,
+    /// Where it serves `/healthz`, `/readyz`, `/metrics` and `/v1/status`.
+    pub http_listen: SocketAddr,
+    /// Threads for Raft and the network. The log and the tables have their own.
+    pub threads: usize,
+    /// Memory for caching records.
+    pub cache_mib: usize,
+    /// How much of its log each group keeps. A replica that has missed more is
+    /// sent a whole snapshot.
+    pub log_retained_bytes: u64,
+    /// Where to keep the marker that proves the disk current after a restart. It
+    /// must be memory-backed, so that it is never restored along with an old disk.
+    /// With no marker, a starting node waits to hear from its peers.
+    pub marker_directory: Option<PathBuf>,
+}
+
+impl NodeConfig {
+    /// Node `index` of `peers`, with the usual shape and sizes.
+    pub fn new(
+        cluster: ClusterId,
+        index: NodeIndex,
+        directory: PathBuf,
+        peers: Vec<String>,
+        peer_listen: SocketAddr,
+        http_listen: SocketAddr,
+    ) -> Self {
+        Self {
+            name: format!("store-{index}"),
+            directory,
+            cluster,
+            shape: Shape::for_nodes(u16::try_from(peers.len()).unwrap_or(u16::MAX)),
+            index,
+            peers,
+            peer_listen,
+            http_listen,
+            threads: 2,
+            cache_mib: 256,
+            log_retained_bytes: 64 << 20,
+            marker_directory: Path::new(SHARED_MEMORY).is_dir().then(|| SHARED_MEMORY.into()),
+        }
+    }
+
+    /// The node's marker. Remove it when the cluster is deleted for good.
+    pub fn marker_path(&self) -> Option<PathBuf> {
+        let name = format!("leaseflow-{}-{}", self.cluster, self.index);
+        Some(self.marker_directory.as_ref()?.join(name))
+    }
+
+    pub(crate) fn identity(&self) -> Identity {
+        Identity { cluster: self.cluster, shape: self.shape, index: self.index }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        self.shape.check().map_err(Error::Config)?;
+        let nodes = self.shape.nodes;
+        if self.peers.len() != usize::from(nodes) {
+            Err(Error::Config(format!("give the addresses of all {nodes} store nodes, in order")))
+        } else if self.index >= nodes {
+            Err(Error::Config(format!("a node's index must be below {nodes}")))
+        } else if self.threads == 0 {
+            Err(Error::Config("a store node needs at least one thread".into()))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Why a store node cannot be created or started.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The settings make no sense.
+    #[error("{0}")]
+    Config(String),
+    /// Something else listens there.
+    #[error("{0} is in use; choose another port, or stop the process that has it")]
+    PortInUse(SocketAddr),
+    /// The data folder or the marker is held by another process.
+    #[error("{} is locked by a store node that is running; stop that one first", .0.display())]
+    Locked(PathBuf),
+    /// Creating a node would overwrite one.
+    #[error("{} already holds a store node; start it, or choose another folder", .0.display())]
+    AlreadyCreated(PathBuf),
+    /// The data folder was made for another node, cluster or shape.
+    #[error(
+        "{} belongs to {found}, but this is {expected}; check the folder and the flags",
+        directory.display()
+    )]
+    Foreign {
+        /// The data folder.
+        directory: PathBuf,
+        /// Whose it is.
+        found: String,
+        /// Who tried to use it.
+        expected: String,
+    },
+    /// The data folder was written by another version.
+    #[error(
+        "{path} is in format {1}, but this version reads format {FORMAT}; run the version that made it",
+        path = .0.display()
+    )]
+    Format(PathBuf, u32),
+    /// The operating system refused something.
+    #[error("cannot use {0}: {1}")]
+    Io(String, io::Error),
+    /// A store with one replica cannot serve, and has no peer to mend it.
+    #[error("{0}")]
+    Stuck(String),
+}
+
+impl Error {
+    pub(crate) fn at(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |error| Self::Io(path.display().to_string(), error)
+    }
+}

@@ -1,0 +1,124 @@
+//! The types and settings that openraft runs with.
+
+use std::{fmt, io};
+
+use leaseflow_protocol::Value;
+use openraft::raft::responder::Responder;
+use openraft::type_config::alias;
+use openraft::{EmptyNode, EntryPayload, SnapshotPolicy};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::machine::Machine;
+use crate::shape::NodeIndex;
+
+/// What an entry or a request is taken to cost beyond its own bytes.
+const OVERHEAD_BYTES: usize = 128;
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Proposal,
+        R = Vec<Value>,
+        NodeId = NodeIndex,
+        Node = EmptyNode,
+        Responder<T> = Receipt<T>,
+        AsyncRuntime = openraft::TokioRuntime,
+);
+
+pub(crate) type Raft = openraft::Raft<Types, Machine>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+/// A term and its leader. Totally ordered, and later is greater.
+pub(crate) type Leadership = alias::LeaderIdOf<Types>;
+
+/// Requests that arrived together, and share an entry of the log.
+///
+/// They stay encoded until they are applied, so that replicating them costs only a copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    /// The leader's clock, so that every replica applies them at the same time.
+    pub wall_ms: u64,
+    pub requests: Vec<Value>,
+}
+
+impl Proposal {
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.requests.iter().map(request_bytes).sum()
+    }
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} requests", self.requests.len())
+    }
+}
+
+pub(crate) fn request_bytes(request: &Value) -> usize {
+    OVERHEAD_BYTES + request.len()
+}
+
+pub(crate) fn entry_bytes(entry: &Entry) -> usize {
+    match &entry.payload {
+        EntryPayload::Normal(proposal) => OVERHEAD_BYTES + proposal.size_bytes(),
+        EntryPayload::Blank | EntryPayload::Membership(_) => OVERHEAD_BYTES,
+    }
+}
+
+/// Delivers a proposal's replies.
+pub(crate) struct Receipt<T> {
+    pub replies: oneshot::Sender<T>,
+    /// Held until Raft is done with the proposal, even if its client has gone, so
+    /// that a leader with no quorum does not fill its log with retries.
+    pub _room: OwnedSemaphorePermit,
+}
+
+impl<T: Send + 'static> Responder<Types, T> for Receipt<T> {
+    fn on_complete(self, result: T) {
+        self.replies.send(result).ok();
+    }
+}
+
+pub(crate) fn config() -> openraft::Config {
+    let config = openraft::Config {
+        // A follower waits out the longest timeout and then a random one, so a leader
+        // is replaced after 400 to 500 ms of silence: eight heartbeats or more.
+        heartbeat_interval: 50,
+        heartbeat_min_interval: Some(25),
+        election_timeout_min: 150,
+        election_timeout_max: 250,
+        enable_pre_vote: Some(true),
+        backoff: Some("10ms 20ms ...100ms".into()),
+        // Whether a replica may campaign is for the gate to say.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        // Safe only because of the gate.
+        allow_log_reversion: Some(true),
+        // openraft counts entries, and ours differ in size. See `replica::upkeep`.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        ..Default::default()
+    };
+    config.validate().expect("these settings are valid")
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our own types can be encoded")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}
+
+/// Does work that may wait for a disk without holding up heartbeats. A simulation
+/// has one thread and no such waits, so there it is done in place.
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    match Handle::current().runtime_flavor() {
+        RuntimeFlavor::CurrentThread => work(),
+        _ => tokio::task::spawn_blocking(work).await?,
+    }
+}

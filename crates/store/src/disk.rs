@@ -1,0 +1,120 @@
+//! All that a node keeps between one start and the next, as traits.
+//!
+//! `folder` implements them for real, and the simulation with faults. Any error
+//! from them stops the node, which then opens its disk afresh.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use openraft::{EntryPayload, LogIdOptionExt, Membership};
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::{Entry, Leadership, LogId, Vote};
+use crate::gate::Standing;
+use crate::shape::{Group, Identity};
+
+/// One node's disk: a log that all its groups share, and a table for each.
+pub(crate) trait Disk: Send + Sync + 'static {
+    fn header(&self, group: Group) -> io::Result<Header>;
+
+    /// The first entries of `indexes`: at least one, and about `bytes_max` at most.
+    fn entries(
+        &self,
+        group: Group,
+        indexes: Range<u64>,
+        bytes_max: usize,
+    ) -> io::Result<Vec<Entry>>;
+
+    /// Makes all of `writes` durable, or none. May block its thread.
+    fn commit<'a>(&'a self, writes: &'a [&LogWrite]) -> BoxFuture<'a, io::Result<()>>;
+
+    /// The table that was last adopted for `group`, or else an empty one, adopted.
+    fn open_table(&self, group: Group) -> io::Result<Arc<dyn Table>>;
+
+    /// An empty table, which is thrown away unless it is adopted.
+    fn stage_table(&self, group: Group) -> io::Result<Arc<dyn Table>>;
+
+    /// Has the whole disk set aside at the next start. Returns the error to stop with.
+    fn condemn(&self, reason: String) -> io::Error;
+}
+
+/// Where one group's log begins and ends, and its vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub vote: Option<Vote>,
+    /// The log's entries come after this one.
+    pub purged: Option<LogId>,
+    /// Equal to `purged` when there are none.
+    pub last: Option<LogId>,
+}
+
+impl Header {
+    pub(crate) fn standing(&self) -> Standing {
+        Standing { vote: self.vote, position: self.last }
+    }
+
+    /// Whether this log can go on from a table that has `applied` so much. A table may
+    /// be ahead of its log, since a majority without this replica can commit an entry.
+    pub(crate) fn continues(&self, applied: Option<LogId>) -> bool {
+        let ahead = applied.next_index() > self.last.next_index();
+        applied >= self.purged && ahead == (applied > self.last)
+    }
+}
+
+/// A change to one group's log. Entries outside the new header's range are gone.
+#[derive(Clone, Debug)]
+pub(crate) struct LogWrite {
+    pub group: Group,
+    pub entries: Vec<Entry>,
+    pub header: Header,
+}
+
+impl LogWrite {
+    /// What creating a node writes: each group's first entry, which names its replicas.
+    pub(crate) fn founding(node: Identity) -> Vec<Self> {
+        let log_id = LogId::new(Leadership { term: 0, node_id: 0 }, 0);
+        let found = |group| {
+            let replicas = node.shape.replicas_of(group);
+            let voters = vec![replicas.iter().copied().collect()];
+            let payload = EntryPayload::Membership(Membership::new_with_defaults(voters, replicas));
+            let header = Header { last: Some(log_id), ..Header::default() };
+            Self { group, entries: vec![Entry { log_id, payload }], header }
+        };
+        node.shape.groups_on(node.index).map(found).collect()
+    }
+}
+
+/// New values for some of a table's keys. `None` deletes.
+pub(crate) type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
+/// Keys and their values in order, as they were when the cursor was made.
+pub(crate) type Cursor = Box<dyn Iterator<Item = io::Result<(Vec<u8>, Vec<u8>)>> + Send>;
+
+/// An ordered map with no log of its own. A crash may undo the writes since the
+/// last flush, but only whole ones, and only the latest.
+pub(crate) trait Table: Send + Sync + 'static {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
+
+    fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor;
+
+    fn write(&self, changes: Changes) -> io::Result<()>;
+
+    fn flush(&self) -> io::Result<()>;
+
+    /// Durably makes this staged table its group's own, in place of the one before.
+    fn adopt(&self) -> io::Result<()>;
+}
+
+/// How far each group had got at its last acknowledgement.
+pub(crate) type Marks = BTreeMap<Group, Standing>;
+
+/// A note kept off the disk. It may vanish, but it is never out of date.
+pub(crate) trait Marker: Send + Sync + 'static {
+    /// Empty if the note has vanished.
+    fn read(&self) -> Marks;
+
+    fn write(&self, marks: &Marks) -> io::Result<()>;
+}

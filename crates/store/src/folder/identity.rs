@@ -1,0 +1,98 @@
+//! The file that says whose data a folder holds.
+//!
+//! It has a checksum, so that a damaged file is not mistaken for a stranger's.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::sync_directory;
+use crate::FORMAT;
+use crate::shape::Identity;
+
+const NAME: &str = "identity.json";
+
+/// The same in every format.
+#[derive(Serialize, Deserialize)]
+struct Envelope {
+    format: u32,
+    node: Box<RawValue>,
+    checksum: u64,
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Found {
+    /// The file is missing or damaged.
+    Nothing,
+    /// Another version wrote it.
+    Format(u32),
+    Node(Identity),
+}
+
+pub(super) fn read(data: &Path) -> io::Result<Found> {
+    match fs::read(data.join(NAME)) {
+        Ok(bytes) => Ok(parse(&bytes).unwrap_or(Found::Nothing)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Found::Nothing),
+        Err(error) => Err(error),
+    }
+}
+
+pub(super) fn write(data: &Path, identity: Identity) -> io::Result<()> {
+    fs::create_dir_all(data)?;
+    let mut file = File::create(data.join(NAME))?;
+    file.write_all(&seal(FORMAT, identity))?;
+    file.sync_all()?;
+    sync_directory(data)
+}
+
+fn seal(format: u32, identity: Identity) -> Vec<u8> {
+    let node = to_raw_value(&identity).expect("an identity is plain data");
+    let checksum = checksum(format, &node);
+    serde_json::to_vec(&Envelope { format, node, checksum }).expect("and so is its envelope")
+}
+
+fn parse(bytes: &[u8]) -> Option<Found> {
+    let envelope: Envelope = serde_json::from_slice(bytes).ok()?;
+    if envelope.checksum != checksum(envelope.format, &envelope.node) {
+        None
+    } else if envelope.format != FORMAT {
+        Some(Found::Format(envelope.format))
+    } else {
+        serde_json::from_str(envelope.node.get()).ok().map(Found::Node)
+    }
+}
+
+fn checksum(format: u32, node: &RawValue) -> u64 {
+    xxh3_64_with_seed(node.get().as_bytes(), format.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::shape::{ClusterId, Shape};
+
+    fn identity() -> Identity {
+        Identity { cluster: ClusterId(7), shape: Shape::for_nodes(3), index: 1 }
+    }
+
+    #[test]
+    fn another_format_is_told_from_damage() {
+        assert_eq!(parse(&seal(FORMAT, identity())), Some(Found::Node(identity())));
+        assert_eq!(parse(&seal(FORMAT + 1, identity())), Some(Found::Format(FORMAT + 1)));
+    }
+
+    proptest! {
+        #[test]
+        fn damage_is_never_taken_for_another_node(at: prop::sample::Index, flips in 1..=u8::MAX) {
+            let mut bytes = seal(FORMAT, identity());
+            *at.get_mut(&mut bytes) ^= flips;
+            prop_assert_eq!(parse(&bytes), None);
+        }
+    }
+}

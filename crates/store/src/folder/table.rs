@@ -1,0 +1,213 @@
+//! Each group's table, as a RocksDB of its own with no write-ahead log.
+//!
+//! A snapshot is received into the next numbered folder, and counts from the
+//! moment that a file named `adopted` is durable there. Every other folder of the
+//! group is deleted, when its last reader lets go or at the next start.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator, ErrorKind,
+    Options, ReadOptions, WriteBatch, WriteOptions,
+};
+
+use super::{Damage, sync_directory};
+use crate::config::NodeConfig;
+use crate::disk::{Changes, Cursor, Table};
+use crate::shape::Group;
+
+const ADOPTED: &str = "adopted";
+/// For each table, which has at most three.
+const MEMTABLE_BYTES: usize = 32 << 20;
+
+pub(super) struct Tables {
+    root: PathBuf,
+    options: Options,
+    damage: Damage,
+}
+
+impl Tables {
+    pub(super) fn open(data: &Path, node: &NodeConfig) -> io::Result<Self> {
+        let root = data.join("tables");
+        fs::create_dir_all(&root)?;
+        Ok(Self { root, options: options(node), damage: Damage::in_folder(data) })
+    }
+
+    pub(super) fn current(&self, group: Group) -> io::Result<Arc<dyn Table>> {
+        let home = self.root.join(group.to_string());
+        fs::create_dir_all(&home)?;
+        sync_directory(&self.root)?;
+        let current = latest_adopted(&home)?;
+        for stale in generations(&home)?.into_iter().filter(|found| Some(*found) != current) {
+            fs::remove_dir_all(home.join(stale.to_string()))?;
+        }
+        let table = self.open_generation(home, current.unwrap_or(0), current.is_none())?;
+        table.adopt()?;
+        Ok(table)
+    }
+
+    pub(super) fn stage(&self, group: Group) -> io::Result<Arc<dyn Table>> {
+        let home = self.root.join(group.to_string());
+        let next = generations(&home)?.into_iter().max().map_or(0, |latest| latest + 1);
+        self.open_generation(home, next, true)
+    }
+
+    fn open_generation(&self, home: PathBuf, number: u64, new: bool) -> io::Result<Arc<dyn Table>> {
+        let generation = Generation { home, number };
+        let mut options = self.options.clone();
+        options.create_if_missing(new);
+        let opened = DB::open(&options, generation.path());
+        let database = opened.map_err(|error| explain(&self.damage, &error))?;
+        Ok(Arc::new(RocksTable { database, generation, damage: self.damage.clone() }))
+    }
+}
+
+fn options(node: &NodeConfig) -> Options {
+    let mut blocks = BlockBasedOptions::default();
+    blocks.set_block_cache(&Cache::new_lru_cache(node.cache_mib << 20));
+    // Most claims are of keys that are new, and should read nothing.
+    blocks.set_bloom_filter(10.0, false);
+    // Filters and indexes grow with the data, so they are paged through the cache too.
+    blocks.set_cache_index_and_filter_blocks(true);
+    blocks.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    blocks.set_partition_filters(true);
+
+    let mut options = Options::default();
+    options.set_block_based_table_factory(&blocks);
+    options.set_compression_type(DBCompressionType::Lz4);
+    options.set_write_buffer_size(MEMTABLE_BYTES);
+    options.set_max_write_buffer_number(3);
+    options.set_memtable_whole_key_filtering(true);
+    options.set_memtable_prefix_bloom_ratio(0.05);
+    options.increase_parallelism(node.threads.max(2) as i32 * 2);
+    // Many small syncs, rather than a large one for the log to wait behind.
+    options.set_bytes_per_sync(1 << 20);
+    options.set_keep_log_file_num(4);
+    options
+}
+
+fn generations(home: &Path) -> io::Result<Vec<u64>> {
+    let names = fs::read_dir(home)?.map(|entry| Ok(entry?.file_name()));
+    let names = names.collect::<io::Result<Vec<_>>>()?;
+    Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
+}
+
+fn latest_adopted(home: &Path) -> io::Result<Option<u64>> {
+    let mut latest = None;
+    for number in generations(home)? {
+        if home.join(number.to_string()).join(ADOPTED).try_exists()? {
+            latest = latest.max(Some(number));
+        }
+    }
+    Ok(latest)
+}
+
+/// Tells damage from trouble that passes, such as a full disk.
+fn explain(damage: &Damage, error: &rocksdb::Error) -> io::Error {
+    let missing = ["No such file", "does not exist"].iter().any(|s| error.as_ref().contains(s));
+    if missing || error.kind() == ErrorKind::Corruption {
+        damage.report(format!("a table is corrupt: {error}"))
+    } else {
+        io::Error::other(format!("cannot use a table: {error}"))
+    }
+}
+
+/// A table's folder, which goes when it is dropped unless it is its group's own.
+struct Generation {
+    home: PathBuf,
+    number: u64,
+}
+
+impl Generation {
+    fn path(&self) -> PathBuf {
+        self.home.join(self.number.to_string())
+    }
+}
+
+impl Drop for Generation {
+    fn drop(&mut self) {
+        if latest_adopted(&self.home).is_ok_and(|latest| latest != Some(self.number)) {
+            fs::remove_dir_all(self.path()).ok();
+        }
+    }
+}
+
+struct RocksTable {
+    /// Before `generation`, so that it is closed before its files are deleted.
+    database: DB,
+    generation: Generation,
+    damage: Damage,
+}
+
+impl RocksTable {
+    fn check<T>(&self, result: Result<T, rocksdb::Error>) -> io::Result<T> {
+        result.map_err(|error| explain(&self.damage, &error))
+    }
+}
+
+impl Table for RocksTable {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.check(self.database.get(key))
+    }
+
+    fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor {
+        Box::new(Rows::new(self, |table| {
+            let mut options = ReadOptions::default();
+            options.fill_cache(false);
+            let mut rows = table.database.raw_iterator_opt(options);
+            rows.seek(from);
+            rows
+        }))
+    }
+
+    fn write(&self, changes: Changes) -> io::Result<()> {
+        let mut batch = WriteBatch::default();
+        for (key, value) in changes {
+            match value {
+                Some(value) => batch.put(key, value),
+                None => batch.delete(key),
+            }
+        }
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        self.check(self.database.write_opt(batch, &options))
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        self.check(self.database.flush())
+    }
+
+    fn adopt(&self) -> io::Result<()> {
+        self.flush()?;
+        File::create(self.generation.path().join(ADOPTED))?.sync_all()?;
+        sync_directory(&self.generation.path())?;
+        sync_directory(&self.generation.home)
+    }
+}
+
+self_cell::self_cell!(
+    struct Rows {
+        owner: Arc<RocksTable>,
+        #[not_covariant]
+        dependent: DBRawIterator,
+    }
+);
+
+impl Iterator for Rows {
+    type Item = io::Result<(Vec<u8>, Vec<u8>)>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.with_dependent_mut(|table, rows| {
+            let Some((key, value)) = rows.item() else {
+                return table.check(rows.status()).err().map(Err);
+            };
+            let row = (key.to_vec(), value.to_vec());
+            rows.next();
+            Some(Ok(row))
+        })
+    }
+}

@@ -1,0 +1,42 @@
+//! The replicated store behind [`leaseflow_protocol::store`].
+//!
+//! Each shard is a Raft *group*, with a *replica* on three or five *nodes*.
+//! Consensus is openraft's, the log is raft-engine's, the tables are RocksDB's,
+//! and the rules of each shard are in [`leaseflow_machines`]. This crate joins
+//! them, and adds the one thing that Raft lacks: a `gate` that keeps a replica
+//! with an old or empty disk from voting.
+//!
+//! A request travels through `client`, `net`, `host` and `replica` into the
+//! `log`, is copied by `peer`, and is answered by the `machine`. Reads take the
+//! same path, which is why they are linearizable. All of that reaches the world
+//! only through the traits in `disk` and `net`, so it can be simulated. `folder`
+//! and `node` are the real thing.
+
+mod client;
+mod config;
+mod consensus;
+mod disk;
+mod embedded;
+mod folder;
+mod gate;
+mod host;
+mod http;
+mod log;
+mod machine;
+mod metrics;
+mod net;
+mod node;
+mod peer;
+mod replica;
+mod shape;
+mod status;
+
+pub use client::Client;
+pub use config::{Error, NodeConfig};
+pub use embedded::Embedded;
+pub use node::Node;
+pub use shape::{ClusterId, NodeIndex, Shape};
+pub use status::{GroupStatus, NodeStatus, Phase};
+
+/// The version of all that the store puts on a disk or on the wire.
+const FORMAT: u32 = 1;

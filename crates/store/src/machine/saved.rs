@@ -1,0 +1,63 @@
+//! The rows of a table that are not records: how far it has applied the log,
+//! and what its group keeps in memory. They sort before every record.
+
+use std::io;
+use std::sync::Arc;
+
+use openraft::type_config::alias;
+
+use crate::consensus::{Types, decode, encode};
+use crate::disk::{Changes, Cursor, Table};
+
+/// The first key of any table.
+const APPLIED_KEY: &[u8] = &[0];
+const STATE_PREFIX: u8 = 1;
+/// The state is cut up, so that no row is too large for a message.
+const PART_BYTES: usize = 256 << 10;
+
+/// The last entry that a table reflects, and its group's membership by then.
+pub(crate) type Applied = alias::SnapshotMetaOf<Types>;
+
+pub(crate) struct Saved {
+    pub applied: Applied,
+    /// Empty if it was never saved.
+    pub state: Vec<u8>,
+}
+
+impl Saved {
+    /// Reads a table that nobody is writing to.
+    pub(crate) fn read(table: Arc<dyn Table>) -> io::Result<Self> {
+        let applied = table.get(APPLIED_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
+        let parts = (0..).map_while(|part| table.get(&part_key(part)).transpose());
+        let state = parts.collect::<io::Result<Vec<_>>>()?.concat();
+        Ok(Self { applied: applied.unwrap_or_default(), state })
+    }
+}
+
+pub(super) fn put_applied(changes: &mut Changes, applied: &Applied) {
+    changes.insert(APPLIED_KEY.to_vec(), Some(encode(applied)));
+}
+
+pub(super) fn put_state(changes: &mut Changes, table: &dyn Table, state: &[u8]) -> io::Result<()> {
+    let mut parts = state.chunks(PART_BYTES);
+    for key in (0..).map(part_key) {
+        let part = parts.next().map(<[u8]>::to_vec);
+        if part.is_none() && table.get(&key)?.is_none() {
+            break;
+        }
+        changes.insert(key, part);
+    }
+    Ok(())
+}
+
+/// Every row of a table at one moment, and how far it had applied the log by then.
+pub(super) fn export(table: Arc<dyn Table>) -> io::Result<(Applied, Cursor)> {
+    let mut rows = table.cursor(APPLIED_KEY);
+    let first = rows.next().transpose()?;
+    let applied = first.as_ref().map(|(_, bytes)| decode(bytes)).transpose()?;
+    Ok((applied.unwrap_or_default(), Box::new(first.map(Ok).into_iter().chain(rows))))
+}
+
+fn part_key(part: u32) -> Vec<u8> {
+    [&[STATE_PREFIX][..], &part.to_be_bytes()].concat()
+}

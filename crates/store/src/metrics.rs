@@ -1,0 +1,69 @@
+//! What a node counts, for Prometheus.
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::shape::Group;
+use crate::status::{GroupStatus, NodeStatus, Phase};
+
+type ByGroup<M> = Family<[(&'static str, String); 1], M>;
+
+/// Clones count together.
+#[derive(Clone)]
+pub(crate) struct Metrics {
+    requests: ByGroup<Counter>,
+    pub log_bytes: Counter,
+    pub log_sync_seconds: Histogram,
+    pub snapshots_installed: Counter,
+    pub faults: Counter,
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        Self {
+            requests: Family::default(),
+            log_bytes: Counter::default(),
+            log_sync_seconds: Histogram::new(exponential_buckets(0.000_125, 2.0, 15)),
+            snapshots_installed: Counter::default(),
+            faults: Counter::default(),
+        }
+    }
+
+    pub(crate) fn requests_of(&self, group: Group) -> Counter {
+        self.requests.get_or_create(&[("group", group.to_string())]).clone()
+    }
+
+    pub(crate) fn render(&self, status: &NodeStatus) -> String {
+        let Self { requests, log_bytes, log_sync_seconds, snapshots_installed, faults } =
+            self.clone();
+        let mut registry = Registry::with_prefix("leaseflow_store");
+        registry.register("requests", "Requests taken as leader", requests);
+        registry.register("log_bytes", "Bytes appended to the log", log_bytes);
+        registry.register("log_sync_seconds", "Time for one group commit", log_sync_seconds);
+        registry.register("snapshots_installed", "Snapshots from leaders", snapshots_installed);
+        registry.register("faults", "Times that the node had to reopen its disk", faults);
+
+        let mut gauge = |name, help, read: &dyn Fn(&GroupStatus) -> u64| {
+            let family = ByGroup::<Gauge>::default();
+            for group in &status.groups {
+                family.get_or_create(&[("group", group.name.clone())]).set(read(group) as i64);
+            }
+            registry.register(name, help, family);
+        };
+        gauge("leading", "Whether this node leads", &|g| (g.leader == Some(status.index)).into());
+        gauge("has_leader", "Whether any node leads", &|group| group.leader.is_some().into());
+        gauge("voting", "Whether the replica has started", &|g| (g.phase == Phase::Voting).into());
+        gauge("term", "Rises with each election", &|group| group.term);
+        gauge("unapplied_entries", "Entries in the log and not yet applied", &|group| {
+            group.last_index.unwrap_or(0).saturating_sub(group.applied_index.unwrap_or(0))
+        });
+
+        let mut text = String::new();
+        encode(&mut text, &registry).expect("writing to a string cannot fail");
+        text
+    }
+}

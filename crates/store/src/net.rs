@@ -1,0 +1,201 @@
+//! Connections to a store node, and the greeting that opens each one.
+//!
+//! A connection has one [`Purpose`], and most serve one group. So heartbeats never
+//! queue behind entries, nor journals behind records, and whoever is at the other
+//! end has not restarted since the greeting. Nothing here waits for ever.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+
+use crate::FORMAT;
+use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
+
+/// The longest request or reply.
+pub(crate) const MESSAGE_BYTES_MAX: usize = 96 << 20;
+/// Leaves room for whatever is batched with the longest message.
+const FRAME_BYTES_MAX: usize = MESSAGE_BYTES_MAX + (8 << 20);
+const MAGIC: [u8; 8] = *b"lf-store";
+const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Frees the connections of machines that vanished.
+const KEEPALIVE: Duration = Duration::from_secs(30);
+
+pub(crate) type Reader = leaseflow_wire::Reader<Box<dyn AsyncRead + Send + Sync + Unpin>>;
+pub(crate) type Writer = leaseflow_wire::Writer<Box<dyn AsyncWrite + Send + Sync + Unpin>>;
+
+/// Opens connections: over TCP, within a process, or in a simulation.
+pub(crate) trait Network: Send + Sync + 'static {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>>;
+}
+
+pub(crate) struct Tcp;
+
+impl Network for Tcp {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
+        async move { Connection::over_tcp(TcpStream::connect(address).await?) }.boxed()
+    }
+}
+
+/// What a connection is for, and what follows the greeting.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// The node sends an [`Introduction`].
+    Introduction,
+    /// The node sends its status.
+    Status,
+    /// The node's starting replicas stop waiting for this one. It sends `()`.
+    GoOnWithout(NodeIndex),
+    /// Something for the node's replica of one group.
+    Replica(Group, Service),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Service {
+    /// The replica sends its leadership once it has one, then answers requests in order.
+    Requests,
+    /// The replica sends its report.
+    Report,
+    Append,
+    Vote,
+    PreVote,
+    Snapshot,
+    TransferLeader,
+}
+
+/// All that a client needs to know, from any one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Introduction {
+    pub identity: Identity,
+    pub peers: Vec<String>,
+}
+
+/// Sent first and never changed, so that any two versions can tell that they differ.
+#[derive(Serialize, Deserialize)]
+struct Preamble {
+    magic: [u8; 8],
+    format: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    /// Whom the caller means to reach. Only an introduction needs none.
+    to: Option<Identity>,
+    purpose: Purpose,
+}
+
+/// The reply to a greeting: nothing, or why the caller is turned away.
+type Welcome = Result<(), String>;
+
+pub(crate) struct Connection {
+    pub reader: Reader,
+    pub writer: Writer,
+}
+
+impl Connection {
+    pub(crate) fn over(stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static) -> Self {
+        let (reader, writer) = tokio::io::split(stream);
+        Self {
+            reader: Reader::new(Box::new(reader), FRAME_BYTES_MAX),
+            writer: Writer::new(Box::new(writer)),
+        }
+    }
+
+    pub(crate) fn over_tcp(stream: TcpStream) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+        Ok(Self::over(stream))
+    }
+
+    pub(crate) async fn dial(
+        network: &dyn Network,
+        address: &str,
+        to: Option<Identity>,
+        purpose: Purpose,
+    ) -> io::Result<Self> {
+        within(DIAL_TIMEOUT, async {
+            let mut connection = network.connect(address).await?;
+            connection.writer.push(&Preamble { magic: MAGIC, format: FORMAT });
+            connection.send(&Hello { to, purpose }).await?;
+            connection.receive::<Welcome>().await?.map_err(io::Error::other)?;
+            Ok(connection)
+        })
+        .await
+    }
+
+    /// Reads a greeting, and turns it away unless it is meant for `me`.
+    pub(crate) async fn accept(&mut self, me: Identity) -> io::Result<Purpose> {
+        let greeting = within(DIAL_TIMEOUT, async {
+            let Preamble { magic, format } = self.receive().await?;
+            if (magic, format) != (MAGIC, FORMAT) {
+                let advice = "run one version of Leaseflow everywhere";
+                return Ok(Err(format!("it speaks format {FORMAT}, not {format}; {advice}")));
+            }
+            Ok(match self.receive().await? {
+                Hello { to: None, purpose: purpose @ Purpose::Introduction } => Ok(purpose),
+                Hello { to: Some(to), purpose } if to == me => Ok(purpose),
+                Hello { to, .. } => {
+                    let expected = to.map_or("any node".into(), |to| to.to_string());
+                    Err(format!("it is {me}, not {expected}; check the addresses and their order"))
+                }
+            })
+        });
+        let greeting = greeting.await?;
+        self.send::<Welcome>(&greeting.clone().map(drop)).await?;
+        greeting.map_err(io::Error::other)
+    }
+
+    pub(crate) async fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+        self.writer.push(message);
+        self.writer.flush().await.map_err(io::Error::other)
+    }
+
+    pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.reader.next().await.map_err(io::Error::other)
+    }
+}
+
+/// How one process reaches each node of a store.
+#[derive(Clone)]
+pub(crate) struct Directory {
+    pub network: Arc<dyn Network>,
+    pub cluster: ClusterId,
+    pub shape: Shape,
+    pub addresses: Arc<[String]>,
+}
+
+impl Directory {
+    pub(crate) async fn dial(&self, index: NodeIndex, purpose: Purpose) -> io::Result<Connection> {
+        let address = self.addresses.get(usize::from(index));
+        let address = address.ok_or_else(|| io::Error::other(format!("no store node {index}")))?;
+        let to = Identity { cluster: self.cluster, shape: self.shape, index };
+        let dialed = Connection::dial(self.network.as_ref(), address, Some(to), purpose).await;
+        dialed
+            .map_err(|error| io::Error::other(format!("store node {index} at {address}: {error}")))
+    }
+
+    /// For the purposes that a node answers with one message.
+    pub(crate) async fn ask<T: DeserializeOwned>(
+        &self,
+        index: NodeIndex,
+        purpose: Purpose,
+    ) -> io::Result<T> {
+        let mut connection = self.dial(index, purpose).await?;
+        within(DIAL_TIMEOUT, connection.receive()).await
+    }
+}
+
+pub(crate) async fn within<T>(
+    limit: Duration,
+    work: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let late = || io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {limit:?}"));
+    tokio::time::timeout(limit, work).await.map_err(|_| late())?
+}

@@ -1,0 +1,229 @@
+//! A real store node: a data folder, two ports, and threads of its own.
+//!
+//! There is one way to stop, which is to crash. When the disk fills or turns out
+//! to be damaged, the node drops everything that it has in memory, says why in
+//! its status, and starts again from the disk as often as it takes.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::pin::pin;
+use std::sync::{Arc, Mutex, Weak};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, SystemTime};
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, executor};
+use tokio::runtime;
+use tokio::sync::{oneshot, watch};
+
+use crate::config::{Error, NodeConfig};
+use crate::folder::Folder;
+use crate::host::{Context, Host, Opened};
+use crate::metrics::Metrics;
+use crate::net::{Connection, Directory, Tcp};
+use crate::status::NodeStatus;
+use crate::{consensus, http};
+
+const REOPEN_DELAY: Duration = Duration::from_secs(1);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Gives each run of a node its callers. Called within that run's runtime.
+pub(crate) type Listen = Box<dyn Fn() -> io::Result<BoxStream<'static, Connection>> + Send>;
+
+/// A running store node. Dropping it stops it, and waits until its folder is free.
+pub struct Node {
+    watch: Arc<Watch>,
+    stop: watch::Sender<bool>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// What can be seen of a node from outside its runtime.
+pub(crate) struct Watch {
+    /// The host while it runs, and the status to show while it does not.
+    current: Mutex<(Weak<Host>, NodeStatus)>,
+    pub metrics: Metrics,
+}
+
+impl Watch {
+    pub(crate) fn status(&self) -> NodeStatus {
+        let (host, stopped) = &*self.current.lock().expect("nothing panics while it is held");
+        host.upgrade().map_or_else(|| stopped.clone(), |host| host.status())
+    }
+
+    fn show(&self, host: Weak<Host>, fault: Option<String>) {
+        let mut current = self.current.lock().expect("nothing panics while it is held");
+        (current.0, current.1.fault) = (host, fault);
+    }
+}
+
+impl Node {
+    /// Makes an empty data folder into a node of a new cluster. Do this once for
+    /// each node. The cluster first serves once all of its nodes have started.
+    pub fn create(config: &NodeConfig) -> Result<(), Error> {
+        config.check()?;
+        Folder::lock(config)?.create()
+    }
+
+    /// Starts a node, and returns without waiting for it to be ready. On an empty
+    /// folder it joins as an empty replica, and copies its data from its peers.
+    pub async fn start(config: NodeConfig) -> Result<Self, Error> {
+        config.check()?;
+        let folder = Folder::lock(&config)?;
+        let (peer_listener, http_listener) = (bind(config.peer_listen)?, bind(config.http_listen)?);
+        let mut node = Self::run(config, folder, Box::new(move || accept(&peer_listener)))?;
+        node.serve_http(http_listener).map_err(|error| Error::Io("the HTTP port".into(), error))?;
+        Ok(node)
+    }
+
+    /// How the node stands now.
+    pub fn status(&self) -> NodeStatus {
+        self.watch.status()
+    }
+
+    pub(crate) fn run(config: NodeConfig, folder: Folder, listen: Listen) -> Result<Self, Error> {
+        folder.check_identity()?;
+        let stopped = NodeStatus::new(&config.name, config.identity());
+        let current = Mutex::new((Weak::new(), stopped));
+        let watch = Arc::new(Watch { current, metrics: Metrics::new() });
+        let (stop, stopping) = watch::channel(false);
+        let supervisor = Supervisor { config, folder, listen, watch: watch.clone(), stopping };
+        let thread = spawn("store", move || supervisor.run());
+        let thread = thread.map_err(|error| Error::Io("a thread".into(), error))?;
+        Ok(Self { watch, stop, threads: vec![thread] })
+    }
+
+    /// On a thread of its own, so that it answers while the rest is stopped or busy.
+    fn serve_http(&mut self, listener: TcpListener) -> io::Result<()> {
+        let (router, mut stopping) = (http::router(self.watch.clone()), self.stop.subscribe());
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        self.threads.push(spawn("store-http", move || {
+            let served = runtime.block_on(async {
+                let listener = tokio::net::TcpListener::from_std(listener)?;
+                tokio::select! {
+                    served = axum::serve(listener, router) => served,
+                    _ = stopping.wait_for(|stop| *stop) => Ok(()),
+                }
+            });
+            served.unwrap_or_else(|error| tracing::error!(%error, "the HTTP port has stopped"));
+        })?);
+        Ok(())
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.stop.send_replace(true);
+        for thread in self.threads.drain(..) {
+            thread.join().ok();
+        }
+    }
+}
+
+struct Supervisor {
+    config: NodeConfig,
+    folder: Folder,
+    listen: Listen,
+    watch: Arc<Watch>,
+    stopping: watch::Receiver<bool>,
+}
+
+impl Supervisor {
+    fn run(mut self) {
+        while !*self.stopping.borrow() {
+            let Err(fault) = self.run_once() else { return };
+            tracing::error!(%fault, "the store node has stopped, and will start again");
+            self.watch.metrics.faults.inc();
+            self.watch.show(Weak::new(), Some(fault.to_string()));
+            thread::sleep(REOPEN_DELAY);
+        }
+    }
+
+    /// Leaves no thread or open file behind.
+    fn run_once(&mut self) -> io::Result<()> {
+        let disk = self.folder.open()?;
+        let context = Context {
+            name: self.config.name.clone(),
+            identity: self.config.identity(),
+            directory: Directory {
+                network: Arc::new(Tcp),
+                cluster: self.config.cluster,
+                shape: self.config.shape,
+                addresses: self.config.peers.clone().into(),
+            },
+            disk: disk.clone(),
+            log_retained_bytes: self.config.log_retained_bytes,
+            wall_ms,
+            metrics: self.watch.metrics.clone(),
+        };
+        let Opened { host, committer, machines } = Host::open(context, self.folder.marker())?;
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(self.config.threads)
+            .thread_name("store-raft")
+            .enable_all()
+            .build()?;
+        let (report_end, log_ended) = oneshot::channel::<()>();
+        let log_thread = spawn("store-log", move || {
+            let _report_end = report_end;
+            executor::block_on(committer.run())
+        })?;
+        self.watch.show(Arc::downgrade(&host), None);
+
+        let outcome = runtime.block_on(async {
+            let reclaiming = pin!(async move {
+                loop {
+                    tokio::time::sleep(RECLAIM_INTERVAL).await;
+                    let disk = disk.clone();
+                    consensus::blocking(move || disk.reclaim()).await?;
+                }
+            });
+            tokio::select! {
+                fault = host.run(machines, (self.listen)()?) => Err(fault),
+                fault = reclaiming => fault,
+                _ = log_ended => Err(io::Error::other("the log has stopped")),
+                _ = self.stopping.wait_for(|stop| *stop) => Ok(()),
+            }
+        });
+        self.watch.show(Weak::new(), None);
+        drop(runtime);
+        // If the log failed, that is the cause of whatever else did.
+        log_thread.join().unwrap_or_else(|_| Err(io::Error::other("the log panicked"))).and(outcome)
+    }
+}
+
+fn spawn<T: Send + 'static>(
+    name: &str,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<JoinHandle<T>> {
+    thread::Builder::new().name(name.into()).spawn(work)
+}
+
+fn wall_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+fn bind(address: SocketAddr) -> Result<TcpListener, Error> {
+    let bound = TcpListener::bind(address).and_then(|listener| {
+        // After an election, every worker calls at once.
+        socket2::SockRef::from(&listener).listen(4096)?;
+        listener.set_nonblocking(true).map(|()| listener)
+    });
+    bound.map_err(|error| match error.kind() {
+        io::ErrorKind::AddrInUse => Error::PortInUse(address),
+        _ => Error::Io(address.to_string(), error),
+    })
+}
+
+fn accept(listener: &TcpListener) -> io::Result<BoxStream<'static, Connection>> {
+    let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
+    let callers = stream::unfold(listener, |listener| async move {
+        loop {
+            match listener.accept().await.and_then(|(stream, _)| Connection::over_tcp(stream)) {
+                Ok(caller) => return Some((caller, listener)),
+                Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+            }
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+        }
+    });
+    Ok(callers.boxed())
+}

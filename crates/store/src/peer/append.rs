@@ -1,0 +1,145 @@
+//! Pipelined replication: a leader sends entries without waiting for the ones before.
+//!
+//! Results come back in order. A refusal ends the connection, since whatever was
+//! sent behind it rests on the same mistake.
+
+use std::io;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::{Stream, StreamExt, future, stream};
+use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
+
+use crate::consensus::{LogId, Raft, Types, Vote};
+use crate::net::{Connection, within};
+
+const UNANSWERED_MAX: usize = 32;
+
+type Request = AppendEntriesRequest<Types>;
+
+/// An [`AppendResult`], which openraft does not encode itself.
+#[derive(Serialize, Deserialize)]
+enum Response {
+    Matched(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Response {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(matched) => Self::Matched(matched),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Response> for AppendResult<Types> {
+    fn from(response: Response) -> Self {
+        match response {
+            Response::Matched(matched) => Ok(matched),
+            Response::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            Response::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+/// The leader's end.
+pub(super) struct Pipeline {
+    connection: Connection,
+    unanswered: usize,
+    /// When the peer last answered, or was first owed an answer.
+    heard_at: Instant,
+    broken: bool,
+}
+
+impl Pipeline {
+    pub(super) fn new(connection: Connection) -> Self {
+        Self { connection, unanswered: 0, heard_at: Instant::now(), broken: false }
+    }
+
+    /// Whether it can carry another stream of requests.
+    pub(super) fn is_idle(&self) -> bool {
+        self.unanswered == 0 && !self.broken
+    }
+
+    pub(super) fn send(
+        &mut self,
+        requests: impl Stream<Item = Request> + Unpin,
+        timeout: Duration,
+    ) -> impl Stream<Item = io::Result<AppendResult<Types>>> {
+        stream::unfold((self, requests.fuse()), move |(pipeline, mut requests)| async move {
+            let result = pipeline.next_result(&mut requests, timeout).await.transpose()?;
+            pipeline.broken = !matches!(result, Ok(Ok(_)));
+            Some((result, (pipeline, requests)))
+        })
+    }
+
+    async fn next_result(
+        &mut self,
+        requests: &mut stream::Fuse<impl Stream<Item = Request> + Unpin>,
+        timeout: Duration,
+    ) -> io::Result<Option<AppendResult<Types>>> {
+        while !self.broken && (self.unanswered > 0 || !requests.is_done()) {
+            let has_room = self.unanswered < UNANSWERED_MAX && !requests.is_done();
+            tokio::select! {
+                biased;
+                response = self.connection.receive::<Response>() => {
+                    let response = response?;
+                    let unasked = || io::Error::other("a peer answered what was never asked");
+                    self.unanswered = self.unanswered.checked_sub(1).ok_or_else(unasked)?;
+                    self.heard_at = Instant::now();
+                    return Ok(Some(response.into()));
+                }
+                request = requests.next(), if has_room => {
+                    let Some(request) = request else { continue };
+                    if self.unanswered == 0 {
+                        self.heard_at = Instant::now();
+                    }
+                    self.unanswered += 1;
+                    within(timeout, self.connection.send(&request)).await?;
+                }
+                () = sleep_until(self.heard_at + timeout), if self.unanswered > 0 => {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The follower's end.
+pub(crate) async fn serve(connection: Connection, raft: &Raft) -> io::Result<()> {
+    let Connection { reader, mut writer } = connection;
+    let requests = stream::unfold(reader, |mut reader| async move {
+        Some((reader.next::<Request>().await.ok()?, reader))
+    });
+    let requests = requests.take_while(|request| future::ready(is_well_formed(request)));
+    let mut batches = pin!(raft.stream_append(requests).ready_chunks(UNANSWERED_MAX));
+    while let Some(results) = batches.next().await {
+        for result in results {
+            writer.push(&Response::from(result.map_err(io::Error::other)?));
+        }
+        writer.flush().await.map_err(io::Error::other)?;
+    }
+    Ok(())
+}
+
+/// openraft takes these things for granted, and would panic or write a broken log.
+fn is_well_formed(request: &Request) -> bool {
+    let mut last = request.prev_log_id;
+    let consecutive = request.entries.iter().all(|entry| {
+        let before = last.replace(entry.log_id);
+        before < last && before.map(|id| id.index) == entry.log_id.index.checked_sub(1)
+    });
+    consecutive
+        && request.vote.committed
+        && last.is_none_or(|last| last.leader_id <= request.vote.leader_id)
+}

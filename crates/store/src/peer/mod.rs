@@ -1,0 +1,163 @@
+//! Raft's messages between the replicas of one group.
+//!
+//! Each submodule has both ends of one exchange. openraft leaves all timeouts to
+//! the transport, so every wait for a peer has one here.
+
+pub(crate) mod append;
+pub(crate) mod snapshot;
+pub(crate) mod vote;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt, stream};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use tokio::sync::RwLock;
+
+use self::append::Pipeline;
+use self::vote::Ballots;
+use crate::consensus::{Types, Vote};
+use crate::machine::{Contents, Snapshot};
+use crate::net::{Connection, Directory, Purpose, Service, within};
+use crate::shape::{Group, NodeIndex};
+
+/// For an exchange that may wait on the peer's disk.
+const DISK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Short, since no heartbeat is sent to a peer while another is unanswered.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
+
+type Outcome<T> = Result<T, RPCError<Types>>;
+
+/// The other replicas of one group.
+#[derive(Clone)]
+pub(crate) struct Peers {
+    pub directory: Directory,
+    pub group: Group,
+    pub ballots: Arc<Ballots>,
+    /// Read while a snapshot is being sent, so that the log after it is kept.
+    pub sending_snapshot: Arc<RwLock<()>>,
+}
+
+/// One of them, for one of openraft's tasks.
+pub(crate) struct Peer {
+    peers: Peers,
+    target: NodeIndex,
+    append_timeout: Duration,
+    pipeline: Option<Pipeline>,
+}
+
+impl Peer {
+    async fn dial(&self, service: Service) -> io::Result<Connection> {
+        self.peers.directory.dial(self.target, Purpose::Replica(self.peers.group, service)).await
+    }
+}
+
+impl RaftNetworkFactory<Types> for Peers {
+    type Network = Peer;
+
+    async fn new_client(&mut self, target: NodeIndex, _: &EmptyNode) -> Peer {
+        Peer { peers: self.clone(), target, append_timeout: DISK_TIMEOUT, pipeline: None }
+    }
+
+    async fn new_heartbeat_client(&mut self, target: NodeIndex, node: &EmptyNode) -> Peer {
+        Peer { append_timeout: HEARTBEAT_TIMEOUT, ..self.new_client(target, node).await }
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Contents;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        option: RPCOption,
+    ) -> Outcome<AppendResult<Types>> {
+        let mut results = self.stream_append(stream::iter([request]), option).await?;
+        results.next().await.expect("every request has a result")
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Outcome<BoxStream<'s, Outcome<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        async move {
+            let pipeline = match self.pipeline.take().filter(Pipeline::is_idle) {
+                Some(pipeline) => pipeline,
+                None => Pipeline::new(self.dial(Service::Append).await.map_err(unreachable)?),
+            };
+            let results = self.pipeline.insert(pipeline).send(requests, self.append_timeout);
+            Ok(results.map(|result| Ok(result.map_err(unreachable)?)).boxed())
+        }
+        .boxed()
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Outcome<VoteResponse<Types>> {
+        let voting = async {
+            let connection = self.dial(Service::Vote).await?;
+            self.peers.ballots.request(connection, &request).await
+        };
+        Ok(within(DISK_TIMEOUT, voting).await.map_err(unreachable)?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Outcome<VoteResponse<Types>> {
+        let voting = async { vote::ask(&mut self.dial(Service::PreVote).await?, &request).await };
+        Ok(within(DISK_TIMEOUT, voting).await.map_err(unreachable)?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let sending = async {
+            let connection = self.dial(Service::Snapshot).await?;
+            let _keeping_log = self.peers.sending_snapshot.read().await;
+            snapshot::send(connection, vote, snapshot).await
+        };
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            sent = sending => Ok(SnapshotResponse::new(sent.map_err(unreachable)?)),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Outcome<TransferLeaderResponse<Types>> {
+        let transferring = async {
+            let mut connection = self.dial(Service::TransferLeader).await?;
+            connection.send(&request).await?;
+            connection.receive().await
+        };
+        Ok(within(DISK_TIMEOUT, transferring).await.map_err(unreachable)?)
+    }
+}
+
+fn unreachable(error: io::Error) -> Unreachable<Types> {
+    Unreachable::new(&error)
+}

@@ -1,0 +1,88 @@
+//! Sending a whole table to a replica that is too far behind for the log.
+//!
+//! The rows are streamed in chunks into a staged table, so neither end holds more
+//! than a chunk in memory, and a transfer that breaks off changes nothing.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use leaseflow_protocol::Value;
+
+use crate::consensus::{Raft, Vote, blocking};
+use crate::disk::{Cursor, Table};
+use crate::log::Log;
+use crate::machine::{Contents, Saved, Snapshot};
+use crate::net::{Connection, within};
+
+const CHUNK_BYTES: usize = 1 << 20;
+/// For each chunk, not for the whole transfer.
+const STEP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Keys and values. An empty one ends the transfer.
+type Chunk = Vec<(Value, Value)>;
+
+/// Returns the receiver's vote.
+pub(super) async fn send(
+    mut connection: Connection,
+    vote: Vote,
+    snapshot: Snapshot,
+) -> io::Result<Vote> {
+    let Contents::Outgoing(mut rows) = snapshot.snapshot else {
+        return Err(io::Error::other("only a replica's own snapshot can be sent"));
+    };
+    within(STEP_TIMEOUT, connection.send(&vote)).await?;
+    loop {
+        let chunk;
+        (chunk, rows) = blocking(move || Ok((next_chunk(&mut rows)?, rows))).await?;
+        within(STEP_TIMEOUT, connection.send(&chunk)).await?;
+        if chunk.is_empty() {
+            return within(STEP_TIMEOUT, connection.receive()).await;
+        }
+    }
+}
+
+fn next_chunk(rows: &mut Cursor) -> io::Result<Chunk> {
+    let (mut chunk, mut bytes) = (Chunk::new(), 0);
+    while bytes < CHUNK_BYTES
+        && let Some((key, value)) = rows.next().transpose()?
+    {
+        bytes += key.len() + value.len();
+        chunk.push((key.into(), value.into()));
+    }
+    Ok(chunk)
+}
+
+pub(crate) async fn receive(
+    mut connection: Connection,
+    staged: Arc<dyn Table>,
+    raft: &Raft,
+    log: &Log,
+) -> io::Result<()> {
+    let vote: Vote = within(STEP_TIMEOUT, connection.receive()).await?;
+    loop {
+        let chunk: Chunk = within(STEP_TIMEOUT, connection.receive()).await?;
+        if chunk.is_empty() {
+            break;
+        }
+        let changes = chunk.iter().map(|(key, value)| (key.to_vec(), Some(value.to_vec())));
+        let (table, changes) = (staged.clone(), changes.collect());
+        blocking(move || table.write(changes)).await?;
+    }
+    let table = staged.clone();
+    let meta = blocking(move || table.flush().and_then(|()| Saved::read(table))).await?.applied;
+    let position = meta.last_log_id;
+    if !vote.committed || position.is_none_or(|last| last.leader_id > vote.leader_id) {
+        return Err(io::Error::other("a snapshot does not fit its sender's vote"));
+    }
+    let snapshot = Snapshot { meta, snapshot: Contents::Incoming(staged) };
+    let response = raft.install_full_snapshot(vote, snapshot).await.map_err(io::Error::other)?;
+    // openraft answers once the table is in place. The log and the marker must show it too.
+    let marked = async {
+        while response.vote == vote && log.standing().await?.position < position {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        connection.send(&response.vote).await
+    };
+    within(STEP_TIMEOUT, marked).await
+}

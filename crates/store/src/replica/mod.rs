@@ -1,0 +1,157 @@
+//! One node's replica of one group: its life, and its side of every connection.
+//!
+//! Raft does not run until the replica has a floor, and every message that could
+//! make it a voter or a leader passes the gate here.
+
+mod requests;
+mod start;
+mod upkeep;
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io;
+use std::sync::{Arc, Mutex, OnceLock};
+
+use openraft::raft::VoteRequest;
+use tokio::sync::Semaphore;
+
+use crate::consensus::{Leadership, Raft, Types, blocking};
+use crate::gate::{Gate, Obstacle, Report, Standing};
+use crate::host::Context;
+use crate::log::Log;
+use crate::machine::Machine;
+use crate::net::{Connection, Service};
+use crate::peer::vote::Ballots;
+use crate::peer::{Peers, append, snapshot};
+use crate::shape::{Group, NodeIndex};
+use crate::status::GroupStatus;
+
+pub(crate) struct Replica {
+    context: Arc<Context>,
+    group: Group,
+    /// The nodes that have this group, the preferred leader first.
+    members: Vec<NodeIndex>,
+    peers: Peers,
+    log: Log,
+    /// What the marker said of this group at the start.
+    mark: Option<Standing>,
+    gate: Mutex<Gate>,
+    excused: Mutex<BTreeSet<NodeIndex>>,
+    /// Set once the gate is no longer closed.
+    raft: OnceLock<Raft>,
+    /// Room for proposals that Raft has not finished with, in bytes.
+    room: Arc<Semaphore>,
+    receiving_snapshot: tokio::sync::Mutex<()>,
+}
+
+impl Replica {
+    pub(crate) fn open(
+        context: Arc<Context>,
+        group: Group,
+        log: Log,
+        mark: Option<Standing>,
+    ) -> io::Result<(Self, Machine)> {
+        let shape = context.identity.shape;
+        let machine = Machine::open(group, shape, context.disk.as_ref())?;
+        if !log.header().continues(machine.applied()) {
+            return Err(context.disk.condemn(format!("the log of {group} does not fit its table")));
+        }
+        let members = shape.replicas_of(group);
+        let others = members.iter().copied().filter(|node| *node != context.identity.index);
+        let replica = Self {
+            gate: Mutex::new(Gate::Closed(Obstacle::Awaiting(others.collect()))),
+            peers: Peers {
+                directory: context.directory.clone(),
+                group,
+                ballots: Arc::new(Ballots::new(shape.majority())),
+                sending_snapshot: Arc::default(),
+            },
+            context,
+            group,
+            members,
+            log,
+            mark,
+            excused: Mutex::default(),
+            raft: OnceLock::new(),
+            room: Arc::new(Semaphore::new(requests::PROPOSED_BYTES_MAX)),
+            receiving_snapshot: tokio::sync::Mutex::default(),
+        };
+        Ok((replica, machine))
+    }
+
+    /// Runs until the disk or Raft fails.
+    pub(crate) async fn run(&self, machine: Machine) -> io::Result<Infallible> {
+        let raft = self.start(machine).await?;
+        let living = async {
+            self.catch_up(raft).await?;
+            self.balance_leaders(raft).await
+        };
+        tokio::select! {
+            biased;
+            failure = living => failure,
+            failure = self.bound_log(raft) => failure,
+        }
+    }
+
+    pub(crate) async fn serve(&self, mut caller: Connection, service: Service) -> io::Result<()> {
+        match (service, self.raft.get()) {
+            (Service::Report, _) => caller.send(&self.report().await?).await,
+            (_, None) => Err(io::Error::other("the gate is closed")),
+            (Service::Requests, Some(raft)) => self.serve_requests(caller, raft).await,
+            (Service::Append, Some(raft)) => append::serve(caller, raft).await,
+            (Service::Vote | Service::PreVote, Some(raft)) => loop {
+                let request: VoteRequest<Types> = caller.receive().await?;
+                if request.vote.committed || !self.gate().hears_candidate(request.last_log_id) {
+                    return Err(io::Error::other("this replica may not vote for that candidate"));
+                }
+                let response = match service {
+                    Service::Vote => raft.vote(request).await,
+                    _ => raft.pre_vote(request).await,
+                };
+                caller.send(&response.map_err(io::Error::other)?).await?;
+            },
+            (Service::Snapshot, Some(raft)) => {
+                let _alone = self.receiving_snapshot.try_lock().map_err(io::Error::other)?;
+                let (disk, group) = (self.context.disk.clone(), self.group);
+                let staged = blocking(move || disk.stage_table(group)).await?;
+                snapshot::receive(caller, staged, raft, &self.log).await?;
+                self.context.metrics.snapshots_installed.inc();
+                Ok(())
+            }
+            (Service::TransferLeader, Some(raft)) => {
+                let request = caller.receive().await?;
+                if self.gate() != Gate::Open {
+                    return Err(io::Error::other("this replica may not campaign yet"));
+                }
+                let response = raft.handle_transfer_leader(request).await;
+                caller.send(&response.map_err(io::Error::other)?).await
+            }
+        }
+    }
+
+    /// Stops waiting for `node`, for this start only.
+    pub(crate) fn go_on_without(&self, node: NodeIndex) {
+        if self.members.contains(&node) && self.gate() != Gate::Open {
+            tracing::warn!(group = %self.group, node, "an operator gave up on a node's data");
+            self.excused.lock().expect("nothing panics while it is held").insert(node);
+        }
+    }
+
+    pub(crate) fn status(&self) -> GroupStatus {
+        GroupStatus::new(self.group, &self.members, &self.gate(), self.raft.get())
+    }
+
+    fn gate(&self) -> Gate {
+        self.gate.lock().expect("nothing panics while it holds the gate").clone()
+    }
+
+    fn leading(&self) -> Option<Leadership> {
+        Some(*self.raft.get()?.as_leader().ok()?.leader_id())
+    }
+
+    async fn report(&self) -> io::Result<Report> {
+        let (open, leading) = (self.gate() == Gate::Open, self.leading());
+        let lost = self.mark.and_then(|mark| mark.position).filter(|_| !open);
+        Ok(Report { standing: self.log.standing().await?, lost, open, leading })
+    }
+}

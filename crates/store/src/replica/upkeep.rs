@@ -1,0 +1,83 @@
+//! A replica's chores: keeping its log short, and its group's leader where it belongs.
+//!
+//! Neither affects what is correct.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::sleep;
+
+use super::Replica;
+use crate::consensus::Raft;
+use crate::gate::Report;
+use crate::net::{Purpose, Service};
+
+const LOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds how much of the log is applied again after a crash.
+const CHECKPOINT_BYTES_MAX: u64 = 32 << 20;
+
+const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// How many checks in a row the preferred leader must pass, so that one that
+/// keeps failing does not keep taking its group down with it.
+const STEADY_CHECKS: u32 = 12;
+
+impl Replica {
+    /// Checkpoints the table as the log grows, and drops entries well behind it.
+    /// Also ends with Raft's error, if Raft stops.
+    pub(super) async fn bound_log(&self, raft: &Raft) -> io::Result<Infallible> {
+        let retained_bytes = self.context.log_retained_bytes;
+        let step_bytes = (retained_bytes / 2).clamp(1, CHECKPOINT_BYTES_MAX);
+        // Bytes appended since this start, and the index applied by then.
+        let mut checkpoints = VecDeque::new();
+        let mut checkpoint_due_bytes = 0;
+        loop {
+            sleep(LOG_CHECK_INTERVAL).await;
+            let metrics = raft.metrics().borrow_watched().clone();
+            metrics.running_state.map_err(io::Error::other)?;
+            let appended_bytes = self.log.appended_bytes();
+            if let Some(applied) = metrics.last_applied
+                && appended_bytes >= checkpoint_due_bytes
+            {
+                raft.trigger().snapshot().await.map_err(io::Error::other)?;
+                checkpoints.push_back((appended_bytes, applied.index));
+                checkpoint_due_bytes = appended_bytes + step_bytes;
+            }
+            if self.peers.sending_snapshot.try_write().is_err() {
+                // Its receiver will need all of the log from there on, and time to fetch it.
+                checkpoints.iter_mut().for_each(|(bytes, _)| *bytes = appended_bytes);
+            }
+            let is_old = |(bytes, _): &mut (u64, u64)| appended_bytes - *bytes >= retained_bytes;
+            while let Some((_, index)) = checkpoints.pop_front_if(is_old) {
+                raft.trigger().purge_log(index).await.map_err(io::Error::other)?;
+            }
+        }
+    }
+
+    /// Hands the group back to its preferred leader, once that keeps up.
+    pub(super) async fn balance_leaders(&self, raft: &Raft) -> io::Result<Infallible> {
+        let preferred = self.members[0];
+        let (mut steady_checks, mut last_before) = (0, None);
+        loop {
+            sleep(BALANCE_INTERVAL).await;
+            let matched = raft.metrics().borrow_watched().replication.clone();
+            let keeps_up = preferred != self.context.identity.index
+                && matched.is_some_and(|matched| matched.get(&preferred) >= Some(&last_before));
+            last_before = self.log.header().last;
+            steady_checks =
+                if keeps_up && self.is_open_at_preferred().await { steady_checks + 1 } else { 0 };
+            if steady_checks == STEADY_CHECKS {
+                raft.trigger().transfer_leader(preferred).await.map_err(io::Error::other)?;
+                steady_checks = 0;
+            }
+        }
+    }
+
+    async fn is_open_at_preferred(&self) -> bool {
+        let purpose = Purpose::Replica(self.group, Service::Report);
+        let report = self.context.directory.ask::<Report>(self.members[0], purpose).await;
+        report.is_ok_and(|report| report.open)
+    }
+}

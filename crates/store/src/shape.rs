@@ -1,0 +1,201 @@
+//! Which groups a store has, and which nodes they live on.
+//!
+//! Nodes are known by index, never by address: two processes may well reach
+//! the same node at different addresses.
+
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
+
+use leaseflow_protocol::store::{Layout, RecordRequest, Request, Shard};
+use leaseflow_protocol::{Fact, Key, SLOT_COUNT};
+use serde::{Deserialize, Serialize};
+
+/// A store node's place in the list of all of them, from 0.
+pub type NodeIndex = u16;
+
+/// Tells one cluster's disks and connections from another's. Written in hexadecimal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct ClusterId(pub u64);
+
+impl ClusterId {
+    /// An id for a new cluster.
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+}
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for ClusterId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+impl From<ClusterId> for String {
+    fn from(id: ClusterId) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for ClusterId {
+    type Error = ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, ParseIntError> {
+        text.parse()
+    }
+}
+
+/// How a store is divided. Fixed when it is created, and the same on every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape {
+    /// How many store nodes there are.
+    pub nodes: u16,
+    /// How many copies each group has: 1, 3 or 5.
+    pub replicas: u16,
+    /// How many groups the journals are spread over.
+    pub journal_groups: u16,
+    /// How many groups the records are spread over.
+    pub record_groups: u16,
+}
+
+impl Shape {
+    /// Three replicas if there are nodes enough, and an equal share of leaders for each node.
+    pub fn for_nodes(nodes: u16) -> Self {
+        let replicas = if nodes < 3 { 1 } else { 3 };
+        Self { nodes, replicas, journal_groups: nodes, record_groups: nodes.saturating_mul(2) }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), String> {
+        let groups_allowed = 1..=SLOT_COUNT as u16;
+        if ![1, 3, 5].contains(&self.replicas) {
+            Err(format!("a store has 1, 3 or 5 replicas, not {}", self.replicas))
+        } else if self.nodes < self.replicas {
+            Err(format!("{0} replicas need at least {0} store nodes", self.replicas))
+        } else if !groups_allowed.contains(&self.journal_groups)
+            || !groups_allowed.contains(&self.record_groups)
+        {
+            Err(format!("a store has from 1 to {SLOT_COUNT} groups of each kind"))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        Layout::even(self.record_groups)
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        usize::from(self.replicas / 2 + 1)
+    }
+
+    pub(crate) fn groups(&self) -> impl Iterator<Item = Group> + use<> {
+        let journals = (0..self.journal_groups).map(Group::Journals);
+        let records = (0..self.record_groups).map(|shard| Group::Records(Shard(shard)));
+        [Group::Meta].into_iter().chain(journals).chain(records)
+    }
+
+    pub(crate) fn groups_on(self, node: NodeIndex) -> impl Iterator<Item = Group> {
+        self.groups().filter(move |group| self.replicas_of(*group).contains(&node))
+    }
+
+    pub(crate) fn group_of(&self, request: &Request) -> Group {
+        match request {
+            Request::Meta(_) => Group::Meta,
+            Request::Journal(tenure, _) => {
+                Group::Journals((tenure.0 % u32::from(self.journal_groups)) as u16)
+            }
+            Request::Records(shard, _) => Group::Records(*shard),
+        }
+    }
+
+    /// Whether `request`, and every key that it names, belongs to `group`.
+    pub(crate) fn owns(&self, group: Group, request: &Request) -> bool {
+        let (keys, facts): (&[Key], &[Fact]) = match request {
+            Request::Records(_, RecordRequest::Claim { keys, known, .. }) => (keys, known),
+            Request::Records(_, RecordRequest::WriteBack(facts)) => (&[], facts),
+            Request::Records(_, RecordRequest::Read(keys)) => (keys, &[]),
+            _ => (&[], &[]),
+        };
+        let mut keys = keys.iter().chain(facts.iter().map(|fact| &fact.key));
+        self.group_of(request) == group && keys.all(|key| self.group_of_key(key) == group)
+    }
+
+    /// Agrees with [`Self::layout`], without building it.
+    fn group_of_key(&self, key: &Key) -> Group {
+        Group::Records(Shard(key.slot() as u16 % self.record_groups))
+    }
+
+    /// The nodes that have `group`. The first should lead it whenever it can.
+    pub(crate) fn replicas_of(&self, group: Group) -> Vec<NodeIndex> {
+        let first = match group {
+            Group::Meta => 0,
+            Group::Journals(number) | Group::Records(Shard(number)) => u32::from(number),
+        };
+        let nodes = first..first + u32::from(self.replicas);
+        nodes.map(|node| (node % u32::from(self.nodes)) as NodeIndex).collect()
+    }
+}
+
+impl fmt::Display for Shape {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { nodes, replicas, journal_groups, record_groups } = self;
+        write!(formatter, "{nodes} nodes, {replicas} replicas, ")?;
+        write!(formatter, "{journal_groups} journal groups, {record_groups} record groups")
+    }
+}
+
+/// One shard, and the Raft group that replicates it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Group {
+    Meta,
+    Journals(u16),
+    Records(Shard),
+}
+
+impl fmt::Display for Group {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Meta => formatter.write_str("meta"),
+            Self::Journals(number) => write!(formatter, "journals-{number}"),
+            Self::Records(Shard(number)) => write!(formatter, "records-{number}"),
+        }
+    }
+}
+
+/// Names one node of one cluster. Disks and connections are checked against it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub cluster: ClusterId,
+    pub shape: Shape,
+    pub index: NodeIndex,
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "store node {} of cluster {} ({})", self.index, self.cluster, self.shape)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_node_gets_an_equal_share_of_replicas_and_leaders() {
+        let shape = Shape::for_nodes(7);
+        for node in 0..shape.nodes {
+            let groups: Vec<_> = shape.groups_on(node).filter(|g| *g != Group::Meta).collect();
+            let led = groups.iter().filter(|group| shape.replicas_of(**group)[0] == node);
+            assert_eq!((groups.len(), led.count()), (9, 3));
+        }
+    }
+}

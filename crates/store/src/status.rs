@@ -1,0 +1,144 @@
+//! What a node tells people about itself.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use itertools::Itertools;
+use openraft::Instant;
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::Raft;
+use crate::gate::{Gate, Obstacle};
+use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
+
+/// A leader that has been out of touch for this long is not reported as one.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+/// One store node, as it sees itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// For people, such as `store-0`.
+    pub name: String,
+    /// Its place among the store's nodes.
+    pub index: NodeIndex,
+    /// The cluster that it belongs to.
+    pub cluster: ClusterId,
+    /// How the store is divided.
+    pub shape: Shape,
+    /// Why it is not running, such as a full disk. It keeps trying.
+    pub fault: Option<String>,
+    /// Its replicas. Empty while it is not running.
+    pub groups: Vec<GroupStatus>,
+}
+
+/// One replica of one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// Such as `meta`, `journals-0` or `records-3`.
+    pub name: String,
+    /// The nodes that have this group, the preferred leader first.
+    pub replicas: Vec<NodeIndex>,
+    /// How far this replica is through starting.
+    pub phase: Phase,
+    /// The leader, if this replica is in touch with one.
+    pub leader: Option<NodeIndex>,
+    /// Rises with each election.
+    pub term: u64,
+    /// The last entry in its log.
+    pub last_index: Option<u64>,
+    /// The last entry that it has applied.
+    pub applied_index: Option<u64>,
+    /// The nodes that it cannot go on without.
+    pub awaiting: Vec<NodeIndex>,
+    /// Why it is waiting, what an operator can do, and what that risks.
+    pub advice: Option<String>,
+}
+
+/// How far a replica is through starting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It cannot yet tell whether its disk is current, and takes no part.
+    Waiting,
+    /// It is fetching what it may have lost.
+    CatchingUp,
+    /// It takes a full part.
+    Voting,
+}
+
+impl NodeStatus {
+    pub(crate) fn new(name: &str, identity: Identity) -> Self {
+        let Identity { cluster, shape, index } = identity;
+        Self { name: name.into(), index, cluster, shape, fault: None, groups: Vec::new() }
+    }
+
+    /// Whether each of its replicas votes, and is in touch with a leader.
+    pub fn is_ready(&self) -> bool {
+        let is_ready = |group: &GroupStatus| group.phase == Phase::Voting && group.leader.is_some();
+        !self.groups.is_empty() && self.groups.iter().all(is_ready)
+    }
+
+    /// The nodes that any of its replicas cannot go on without.
+    pub fn awaiting(&self) -> BTreeSet<NodeIndex> {
+        self.groups.iter().flat_map(|group| group.awaiting.iter().copied()).collect()
+    }
+}
+
+impl GroupStatus {
+    pub(crate) fn new(
+        group: Group,
+        replicas: &[NodeIndex],
+        gate: &Gate,
+        raft: Option<&Raft>,
+    ) -> Self {
+        let metrics = raft.map(|raft| raft.metrics().borrow_watched().clone());
+        let metrics = metrics.as_ref();
+        let leader = metrics.and_then(|metrics| {
+            let heard = metrics.last_quorum_acked.or(metrics.last_leader_contact);
+            let in_touch = heard.is_some_and(|at| at.into_inner().elapsed() < SILENCE_MAX);
+            metrics.current_leader.filter(|_| in_touch || replicas.len() == 1)
+        });
+        let (phase, obstacle) = match gate {
+            Gate::Closed(obstacle) => (Phase::Waiting, Some(obstacle)),
+            Gate::CatchingUp(_, obstacle) => (Phase::CatchingUp, obstacle.as_ref()),
+            Gate::Open => (Phase::Voting, None),
+        };
+        let obstacle = obstacle.filter(|_| leader.is_none());
+        Self {
+            name: group.to_string(),
+            replicas: replicas.to_vec(),
+            phase,
+            leader,
+            term: metrics.map_or(0, |metrics| metrics.current_term),
+            last_index: metrics.and_then(|metrics| metrics.last_log_index),
+            applied_index: metrics.and_then(|metrics| Some(metrics.last_applied?.index)),
+            awaiting: match obstacle {
+                Some(Obstacle::Awaiting(nodes) | Obstacle::Lost(nodes)) => nodes.clone(),
+                Some(Obstacle::NeverCreated) | None => Vec::new(),
+            },
+            advice: obstacle.and_then(advice),
+        }
+    }
+}
+
+fn advice(obstacle: &Obstacle) -> Option<String> {
+    let name = |nodes: &[NodeIndex]| nodes.iter().map(|node| format!("node {node}")).join(" and ");
+    Some(match obstacle {
+        Obstacle::Awaiting(nodes) if nodes.is_empty() => return None,
+        Obstacle::Awaiting(nodes) => format!(
+            "waiting for store {}, which may hold the only copy of an acknowledged write. Start \
+             it, or check its address. If it is gone for good, tell the store to go on without it: \
+             any such write is then lost, and its data folder must be emptied before it returns",
+            name(nodes)
+        ),
+        Obstacle::Lost(nodes) => format!(
+            "store {} acknowledged writes that no disk has now. Put the newest data folder back, \
+             or tell the store to go on without that node's data, and lose those writes",
+            name(nodes)
+        ),
+        Obstacle::NeverCreated => "every replica's data folder is empty. Check the folders, or, \
+                                   if this is meant to be a new cluster, create it first"
+            .into(),
+    })
+}

@@ -1,0 +1,198 @@
+//! Disks that come back empty, old or damaged.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
+use leaseflow_store::{Client, Embedded, Error, Phase};
+
+use crate::cluster::{Cluster, assert_holds, write};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Disk {
+    Empty,
+    Old,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Markers {
+    Kept,
+    Lost,
+}
+
+/// Nodes 0 and 1 acknowledge writes while node 2 is down. Then node 2 starts beside
+/// node 1, whose disk has lost them. Plain Raft would elect one of the two.
+async fn strand_writes_on_node_0(disk: Disk, markers: Markers) -> (Cluster, Client) {
+    let mut cluster = Cluster::up(3, |_| ()).await;
+    let client = cluster.client().await;
+    write(&client, 0..5).await;
+    assert_holds(&client, 5).await;
+    let applied = |node| cluster.status(node).groups.into_iter().map(|group| group.applied_index);
+    cluster.until(|| applied(1).eq(applied(0)) && applied(2).eq(applied(0))).await;
+    cluster.stop([1, 2]);
+    let copy = cluster.scratch.path().join("copy");
+    copy_folder(cluster.directory(1), &copy);
+    cluster.start([1]).await;
+    write(&client, 5..105).await;
+
+    cluster.stop([0, 1]);
+    cluster.wipe(1);
+    if disk == Disk::Old {
+        fs::rename(copy, cluster.directory(1)).unwrap();
+    }
+    if markers == Markers::Lost {
+        (0..3).for_each(|node| cluster.lose_marker(node));
+    }
+    cluster.start([1, 2]).await;
+
+    for tenure in [1, 2].map(Tenure) {
+        let read = Request::Journal(tenure, JournalRequest::Read { after: Sequence(0) });
+        assert!(client.call(read).await.is_err(), "answered without the acknowledged writes");
+    }
+    cluster.until(|| cluster.status(1).awaiting() == [0].into()).await;
+    (cluster, client)
+}
+
+async fn stranded_writes_return(disk: Disk, markers: Markers) {
+    let (mut cluster, client) = strand_writes_on_node_0(disk, markers).await;
+    cluster.start([0]).await;
+    assert_holds(&client, 105).await;
+    cluster.ready().await;
+    cluster.stop([0]);
+    assert_holds(&client, 105).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_disk_waits_for_the_only_copy() {
+    stranded_writes_return(Disk::Empty, Markers::Kept).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_disk_waits_for_the_only_copy_with_no_markers() {
+    stranded_writes_return(Disk::Empty, Markers::Lost).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_waits_for_the_only_copy() {
+    stranded_writes_return(Disk::Old, Markers::Kept).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_waits_for_the_only_copy_with_no_markers() {
+    stranded_writes_return(Disk::Old, Markers::Lost).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_can_give_up_on_the_only_copy() {
+    let (cluster, client) = strand_writes_on_node_0(Disk::Old, Markers::Lost).await;
+    assert!(cluster.get(1, "/readyz").await.1.contains("waiting for store node 0"));
+    client.go_on_without(0).await;
+    assert_holds(&client, 5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_loss_that_markers_prove_is_never_served_in_silence() {
+    let mut cluster = Cluster::up(3, |_| ()).await;
+    let client = cluster.client().await;
+    cluster.stop([2]);
+    write(&client, 0..5).await;
+    cluster.stop([0, 1]);
+    [0, 1].into_iter().for_each(|node| cluster.wipe(node));
+    cluster.start(0..3).await;
+    let is_lost = |advice: &String| advice.contains("no disk has");
+    let journals = || cluster.status(0).groups.into_iter().nth(1);
+    cluster.until(|| journals().and_then(|group| group.advice).as_ref().is_some_and(is_lost)).await;
+    assert_eq!(journals().unwrap().phase, Phase::Waiting);
+}
+
+/// Damages node 0, and then checks its data with nobody left to help it.
+async fn is_repaired(damage: impl Fn(&Path)) {
+    let mut cluster = Cluster::up(3, |config| config.log_retained_bytes = 256 << 10).await;
+    let client = cluster.client().await;
+    write(&client, 0..200).await;
+    cluster.stop([0]);
+    damage(&cluster.directory(0).join("data"));
+    cluster.start([0]).await;
+    for _ in 0..2 {
+        let leads = || cluster.status(0).groups.get(3).is_some_and(|g| g.leader == Some(0));
+        cluster.until(leads).await;
+        // Some damage is only found when it is read.
+        assert_holds(&client, 200).await;
+    }
+    cluster.ready().await;
+
+    cluster.stop(0..3);
+    for node in [1, 2] {
+        cluster.wipe(node);
+        cluster.lose_marker(node);
+    }
+    cluster.start(0..3).await;
+    assert_holds(&client, 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_damaged_in_the_middle_is_repaired() {
+    is_repaired(|data| garble(data, ".raftlog", 20_000)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_damaged_at_its_start_is_repaired() {
+    is_repaired(|data| garble(data, ".raftlog", 0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_table_is_repaired() {
+    is_repaired(|data| garble(&data.join("tables/records-0"), ".sst", 600)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_table_is_repaired() {
+    is_repaired(|data| fs::remove_dir_all(data.join("tables")).unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_log_is_repaired() {
+    is_repaired(|data| fs::remove_dir_all(data.join("log")).unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_identity_is_repaired() {
+    is_repaired(|data| garble(data, "identity.json", 30)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_replica_is_never_set_aside() {
+    let directory = tempfile::tempdir().unwrap();
+    write(Embedded::open(directory.path()).await.unwrap().client(), 0..5).await;
+    garble(directory.path(), "CURRENT", 0);
+    for _ in 0..2 {
+        assert!(matches!(Embedded::open(directory.path()).await, Err(Error::Stuck(_))));
+    }
+    assert!(directory.path().join("data/log").exists());
+}
+
+/// Flips bits at `offset` in every file under `folder` whose name has this ending.
+fn garble(folder: &Path, ending: &str, offset: usize) {
+    let named = files(folder).into_iter().filter(|path| path.to_str().unwrap().ends_with(ending));
+    let garbled = named.filter(|path| {
+        let mut bytes = fs::read(path).unwrap();
+        bytes.iter_mut().skip(offset).take(64).for_each(|byte| *byte ^= 0x5a);
+        fs::write(path, &bytes).unwrap();
+        bytes.len() > offset
+    });
+    assert!(garbled.count() > 0, "there is no {ending} to damage");
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    for file in files(from) {
+        let copy = to.join(file.strip_prefix(from).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(file, copy).unwrap();
+    }
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}

@@ -1,0 +1,74 @@
+//! What an operator sees, and the mistakes that one can make.
+
+use leaseflow_protocol::Key;
+use leaseflow_protocol::store::{MetaRequest, RecordRequest, Request, Shard, Store};
+use leaseflow_store::{Client, ClusterId, Error, Node, NodeConfig, NodeStatus};
+
+use crate::cluster::Cluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_refuses_what_is_not_its_own() {
+    let mut cluster = Cluster::up(1, |_| ()).await;
+    let config = cluster.configs[0].clone();
+    let start = async |config| Node::start(config).await.err().expect("it must not start");
+    assert!(matches!(start(config.clone()).await, Error::Locked(_)));
+    let directory = cluster.scratch.path().join("other");
+    let twin = NodeConfig { directory, ..config.clone() };
+    assert!(matches!(start(twin.clone()).await, Error::Locked(_)));
+    let neighbour = NodeConfig { cluster: ClusterId(1), ..twin };
+    assert!(matches!(start(neighbour).await, Error::PortInUse(_)));
+
+    cluster.stop([0]);
+    assert!(matches!(Node::create(&config), Err(Error::AlreadyCreated(_))));
+    let stranger = NodeConfig { cluster: ClusterId(1), ..config };
+    assert!(matches!(start(stranger).await, Error::Foreign { .. }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_folders_are_not_a_new_cluster() {
+    let mut cluster = Cluster::plan(3, |_| ());
+    cluster.start(0..3).await;
+    let advice = || cluster.status(0).groups.first()?.advice.clone();
+    cluster.until(|| advice().is_some_and(|advice| advice.contains("create it first"))).await;
+    assert!(cluster.client().await.call(Request::Meta(MetaRequest::View)).await.is_err());
+    assert_eq!(cluster.get(0, "/healthz").await.0, 200);
+    assert_eq!(cluster.get(0, "/readyz").await.0, 503);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_is_served_over_http_and_to_clients() {
+    let mut cluster = Cluster::up(3, |_| ()).await;
+    let status: NodeStatus = serde_json::from_str(&cluster.get(1, "/v1/status").await.1).unwrap();
+    assert_eq!((status.name.as_str(), status.groups.len()), ("store-1", 5));
+    cluster.stop([1]);
+    let client = cluster.client().await;
+    assert_eq!(client.cluster(), status.cluster);
+    let answered: Vec<_> = client.status().await.iter().map(Result::is_ok).collect();
+    assert_eq!(answered, [true, false, true]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_never_takes_one_node_for_another() {
+    let mut cluster = Cluster::up(3, |_| ()).await;
+    let mut rotated = cluster.configs[0].peers.clone();
+    rotated.rotate_left(1);
+    assert!(Client::connect(&rotated).await.err().unwrap().0.contains("order"));
+
+    let client = cluster.client().await;
+    cluster.stop([0]);
+    cluster.wipe(0);
+    cluster.configs[0].cluster = ClusterId(1);
+    cluster.start([0]).await;
+    cluster.until(|| !cluster.status(0).groups.is_empty()).await;
+    assert!(client.status().await.remove(0).unwrap_err().0.contains("check the addresses"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_is_refused_by_every_shard_but_its_own() {
+    let cluster = Cluster::up(1, |_| ()).await;
+    let (client, key) = (cluster.client().await, Key::user("somewhere"));
+    for shard in (0..3).map(Shard) {
+        let reply = client.call(Request::Records(shard, RecordRequest::Read(vec![key.clone()])));
+        assert_eq!(reply.await.is_ok(), shard == client.layout().shard_of(&key));
+    }
+}
