@@ -4,6 +4,7 @@
 //! it allocates is owned here, outside its stack, and read only once it is over.
 
 use std::cell::{Cell, RefCell};
+use std::mem::{self, ManuallyDrop};
 use std::ops::Deref;
 use std::ptr;
 
@@ -12,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Console;
 use super::load::Program;
-use super::quickjs::{Context, Handle, Permanent, Thrown, quickjs};
+use super::quickjs::{Context, Handle, Thrown, quickjs};
 use crate::bundle::Bundle;
 use crate::limits::{Limit, Limits};
 use crate::machine::halt;
@@ -81,9 +82,33 @@ pub(super) struct Progress {
     /// Where the innermost step's name starts in `steps`.
     pub step_start: Cell<usize>,
     /// The exception that left `failed_step`.
-    pub failed_step_error: RefCell<Option<Permanent>>,
+    pub failed_step_error: Slot,
+    pub unhandled_rejections: Cell<u32>,
+    pub latest_rejection: Slot,
     pub lines_logged: Cell<u32>,
     random_draws: Cell<u64>,
+}
+
+/// Holds a value for the rest of the call. The rollback releases the last one.
+#[derive(Default)]
+pub(super) struct Slot(Cell<Option<ManuallyDrop<Handle>>>);
+
+impl Slot {
+    pub(super) fn keep(&self, value: &Handle) {
+        drop(self.take());
+        self.0.set(Some(ManuallyDrop::new(value.clone())));
+    }
+
+    pub(super) fn take(&self) -> Option<Handle> {
+        self.0.take().map(ManuallyDrop::into_inner)
+    }
+
+    pub(super) fn is(&self, value: &Handle) -> bool {
+        let held = self.0.take();
+        let is_same = held.as_ref().is_some_and(|held| held.is(value));
+        self.0.set(held);
+        is_same
+    }
 }
 
 impl Call<'_> {
@@ -108,9 +133,9 @@ impl Call<'_> {
     /// Ends the call with the pending exception, which nothing caught.
     pub(super) fn fail_with(&self, context: Context, describe: &Handle, thrown: Thrown) -> ! {
         let error = context.catch(thrown);
-        if self.left_a_step(&error) {
+        if self.progress.failed_step_error.is(&error) {
             let buffers = &mut **self.buffers.borrow_mut();
-            std::mem::swap(&mut buffers.steps, &mut buffers.failed_step);
+            mem::swap(&mut buffers.steps, &mut buffers.failed_step);
         }
         let described = describe.call(&context.undefined(), [&error]).and_then(|parts| {
             let (message, stack) = (parts.item(0)?.text()?, parts.item(1)?.text()?);
@@ -123,11 +148,6 @@ impl Call<'_> {
             Ok(()) => Failure::Threw,
             Err(Thrown) => Failure::Misused("threw a value that cannot be shown; throw an Error"),
         })
-    }
-
-    /// Whether `error` is the exception that left `failed_step`.
-    pub(super) fn left_a_step(&self, error: &Handle) -> bool {
-        self.progress.failed_step_error.borrow().as_ref().is_some_and(|known| known.is(error))
     }
 
     /// Copies `json` into the guest as a value.

@@ -3,9 +3,8 @@
 //! Each copies its arguments out of the guest before it calls the transaction
 //! or the console, so the guest is never abandoned inside either.
 
-use std::ffi::{CStr, c_int};
-use std::mem::ManuallyDrop;
-use std::{array, str};
+use std::ffi::{CStr, c_int, c_void};
+use std::{array, ptr, str};
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::limits::KEY_BYTES_MAX;
@@ -70,6 +69,33 @@ unsafe extern "C" fn dispatch(
     result.map_or(sys::JS_EXCEPTION, Handle::into_raw)
 }
 
+/// From now on, counts the promises that are rejected with nothing to handle it.
+pub(super) fn track_rejections(context: Context) {
+    quickjs!(JS_SetHostPromiseRejectionTracker(
+        context.runtime(),
+        Some(on_rejection),
+        ptr::null_mut()
+    ));
+}
+
+unsafe extern "C" fn on_rejection(
+    context: *mut sys::JSContext,
+    _promise: sys::JSValue,
+    reason: sys::JSValue,
+    is_handled: bool,
+    _: *mut c_void,
+) {
+    let context = Context(context);
+    // SAFETY: this returns before the guest does.
+    let progress = &unsafe { Call::attached(context) }.progress;
+    if is_handled {
+        progress.unhandled_rejections.update(|count| count.saturating_sub(1));
+    } else {
+        progress.unhandled_rejections.update(|count| count.saturating_add(1));
+        progress.latest_rejection.keep(&context.borrow(reason));
+    }
+}
+
 fn get(call: &Call<'_>, context: Context, [key, _]: Arguments<'_>) -> Result<Handle, Thrown> {
     match access(call, context, key, |transaction, key, _| transaction.get(key))? {
         Some(json) => call.parse(context, json),
@@ -128,10 +154,8 @@ fn step(call: &Call<'_>, context: Context, [name, body]: Arguments<'_>) -> Resul
 
     let result = body.call(&context.undefined(), []).map_err(|thrown| {
         let error = context.catch(thrown);
-        if !call.left_a_step(&error) {
-            let earlier =
-                call.progress.failed_step_error.replace(Some(ManuallyDrop::new(error.clone())));
-            drop(earlier.map(ManuallyDrop::into_inner));
+        if !call.progress.failed_step_error.is(&error) {
+            call.progress.failed_step_error.keep(&error);
             let failed_step = &mut call.buffers.borrow_mut().failed_step;
             failed_step.clear();
             name.append_to(failed_step, NAME_BYTES_MAX);

@@ -8,7 +8,7 @@ use std::{iter, str};
 
 use leaseflow_protocol::limits::{RESULT_BYTES_MAX, VALUE_BYTES_MAX};
 
-use super::call::Call;
+use super::call::{Call, Failure};
 use super::load::Program;
 use super::quickjs::{Handle, Kind, Thrown};
 use crate::limits::Limit;
@@ -27,7 +27,8 @@ pub(super) enum Purpose {
 
 /// Appends `value` to the call's `json` buffer.
 pub(super) fn write(call: &Call<'_>, value: &Handle, purpose: Purpose) -> Result<(), Thrown> {
-    let program = call.program.expect("nothing is written while a bundle loads");
+    let program =
+        call.program.unwrap_or_else(|| call.fail(Failure::Misused("tx was used on load")));
     let (bytes_max, limit) = match purpose {
         Purpose::Value => (VALUE_BYTES_MAX, Limit::ValueSize),
         Purpose::Result => (RESULT_BYTES_MAX, Limit::ResultSize),

@@ -19,6 +19,8 @@ use crate::machine::Allocator;
 
 const PRELUDE: &str = concat!(include_str!("prelude.js"), include_str!("date.js"));
 
+const WORKFLOWS_MAX: u32 = 10_000;
+
 /// Collecting cycles writes to every page of the snapshot, and the rollback
 /// frees everything anyway. So only a call that allocates this much collects.
 const BYTES_BEFORE_COLLECTING: i64 = 8 << 20;
@@ -72,6 +74,7 @@ pub(super) fn load(
     if let Err(thrown) = listed {
         call.fail_with(context, &program.describe_error, thrown);
     }
+    host::track_rejections(context);
     settle_heap(context);
     program
 }
@@ -117,7 +120,11 @@ fn evaluate(call: &Call<'_>, context: Context, name: &str, code: &str) -> Result
 }
 
 fn register(call: &Call<'_>, list: &Handle, workflows: &RefCell<Workflows>) -> Result<(), Thrown> {
-    for index in 0..list.length()? {
+    let count = list.length()?;
+    if count > WORKFLOWS_MAX {
+        call.fail(Failure::Misused("it exports over 10,000 workflows; merge some"));
+    }
+    for index in 0..count {
         let row = list.item(index)?;
         let field = |index| row.item(index).map(Permanent::new);
         let workflow = Workflow { definition: field(1)?, keys: field(2)?, run: field(3)? };

@@ -211,5 +211,11 @@ fn run_workflow(
     // Dropping a callback that meant to write would commit half a workflow. So
     // callbacks run, and one that reaches for the transaction fails the whole.
     call.transaction.take();
-    program.context.run_jobs()
+    program.context.run_jobs()?;
+    match call.progress.latest_rejection.take() {
+        Some(reason) if call.progress.unhandled_rejections.get() > 0 => {
+            Err(program.context.throw(reason))
+        }
+        _ => Ok(()),
+    }
 }

@@ -43,15 +43,20 @@ function show(value) {
   }
 }
 
+const STRING_TOO_LONG = ["invalid string length", "string too long"];
+
 // A thrown value that is not an Error has nowhere to keep its stack.
 let latestStack = "";
 
 Error.prepareStackTrace = (error, frames) => {
   // Strings are joined lazily, so one can outgrow the interpreter before it fills the heap.
-  if (error instanceof RangeError && error.message === "invalid string length") host.outOfMemory();
-  if (error instanceof InternalError && error.message === "string too long") host.outOfMemory();
+  const isBuiltIn = error instanceof RangeError || error instanceof InternalError;
+  if (isBuiltIn && STRING_TOO_LONG.includes(error.message)) host.outOfMemory();
+
   latestStack = "";
   for (const frame of frames) {
+    // The place that matters is where a custom error was made, not its constructor.
+    if (Error.isPrototypeOf(frame.getFunction())) continue;
     const place = `${frame.getFileName()}:${frame.getLineNumber()}:${frame.getColumnNumber()}`;
     latestStack += `    at ${frame.getFunctionName() || "<anonymous>"} (${place})\n`;
   }

@@ -1,0 +1,171 @@
+//! Runaway code is stopped, cannot hide it, and harms nothing.
+
+use std::thread;
+use std::time::Duration;
+
+use leaseflow_protocol::Value;
+use leaseflow_protocol::workflow::{Runner, Stop, Transaction};
+use leaseflow_runtime::{Limits, LoadError, Sandbox};
+
+use crate::support::*;
+
+/// Leaves time to reach another limit on however slow a machine.
+fn patient() -> Limits {
+    Limits { cpu_ms: 10_000, memory_bytes: 16 << 20, ..Limits::default() }
+}
+
+fn assert_stopped(attack: &str, limits: Limits, limit: &str) {
+    let main = main_with(&format!("try {{ {attack} }} catch {{}} finally {{ return 'hidden' }}"));
+    let source = format!("{main} export const innocent = workflow({{ run: () => [1, 2].join() }})");
+    let mut sandbox = Sandbox::load(&bundle(&source), limits).unwrap();
+    for _ in 0..2 {
+        let ending = run(&mut sandbox, "main");
+        assert!(aborted_saying(&ending, "limit_exceeded", limit), "{attack}: {ending:?}");
+        assert_eq!(run(&mut sandbox, "innocent"), committed(r#""1,2""#), "after {attack}");
+    }
+}
+
+#[test]
+fn the_cpu_limit_holds_inside_built_ins() {
+    for attack in include_str!("../../examples/runaways.txt").lines() {
+        assert_stopped(attack, Limits { cpu_ms: 20, ..Limits::default() }, "CPU");
+    }
+}
+
+#[test]
+fn the_memory_limit_holds() {
+    for attack in [
+        "const all = []; for (;;) all.push({})",
+        "const all = []; for (;;) all.push(0)",
+        "const all = new Map(); for (let i = 0; ; i++) all.set(i, 'x'.repeat(1000))",
+        "for (let list = null; ; ) list = { list }",
+        "for (let text = 'x'; ; ) text += text",
+        "new ArrayBuffer(2 ** 30)",
+        "'x'.repeat(2 ** 29)",
+        "'x'.repeat(2 ** 31)",
+        "Array(1e8).fill(0)",
+        "const f = (...all) => f(...all) + 1; f(...Array(60000))",
+    ] {
+        assert_stopped(attack, patient(), "memory");
+    }
+}
+
+#[test]
+fn garbage_does_not_count_as_memory() {
+    let main = main_with(
+        "for (let i = 0; i < 3000; i++) { const o = [new ArrayBuffer(50000)]; o.push(o) }",
+    );
+    let mut sandbox = Sandbox::load(&bundle(&main), patient()).unwrap();
+    assert_eq!(run(&mut sandbox, "main"), committed("null"));
+}
+
+#[test]
+fn the_stack_limit_holds() {
+    for attack in [
+        "const f = () => f() + 1; f()",
+        "const f = () => { try { f() } catch { f() } }; f()",
+        "const f = () => tx.step('s', f); f()",
+        "const f = () => { tx.put('k', [tx.get('k')?.length ?? 0]); f() }; f()",
+        "const f = () => tx.put('k', { get n() { return f() } }); f()",
+        "let f = () => 0; for (let i = 0; i < 4; i++) f = f.bind(null, ...Array(60000)); f()",
+        "const f = async () => { await f() }; f()",
+        "let p = {}; for (let i = 0; i < 50000; i++) p = new Proxy(p, {}); p.x",
+        "JSON.parse('['.repeat(1e6))",
+        "JSON.stringify(Array(50000).fill().reduce((inner) => [inner], 0))",
+        "eval('('.repeat(1e6))",
+        "new RegExp('(?:'.repeat(1e6))",
+    ] {
+        assert_stopped(attack, patient(), "stack");
+    }
+}
+
+#[test]
+fn ordinary_recursion_fits() {
+    assert_eq!(run_body("const f = (n) => n && f(n - 1) + 1; return f(1000)"), committed("1000"));
+}
+
+#[test]
+fn limits_hold_after_run_has_returned() {
+    for body in [
+        "const again = () => { Promise.resolve().then(again) }; again()",
+        "return { get n() { for (;;); } }",
+        "throw { toJSON() { for (;;); } }",
+    ] {
+        assert!(aborted_saying(&run_body(body), "limit_exceeded", "CPU"), "{body}");
+    }
+}
+
+#[test]
+fn a_limit_names_its_step() {
+    let message = "passed the CPU limit of 100 ms; look for an endless loop (in step \"spin\")";
+    let ending = run_body("tx.step('spin', () => { for (;;); })");
+    assert_eq!(ending, aborted("limit_exceeded", message));
+}
+
+#[test]
+fn bottomless_arguments_pass_the_stack_limit() {
+    let arguments = "[".repeat(500_000) + &"]".repeat(500_000);
+    let ending = load(&main_with("")).run(invocation("main", &arguments), &mut Keys::default());
+    assert!(aborted_saying(&ending, "limit_exceeded", "stack"), "{ending:?}");
+}
+
+/// Calls a function in the middle of each read.
+struct OnGet<F>(F);
+
+impl<F: FnMut()> Transaction for OnGet<F> {
+    fn get(&mut self, _: &str) -> Result<Option<Value>, Stop> {
+        self.0();
+        Ok(None)
+    }
+
+    fn set(&mut self, _: &str, _: Option<Value>) -> Result<(), Stop> {
+        Ok(())
+    }
+}
+
+#[test]
+fn time_spent_paused_does_not_count() {
+    let mut paused = OnGet(|| thread::sleep(Duration::from_millis(500)));
+    let ending =
+        load(&main_with("tx.get('k'); return 1")).run(invocation("main", "0"), &mut paused);
+    assert_eq!(ending, committed("1"));
+}
+
+#[test]
+fn a_transaction_is_never_abandoned_halfway() {
+    for body in ["for (;;) tx.get('k')", "const f = () => { tx.get('k'); f() }; f()"] {
+        let (mut begun, mut finished) = (0, 0);
+        let mut slow_and_deep = OnGet(|| {
+            *std::hint::black_box(&mut begun) += 1;
+            std::hint::black_box([1_u8; 100_000]);
+            *std::hint::black_box(&mut finished) += 1;
+        });
+        let ending = load(&main_with(body)).run(invocation("main", "0"), &mut slow_and_deep);
+        assert!(aborted_saying(&ending, "limit_exceeded", ""), "{ending:?}");
+        assert_eq!(begun, finished, "{body}");
+    }
+}
+
+#[test]
+fn a_module_that_fails_on_load_says_why() {
+    for (source, reason) in [
+        ("\n\nthrow new Error('early')", "Error: early (at main.ts:3)"),
+        ("\nworkflow({})", "needs a run function"),
+        ("for (;;);", "CPU limit of 200 ms"),
+        ("const f = () => f() + 1; f()", "stack"),
+        ("new ArrayBuffer(2 ** 30)", "memory"),
+        ("abort('no')", "outside a workflow"),
+        (
+            "Object.entries = () => ({ filter: () => ({ map: () => Array(1e5).fill([]) }) })",
+            "over 10,000 workflows",
+        ),
+        ("await new Promise(() => {})", "never settles"),
+        ("import { nothing } from 'leaseflow'; nothing()", "nothing"),
+    ] {
+        let limits = Limits { load_cpu_ms: 200, ..Limits::default() };
+        let error = Sandbox::load(&bundle(source), limits).err().unwrap();
+        assert!(error.to_string().contains(reason), "{source}: {error}");
+    }
+    let error = Sandbox::load(&bundle("export const plain = { run() {} }"), Limits::default());
+    assert!(matches!(error, Err(LoadError::NoWorkflows)));
+}

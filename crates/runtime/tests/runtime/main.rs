@@ -1,0 +1,9 @@
+//! The runtime, tested through its public interface.
+
+mod compiling;
+mod fuzzing;
+mod isolation;
+mod limits;
+mod support;
+mod values;
+mod workflows;

@@ -1,0 +1,88 @@
+//! Compiling source text, and running it against keys in a map.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use leaseflow_protocol::Value;
+use leaseflow_protocol::request::Outcome;
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
+use leaseflow_runtime::{Bundle, CompileError, Limits, Sandbox, compile};
+
+/// It shares a line with what follows it, so that line numbers in tests are the source's own.
+pub(crate) const IMPORT: &str = r#"import { workflow, abort } from "leaseflow"; "#;
+/// Touching this key stops the transaction.
+pub(crate) const NOT_HELD: &str = "not held";
+
+#[derive(Default)]
+pub(crate) struct Keys(pub BTreeMap<String, Value>);
+
+impl Transaction for Keys {
+    fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
+        if key == NOT_HELD { Err(Stop) } else { Ok(self.0.get(key).cloned()) }
+    }
+
+    fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
+        self.get(key)?;
+        match value {
+            Some(value) => self.0.insert(key.to_owned(), value),
+            None => self.0.remove(key),
+        };
+        Ok(())
+    }
+}
+
+/// The first file is the entry.
+pub(crate) fn compile_files(files: &[(&str, &str)]) -> Result<Bundle, CompileError> {
+    let folder = tempfile::tempdir().unwrap();
+    for (name, text) in files {
+        let path = folder.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, text).unwrap();
+    }
+    compile(&folder.path().join(files[0].0))
+}
+
+pub(crate) fn bundle(source: &str) -> Bundle {
+    compile_files(&[("main.ts", &format!("{IMPORT}{source}"))]).unwrap()
+}
+
+pub(crate) fn load(source: &str) -> Sandbox {
+    Sandbox::load(&bundle(source), Limits::default()).unwrap()
+}
+
+/// A module whose workflow `main` has this body.
+pub(crate) fn main_with(body: &str) -> String {
+    format!("export const main = workflow({{ run(tx, a) {{ {body} }} }});")
+}
+
+pub(crate) fn invocation<'a>(workflow: &'a str, arguments: &'a str) -> Invocation<'a> {
+    Invocation {
+        workflow,
+        arguments: arguments.as_bytes(),
+        now_unix_ms: 1_800_000_000_000,
+        seed: 7,
+    }
+}
+
+/// Runs a workflow without arguments or keys.
+pub(crate) fn run(sandbox: &mut Sandbox, workflow: &str) -> Ending {
+    sandbox.run(invocation(workflow, "null"), &mut Keys::default())
+}
+
+pub(crate) fn run_body(body: &str) -> Ending {
+    run(&mut load(&main_with(body)), "main")
+}
+
+pub(crate) fn committed(result: &str) -> Ending {
+    Ending::Finished(Outcome::Committed { result: result.into() })
+}
+
+pub(crate) fn aborted(code: &str, message: &str) -> Ending {
+    Ending::Finished(Outcome::Aborted { code: code.to_owned(), message: message.to_owned() })
+}
+
+/// Whether it aborted with this code, and a message that contains `part`.
+pub(crate) fn aborted_saying(ending: &Ending, expected_code: &str, part: &str) -> bool {
+    matches!(ending, Ending::Finished(Outcome::Aborted { code, message })
+        if code == expected_code && message.contains(part))
+}

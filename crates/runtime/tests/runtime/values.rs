@@ -1,0 +1,79 @@
+//! What crosses between JavaScript and JSON.
+
+use crate::support::*;
+
+#[test]
+fn what_json_cannot_carry_is_an_error_as_a_value_and_as_a_result() {
+    for (value, complaint) in [
+        ("NaN", "cannot carry NaN"),
+        ("{ a: [-1 / 0] }", "cannot carry -Infinity"),
+        ("1n", "a bigint"),
+        ("{ a: 10n ** 30n }", "a bigint"),
+        ("{ a() {} }", "a function"),
+        ("[Symbol()]", "a symbol"),
+        ("[undefined]", "cannot carry undefined"),
+        ("[1, , 3]", "cannot carry undefined"),
+        ("new Map()", "a Map"),
+        ("{ a: new Set([1]) }", "a Set"),
+        ("new Date(0)", "toISOString"),
+        ("/a/", "a RegExp"),
+        ("new Uint8Array(1)", "a Uint8Array"),
+        ("new Number(1)", "a Number"),
+        ("[new Error('e')]", "cannot carry"),
+        ("{ a: Promise.resolve() }", "a Promise"),
+        ("'\\ud800'", "lone surrogate"),
+        ("{ '\\udc00': 1 }", "lone surrogate"),
+        ("{ toJSON: () => NaN }", "cannot carry NaN"),
+        ("((o) => (o.a.b = o))({ a: {} })", "a cycle"),
+        ("Array(128).fill().reduce((inner) => [inner], 0)", "127 deep"),
+    ] {
+        for body in [format!("tx.put('k', {value})"), format!("return {value}")] {
+            let ending = run_body(&body);
+            assert!(aborted_saying(&ending, "exception", complaint), "{body}: {ending:?}");
+        }
+    }
+    assert!(aborted_saying(&run_body("tx.put('k')"), "exception", "cannot carry undefined"));
+    assert!(aborted_saying(&run_body("tx.get('\\ud800')"), "exception", "lone surrogate"));
+}
+
+#[test]
+fn the_rest_is_written_as_javascript_would() {
+    for (value, json) in [
+        ("undefined", "null"),
+        ("{ a: undefined, b: 1, c: undefined }", r#"{"b":1}"#),
+        ("[2 ** 53, 1 - 2 ** 53, -0]", "[9007199254740992,-9007199254740991,0]"),
+        ("[0.1 + 0.2, 1e21, 5e-324]", "[0.30000000000000004,1e+21,5e-324]"),
+        (r#"'"\\\n\0é😀'"#, r#""\"\\\n\u0000é😀""#),
+        ("{ b: 1, 2: 1, a: 1, 1: 1 }", r#"{"1":1,"2":1,"b":1,"a":1}"#),
+        ("((shared) => [shared, shared])({})", "[{},{}]"),
+        ("new (class { cents = 5; pay() {} })()", r#"{"cents":5}"#),
+        ("new (class { toJSON() { return '$5' } })()", r#""$5""#),
+        ("Object.assign(Object.create(null), { toJSON: 1 })", r#"{"toJSON":1}"#),
+        (r#"JSON.parse('{"__proto__":1}')"#, r#"{"__proto__":1}"#),
+    ] {
+        assert_eq!(run_body(&format!("return {value}")), committed(json), "{value}");
+    }
+}
+
+#[test]
+fn a_write_that_fails_or_nests_leaves_no_trace_in_the_next() {
+    let body = "try { tx.put('bad', [1, NaN]) } catch {}
+        tx.put('outer', ['before', { get n() { tx.put('inner', [2]); return 3 } }]);
+        return [tx.get('bad') ?? 'none', tx.get('inner'), tx.get('outer')]";
+    assert_eq!(run_body(body), committed(r#"["none",[2],["before",{"n":3}]]"#));
+}
+
+#[test]
+fn sizes_are_allowed_up_to_their_limits_exactly() {
+    for (template, largest, limit) in [
+        ("tx.get('k'.repeat(N))", 512, "key size"),
+        ("tx.put('k', 'v'.repeat(N))", 65_534, "value size"),
+        ("return ['r'.repeat(N)]", 65_532, "result size"),
+    ] {
+        let passes_limit = |bytes: usize| {
+            let ending = run_body(&template.replace('N', &bytes.to_string()));
+            aborted_saying(&ending, "limit_exceeded", limit)
+        };
+        assert!(!passes_limit(largest) && passes_limit(largest + 1), "{limit}");
+    }
+}

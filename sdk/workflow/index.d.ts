@@ -1,0 +1,45 @@
+// Types for the "leaseflow" module, which the runtime provides to workflows.
+// docs/workflows.md is the reference.
+
+/** Rules out a promise, since workflows and steps are synchronous. */
+type Synchronous<T> = T extends PromiseLike<unknown> ? never : T;
+
+/** The keys, as one workflow sees them. All its reads and writes are one transaction. */
+export interface Transaction {
+  /** A copy of the key's value, or `undefined`. `T` is not checked at run time. */
+  get<T = any>(key: string): NoInfer<T> | undefined;
+  /** Writes a JSON value. Anything that JSON cannot carry throws a `TypeError`. */
+  put(key: string, value: string | number | boolean | object | null): void;
+  /** Removes the key, if it exists. */
+  delete(key: string): void;
+  /** Calls `body`, and names it in errors. */
+  step<T>(name: string, body: () => Synchronous<T>): T;
+  /** The time in Unix milliseconds. It does not advance during a run. */
+  readonly now: number;
+}
+
+export interface Workflow<Arguments = any, Result = unknown> {
+  /** The keys that `run` expects to touch. Only a hint: `run` may touch others. */
+  keys?: (args: Arguments) => readonly (string | undefined)[];
+  /** Does the work. It may run more than once, but takes effect at most once. */
+  run(tx: Transaction, args: Arguments): Synchronous<Result>;
+}
+
+/** Defines a workflow. It is served under the name that it is exported as. */
+export function workflow<Arguments = any, Result = unknown>(
+  definition: Workflow<Arguments, Result>,
+): Workflow<Arguments, Result>;
+
+/** Ends the workflow with no effects. It cannot be caught. */
+export function abort(code: string, message?: string): never;
+
+declare global {
+  interface Console {
+    log(...values: unknown[]): void;
+    info(...values: unknown[]): void;
+    warn(...values: unknown[]): void;
+    error(...values: unknown[]): void;
+    debug(...values: unknown[]): void;
+  }
+  var console: Console;
+}
