@@ -10,19 +10,28 @@ pub const THREAD_STACK_BYTES: usize = 2 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
     /// The thread's CPU time, so that being paused or starved costs nothing.
-    /// A call is stopped within about 10 ms of passing it.
+    /// A call is stopped within about 10 ms of passing it. One that reads or
+    /// writes large values is allowed up to 400 ms more.
     pub cpu_ms: u32,
-    /// The same, for parsing a bundle and running its top-level code.
-    pub load_cpu_ms: u32,
-    /// Memory, beyond what the loaded module holds. Loading may use as much again.
+    /// Memory, beyond what the loaded module holds.
     pub memory_bytes: usize,
     /// The interpreter's stack.
     pub stack_bytes: usize,
+    /// CPU time for parsing a bundle and running its top-level code.
+    pub load_cpu_ms: u32,
+    /// Memory for the same.
+    pub load_memory_bytes: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { cpu_ms: 100, load_cpu_ms: 2_000, memory_bytes: 64 << 20, stack_bytes: 1 << 20 }
+        Self {
+            cpu_ms: 100,
+            memory_bytes: 32 << 20,
+            stack_bytes: 4 << 20,
+            load_cpu_ms: 2_000,
+            load_memory_bytes: 64 << 20,
+        }
     }
 }
 
@@ -38,6 +47,11 @@ pub(crate) enum Limit {
 }
 
 impl Limits {
+    /// The limits that hold while a bundle loads.
+    pub(crate) fn while_loading(self) -> Self {
+        Self { cpu_ms: self.load_cpu_ms, memory_bytes: self.load_memory_bytes, ..self }
+    }
+
     /// Names the limit, and says what to do about it.
     pub(crate) fn explain(&self, limit: Limit) -> String {
         let (name, amount, unit, advice) = match limit {

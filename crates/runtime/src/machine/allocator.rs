@@ -101,8 +101,12 @@ impl Allocator {
         }
         let is_last = block as usize >= self.floor && block as usize + capacity == self.top;
         if is_last && bytes <= self.end - self.floor {
-            self.extend(block, class_of(bytes).1);
-            return block;
+            let (class, capacity) = class_of(bytes);
+            // Otherwise a loop that grows an array would never reuse the one before.
+            if self.free[class].is_null() {
+                self.extend(block, capacity);
+                return block;
+            }
         }
         let larger = self.allocate(bytes);
         // SAFETY: two live blocks never overlap, and the new one is the larger.

@@ -26,7 +26,7 @@ const SCRATCH_KEPT_BYTES: usize = 4 << 20;
 pub(super) struct Heap {
     mapping: Mapping,
     page_bytes: usize,
-    scratch_bytes: usize,
+    call_bytes: usize,
     /// What the start of the heap is rolled back to. Whole pages.
     snapshot: Vec<u8>,
     /// Offsets of the hot pages. They are atomic because a signal handler adds to them.
@@ -36,20 +36,20 @@ pub(super) struct Heap {
 }
 
 impl Heap {
-    /// The guest may allocate `bytes` before the snapshot, and as much in each call after it.
-    pub(super) fn new(bytes: usize) -> io::Result<Self> {
+    /// The guest may allocate `boot_bytes` before the snapshot, and `call_bytes` after it.
+    pub(super) fn new(boot_bytes: usize, call_bytes: usize) -> io::Result<Self> {
         let page_bytes = page_bytes();
-        let scratch_bytes = bytes.next_multiple_of(page_bytes);
+        let boot_bytes = boot_bytes.next_multiple_of(page_bytes);
         let heap = Self {
-            mapping: Mapping::new(page_bytes + 2 * scratch_bytes)?,
+            mapping: Mapping::new(page_bytes + boot_bytes + call_bytes)?,
             page_bytes,
-            scratch_bytes,
+            call_bytes,
             snapshot: Vec::new(),
             hot: Box::new([const { AtomicUsize::new(0) }; HOT_PAGES_MAX]),
             hot_count: AtomicUsize::new(0),
             rollbacks_since_cooling: 0,
         };
-        heap.allocate_from(heap.addresses().start + page_bytes);
+        heap.allocate_from(heap.addresses().start + page_bytes, boot_bytes);
         Ok(heap)
     }
 
@@ -61,10 +61,10 @@ impl Heap {
         self.addresses().start as *mut Allocator
     }
 
-    fn allocate_from(&self, floor: usize) {
+    fn allocate_from(&self, floor: usize, bytes: usize) {
         const { assert!(size_of::<Allocator>() <= 4096) };
         // SAFETY: the first page is kept for the allocator, and is still writable.
-        unsafe { self.allocator().write(Allocator::new(floor, floor + self.scratch_bytes)) };
+        unsafe { self.allocator().write(Allocator::new(floor, floor + bytes)) };
     }
 
     fn top(&self) -> usize {
@@ -80,7 +80,7 @@ impl Heap {
     pub(super) fn take_snapshot(&mut self) {
         assert!(self.snapshot.is_empty(), "the mapping has room for one snapshot");
         let used = self.addresses().start..self.top();
-        self.allocate_from(used.end);
+        self.allocate_from(used.end, self.call_bytes);
         // SAFETY: these bytes are mapped and readable, and no guest is running.
         self.snapshot = unsafe { std::slice::from_raw_parts(used.start as _, used.len()) }.to_vec();
         self.cool();

@@ -47,7 +47,10 @@ pub(crate) struct Machine {
 impl Machine {
     pub(crate) fn new(limits: &Limits) -> io::Result<Self> {
         signals::prepare_thread()?;
-        Ok(Self { heap: Heap::new(limits.memory_bytes)?, stack: Stack::new(limits.stack_bytes)? })
+        Ok(Self {
+            heap: Heap::new(limits.load_memory_bytes, limits.memory_bytes)?,
+            stack: Stack::new(limits.stack_bytes)?,
+        })
     }
 
     /// For the guest's use only.
@@ -111,6 +114,12 @@ pub(crate) fn halt(passed: Option<Limit>) -> ! {
     // SAFETY: the yielder lives on the guest's stack, which is the one in use.
     Running::with(|running| unsafe { &*running.yielder.get() }.suspend(passed));
     unreachable!("only a guest halts, and it is never resumed");
+}
+
+/// Gives the guest that calls this one more tick of CPU time, unless it has already run out.
+pub(crate) fn allow_tick() {
+    let add = |ticks: u32| (ticks > 0).then(|| ticks.saturating_add(1));
+    Running::with(|running| running.ticks_left.fetch_update(Relaxed, Relaxed, add));
 }
 
 /// The call in progress on this thread, as the signal handlers see it.

@@ -16,12 +16,19 @@ use super::load::Program;
 use super::quickjs::{Context, Handle, Thrown, quickjs};
 use crate::bundle::Bundle;
 use crate::limits::{Limit, Limits};
-use crate::machine::halt;
+use crate::machine::{allow_tick, halt};
 
 /// Longer messages, stacks and lines of output are cut here.
 pub(super) const MESSAGE_BYTES_MAX: usize = 4 << 10;
 /// Longer abort codes and step names are cut here.
 pub(super) const NAME_BYTES_MAX: usize = 256;
+
+/// Converting the largest values that the contract allows takes longer than
+/// the CPU limit, so each whole block of a value earns a call more time. A
+/// loop over small values earns nothing.
+const BLOCK_BYTES: usize = 4 << 10;
+const BLOCKS_PER_TICK: usize = 32;
+const TICKS_EARNED_MAX: usize = 40;
 
 /// Why a call gave no result, unless a limit is why.
 #[derive(Clone, Copy)]
@@ -86,6 +93,7 @@ pub(super) struct Progress {
     pub unhandled_rejections: Cell<u32>,
     pub latest_rejection: Slot,
     pub lines_logged: Cell<u32>,
+    blocks_converted: Cell<usize>,
     random_draws: Cell<u64>,
 }
 
@@ -156,6 +164,7 @@ impl Call<'_> {
         context: Context,
         json: impl Deref<Target = [u8]>,
     ) -> Result<Handle, Thrown> {
+        self.allow_for(json.len());
         let mut buffers = self.buffers.borrow_mut();
         buffers.text.clear();
         buffers.text.extend_from_slice(&json);
@@ -165,6 +174,15 @@ impl Call<'_> {
         // A syntax error runs JavaScript, which may call the host again.
         drop(buffers);
         source.parse_json()
+    }
+
+    /// Allows CPU time for converting a value of this size to or from JSON.
+    pub(super) fn allow_for(&self, json_bytes: usize) {
+        let blocks = &self.progress.blocks_converted;
+        let earned = || (blocks.get() / BLOCKS_PER_TICK).min(TICKS_EARNED_MAX);
+        let earned_before = earned();
+        blocks.update(|blocks| blocks + json_bytes / BLOCK_BYTES);
+        (earned_before..earned()).for_each(|_| allow_tick());
     }
 
     /// Copies a string to the `text` buffer, or ends the call with `limit` if it is too long.

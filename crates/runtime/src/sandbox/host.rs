@@ -107,6 +107,7 @@ fn put(call: &Call<'_>, context: Context, [key, value]: Arguments<'_>) -> Result
     let start = call.buffers.borrow().json.len();
     let stored = json::write(call, value, Purpose::Value).and_then(|()| {
         access(call, context, key, |transaction, key, json| {
+            call.allow_for(json.len() - start);
             transaction.set(key, Some(Value::from(&json[start..])))
         })
     });

@@ -91,8 +91,9 @@ impl Sandbox {
         let passed = machine.boot(limits.load_cpu_ms, || {
             program.set(Some(load::load(&call, allocator, &workflows)));
         });
-        let load_limits = Limits { cpu_ms: limits.load_cpu_ms, ..limits };
-        if let Some(message) = call.finish(passed).explain(&load_limits, &buffers, bundle) {
+        if let Some(message) =
+            call.finish(passed).explain(&limits.while_loading(), &buffers, bundle)
+        {
             return Err(LoadError::Failed(message));
         }
         let program = program.take().expect("a load that did not fail has returned");

@@ -60,6 +60,14 @@ fn garbage_does_not_count_as_memory() {
 }
 
 #[test]
+fn memory_that_grew_in_place_is_used_again() {
+    let main =
+        main_with("for (let i = 0; i < 100; i++) for (const all = []; all.push(0) < 30000; );");
+    let mut sandbox = Sandbox::load(&bundle(&main), patient()).unwrap();
+    assert_eq!(run(&mut sandbox, "main"), committed("null"));
+}
+
+#[test]
 fn the_stack_limit_holds() {
     for attack in [
         "const f = () => f() + 1; f()",
@@ -93,6 +101,20 @@ fn limits_hold_after_run_has_returned() {
     ] {
         assert!(aborted_saying(&run_body(body), "limit_exceeded", "CPU"), "{body}");
     }
+}
+
+#[test]
+fn large_values_earn_time_but_not_without_end() {
+    let limits = Limits { cpu_ms: 20, ..Limits::default() };
+    let run_for = |rounds: &str| {
+        let main = main_with(&format!(
+            "tx.put('k', 'v'.repeat(65000));
+            for (let i = 0; i < {rounds}; i++) {{ tx.get('k'); for (let j = 0; j < 20000; j++); }}"
+        ));
+        run(&mut Sandbox::load(&bundle(&main), limits).unwrap(), "main")
+    };
+    assert_eq!(run_for("200"), committed("null"));
+    assert!(aborted_saying(&run_for("Infinity"), "limit_exceeded", "CPU"));
 }
 
 #[test]
