@@ -202,7 +202,9 @@ impl Shared {
             let now = Instant::now();
             let expired = self.table.lock().remove_expired(now);
             for waiting in expired {
-                self.overdue_since.lock().get_or_insert(now);
+                if waiting.sent {
+                    self.overdue_since.lock().get_or_insert(now);
+                }
                 let message = format!("{} did not answer in time", self.endpoint.url());
                 waiting.fail(Problem::new(Code::Timeout, message));
             }

@@ -51,9 +51,6 @@ impl Endpoint {
                 "{url} does not speak {}; use a client of the same version as the cluster",
                 batch::UPGRADE
             )),
-            StatusCode::SERVICE_UNAVAILABLE => {
-                Err(format!("{url} takes no new connections now; try another worker"))
-            }
             status => Err(self.not_a_worker(status)),
         }
     }

@@ -82,11 +82,12 @@ pub(crate) async fn try_out(
     .await
 }
 
-/// Makes `code` current, and waits until every live worker serves it or something newer.
+/// Makes `code` current, and waits until every worker serves it or something newer.
 pub(crate) async fn publish(shell: &Shell, code: Value) -> Result<DeploymentId, Problem> {
     let request = Request::Meta(MetaRequest::Deploy { code, nonce: rand::random() });
     let Reply::Deployed(id) = shell.ask_store(request).await else { return Err(misfit()) };
-    while shell.current_view().await?.live().any(|member| member.serving < id) {
+    // One that has been given up on can still commit, on the old code, until it is sealed.
+    while shell.current_view().await?.members.iter().any(|member| member.serving < id) {
         sleep(ROLLOUT_POLL_INTERVAL).await;
     }
     Ok(id)

@@ -55,8 +55,8 @@ pub(crate) struct Driver {
     peers: Peers,
     standing: Standing,
     serving: DeploymentId,
-    /// What was current when the tenure began. A deploy waits only for workers
-    /// that are live, so anything older may already have been reported as gone.
+    /// What was current when the tenure began. A deploy waits only for tenures
+    /// that have begun, so it may already have reported anything older as replaced.
     required: DeploymentId,
     /// Waiting for the required code. The engine gives out only a few at a time.
     parts: Vec<Part>,

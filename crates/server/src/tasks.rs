@@ -10,11 +10,14 @@ use std::time::Duration;
 use std::{io, process};
 
 use futures::FutureExt;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+/// Frees the place of a client whose machine has vanished.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// All the tasks of one worker.
@@ -73,7 +76,7 @@ impl Door {
         let place = self.places.clone().acquire_owned().await.expect("it is never closed");
         loop {
             match self.listener.accept().await {
-                Ok((stream, _)) if stream.set_nodelay(true).is_ok() => return (stream, place),
+                Ok((stream, _)) if tune(&stream).is_ok() => return (stream, place),
                 Ok(_) => {}
                 Err(error) => {
                     tracing::warn!("cannot accept a connection: {error}; check `ulimit -n`");
@@ -82,4 +85,9 @@ impl Door {
             }
         }
     }
+}
+
+fn tune(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    SockRef::from(stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))
 }

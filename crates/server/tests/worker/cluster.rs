@@ -96,6 +96,19 @@ async fn a_deploy_returns_once_every_worker_serves_it() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_worker_serves_nothing_until_it_has_the_code() {
+    let (store, [_first]) = cluster().await;
+    store.code_stuck.store(true, SeqCst);
+    let late = Node::start(config("late"), store.clone()).await;
+    eventually(async || late.client.status().await.unwrap().tenure.is_some()).await;
+    assert_eq!(late.get("/readyz").await.text, "loading the current deployment\n");
+    assert_eq!(late.run("echo", "a", "1").await.summary(), "503 unknown unavailable");
+    store.code_stuck.store(false, SeqCst);
+    late.worker.ready().await;
+    assert_eq!(late.run("echo", "a", "1").await.summary(), "200 committed");
+}
+
 /// A worker's way to the store, on which its own write-backs are lost.
 struct Forgetful(Arc<TestStore>);
 

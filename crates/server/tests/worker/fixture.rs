@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use leaseflow_client::{Client, Outcome};
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::store::{
-    JournalRequest, Layout, PendingReply, RecordRequest, Request, Store, Unavailable,
+    JournalRequest, Layout, MetaRequest, PendingReply, RecordRequest, Request, Store, Unavailable,
 };
 use leaseflow_protocol::{Tenure, Value};
 use leaseflow_server::{Config, Worker};
@@ -43,6 +43,8 @@ pub(crate) struct TestStore {
     pub(crate) journals_stuck: AtomicBool,
     /// Write-backs fail, so that records fall behind the journals.
     pub(crate) records_stuck: AtomicBool,
+    /// Deployments cannot be fetched.
+    pub(crate) code_stuck: AtomicBool,
 }
 
 impl TestStore {
@@ -55,6 +57,7 @@ impl TestStore {
             down: AtomicBool::new(false),
             journals_stuck: AtomicBool::new(false),
             records_stuck: AtomicBool::new(false),
+            code_stuck: AtomicBool::new(false),
         })
     }
 
@@ -72,6 +75,7 @@ impl Store for TestStore {
         let stuck = match request {
             Request::Journal(_, JournalRequest::Append { .. }) => &self.journals_stuck,
             Request::Records(_, RecordRequest::WriteBack(_)) => &self.records_stuck,
+            Request::Meta(MetaRequest::Code(_)) => &self.code_stuck,
             _ => &self.down,
         };
         let reply = if stuck.load(Ordering::SeqCst) || self.down.load(Ordering::SeqCst) {

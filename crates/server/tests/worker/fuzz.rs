@@ -19,7 +19,7 @@ use crate::fixture::{Node, PATIENCE, cluster};
 /// Tries `case` on many inputs, and then checks that the worker is none the worse.
 fn fuzz<T: std::fmt::Debug>(inputs: impl Strategy<Value = T>, case: impl AsyncFn(&Node, T)) {
     let runtime = Runtime::new().unwrap();
-    let (_store, [node]) = runtime.block_on(cluster());
+    let (_store, [node, _peer]) = runtime.block_on(cluster());
     let mut runner = TestRunner::new(Config { failure_persistence: None, ..Config::default() });
     let each = |input| {
         runtime.block_on(case(&node, input));
@@ -112,10 +112,10 @@ fn any_path_gets_json() {
 #[test]
 fn damaged_peer_frames() {
     let hello = damaged(Just(frame(&(1_u32, "test", "impostor"))));
-    // An envelope from an unknown tenure to the worker's own. Small bytes are valid tags and lengths.
+    // An envelope in the name of the other worker. Small bytes are valid tags and lengths.
     let message = vec(prop_oneof![4 => 0..10_u8, 1 => Just(b'u'), 1 => any::<u8>()], 0..48);
     let envelope = message.prop_map(|message| {
-        let body = [&[0, 9, 1][..], &message].concat();
+        let body = [&[0, 2, 1][..], &message].concat();
         [&(body.len() as u32).to_le_bytes()[..], &body].concat()
     });
     fuzz((hello, vec(envelope, 0..4)), async |node, (hello, envelopes)| {
