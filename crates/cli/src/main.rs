@@ -4,17 +4,25 @@
 //! output, and everything else to standard error. A failure exits non-zero.
 
 mod cluster;
+mod deploy;
+mod dev;
 mod export;
 mod get;
+mod go_on_without;
 mod import;
 mod process;
 mod remote;
 mod run;
+mod status;
+mod store;
+mod worker;
 
+use std::io;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+use tokio::runtime::{self, Runtime};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -23,21 +31,55 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Debug, Parser)]
 #[command(name = "leaseflow", version)]
 enum Command {
+    /// Run everything in one process, and deploy a module on each save.
+    Dev(dev::Args),
     /// Start or stop a cluster on this machine.
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Run one store node.
+    Store(store::Args),
+    /// Run one worker.
+    Worker(worker::Args),
+    /// Switch every worker to a module's workflows.
+    Deploy(deploy::Args),
     /// Run a workflow, and print its outcome.
     Run(run::Args),
     /// Print a key's value.
     Get(get::Args),
+    /// Show the nodes, the deployment, and what the store is waiting for.
+    Status(status::Args),
     /// Write keys from JSON lines.
     Import(import::Args),
     /// Print every key as JSON lines.
     Export(export::Args),
+    /// Give up on the data of a store node that is awaited and will never return.
+    GoOnWithout(go_on_without::Args),
     /// Measure a ride-settling job on a real cluster, and check its books.
     Bench(Box<leaseflow_bench::Args>),
     /// Check the promises on a real cluster, under faults.
     Verify(leaseflow_verify::Args),
+}
+
+impl Command {
+    fn log_filter(&self) -> &'static str {
+        match self {
+            // The libraries under the store narrate every election and retry.
+            Self::Store(_) | Self::Worker(_) => "info,openraft=off,raft_engine=warn",
+            Self::Dev(_) => "warn,openraft=off,workflow=info",
+            _ => "warn",
+        }
+    }
+
+    fn runtime(&self) -> io::Result<Runtime> {
+        let mut builder = runtime::Builder::new_multi_thread();
+        match self {
+            Self::Worker(args) => builder.worker_threads(args.network_threads()),
+            // These put load on a cluster, and may need every core for it.
+            Self::Bench(_) | Self::Verify(_) => &mut builder,
+            _ => builder.worker_threads(2),
+        };
+        builder.enable_all().build()
+    }
 }
 
 fn main() -> ExitCode {
@@ -49,12 +91,18 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> Result<ExitCode> {
-    process::start_logging("warn")?;
+    process::start_logging(command.log_filter())?;
     process::raise_open_file_limit();
-    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+    let runtime = command.runtime()?;
     runtime.block_on(async {
         match command {
             Command::Run(args) => return run::run(args).await,
+            Command::Dev(args) => dev::run(args).await?,
+            Command::Store(args) => store::run(args).await?,
+            Command::Worker(args) => worker::run(args).await?,
+            Command::Deploy(args) => deploy::run(args).await?,
+            Command::Status(args) => status::run(args).await?,
+            Command::GoOnWithout(args) => go_on_without::run(args).await?,
             Command::Cluster(command) => cluster::run(command).await?,
             Command::Get(args) => get::run(args).await?,
             Command::Import(args) => import::run(args).await?,

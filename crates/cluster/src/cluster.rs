@@ -209,7 +209,8 @@ impl Drop for Guard {
         for node in &self.0.nodes {
             let _ = node.signal(Signal::KILL);
         }
-        for error in self.0.nodes.iter().filter_map(|node| node.kill().err()) {
+        let end = |node: &Node| node.kill().and_then(|()| node.forget_marker());
+        for error in self.0.nodes.iter().filter_map(|node| end(node).err()) {
             eprintln!("warning: {error:#}");
         }
     }

@@ -4,7 +4,7 @@
 //! whoever started it.
 
 use std::fs::{self, File};
-use std::io::{Read, Seek, SeekFrom};
+use std::io::{ErrorKind, Read, Seek, SeekFrom};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -65,6 +65,7 @@ pub struct Node {
     /// What it has printed.
     pub log: PathBuf,
     pub(crate) lock: PathBuf,
+    pub(crate) marker_dir: Option<PathBuf>,
 }
 
 impl Node {
@@ -98,6 +99,16 @@ impl Node {
     /// Wakes its process, if it has one.
     pub fn resume(&self) -> Result<()> {
         self.signal(Signal::CONT).map(drop)
+    }
+
+    /// Forgets the proof that its disk is current, as a reboot would. Always safe.
+    pub fn forget_marker(&self) -> Result<()> {
+        match self.marker_dir.as_ref().map(fs::remove_dir_all) {
+            Some(Err(error)) if error.kind() != ErrorKind::NotFound => {
+                Err(error).with_context(|| format!("cannot remove {}'s marker", self.name))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The last lines that it printed.

@@ -14,6 +14,7 @@ use crate::{Machine, Node, Role};
 
 /// No cluster uses more ports than this.
 const PORTS_MAX: usize = 2000;
+const SHARED_MEMORY: &str = "/dev/shm";
 
 /// A path over which one node connects to another.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +51,14 @@ pub struct Spec {
     pub router: Router,
     /// Whether nodes outlive the caller's terminal, and ignore its Ctrl-C.
     pub detached: bool,
+}
+
+/// What all of a cluster's commands have in common.
+struct Site {
+    binary: PathBuf,
+    root: PathBuf,
+    machine: Machine,
+    cluster_id: String,
 }
 
 impl Spec {
@@ -89,25 +98,25 @@ impl Spec {
             "{port_count} ports do not fit from port {}; pass another --base-port",
             self.base_port
         );
-        let (binary, root) = (path::absolute(&self.binary)?, path::absolute(&self.dir)?);
-        let machine = Machine::detect();
+        let site = Site {
+            binary: path::absolute(&self.binary)?,
+            root: path::absolute(&self.dir)?,
+            machine: Machine::detect(),
+            cluster_id: format!("{:016x}", rand::random::<u64>()),
+        };
         let workers = (0..self.workers).map(|index| (Role::Worker, index));
         let stores = (0..self.stores).map(|index| (Role::Store, index));
-        let plan_node = |(role, index)| self.plan_node(role, index, &binary, &root, machine);
+        let plan_node = |(role, index)| self.plan_node(role, index, &site);
         Ok(workers.chain(stores).map(plan_node).collect())
     }
 
-    fn plan_node(
-        &self,
-        role: Role,
-        index: usize,
-        binary: &Path,
-        root: &Path,
-        machine: Machine,
-    ) -> Node {
+    fn plan_node(&self, role: Role, index: usize, site: &Site) -> Node {
+        let Site { binary, root, machine, cluster_id } = site;
         let name = format!("{role}-{index}");
         let dir = root.join(&name);
         let lock = root.join("locks").join(format!("{name}.lock"));
+        let marker_dir = (role == Role::Store && Path::new(SHARED_MEMORY).is_dir())
+            .then(|| Path::new(SHARED_MEMORY).join(format!("leaseflow-{cluster_id}-{name}")));
         let (http, peer) = self.addresses(role, index);
         let (share, extra_flags) = match role {
             Role::Worker => (machine.worker_share(self.workers), &self.worker_flags),
@@ -119,6 +128,7 @@ impl Spec {
             command.extend([name.to_owned(), value.to_string()]);
         };
         flag("--name", &name);
+        flag("--cluster-id", cluster_id);
         flag("--listen", &http);
         flag("--peer-listen", &peer);
         flag("--stores", &self.store_addresses(&name));
@@ -130,6 +140,13 @@ impl Spec {
             Role::Store => {
                 flag("--index", &index);
                 flag("--dir", &dir.display());
+                // Whoever asks for five nodes expects to be able to lose two.
+                if self.stores == 5 {
+                    flag("--replicas", &5);
+                }
+                if let Some(marker_dir) = &marker_dir {
+                    flag("--marker-dir", &marker_dir.display());
+                }
             }
         }
         flag("--threads", &share.threads);
@@ -150,6 +167,7 @@ impl Spec {
             peer_address: peer,
             log,
             lock,
+            marker_dir,
         }
     }
 

@@ -1,0 +1,66 @@
+//! `leaseflow dev`: a worker and a durable store in one process, following a module's edits.
+//!
+//! A save that does not compile or load is reported, and the last good one stays.
+
+mod watch;
+
+use std::future::pending;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use leaseflow_client::Client;
+use leaseflow_server::{Config, Worker};
+use leaseflow_store::Embedded;
+
+use crate::deploy::deploy;
+use crate::process::stop_requested;
+use watch::Watch;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// A module to deploy now, and again whenever it or one of its imports is saved.
+    file: Option<PathBuf>,
+    /// Where keys are kept between runs. Delete it to start afresh.
+    #[arg(long, default_value = ".leaseflow/dev")]
+    dir: PathBuf,
+    /// Where to serve clients.
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
+    listen: SocketAddr,
+}
+
+pub(crate) async fn run(args: Args) -> Result<()> {
+    let stop = stop_requested()?;
+    let store = Embedded::open(&args.dir).await?;
+    let cluster = store.client().cluster().to_string();
+    let mut config = Config::new("dev", &cluster, args.listen, (Ipv4Addr::LOCALHOST, 0).into());
+    // It has no peers. Giving one address in every run retires the last run's tenure at once.
+    config.advertised_peer_address = Some("dev".to_owned());
+    config.log_console = true;
+    let worker = Worker::start(config, Arc::new(store)).await?;
+    let ended = tokio::select! {
+        failed = serve(&worker, args) => failed,
+        () = stop => Ok(()),
+    };
+    worker.shutdown().await;
+    ended
+}
+
+/// Returns only if it fails.
+async fn serve(worker: &Worker, args: Args) -> Result<()> {
+    worker.ready().await;
+    println!("Leaseflow is at {}, with its data in {}", worker.url(), args.dir.display());
+    let Some(file) = args.file else { return pending().await };
+    let client = Client::connect([worker.url()]).await?;
+    let mut watch = Watch::new(file);
+    loop {
+        let deployed = match watch.next().await {
+            Ok(bundle) => deploy(&client, bundle).await,
+            Err(error) => Err(error.clone().into()),
+        };
+        if let Err(error) = deployed {
+            eprintln!("error: {error:#}");
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! `leaseflow status`: what each node says of itself.
+//!
+//! It needs no majority, since it matters most when there is none. A worker
+//! tells it the roster and where the store is, and it then asks each store node.
+
+mod text;
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
+use futures::future::select_ok;
+use leaseflow_client::{Problem, Status};
+use leaseflow_store::{Client, NodeIndex, NodeStatus};
+use serde::{Deserialize, Serialize};
+
+use crate::remote::Remote;
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+/// The cluster, as far as it could be seen.
+#[derive(Serialize)]
+struct Report {
+    /// The worker that was asked. There is none if the URL is a store node's.
+    worker: Option<Status>,
+    stores: Vec<StoreReport>,
+    /// The store nodes that some replica cannot go on without.
+    awaiting: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct StoreReport {
+    index: NodeIndex,
+    name: String,
+    address: String,
+    /// `None` if it did not answer.
+    status: Option<NodeStatus>,
+}
+
+/// What any node answers to `GET /v1/status`.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Answer {
+    Worker(Status),
+    Store(NodeStatus),
+    Waiting(Problem),
+}
+
+pub(crate) async fn run(args: Args) -> Result<()> {
+    let report = gather(&args.remote).await?;
+    let printed =
+        if args.json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
+    writeln!(io::stdout(), "{}", printed.trim_end())?;
+    let awaiting = report.awaiting.join(" and ");
+    ensure!(report.awaiting.is_empty(), "the store is waiting for {awaiting}");
+    Ok(())
+}
+
+async fn gather(remote: &Remote) -> Result<Report> {
+    let http = reqwest::Client::builder().no_proxy();
+    let http = http.timeout(ANSWER_TIMEOUT.min(remote.timeout())).build()?;
+    let asking = remote.urls.iter().map(|url| ask(&http, url).boxed());
+    let ((url, answer), _) = select_ok(asking).await?;
+    let (worker, stores) = match answer {
+        Answer::Worker(worker) => {
+            let stores = ask_stores(&worker.store_addresses).await;
+            (Some(worker), stores)
+        }
+        Answer::Store(status) => (None, vec![StoreReport::new(status.index, url, Some(status))]),
+        Answer::Waiting(problem) => bail!("{url} is {}", problem.message),
+    };
+    let statuses = stores.iter().filter_map(|store| store.status.as_ref());
+    let mut awaited: Vec<NodeIndex> = statuses.flat_map(NodeStatus::awaiting).collect();
+    awaited.sort_unstable();
+    awaited.dedup();
+    let name = |index| match stores.iter().find(|store| store.index == index) {
+        Some(store) => store.name.clone(),
+        None => default_name(index),
+    };
+    Ok(Report { worker, awaiting: awaited.into_iter().map(name).collect(), stores })
+}
+
+async fn ask<'a>(http: &reqwest::Client, url: &'a str) -> Result<(&'a str, Answer)> {
+    let request = http.get(format!("{}/v1/status", url.trim_end_matches('/')));
+    let response = request.send().await.map_err(|error| {
+        let cause = anyhow::Error::new(error).root_cause().to_string();
+        anyhow::anyhow!("cannot reach {url}: {cause}; check the address, and that the node runs")
+    })?;
+    let answer = response.json().await.ok();
+    Ok((url, answer.with_context(|| format!("{url} is not a Leaseflow node; check the address"))?))
+}
+
+async fn ask_stores(addresses: &[String]) -> Vec<StoreReport> {
+    let (addresses, statuses) = match Client::connect(addresses).await {
+        Ok(store) => (store.addresses().to_vec(), store.status().await),
+        Err(error) => (addresses.to_vec(), vec![Err(error); addresses.len()]),
+    };
+    let nodes = (0..).zip(addresses.iter().zip(statuses));
+    nodes.map(|(index, (address, status))| StoreReport::new(index, address, status.ok())).collect()
+}
+
+impl StoreReport {
+    fn new(index: NodeIndex, address: &str, status: Option<NodeStatus>) -> Self {
+        let name = status.as_ref().map_or_else(|| default_name(index), |node| node.name.clone());
+        Self { index, name, address: address.to_owned(), status }
+    }
+}
+
+/// A node that does not answer cannot say what it is called.
+fn default_name(index: NodeIndex) -> String {
+    format!("store-{index}")
+}

@@ -1,0 +1,97 @@
+//! `leaseflow store`: one store node, in the foreground.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use leaseflow_cluster::ProcessLock;
+use leaseflow_store::{ClusterId, Node, NodeConfig, NodeIndex};
+
+use crate::process::stop_requested;
+
+#[derive(Debug, clap::Args)]
+#[command(args_override_self = true)]
+pub(crate) struct Args {
+    /// Up to 16 hexadecimal digits, chosen at random once, and the same on every node.
+    #[arg(long, value_name = "HEX")]
+    cluster_id: ClusterId,
+    /// Every store node's peer address, separated by commas, in the same order on every node.
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    stores: Vec<String>,
+    /// This node's place in --stores, from 0.
+    #[arg(long, value_name = "N")]
+    index: NodeIndex,
+    /// Its data folder. On an empty one, the node copies its data from its peers.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Make the folder part of a new cluster, and exit. Do this once for each node.
+    #[arg(long)]
+    create: bool,
+    /// For people. [default: store-INDEX]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where to serve health, status and metrics.
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7500")]
+    listen: SocketAddr,
+    /// Where to listen for workers and other store nodes.
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7501")]
+    peer_listen: SocketAddr,
+    /// Copies of everything: 1, 3 or 5. [default: 3, or 1 with fewer nodes]
+    #[arg(long, value_name = "N")]
+    replicas: Option<u16>,
+    /// Raft groups for journals. [default: one for each node]
+    #[arg(long, value_name = "N")]
+    journal_groups: Option<u16>,
+    /// Raft groups for records. [default: two for each node]
+    #[arg(long, value_name = "N")]
+    record_groups: Option<u16>,
+    /// Threads for Raft and the network. [default: 2]
+    #[arg(long, value_name = "N")]
+    threads: Option<usize>,
+    /// Memory for caching records. [default: 256]
+    #[arg(long, value_name = "MIB")]
+    cache_mib: Option<usize>,
+    /// A memory-backed folder, for proof that the disk is current. [default: /dev/shm]
+    #[arg(long, value_name = "DIR")]
+    marker_dir: Option<PathBuf>,
+    /// A file to hold locked while running, by which this process can be found.
+    #[arg(long, value_name = "FILE")]
+    lock_file: Option<PathBuf>,
+}
+
+impl Args {
+    fn into_config(self) -> NodeConfig {
+        let Self { cluster_id, index, dir, stores, peer_listen, listen, .. } = self;
+        let mut config = NodeConfig::new(cluster_id, index, dir, stores, peer_listen, listen);
+        let shape = &mut config.shape;
+        shape.replicas = self.replicas.unwrap_or(shape.replicas);
+        shape.journal_groups = self.journal_groups.unwrap_or(shape.journal_groups);
+        shape.record_groups = self.record_groups.unwrap_or(shape.record_groups);
+        config.name = self.name.unwrap_or(config.name);
+        config.threads = self.threads.unwrap_or(config.threads);
+        config.cache_mib = self.cache_mib.unwrap_or(config.cache_mib);
+        config.marker_directory = self.marker_dir.or(config.marker_directory);
+        config
+    }
+}
+
+pub(crate) async fn run(args: Args) -> Result<()> {
+    let stop = stop_requested()?;
+    let _lock = args.lock_file.as_deref().map(ProcessLock::acquire).transpose()?;
+    let create = args.create;
+    let config = args.into_config();
+    if let Some(folder) = &config.marker_directory {
+        fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    }
+    if create {
+        Node::create(&config)?;
+        eprintln!("created {}; start it by the same command without --create", config.name);
+        return Ok(());
+    }
+    let _node = Node::start(config.clone()).await?;
+    tracing::info!("{} is listening at http://{}", config.name, config.http_listen);
+    stop.await;
+    tracing::info!("stopping");
+    Ok(())
+}
