@@ -1,6 +1,8 @@
 # Everything is built in one profile and for the whole workspace, so that these
 # targets share one build of RocksDB, which is most of the first build's time.
 CARGO_FLAGS := --release --workspace --locked
+# Rides a second. `leaseflow bench steady` alone searches for the most that a machine can do.
+DEMO_RATE ?= $(shell echo $$((500 * $$(nproc))))
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
@@ -13,7 +15,7 @@ build: setup
 
 ## Starts a local cluster, settles rides, checks the books and cleans up.
 demo: build
-	scripts/demo
+	target/release/leaseflow bench steady --rate $(DEMO_RATE) --warm-up 5 --seconds 15 --dir target
 
 ## Formatting, lints and every test.
 test: setup
