@@ -16,7 +16,9 @@ pub(crate) fn abort_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         report(panic);
-        process::abort();
+        if !leaseflow_store::handles_panic() {
+            process::abort();
+        }
     }));
 }
 

@@ -82,7 +82,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let create = args.create;
     let config = args.into_config();
     if let Some(folder) = &config.marker_directory {
-        fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+        fs::create_dir_all(folder)
+            .with_context(|| format!("cannot create {}", folder.display()))?;
     }
     if create {
         Node::create(&config)?;

@@ -34,6 +34,7 @@ mod status;
 pub use client::Client;
 pub use config::{Error, NodeConfig};
 pub use embedded::Embedded;
+pub use folder::handles_panic;
 pub use node::Node;
 pub use shape::{ClusterId, NodeIndex, Shape};
 pub use status::{GroupStatus, NodeStatus, Phase};

@@ -48,7 +48,6 @@ fn write_workers(out: &mut Formatter<'_>, status: &Status) -> fmt::Result {
     for member in members {
         let state = match member.verdict {
             Some(verdict) => format!("{verdict:?}, being recovered").to_lowercase(),
-            None if member.serving < status.view.deployment => "loading the deployment".to_owned(),
             None => "live".to_owned(),
         };
         writeln!(out, "  {:<12} {:<24} {state}", member.profile.name, member.profile.url)?;

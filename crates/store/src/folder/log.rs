@@ -4,6 +4,7 @@
 //! count. It cuts a torn end off its last file, and would do the same to a
 //! damaged one. That leaves an old disk, which the gate reports and repairs.
 
+use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -123,10 +124,23 @@ impl Logs {
     }
 }
 
+thread_local! {
+    static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a panic on this thread, now, means a damaged log, which the node mends
+/// from its peers. A panic hook that aborts the process must let those unwind.
+pub fn handles_panic() -> bool {
+    IS_GUARDED.get()
+}
+
 /// Tells damage from trouble that passes, such as a full disk. raft-engine panics
 /// when a sync fails, and after that nothing read from its files can be believed.
 fn guard<T>(damage: &Damage, work: impl FnOnce() -> Result<T, Error>) -> io::Result<T> {
-    match catch_unwind(AssertUnwindSafe(work)) {
+    let was_guarded = IS_GUARDED.replace(true);
+    let ended = catch_unwind(AssertUnwindSafe(work));
+    IS_GUARDED.set(was_guarded);
+    match ended {
         Ok(Ok(value)) => Ok(value),
         Ok(Err(error @ (Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_)))) => {
             Err(damage.report(format!("the log is corrupt: {error}")))

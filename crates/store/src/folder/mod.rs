@@ -28,6 +28,7 @@ use futures::future::BoxFuture;
 
 use self::identity::Found;
 use self::log::Logs;
+pub use self::log::handles_panic;
 use self::marker::MarkerFile;
 use self::table::Tables;
 use crate::config::{Error, NodeConfig};
