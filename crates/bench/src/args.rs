@@ -7,6 +7,10 @@ use clap::value_parser;
 
 use crate::scenario::Scenario;
 
+/// Rates that leave a sender about half idle.
+const BATCHED_SENDER_PER_SECOND: f64 = 100_000.0;
+const HTTP_SENDER_PER_SECOND: f64 = 10_000.0;
+
 /// The command line of `leaseflow bench`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -60,7 +64,7 @@ pub(crate) struct LoadArgs {
     #[arg(long, value_name = "RATE", default_value_t = 5_600)]
     #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
     pub(crate) flood_rate: u32,
-    /// Threads that send [default: one for every eight cores]
+    /// Threads that send [default: as few as the rate needs]
     #[arg(long)]
     senders: Option<NonZeroUsize>,
 }
@@ -95,8 +99,11 @@ impl LoadArgs {
         self.scale.unwrap_or(core_count() as f64 / 1000.0)
     }
 
-    pub(crate) fn sender_count(&self) -> usize {
-        self.senders.map_or(core_count().div_ceil(8), usize::from)
+    /// As few as will do, since a thread's wake-ups cost more than its requests.
+    pub(crate) fn sender_count(&self, requests_per_second: f64) -> usize {
+        let each = if self.http { HTTP_SENDER_PER_SECOND } else { BATCHED_SENDER_PER_SECOND };
+        let needed = (requests_per_second / each).ceil() as usize;
+        self.senders.map_or(needed.clamp(1, core_count().div_ceil(4)), usize::from)
     }
 }
 

@@ -75,7 +75,8 @@ impl<'a> Workload<'a> {
         action: impl AsyncFnOnce(Instant) -> Result<T>,
     ) -> Result<(Stretch, T)> {
         let traffic = Traffic::new(plan.clone(), self.population.clone(), self.testbed.workers());
-        let (connect, sender_count) = (self.connector(), self.args.sender_count());
+        let (connect, sender_count) =
+            (self.connector(), self.args.sender_count(plan.peak_per_second()));
         let load = Load::new(traffic, self.referee.clone());
         let (timeline, readings, acted) = tokio::try_join!(
             load.drive(sender_count, self.seed, &mut self.ledger, connect),

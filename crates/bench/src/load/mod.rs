@@ -76,8 +76,7 @@ impl Load {
 
     fn requests_max(&self) -> usize {
         let plan = &self.traffic.plan;
-        let per_second: f64 = plan.streams.iter().map(|stream| stream.per_second).sum();
-        (1.1 * per_second) as usize * plan.measured().end
+        (1.1 * plan.peak_per_second()) as usize * plan.measured().end
     }
 }
 

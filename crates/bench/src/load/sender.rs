@@ -11,6 +11,7 @@ use anyhow::{Result, bail};
 use futures::future::OptionFuture;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use tokio::sync::mpsc::Receiver;
+use tokio::task::{unconstrained, yield_now};
 
 use super::exchange::{Exchange, persist};
 use super::timeline::Ending;
@@ -51,7 +52,13 @@ impl<'a> Sender<'a> {
     ) -> Result<(Page, Timeline)> {
         let mut waiting = FuturesUnordered::new();
         loop {
+            // Answers come first, so that a sender that falls behind only sends late. Under
+            // tokio's budget, each few of them would cost a poll of all the others.
             tokio::select! {
+                biased;
+                Some((sent, original, copy)) = unconstrained(waiting.next()) => {
+                    self.finish(sent, original, copy);
+                }
                 Some(release) = releases.recv() => {
                     let now = self.load.start.elapsed();
                     for arrival in release {
@@ -64,8 +71,11 @@ impl<'a> Sender<'a> {
                             self.timeline.record(Ending { class, due, answered: None, resent: 0 });
                         }
                     }
+                    // The connections share this thread, and must not wait for a backlog to end.
+                    if !releases.is_empty() {
+                        yield_now().await;
+                    }
                 }
-                Some((sent, original, copy)) = waiting.next() => self.finish(sent, original, copy),
                 else => break,
             }
         }

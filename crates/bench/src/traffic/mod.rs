@@ -31,6 +31,10 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
+    pub(crate) fn peak_per_second(&self) -> f64 {
+        self.streams.iter().map(|stream| stream.per_second).sum()
+    }
+
     /// The seconds that count, numbered from the start of the warm-up.
     pub(crate) fn measured(&self) -> Range<usize> {
         self.window(0..self.length_s)
