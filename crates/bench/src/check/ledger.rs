@@ -10,6 +10,7 @@ use crate::job::{Call, Receipt, Reply, Request, Ride, Ticket, Transfer};
 
 /// The line of an id that must have no receipt.
 pub(super) const NO_RECEIPT: u32 = 0;
+const RESERVED_LINES_MAX: usize = 1 << 28;
 
 pub(crate) struct Page {
     pub(super) number: u16,
@@ -25,7 +26,7 @@ pub(crate) struct Page {
 impl Page {
     /// Has room for `lines`, since growing a long page would stall its sender.
     pub(crate) fn new(number: u16, lines: usize) -> Self {
-        let (lines, violations) = (Vec::with_capacity(lines), Violations::default());
+        let (lines, violations) = (Vec::with_capacity(lines.min(RESERVED_LINES_MAX)), Violations::default());
         Self { number, lines, short: Vec::new(), transfers: Vec::new(), violations }
     }
 

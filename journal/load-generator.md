@@ -1,0 +1,51 @@
+# The load generator and its checks
+
+The generator shares a machine with the cluster that it measures. It has to send 200,000 rides a second or more for a few microseconds each, on time, and check every answer and 42 million accounts.
+
+All figures here are single runs of 3 s after 1 s of warm-up, against a throwaway server on loopback that answers at once. The machine had 32 cores and was busy with builds (load average 26 to 28), so the tails say more about that than about the generator.
+
+## Pacing
+
+Tokio's timers tick in milliseconds, which is as long as a commit. Spinning would take a core for each sender. So each sender has a plain thread that sleeps until the next arrival, and releases what is due at most every 200 µs. Requests go out about 0.2 ms late at the median, and that is counted in their waits. A Linux timerfd would save one wake-up in two; it was not tried.
+
+Each sender draws the whole Poisson stream and keeps what enters at its own workers. That needs no word between senders, so it will also split over machines, and it fills a few connections rather than all.
+
+## How many senders
+
+My guess was one for every eight cores. But the cost is in wake-ups and system calls, not in requests:
+
+| Rides a second | Workers | Senders | CPU µs a ride |
+|---|---|---|---|
+| 50,000 | 8 | 4 | 31.0 |
+| 50,000 | 8 | 1 | 13.5 |
+| 200,000 | 8 | 4 | 10.0 |
+| 200,000 | 8 | 2 | 5.6 and 6.4 |
+| 200,000 | 8 | 1 | 5.2 |
+| 200,000 | 40 | 4 | 13.4 |
+| 200,000 | 40 | 2 | 9.0 |
+| 400,000 | 8 | 4 | 5.9 and 6.2 |
+| 400,000 | 8 | 2 | 4.5 |
+
+So the count now follows the rate: one sender for each 100,000 a second.
+
+## A generator that fell over
+
+The first loop chose fairly between new arrivals and answers. At 400,000 a second on two senders it fell behind and never caught up: 183,000 a second, at 50 µs each. I saw two causes in the code, and fixed both at once, so I do not know their shares. A turn took up to 256 arrivals but only one answer. And once tokio's budget for a task is spent, every ready answer is polled in vain.
+
+Now answers come first, outside that budget. The same run holds 400,000, and one sender that is offered 600,000 carries 512,000 and is only late.
+
+## Checking in little memory
+
+Keeping each ride and each name would take gigabytes. Drawing the rides again for the check would tie it to the traffic's timing. Instead:
+
+- A name or an id is a number scrambled under the run's salt, so it can be read back with no table.
+- A ride leaves a four-byte digest of the receipt that its answer implies. A wrong receipt passes one time in four billion, and must then still balance.
+- The export is read once, into one sum for each account.
+
+Recording and auditing 42 million accounts and 30 million receipts took 8.7 s and 522 MiB at the peak, without parsing an export.
+
+## Choices that the job's description left open
+
+- **A city's population is in proportion to its rides.** With equal cities, the busiest would have few riders who are always cached, and a fifth of all riders would take far more than four fifths of all rides. This is the harder reading.
+- **Clients give up.** After 30 s at twice the sustainable rate, clients that retried for ever would need another minute to work off their own backlog, whatever the cluster did. In `overload` they stop after 2 s, and those requests count as infinitely late.
+- **A copy is no hedge.** Taking the quicker of two copies would flatter the tail.
