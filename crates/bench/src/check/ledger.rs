@@ -26,7 +26,8 @@ pub(crate) struct Page {
 impl Page {
     /// Has room for `lines`, since growing a long page would stall its sender.
     pub(crate) fn new(number: u16, lines: usize) -> Self {
-        let (lines, violations) = (Vec::with_capacity(lines.min(RESERVED_LINES_MAX)), Violations::default());
+        let (lines, violations) =
+            (Vec::with_capacity(lines.min(RESERVED_LINES_MAX)), Violations::default());
         Self { number, lines, short: Vec::new(), transfers: Vec::new(), violations }
     }
 
