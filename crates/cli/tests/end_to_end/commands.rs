@@ -1,0 +1,110 @@
+//! What the client commands print, and how they exit.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Api, Place, TestCluster, WORKFLOWS, eventually};
+
+fn parse(text: &str) -> Value {
+    serde_json::from_str(text).unwrap()
+}
+
+#[tokio::test]
+async fn run_and_get_print_json_and_exit_by_the_outcome() {
+    let test = TestCluster::start().await;
+    let command = |arguments: &[&str]| test.worker(0).command(arguments);
+    for _ in 0..2 {
+        let printed = command(&["run", "increment", r#"{"keys": ["a/é"]}"#, "--id", "once"]);
+        assert_eq!(parse(&printed.succeeds()), json!({"status": "committed", "result": [1]}));
+    }
+    assert_eq!(command(&["get", "a/é"]).succeeds(), "1\n");
+
+    let aborted = command(&["run", "misbehave", r#"{"key": "key", "how": "abort"}"#]);
+    assert_eq!((aborted.code, &parse(&aborted.stdout)["code"]), (Some(3), &json!("no_thanks")));
+    command(&["get", "key"]).fails_saying("has no value");
+    command(&["run", "increment", "{}", "--id", "once"]).fails_saying("id_reused");
+    command(&["run", "increment", "{"]).fails_saying("not JSON");
+    command(&["run", "absent", "{}"]).fails_saying("absent");
+}
+
+#[tokio::test]
+async fn an_unknown_outcome_says_how_to_ask_again() {
+    let test = TestCluster::start().await;
+    let majority = ["store-0", "store-1"].map(|name| test.cluster.node(name).unwrap());
+    majority.iter().for_each(|node| node.pause().unwrap());
+    let run = ["run", "increment", r#"{"keys": ["count"]}"#];
+    let unknown = test.worker(0).command(&[&run[..], &["--timeout-ms", "500"]].concat());
+    assert_eq!((unknown.code, unknown.stdout.as_str()), (Some(4), ""), "{unknown:?}");
+
+    majority.iter().for_each(|node| node.resume().unwrap());
+    let id = unknown.stderr.trim_end().rsplit_once("--id ").unwrap().1;
+    let printed = test.worker(1).command(&[&run[..], &["--id", id]].concat()).succeeds();
+    assert_eq!(parse(&printed)["result"], json!([1]));
+}
+
+#[tokio::test]
+async fn every_client_command_names_an_address_with_no_worker() {
+    let place = Place::new().await;
+    let nobody = Api::new(format!("http://127.0.0.1:{}", place.base_port));
+    let commands: [&[&str]; 6] = [
+        &["deploy", WORKFLOWS],
+        &["run", "a"],
+        &["get", "a"],
+        &["status"],
+        &["import", "-"],
+        &["export"],
+    ];
+    for arguments in commands {
+        nobody.command(arguments).fails_saying(&nobody.url);
+    }
+}
+
+#[tokio::test]
+async fn status_shows_every_node_and_the_deployment() {
+    let test = TestCluster::start().await;
+    test.cluster.node("store-2").unwrap().kill().unwrap();
+    let text = eventually("a view with every worker", async || {
+        let text = test.worker(0).command(&["status"]).succeeds();
+        test.cluster.nodes().iter().all(|node| text.contains(&node.name)).then_some(text)
+    })
+    .await;
+    let silent: Vec<_> = text.lines().filter(|line| line.contains("does not answer")).collect();
+    assert!(matches!(silent[..], [line] if line.contains("store-2")), "{text}");
+    assert!(text.contains("increment"), "{text}");
+
+    let report = parse(&test.worker(1).command(&["status", "--json"]).succeeds());
+    assert_eq!((&report["worker"]["name"], &report["awaiting"]), (&json!("worker-1"), &json!([])));
+    assert_eq!(report["stores"][2]["status"], Value::Null);
+}
+
+#[tokio::test]
+async fn status_names_an_awaited_store_node_and_an_operator_can_go_on_without_it() {
+    let test = TestCluster::start().await;
+    test.worker(0).put("key", json!("kept")).await;
+    let node = |name| test.cluster.node(name).unwrap();
+    let stores = node("store-0").peer_address.to_string();
+    let go_on = ["go-on-without", "2", "--stores", &stores, "--accept-data-loss"];
+    test.worker(0).command(&go_on).fails_saying("nothing was changed");
+
+    // After a power cut, no node can prove that its disk is current.
+    for node in test.cluster.nodes() {
+        node.kill().unwrap();
+        node.forget_marker().unwrap();
+    }
+    node("worker-0").start().await.unwrap();
+    let worker = Api::new(test.worker(0).url.clone());
+    eventually("a worker with no store to say so", async || {
+        worker.command(&["status"]).stderr.contains("waiting for a store node").then_some(())
+    })
+    .await;
+
+    node("store-0").start().await.unwrap();
+    node("store-1").start().await.unwrap();
+    eventually("store-2 alone to be named", async || {
+        let status = worker.command(&["status", "--json"]);
+        let is_named = status.stderr.contains("is waiting for store-2\n");
+        is_named.then(|| assert_eq!(parse(&status.stdout)["awaiting"], json!(["store-2"])))
+    })
+    .await;
+    worker.command(&go_on).succeeds();
+    assert_eq!(worker.get("key").await, Some(json!("kept")));
+}

@@ -1,0 +1,119 @@
+//! `cluster up`, `cluster down`, and what `cluster.json` promises to other programs.
+
+use std::fs;
+use std::net::TcpStream;
+use std::process::Stdio;
+
+use leaseflow_cluster::{Cluster, Node};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::harness::{Api, Finished, Place, STORES, TestCluster, WORKERS, eventually, leaseflow};
+
+fn cluster_up(place: &Place) -> Finished {
+    let flags = format!("--workers={WORKERS} --stores={STORES} --base-port={}", place.base_port);
+    let command = format!("cluster up --dir=here {flags}");
+    leaseflow(&place.path(""), &command.split(' ').collect::<Vec<_>>())
+}
+
+fn cluster_down(place: &Place) -> Finished {
+    leaseflow(&place.path(""), &["cluster", "down", "--dir=here"])
+}
+
+async fn start_by_command() -> TestCluster {
+    let place = Place::new().await;
+    cluster_up(&place).succeeds();
+    TestCluster::adopt(Cluster::open(&place.path("here")).unwrap(), place)
+}
+
+fn manifest(test: &TestCluster) -> Vec<Value> {
+    let text = fs::read_to_string(test.place.path("here/cluster.json")).unwrap();
+    serde_json::from_str::<Value>(&text).unwrap()["nodes"].as_array().unwrap().clone()
+}
+
+fn is_listening(node: &Node) -> bool {
+    TcpStream::connect(node.http_address).is_ok()
+}
+
+#[tokio::test]
+async fn up_returns_with_every_node_ready_and_described() {
+    let test = start_by_command().await;
+    let nodes = manifest(&test);
+    let count = |role: &str| nodes.iter().filter(|node| node["role"] == role).count();
+    assert_eq!((count("worker"), count("store")), (WORKERS, STORES));
+    assert_eq!(nodes[0]["url"], format!("http://127.0.0.1:{}", test.place.base_port));
+    for node in &nodes {
+        let running = test.cluster.node(node["name"].as_str().unwrap()).unwrap();
+        assert_eq!(node["pid"], json!(running.pid()));
+        assert!(fs::metadata(node["dir"].as_str().unwrap()).unwrap().is_dir());
+        let api = Api::new(node["url"].as_str().unwrap().to_owned());
+        for path in ["/healthz", "/readyz", "/metrics"] {
+            let response = api.request(Method::GET, path).send().await.unwrap();
+            assert_eq!(response.status(), 200, "{path} at {node}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn keys_ids_and_code_outlast_down_and_up() {
+    let test = start_by_command().await;
+    let arguments = r#"{"keys": ["count"]}"#;
+    let first = test.worker(0).run_as("first", "increment", arguments).await;
+    test.cluster.node("worker-1").unwrap().pause().unwrap();
+
+    cluster_down(&test.place).succeeds();
+    assert!(!test.cluster.nodes().iter().any(is_listening));
+    cluster_down(&test.place).succeeds();
+    cluster_up(&test.place).succeeds();
+
+    let worker = Api::new(test.worker(2).url.clone());
+    let again = worker.run_as("first", "increment", arguments).await;
+    assert_eq!((&again.text, again.replayed), (&first.text, true));
+    assert_eq!(worker.run_as("second", "increment", arguments).await.result(), &json!([2]));
+}
+
+#[tokio::test]
+async fn up_starts_only_the_nodes_that_are_not_running() {
+    let test = start_by_command().await;
+    let (before, killed) = (manifest(&test), ["worker-2", "store-1"]);
+    for name in killed {
+        test.cluster.node(name).unwrap().kill().unwrap();
+    }
+    cluster_up(&test.place).succeeds();
+    for (old, new) in before.iter().zip(manifest(&test)) {
+        let was_killed = killed.contains(&old["name"].as_str().unwrap());
+        assert_eq!(old["pid"] != new["pid"], was_killed, "{old} became {new}");
+    }
+    assert!(test.cluster.nodes().iter().all(is_listening));
+}
+
+#[tokio::test]
+async fn a_nodes_command_brings_it_back_without_its_folder_and_down_finds_it() {
+    let test = start_by_command().await;
+    test.worker(0).put("key", json!("kept")).await;
+    let mut children = Vec::new();
+    for name in ["worker-0", "store-0"] {
+        let node = test.cluster.node(name).unwrap();
+        node.kill().unwrap();
+        fs::remove_dir_all(&node.dir).unwrap();
+        let mut command = tokio::process::Command::new(&node.command[0]);
+        command.args(&node.command[1..]).current_dir("/").stderr(Stdio::null());
+        children.push(command.kill_on_drop(true).spawn().unwrap());
+        eventually("its process", async || node.pid()).await;
+    }
+    test.cluster.wait_until_ready().await.unwrap();
+
+    // Now the wiped node is part of every majority.
+    test.cluster.node("store-1").unwrap().kill().unwrap();
+    assert_eq!(Api::new(test.worker(0).url.clone()).get("key").await, Some(json!("kept")));
+
+    cluster_down(&test.place).succeeds();
+    for child in &mut children {
+        eventually("its end", async || child.try_wait().unwrap()).await;
+    }
+}
+
+#[tokio::test]
+async fn down_without_a_cluster_says_so() {
+    cluster_down(&Place::new().await).fails_saying("cluster.json");
+}

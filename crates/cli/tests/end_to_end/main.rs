@@ -1,0 +1,13 @@
+//! The public contract, checked on real processes through HTTP and the commands.
+//!
+//! Each test has a cluster of its own. The promises under faults are checked in
+//! `promises.rs`.
+
+mod bad_input;
+mod commands;
+mod dev;
+mod harness;
+mod ids;
+mod lifecycle;
+mod transactions;
+mod transfer;

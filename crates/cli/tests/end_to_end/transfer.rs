@@ -1,0 +1,110 @@
+//! `import` and `export`.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::thread;
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use crate::harness::{Api, TestCluster};
+
+fn line(key: &str, value: impl Into<Value>) -> String {
+    format!("{}\n", json!({"key": key, "value": value.into()}))
+}
+
+fn numbered_lines(numbers: Range<u64>) -> String {
+    numbers.map(|number| line(&format!("key-{number}"), number)).collect()
+}
+
+fn parse(lines: &str) -> BTreeMap<String, Value> {
+    let mut pairs = BTreeMap::new();
+    for line in lines.lines() {
+        let mut pair: Value = serde_json::from_str(line).unwrap();
+        let key = pair["key"].as_str().unwrap().to_owned();
+        assert!(pairs.insert(key, pair["value"].take()).is_none(), "{line} is a repeat");
+    }
+    pairs
+}
+
+fn export(worker: &Api) -> BTreeMap<String, Value> {
+    parse(&worker.command(&["export"]).succeeds())
+}
+
+#[tokio::test]
+async fn export_has_every_acknowledged_write_and_no_ids() {
+    let test = TestCluster::start().await;
+    let mut expected = BTreeMap::new();
+    for round in 0..6 {
+        let keys: Vec<_> = (0..20).map(|number| format!("key-{}", round * 5 + number)).collect();
+        let writes = keys.iter().zip(0..).map(|(key, n)| test.worker(n).put(key, json!(round)));
+        join_all(writes).await;
+        expected.extend(keys.into_iter().map(|key| (key, json!(round))));
+        assert_eq!(export(test.worker(round)), expected);
+    }
+
+    test.worker(1).put_and_hold("last words", json!(true)).await;
+    test.cluster.node("worker-1").unwrap().kill().unwrap();
+    expected.insert("last words".to_owned(), json!(true));
+    assert_eq!(export(test.worker(0)), expected);
+}
+
+#[tokio::test]
+async fn what_is_imported_is_exported() {
+    let test = TestCluster::start().await;
+    let mut lines = numbered_lines(0..30_000);
+    lines.extend((0..40).map(|number| line(&format!("é/{number}"), "x".repeat((64 << 10) - 2))));
+    lines += &line(&"k".repeat(512), Value::Null);
+    test.worker(0).command(&["import", &test.place.write("keys.jsonl", &lines)]).succeeds();
+    assert!(export(test.worker(1)) == parse(&lines));
+    assert_eq!(test.worker(2).get("key-29999").await, Some(json!(29_999)));
+}
+
+#[tokio::test]
+async fn of_two_lines_with_one_key_the_later_wins() {
+    let test = TestCluster::start().await;
+    let lines: String = (0..60_000).map(|n| line(&format!("key-{}", n % 3000), n)).collect();
+    test.worker(0).command_with_input(&["import", "-"], &lines).succeeds();
+    let expected = (57_000..60_000).map(|n| (format!("key-{}", n % 3000), json!(n))).collect();
+    assert!(export(test.worker(1)) == expected);
+}
+
+#[tokio::test]
+async fn a_bad_line_is_named_and_the_lines_before_it_are_kept() {
+    let test = TestCluster::start().await;
+    let good = numbered_lines(0..2500);
+    let lines = format!("{good}{{\"key\": \"broken\", \"value\": }}\n{}", line("after", 1));
+    test.worker(0).command_with_input(&["import", "-"], &lines).fails_saying("line 2501:");
+    assert!(export(test.worker(1)) == parse(&good));
+}
+
+#[tokio::test]
+async fn an_import_over_keys_in_use_respects_their_leases() {
+    const IMPORTED: u64 = 1_000_000;
+    let test = TestCluster::start().await;
+    let lines: String = (0..8).map(|number| line(&format!("key-{number}"), IMPORTED)).collect();
+    for number in 0..8 {
+        test.worker(number).put_and_hold(&format!("key-{number}"), json!(0)).await;
+    }
+
+    let importer = Api::new(test.worker(0).url.clone());
+    let import = thread::spawn(move || importer.command_with_input(&["import", "-"], &lines));
+    // Each key counts up, jumps once to the imported value, and counts on from there.
+    let count = async |number: usize| {
+        let (key, mut last) = (format!("key-{number}"), 0);
+        loop {
+            let import_is_over = import.is_finished();
+            let reply = test.worker(number).run("increment", json!({"keys": [key]})).await;
+            let count = reply.result()[0].as_u64().unwrap();
+            assert!(count == last + 1 || (count == IMPORTED + 1 && last < IMPORTED), "{count}");
+            last = count;
+            if import_is_over {
+                assert!(last > IMPORTED, "{key} missed the import");
+                return (key, json!(last));
+            }
+        }
+    };
+    let expected = join_all((0..8).map(count)).await.into_iter().collect();
+    import.join().unwrap().succeeds();
+    assert_eq!(export(test.worker(1)), expected);
+}
