@@ -11,7 +11,7 @@ export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
 ## Leaves the one program at target/release/leaseflow.
 build: setup
-	cargo build $(CARGO_FLAGS)
+	cargo build $(CARGO_FLAGS) --bin leaseflow
 
 ## Starts a local cluster, settles rides, checks the books and cleans up.
 demo: build
