@@ -34,6 +34,12 @@ impl Client {
 
     /// Who holds the lease of `key`. Asking moves nothing.
     pub async fn lease(&self, key: &str) -> Result<Lease, Error> {
+        // However these are encoded, a URL takes them as steps along its path.
+        if matches!(key, "." | "..") {
+            let message =
+                format!("the key {key:?} cannot be put in a URL; use `curl --path-as-is`");
+            return Err(Error::Refused(Problem::new(Code::BadRequest, message)));
+        }
         let path = format!("/v1/leases/{}", utf8_percent_encode(key, NON_ALPHANUMERIC));
         parse(self.request(Method::GET, &path, Bytes::new()).await?).await
     }
