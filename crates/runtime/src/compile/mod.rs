@@ -3,6 +3,7 @@
 //! Modules stay separate, and QuickJS links them, so every form of `import`
 //! and `export` means exactly what the language says. Types are removed, not checked.
 
+mod adapt;
 mod transpile;
 
 use std::collections::BTreeMap;

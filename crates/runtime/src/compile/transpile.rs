@@ -13,6 +13,7 @@ use oxc::span::SourceType;
 use oxc::transformer::{TransformOptions, Transformer};
 
 use super::Flaw;
+use super::adapt::adapt;
 use crate::bundle::Origin;
 use crate::machine::Stack;
 
@@ -65,6 +66,7 @@ fn script_module(file: &Path, text: &str, language: SourceType) -> Result<Output
     let options = TransformOptions::default();
     let transformer = Transformer::new(&allocator, file, &options);
     check(text, &transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
+    adapt(&allocator, &mut program);
 
     let options = CodegenOptions { source_map_path: Some(file.to_owned()), ..Default::default() };
     let generated = Codegen::new().with_options(options).build(&program);

@@ -19,7 +19,7 @@ const PROJECT: [(&str, &str); 9] = [
         export const base = 10;
         const shape: Shape | Missing = await Promise.resolve({ sides: 4 } satisfies Shape);
         export const main = workflow({ run: () => [one, two, Color.Blue, lib.inner.Money.three(),
-            shape.sides, settings.five, same.five, globalThis.effect, lib.fromCycle()] });",
+            shape.sides, settings.five, same === settings, globalThis.effect, lib.fromCycle()] });",
     ),
     (
         "app/numbers.ts",
@@ -54,9 +54,25 @@ fn every_usual_import_works() {
     let bundle = Bundle::decode(&compiled.encode()).unwrap();
     let mut sandbox = Sandbox::load(&bundle, Limits::default()).unwrap();
     assert_eq!(sandbox.workflows(), ["main", "other", "renamed"]);
-    assert_eq!(run(&mut sandbox, "main"), committed("[1,2,7,3,4,5,5,6,10]"));
+    assert_eq!(run(&mut sandbox, "main"), committed("[1,2,7,3,4,5,true,6,10]"));
     let thrown = aborted("exception", "Error: there (at ../shared/others.ts:2)");
     assert_eq!(run(&mut sandbox, "renamed"), thrown);
+}
+
+#[test]
+fn new_takes_its_own_arguments() {
+    let classes = "class B { constructor(n) { this.n = n } }
+        class A { b = B; tag() { return B } } function Maker() { return B }";
+    for new in [
+        "new (new A().b)(7)",
+        "new new A().b(7)",
+        "new (new A()['b'] as any)(7)",
+        "new (new Maker())(7)",
+        "new (new A().tag``)(7)",
+        "new (new A().tag())(7)",
+    ] {
+        assert_eq!(run_body(&format!("{classes} return {new}.n")), committed("7"), "{new}");
+    }
 }
 
 #[test]

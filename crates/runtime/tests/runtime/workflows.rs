@@ -139,8 +139,8 @@ fn there_is_no_way_out() {
 
 #[test]
 fn the_clock_is_the_invocations_and_the_zone_is_utc() {
-    let body = "class Day extends Date {} const { constructor } = new Date(0);
-        return [tx.now, Date.now(), +new Date(), +new Day(), +new constructor()]";
+    let body = "class Day extends Date {}
+        return [tx.now, Date.now(), +new Date(), +new Day(), +new (new Date(0).constructor)()]";
     assert_eq!(run_body(body), committed(&format!("[{}]", ["1800000000000"; 5].join(","))));
 
     let body = "return [Date(), new Date(0).getHours(), new Date(0).getTimezoneOffset()]";
