@@ -84,6 +84,9 @@ As a soak, 8 threads ran 27 attacks in turn for 40 s under a 10 ms limit, with 2
 - **That a memory bomb meets the memory limit.** Touching 64 MiB took about 100 ms here, so most were blamed on CPU. The limit is now 32 MiB. Slow ones still meet the CPU limit first.
 - **That all memory exhaustion passes through the allocator.** `s += s` builds a rope, and reaches QuickJS's longest string, a catchable error, in a few hundred bytes. The prelude turns that error into the memory limit.
 - **That growing the last block in place is always best.** A loop that built and dropped an array never reused the one before, and ran out of memory.
+- **That valid JavaScript out means the same program.** oxc prints `new (new A().b)()` without the redundant parentheses, and QuickJS gives the last `()` to `b`. The compiler now keeps them.
+- **That 32 MiB holds any arguments.** 1 MiB of `[{},{},...]` did not fit. Arguments now have room and time of their own.
+- **That only our own signals matter.** Any other handler runs on the interrupted stack, and the kernel kills a process whose stack has no room for it. Threads that run workflows now block them.
 
 ## What it does not do
 
@@ -92,4 +95,3 @@ As a soak, 8 threads ran 27 attacks in turn for 40 s under a 10 ms limit, with 2
 - A built-in that looped without ever touching the heap would not be stopped. We found none.
 - A debugger sees the faults. In gdb, use `handle SIGSEGV nostop noprint pass`.
 - oxc recurses without a bound, so it is given 4 KiB of stack for each byte of source; the worst we found uses 2. Some absurd sources, such as `a<` 100,000 times, take it over 5 s. Only the deployer's own machine compiles.
-- `new (new A().b)()` fails with a `TypeError`: oxc drops the redundant parentheses, and QuickJS then misreads it.

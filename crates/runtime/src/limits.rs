@@ -13,7 +13,7 @@ pub struct Limits {
     /// A call is stopped within about 10 ms of passing it. One that reads or
     /// writes large values is allowed up to 400 ms more.
     pub cpu_ms: u32,
-    /// Memory, beyond what the loaded module holds.
+    /// Memory, beyond what the loaded module and the arguments hold.
     pub memory_bytes: usize,
     /// The interpreter's stack.
     pub stack_bytes: usize,

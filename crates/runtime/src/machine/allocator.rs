@@ -40,6 +40,11 @@ impl Allocator {
         Self { floor, top: floor, end, free: [ptr::null_mut(); CLASS_COUNT] }
     }
 
+    /// Hands out this many more bytes, which must be writable, whatever was allowed before.
+    pub(super) fn allow(&mut self, bytes: usize) {
+        self.end = self.top + bytes;
+    }
+
     /// Never fails: with no room left the guest is halted, so it has no error to catch.
     pub(crate) fn allocate(&mut self, bytes: usize) -> *mut u8 {
         if bytes > self.end - self.floor {

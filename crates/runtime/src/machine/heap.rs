@@ -22,6 +22,8 @@ const HOT_PAGES_MAX: usize = 256;
 const ROLLBACKS_PER_COOLING: u32 = 4096;
 /// Scratch beyond this goes back to the system after the call that used it.
 const SCRATCH_KEPT_BYTES: usize = 4 << 20;
+/// Room for a call's input. The densest 1 MiB of JSON, nested arrays, grows about 70 times.
+const INPUT_BYTES_MAX: usize = 96 << 20;
 
 pub(super) struct Heap {
     mapping: Mapping,
@@ -41,7 +43,7 @@ impl Heap {
         let page_bytes = page_bytes();
         let boot_bytes = boot_bytes.next_multiple_of(page_bytes);
         let heap = Self {
-            mapping: Mapping::new(page_bytes + boot_bytes + call_bytes)?,
+            mapping: Mapping::new(page_bytes + boot_bytes + INPUT_BYTES_MAX + call_bytes)?,
             page_bytes,
             call_bytes,
             snapshot: Vec::new(),
@@ -65,6 +67,18 @@ impl Heap {
         const { assert!(size_of::<Allocator>() <= 4096) };
         // SAFETY: the first page is kept for the allocator, and is still writable.
         unsafe { self.allocator().write(Allocator::new(floor, floor + bytes)) };
+    }
+
+    /// For the guest's use, before a call has allocated anything.
+    pub(super) fn allow_input(&self) {
+        // SAFETY: the guest is not inside the allocator, and the mapping has this much room.
+        unsafe { (*self.allocator()).allow(INPUT_BYTES_MAX) };
+    }
+
+    /// For the guest's use, once after `allow_input`.
+    pub(super) fn allow_call(&self) {
+        // SAFETY: as in `allow_input`.
+        unsafe { (*self.allocator()).allow(self.call_bytes) };
     }
 
     fn top(&self) -> usize {

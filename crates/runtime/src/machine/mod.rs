@@ -34,6 +34,9 @@ use self::mapping::Access;
 pub(crate) use self::stack::Stack;
 use crate::limits::{Limit, Limits};
 
+/// The densest 1 MiB of JSON takes a few hundred milliseconds to parse.
+const INPUT_CPU_MS_MAX: u32 = 2000;
+
 thread_local! {
     static RUNNING: AtomicPtr<Running<'static>> = const { AtomicPtr::new(ptr::null_mut()) };
 }
@@ -61,7 +64,7 @@ impl Machine {
     /// Runs the guest for the first time, and keeps what it builds. The machine
     /// is of no further use unless the guest returns.
     pub(crate) fn boot(&mut self, cpu_ms: u32, guest: impl FnOnce()) -> Option<Limit> {
-        let passed = self.enter(cpu_ms, guest);
+        let passed = signals::shield_during(|| self.enter(cpu_ms, guest));
         if passed.is_none() {
             self.heap.take_snapshot();
         }
@@ -70,6 +73,7 @@ impl Machine {
 
     /// Runs the guest until it returns, halts or passes a limit, then undoes all that it did.
     pub(crate) fn call(&mut self, cpu_ms: u32, guest: impl FnOnce()) -> Option<Limit> {
+        signals::shield_for_good();
         let passed = self.enter(cpu_ms, guest);
         self.heap.roll_back();
         passed
@@ -122,6 +126,19 @@ pub(crate) fn allow_tick() {
     Running::with(|running| running.ticks_left.fetch_update(Relaxed, Relaxed, add));
 }
 
+/// Does a call's first `work` without counting the time and memory that it takes.
+pub(crate) fn take_input<T>(work: impl FnOnce() -> T) -> T {
+    let unmetered = |running: &Running<'_>| {
+        let ticks = running.set_ticks(INPUT_CPU_MS_MAX / signals::TICK_MS);
+        running.machine.heap.allow_input();
+        let input = work();
+        running.machine.heap.allow_call();
+        running.set_ticks(ticks);
+        input
+    };
+    Running::with(unmetered).expect("only a guest takes input")
+}
+
 /// The call in progress on this thread, as the signal handlers see it.
 struct Running<'a> {
     machine: &'a Machine,
@@ -168,6 +185,12 @@ impl Running<'_> {
             return Some(Limit::Stack);
         }
         (self.ticks_left.load(Relaxed) == 0).then_some(Limit::Cpu)
+    }
+
+    /// Gives how many were left. A guest that has run out stays so.
+    fn set_ticks(&self, ticks: u32) -> u32 {
+        let set = |left: u32| (left > 0).then_some(ticks);
+        self.ticks_left.fetch_update(Relaxed, Relaxed, set).unwrap_or(0)
     }
 
     /// Ticks are counted, and the clock never read, so that a clock that leaps

@@ -1,8 +1,10 @@
 //! The two signals that a machine needs: faults, and ticks of the thread's CPU clock.
 //!
 //! A fault that is not a guest's goes to whichever handler was there before.
+//! Every other signal is kept from a thread while it runs a guest: the kernel would
+//! put that handler's frame on the guest's stack, and kill the process if it is full.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;
 use std::{io, mem, ptr};
@@ -23,6 +25,7 @@ static EARLIER_FAULT_ACTION: OnceLock<libc::sigaction> = OnceLock::new();
 
 thread_local! {
     static THREAD: OnceCell<ThreadSignals> = const { OnceCell::new() };
+    static IS_SHIELDED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Makes this thread able to run guests. Only the first call does any work.
@@ -38,6 +41,35 @@ pub(super) fn prepare_thread() -> io::Result<()> {
         }
         Ok(())
     })
+}
+
+/// Leaves other signals to other threads from now on, so that a call needs no system call.
+pub(super) fn shield_for_good() {
+    if !IS_SHIELDED.replace(true) {
+        shield();
+    }
+}
+
+/// Holds other signals back during `work` only, for a thread that may be the process's only one.
+pub(super) fn shield_during<T>(work: impl FnOnce() -> T) -> T {
+    let earlier = shield();
+    let result = work();
+    // SAFETY: the mask is one that this thread had.
+    assert_eq!(unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &earlier, ptr::null_mut()) }, 0);
+    result
+}
+
+/// Lets just the machine's two signals reach this thread, and gives the mask that it had.
+fn shield() -> libc::sigset_t {
+    // SAFETY: zeroes are a valid set of signals.
+    unsafe {
+        let (mut blocked, mut earlier): (libc::sigset_t, libc::sigset_t) = mem::zeroed();
+        libc::sigfillset(&mut blocked);
+        libc::sigdelset(&mut blocked, TICK_SIGNAL);
+        libc::sigdelset(&mut blocked, libc::SIGSEGV);
+        assert_eq!(libc::pthread_sigmask(libc::SIG_SETMASK, &blocked, &mut earlier), 0);
+        earlier
+    }
 }
 
 fn install(signal: c_int, handler: Handler) -> libc::sigaction {
@@ -79,11 +111,6 @@ impl ThreadSignals {
 
             let stack = libc::stack_t { ss_sp, ss_size, ss_flags: 0 };
             check(libc::sigaltstack(&stack, ptr::null_mut()))?;
-            // A process inherits its mask, and may have been started with these blocked.
-            let mut needed: libc::sigset_t = mem::zeroed();
-            libc::sigaddset(&mut needed, TICK_SIGNAL);
-            libc::sigaddset(&mut needed, libc::SIGSEGV);
-            check(libc::pthread_sigmask(libc::SIG_UNBLOCK, &needed, ptr::null_mut()))?;
             check(libc::timer_settime(timer, 0, &schedule, ptr::null_mut()))?;
             Ok(signals)
         }

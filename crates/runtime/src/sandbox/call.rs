@@ -164,7 +164,6 @@ impl Call<'_> {
         context: Context,
         json: impl Deref<Target = [u8]>,
     ) -> Result<Handle, Thrown> {
-        self.allow_for(json.len());
         let mut buffers = self.buffers.borrow_mut();
         buffers.text.clear();
         buffers.text.extend_from_slice(&json);

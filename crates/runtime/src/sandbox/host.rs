@@ -98,7 +98,10 @@ unsafe extern "C" fn on_rejection(
 
 fn get(call: &Call<'_>, context: Context, [key, _]: Arguments<'_>) -> Result<Handle, Thrown> {
     match access(call, context, key, |transaction, key, _| transaction.get(key))? {
-        Some(json) => call.parse(context, json),
+        Some(json) => {
+            call.allow_for(json.len());
+            call.parse(context, json)
+        }
         None => Ok(context.undefined()),
     }
 }

@@ -12,6 +12,7 @@ mod memory;
 mod quickjs;
 
 use std::cell::{Cell, RefCell};
+use std::mem::ManuallyDrop;
 use std::{io, str};
 
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, WORKFLOW_KEYS_MAX};
@@ -24,7 +25,7 @@ use self::load::{Program, Workflow, Workflows};
 use self::quickjs::{Handle, Kind, Thrown};
 use crate::bundle::Bundle;
 use crate::limits::{Limit, Limits};
-use crate::machine::Machine;
+use crate::machine::{Machine, take_input};
 
 /// A hint may repeat keys, so it may be longer than the keys a workflow can touch.
 const DECLARED_KEYS_MAX: u32 = 16 * WORKFLOW_KEYS_MAX as u32;
@@ -47,6 +48,8 @@ pub enum LoadError {
 }
 
 /// Runs one bundle's workflows, one at a time. Each thread needs its own.
+///
+/// A thread that has called a workflow leaves signals, such as `SIGTERM`, to other threads.
 pub struct Sandbox {
     machine: Machine,
     program: Program,
@@ -132,7 +135,10 @@ impl Sandbox {
         };
         let passed = self.machine.call(self.limits.cpu_ms, || {
             call.attach(program.context);
-            let arguments = call.parse(program.context, invocation.arguments);
+            let arguments = take_input(|| call.parse(program.context, invocation.arguments));
+            call.allow_for(invocation.arguments.len());
+            // The rollback frees them, and much faster.
+            let arguments = arguments.map(ManuallyDrop::new);
             if let Err(thrown) =
                 arguments.and_then(|parsed| body(&call, program, workflow, &parsed))
             {

@@ -4,6 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use leaseflow_protocol::Value;
+use leaseflow_protocol::limits::ARGUMENTS_BYTES_MAX;
 use leaseflow_protocol::workflow::{Runner, Stop, Transaction};
 use leaseflow_runtime::{Limits, LoadError, Sandbox};
 
@@ -131,6 +132,28 @@ fn bottomless_arguments_pass_the_stack_limit() {
     assert!(aborted_saying(&ending, "limit_exceeded", "stack"), "{ending:?}");
 }
 
+#[test]
+fn the_densest_arguments_fit_and_leave_the_memory_limit_as_it_was() {
+    let nest = |open: &str, close: &str| format!("{}0{}", open.repeat(100), close.repeat(100));
+    let mut sandbox = Sandbox::load(
+        &bundle(&format!(
+            "{} export const greedy = workflow({{ run() {{ new ArrayBuffer(17 << 20) }} }})",
+            main_with("new ArrayBuffer(8 << 20); return a.length")
+        )),
+        patient(),
+    )
+    .unwrap();
+    for item in ["{}", "[]", "[0]", "0", &nest("[", "]"), &nest("{\"\":", "}")] {
+        let count = (ARGUMENTS_BYTES_MAX - 1) / (item.len() + 1);
+        let arguments = format!("[{}]", vec![item; count].join(","));
+        let mut run = |name| sandbox.run(invocation(name, &arguments), &mut Keys::default());
+        assert_eq!(run("main"), committed(&count.to_string()), "{item}");
+        assert!(aborted_saying(&run("greedy"), "limit_exceeded", "memory"), "{item}");
+        let ending = load(&main_with("")).run(invocation("main", &arguments), &mut Keys::default());
+        assert_eq!(ending, committed("null"), "{item}, within the default limits");
+    }
+}
+
 /// Calls a function in the middle of each read.
 struct OnGet<F>(F);
 
@@ -166,6 +189,20 @@ fn a_transaction_is_never_abandoned_halfway() {
         assert!(aborted_saying(&ending, "limit_exceeded", ""), "{ending:?}");
         assert_eq!(begun, finished, "{body}");
     }
+}
+
+#[test]
+fn a_signal_that_finds_the_stack_full_does_no_harm() {
+    extern "C" fn handle(_: libc::c_int) {}
+    // SAFETY: the handler does nothing, and no other test uses this signal.
+    unsafe { libc::signal(libc::SIGUSR1, handle as *const () as usize) };
+    // SAFETY: the signal has a handler.
+    let mut signalled = OnGet(|| _ = unsafe { libc::raise(libc::SIGUSR1) });
+    let mut sandbox =
+        Sandbox::load(&bundle(&main_with("const f = () => { tx.get('k'); f() }; f()")), patient())
+            .unwrap();
+    let ending = sandbox.run(invocation("main", "0"), &mut signalled);
+    assert!(aborted_saying(&ending, "limit_exceeded", "stack"), "{ending:?}");
 }
 
 #[test]
