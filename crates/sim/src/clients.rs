@@ -14,7 +14,7 @@ use tracing::debug;
 use crate::agenda::MS;
 use crate::dice::Dice;
 use crate::history::{Call, Receipt};
-use crate::violation::{Checked, require};
+use crate::violation::{Checked, require, violated};
 use crate::worker::Input;
 use crate::workload::Workload;
 use crate::world::{Event, World};
@@ -31,8 +31,8 @@ pub(crate) struct Clients {
     /// The chance of each trick with an id.
     pub(crate) mischief: f64,
     impatience: f64,
-    /// The calls that await an answer, and their workers.
-    open: BTreeMap<usize, usize>,
+    /// The calls that await an answer, with their workers and when they were sent.
+    open: BTreeMap<usize, (usize, u64)>,
     /// The requests that are sent until they get a real answer, and how often each has failed.
     owed: BTreeMap<usize, u32>,
     /// How many events on the agenda will send something.
@@ -124,14 +124,18 @@ impl World {
             "{} call {call} to worker {worker}: request {request}, {operation:?}",
             self.now_us()
         );
-        self.clients.open.insert(call, worker);
+        self.clients.open.insert(call, (worker, self.now_us()));
         self.receive(worker, Input::Request { call, timeout_ms });
     }
 
     pub(crate) fn answer(&mut self, call: usize, answer: Answer) -> Checked {
         let request = self.history.calls[call].request;
-        let was_open = self.clients.open.remove(&call).is_some();
-        require!(was_open, Invariant, "call {call} was answered again, with {answer:?}");
+        let Some((_, sent_us)) = self.clients.open.remove(&call) else {
+            violated!(Invariant, "call {call} was answered again, with {answer:?}")
+        };
+        if self.clients.expect_service {
+            self.tally.add(name_of_wait(self.now_us() - sent_us), 1);
+        }
         self.tally.add(name_of(&answer), 1);
         if let Answer::Refused(problem) | Answer::Unknown(problem) = &answer {
             let is_excused = !self.clients.expect_service || problem.code == Code::Overloaded;
@@ -161,7 +165,7 @@ impl World {
 
     /// The worker has died, and taken its connections with it.
     pub(crate) fn drop_calls_to(&mut self, worker: usize) {
-        let dropped: Vec<_> = self.clients.open.extract_if(.., |_, at| *at == worker).collect();
+        let dropped: Vec<_> = self.clients.open.extract_if(.., |_, (at, _)| *at == worker).collect();
         dropped.into_iter().for_each(|(call, _)| self.retry(self.history.calls[call].request));
     }
 
@@ -195,5 +199,15 @@ fn name_of(answer: &Answer) -> &'static str {
         Answer::IdReused { .. } => "answer_id_reused",
         Answer::Refused(_) => "answer_refused",
         Answer::Unknown(_) => "answer_unknown",
+    }
+}
+
+/// A long wait with no fault breaks no promise, but many of them point to a convoy.
+fn name_of_wait(wait_us: u64) -> &'static str {
+    match wait_us / MS {
+        0..100 => "healthy_waits_0_ms_up",
+        100..1000 => "healthy_waits_100_ms_up",
+        1000..3000 => "healthy_waits_1000_ms_up",
+        _ => "healthy_waits_3000_ms_up",
     }
 }
