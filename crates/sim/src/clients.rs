@@ -165,7 +165,8 @@ impl World {
 
     /// The worker has died, and taken its connections with it.
     pub(crate) fn drop_calls_to(&mut self, worker: usize) {
-        let dropped: Vec<_> = self.clients.open.extract_if(.., |_, (at, _)| *at == worker).collect();
+        let dropped: Vec<_> =
+            self.clients.open.extract_if(.., |_, (at, _)| *at == worker).collect();
         dropped.into_iter().for_each(|(call, _)| self.retry(self.history.calls[call].request));
     }
 

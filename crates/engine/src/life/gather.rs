@@ -110,7 +110,8 @@ impl Life {
         }
         complete.into_iter().for_each(|job| self.make_ready(job));
         // Those who were waiting get their turn before the key moves on.
-        self.cache[slot].activity_mut().asks.iter_mut().for_each(|ask| ask.after_turn = self.turns);
+        let courtesy = self.courtesy();
+        self.cache[slot].activity_mut().asks.iter_mut().for_each(|ask| ask.courtesy = courtesy);
         self.stir(slot);
     }
 

@@ -21,12 +21,23 @@ use crate::submission::Priority;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct QueuedAsk {
     pub(super) ask: Ask,
-    /// Jobs that were ready by this turn run first, whatever their age. Without
-    /// that, a contested key would do one workflow for each trip.
-    pub(super) after_turn: u64,
+    pub(super) courtesy: Courtesy,
+}
+
+/// Jobs that were ready by this turn run before an ask, whatever their age.
+/// Without that, a contested key would do one workflow for each trip.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Courtesy {
+    turn: u64,
+    /// It must end, since such a job may be held back by one that waits for the asker.
+    until_ms: u64,
 }
 
 impl Life {
+    pub(super) fn courtesy(&self) -> Courtesy {
+        Courtesy { turn: self.turns, until_ms: self.now_ms + self.config.patience_ms }
+    }
+
     pub(super) fn handle_ask(&mut self, key: &Key, ask: Ask) {
         let slot = self.cache.find_or_insert(key, self.now_ms);
         self.queue_ask(slot, ask);
@@ -35,17 +46,17 @@ impl Life {
 
     /// Keeps the latest ask from each tenure.
     pub(super) fn queue_ask(&mut self, slot: Slot, ask: Ask) {
+        let mut courtesy = self.courtesy();
         let asks = &mut self.cache[slot].activity_mut().asks;
-        let mut after_turn = self.turns;
         if let Some(place) = asks.iter().position(|queued| queued.ask.from == ask.from) {
             if asks[place].ask.attempt.0 > ask.attempt.0 {
                 return;
             }
-            after_turn = asks.remove(place).after_turn;
+            courtesy = asks.remove(place).courtesy;
         }
         if ask.from != self.tenure {
             let place = asks.partition_point(|queued| queued.ask.rank() <= ask.rank());
-            asks.insert(place, QueuedAsk { ask, after_turn });
+            asks.insert(place, QueuedAsk { ask, courtesy });
         }
     }
 
@@ -90,7 +101,10 @@ impl Life {
             let job = &self.jobs[user.job];
             let is_older = (job.priority(), self.tenure) < queued.ask.rank();
             match job.phase {
-                Phase::Ready { turn } if is_older || turn <= queued.after_turn => return true,
+                Phase::Ready { .. } if is_older => return true,
+                Phase::Ready { turn } if turn <= queued.courtesy.turn => {
+                    pinned_until_ms = pinned_until_ms.max(queued.courtesy.until_ms);
+                }
                 Phase::Gathering { pins_until_ms, .. } if is_older => {
                     pinned_until_ms = pinned_until_ms.max(pins_until_ms);
                 }

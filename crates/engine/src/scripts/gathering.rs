@@ -73,6 +73,24 @@ fn a_workflow_whose_keys_keep_changing_makes_the_others_wait() {
 }
 
 #[test]
+fn a_workflow_that_a_reservation_holds_back_does_not_keep_its_keys_from_an_older_one() {
+    let mut world = World::new();
+    world.place(A, "next");
+    world.place(A, "x");
+    world.hold(B, Kind::ClaimReply);
+    let oldest = world.start(B, "add", &["x"]);
+    world.hold(A, Kind::ClaimReply);
+    world.start(A, "issue", &["next"]);
+    world.start(A, "add", &["next"]);
+    let reply = world.intercept(A, Kind::ClaimReply);
+    world.inject(reply);
+    let held_back = world.start(A, "add", &["next", "x"]);
+    world.release(B, Kind::ClaimReply);
+    world.wait(30);
+    assert_eq!((world.result(oldest), world.answer(held_back)), (vec![2], None));
+}
+
+#[test]
 fn without_an_id_a_workflow_that_never_ran_is_refused_and_with_one_it_is_unknown() {
     let mut world = World::new();
     world.hold(A, Kind::Claim);
