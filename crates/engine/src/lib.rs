@@ -46,3 +46,4 @@ pub use submission::Submission;
 
 /// Iterates in the same order on every run, so that a simulation replays.
 type Map<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;
+type Set<T> = hashbrown::HashSet<T, foldhash::fast::FixedState>;

@@ -5,9 +5,10 @@ use std::mem;
 use leaseflow_protocol::Tenure;
 
 use super::Life;
+use crate::job::JobId;
 use crate::message::Message;
 use crate::reach::Reach;
-use crate::{Action, Counter, Envelope, Map};
+use crate::{Action, Counter, Envelope, Map, Set};
 
 /// Messages that may wait for the roster to tell us where their receivers are.
 const PARKED_MAX: usize = 4096;
@@ -21,12 +22,15 @@ pub(super) struct Peers {
     forwards_sent: u64,
     /// The highest number that each tenure has put on a forward to us.
     forwards_seen: Map<Tenure, u64>,
+    /// The forwarded jobs that we have yet to answer. Their senders repeat them
+    /// when we are slow, which is just when more copies would do most harm.
+    pub(super) forwards_open: Set<(Tenure, JobId)>,
 }
 
 impl Peers {
     pub(super) fn new(on_probation: bool) -> Self {
-        let (reach, parked, forwards_seen) = Default::default();
-        Self { reach, parked, on_probation, forwards_sent: 0, forwards_seen }
+        let (reach, parked, forwards_seen, forwards_open) = Default::default();
+        Self { reach, parked, on_probation, forwards_sent: 0, forwards_seen, forwards_open }
     }
 
     pub(super) fn next_forward(&mut self) -> u64 {

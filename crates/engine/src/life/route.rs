@@ -30,7 +30,9 @@ impl Life {
     }
 
     pub(super) fn handle_forward(&mut self, from: Tenure, job: JobId, timeout_ms: u32, task: Task) {
-        self.admit(Origin::Peer(from, job), timeout_ms, task);
+        if self.peers.forwards_open.insert((from, job)) {
+            self.admit(Origin::Peer(from, job), timeout_ms, task);
+        }
     }
 
     fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
@@ -156,7 +158,10 @@ impl Life {
     pub(super) fn reply(&mut self, origin: Origin, answer: Answer) {
         match origin {
             Origin::Client(ticket) => self.actions.push(Action::Answer(ticket, answer)),
-            Origin::Peer(tenure, job) => self.send(tenure, Message::Answer(job, answer)),
+            Origin::Peer(tenure, job) => {
+                self.peers.forwards_open.remove(&(tenure, job));
+                self.send(tenure, Message::Answer(job, answer));
+            }
         }
     }
 }

@@ -7,13 +7,11 @@
 
 use std::sync::Arc;
 
-use hashbrown::HashSet;
-
 use super::Life;
 use crate::cache::Slot;
 use crate::execute::{Cell, Run, RunEnd};
 use crate::job::{JobId, Phase};
-use crate::{Action, Counter, Map, Part};
+use crate::{Action, Counter, Map, Part, Set};
 
 /// How many batches' worth of the queue are searched for work that can run.
 const LOOKAHEAD_BATCHES: usize = 4;
@@ -34,7 +32,7 @@ impl Life {
     /// Fills the graph. Gives the jobs in it, and those that turned out to have lost a key.
     fn choose_batch(&mut self) -> (Vec<JobId>, Vec<JobId>) {
         let (mut batch, mut bereft) = (Vec::new(), Vec::new());
-        let mut promised = HashSet::<Slot, foldhash::fast::FixedState>::default();
+        let mut promised = Set::<Slot>::default();
         for (_, id) in self.queue.iter().take(self.config.batch_jobs_max * LOOKAHEAD_BATCHES) {
             let job = &self.jobs[*id];
             let slots = job.needs.iter().map(|need| need.slot);

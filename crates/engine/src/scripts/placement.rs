@@ -1,6 +1,6 @@
 //! Cold keys follow the work, hot keys stay, and idle keys go to nobody.
 
-use super::world::World;
+use super::world::{Kind, World};
 use super::{A, B, C};
 use crate::Counter;
 
@@ -65,4 +65,19 @@ fn a_new_key_goes_to_nobody_at_once_and_an_idle_one_in_time() {
     world.wait(2000);
     world.pause(A);
     assert_eq!(world.run(B, "read", &["old", "new"]), [1, 1]);
+}
+
+#[test]
+fn a_forward_that_is_repeated_to_a_slow_worker_makes_no_more_work() {
+    let mut world = World::new();
+    drive(&mut world, 1, &[(A, &["hot"])]);
+    let finished = world.count(Counter::Finished);
+    world.hold(A, Kind::Claim);
+    let slow = world.submit(B, "add", &["hot"], Some("id"));
+    world.wait(3500);
+    world.release(A, Kind::Claim);
+    world.wait(500);
+    assert_eq!(world.result(slow), [101]);
+    assert!(world.count(Counter::ForwardsRepeated) > 0);
+    assert_eq!(world.count(Counter::Finished), finished + 1);
 }
