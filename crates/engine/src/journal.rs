@@ -15,6 +15,10 @@ use serde::{Deserialize, Serialize};
 use crate::Config;
 use crate::config::RETRY_PAUSE_MS;
 
+/// Answers and grants queue behind full entries, so new work stops when there are this many
+/// for each place in the pipeline.
+const QUEUED_ROUND_TRIPS_MAX: usize = 8;
+
 /// What one append holds. A new format is a new variant.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Entry {
@@ -93,6 +97,11 @@ impl<W> Journal<W> {
 
     pub(crate) fn undurable_bytes(&self) -> usize {
         self.undurable_bytes
+    }
+
+    /// Whether what is journaled now would wait behind many round trips to the store.
+    pub(crate) fn is_congested(&self, config: &Config) -> bool {
+        self.closed.len() >= QUEUED_ROUND_TRIPS_MAX * config.appends_in_flight_max
     }
 
     pub(crate) fn stalled_ms(&self, now_ms: u64) -> u64 {

@@ -65,6 +65,7 @@ impl Life {
         } else if self.queue.len() >= config.backlog_max {
             Some("too many workflows are waiting to run; try again shortly")
         } else if self.claims.backlog() >= config.backlog_max
+            || self.journal.is_congested(config)
             || self.gauges().journal_bytes >= config.journal_bytes_max
         {
             Some("the store is falling behind; try again shortly")

@@ -119,3 +119,14 @@ fn write_back_that_falls_behind_stops_admission() {
     world.wait(100);
     assert_eq!(world.run(A, "add", &["x"]), [3]);
 }
+
+#[test]
+fn a_long_queue_of_appends_stops_admission_however_few_bytes_it_has() {
+    let mut world = World::with(|config| config.entry_bytes_max = 1);
+    world.place(A, "x");
+    world.hold(A, Kind::Append);
+    for _ in 0..100 {
+        world.start(A, "add", &["x"]);
+    }
+    assert!(world.count(Counter::Overloaded) > 0);
+}
