@@ -4,6 +4,9 @@
 //! still unanswered are sent again to the next, which the contract allows. A
 //! leader that only goes quiet is not dropped, since it may just be busy: the
 //! lane asks the other replicas, and moves when one of them has a later term.
+//!
+//! No call fails while its leader keeps answering. It would be made again, behind
+//! its own first copy, and a queue that was once too long would stay so for ever.
 
 use std::collections::VecDeque;
 use std::io;
@@ -111,11 +114,12 @@ impl Driver {
 
     /// Gives up once no call is waiting.
     async fn find_leader(&mut self) -> Option<Leader> {
+        self.expire();
         let mut seeking = self.seek(None);
         while !self.waiting.is_empty() {
             tokio::select! {
                 biased;
-                _ = self.ticks.tick() => drop(self.expire()),
+                _ = self.ticks.tick() => self.expire(),
                 leader = &mut seeking => return Some(leader),
                 Some(call) = self.incoming.recv() => self.waiting.push_back(call),
             }
@@ -133,23 +137,16 @@ impl Driver {
 
         let mut rival: Option<BoxFuture<'static, Leader>> = None;
         let mut heard_at = Instant::now();
-        // Calls that were sent and have expired. Their answers come first.
-        let mut abandoned = 0;
         loop {
-            let owed = abandoned + self.waiting.len();
+            let owed = self.waiting.len();
             tokio::select! {
                 biased;
                 answer = reader.next() => {
                     let answer = answer.ok()?;
                     (heard_at, rival) = (Instant::now(), None);
-                    if abandoned > 0 {
-                        abandoned -= 1;
-                    } else {
-                        self.waiting.pop_front()?.answer.send(answer).ok();
-                    }
+                    self.waiting.pop_front()?.answer.send(answer).ok();
                 }
                 _ = self.ticks.tick(), if owed > 0 => {
-                    abandoned += self.expire();
                     if heard_at.elapsed() >= CALL_TIMEOUT {
                         return None;
                     }
@@ -171,12 +168,10 @@ impl Driver {
         }
     }
 
-    /// Fails the calls that are out of time, and says how many.
-    fn expire(&mut self) -> usize {
+    /// Fails the calls that are out of time.
+    fn expire(&mut self) {
         let now = Instant::now();
-        let expired = self.waiting.iter().take_while(|call| call.deadline <= now).count();
-        self.waiting.drain(..expired);
-        expired
+        while self.waiting.pop_front_if(|call| call.deadline <= now).is_some() {}
     }
 
     /// Waits for any replica to say that it leads, later than `after`.
