@@ -37,7 +37,7 @@ impl Journals {
                 journal.sealed = true;
                 journal.standing()
             }
-            JournalRequest::Read { after } => self.read(tenure, after, PAGE_BYTES),
+            JournalRequest::Read { after } => self.read(tenure, after),
             JournalRequest::Trim { through } => {
                 if let Some(journal) = self.journals.get_mut(&tenure) {
                     self.untrimmed_bytes -= journal.trim(through);
@@ -50,13 +50,12 @@ impl Journals {
     /// Answers a request that changes nothing. `None` if it must be applied.
     pub fn query(&self, tenure: Tenure, request: &JournalRequest) -> Option<Reply> {
         match request {
-            JournalRequest::Read { after } => Some(self.read(tenure, *after, PAGE_BYTES)),
+            JournalRequest::Read { after } => Some(self.read(tenure, *after)),
             _ => None,
         }
     }
 
-    /// Reads the entries that follow `after`, until the page has `page_bytes`.
-    pub fn read(&self, tenure: Tenure, after: Sequence, page_bytes: usize) -> Reply {
+    fn read(&self, tenure: Tenure, after: Sequence) -> Reply {
         let Some(journal) = self.journals.get(&tenure) else {
             return Reply::Entries { entries: Vec::new(), end: Sequence::default() };
         };
@@ -68,7 +67,7 @@ impl Journals {
             sequence = sequence.next();
             entries.push((sequence, entry.clone()));
             bytes += size_of::<Sequence>() + entry.len();
-            if bytes >= page_bytes {
+            if bytes >= PAGE_BYTES {
                 break;
             }
         }
