@@ -44,6 +44,6 @@ impl Dice {
     /// Leaving things out matters: with everything on at once, one fault or
     /// workload keeps the system from the states in which another finds bugs.
     pub(crate) fn swarm<T: Clone>(&mut self, choices: &[T]) -> Vec<T> {
-        (0..=self.below(choices.len())).map(|_| self.pick(choices)).collect()
+        (0..self.magnitude(1..=choices.len() as u64)).map(|_| self.pick(choices)).collect()
     }
 }

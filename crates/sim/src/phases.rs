@@ -67,7 +67,7 @@ impl World {
             self.faults.budget = self.dice.within(2..=24);
         }
         // Faults do most harm when there is work in flight.
-        for _ in 0..self.dice.within(4..=20) {
+        for _ in 0..self.dice.within(4..=30) {
             let start_us = self.dice.within(0..=duration_us);
             let burst_us = self.plan_burst(start_us);
             if self.dice.chance(fault_chance) {

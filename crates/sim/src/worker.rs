@@ -55,7 +55,7 @@ struct Process {
 impl Worker {
     pub(crate) fn draw_all(dice: &mut Dice) -> Vec<Self> {
         let lease_timeout_ms = dice.pick(&[2000, 2000, 1000, 500]);
-        let tightness = dice.pick(&[0.0, 0.1, 0.3, 0.7]);
+        let tightness = dice.pick(&[0.0, 0.1, 0.1, 0.3, 0.7]);
         let count = dice.pick(&[1, 2, 2, 3, 3, 3, 4, 5, 7]);
         let draw = |index: u64| {
             let (name, peer_address) = (format!("worker-{index}"), index.to_string());

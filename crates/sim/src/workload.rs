@@ -1,9 +1,9 @@
 //! Making up requests.
 //!
 //! Keys come in families, so that the order of every key's values can be
-//! worked out afterwards. Only `list` keys are imported, each at most once.
-//! Only `note` keys are deleted or written blindly, and a delete always has an
-//! id, since it leaves no value to show that it happened.
+//! worked out afterwards. Only `list` keys are imported, each at most once, and
+//! they are never deleted or written blindly. A delete always has an id, since
+//! it leaves no value to show that it happened.
 
 use std::collections::BTreeSet;
 
@@ -28,10 +28,16 @@ enum Kind {
     ReadMostly,
 }
 
-const KINDS: [Kind; 11] = {
+/// Read-mostly keys come up most, since a key must be read a lot before it is shared.
+const KINDS: [Kind; 13] = {
     use Kind::*;
-    [Append, Read, Get, Import, Bank, Follow, Enrol, Notes, Hot, TwoHot, ReadMostly]
+    [
+        Append, Read, Get, Import, Bank, Follow, Enrol, Notes, Hot, TwoHot, ReadMostly, ReadMostly,
+        ReadMostly,
+    ]
 };
+
+const TARIFFS: [&str; 2] = ["tariff/0", "tariff/1"];
 
 /// One seed's mix of requests.
 #[derive(Debug)]
@@ -41,6 +47,7 @@ pub(crate) struct Workload {
     keys_max: u64,
     id_chance: f64,
     undeclared_chance: f64,
+    tariff_write_chance: f64,
     padding_bytes_max: u64,
     imported: BTreeSet<String>,
 }
@@ -53,6 +60,7 @@ impl Workload {
             keys_max: dice.magnitude(1..=12),
             id_chance: dice.pick(&[0.0, 0.5, 0.9, 1.0]),
             undeclared_chance: dice.pick(&[0.0, 0.0, 0.2, 1.0]),
+            tariff_write_chance: dice.pick(&[0.005, 0.01, 0.02]),
             padding_bytes_max: dice.pick(&[0, 0, 16, 400]),
             imported: BTreeSet::new(),
         }
@@ -89,8 +97,7 @@ impl Workload {
                 self.beside_a_cold_key(dice, &[], &[hot])
             }
             Kind::TwoHot => self.beside_a_cold_key(dice, &[], &["hot/0", "hot/1"]),
-            Kind::ReadMostly if dice.chance(0.03) => self.beside_a_cold_key(dice, &[], &["tariff"]),
-            Kind::ReadMostly => self.beside_a_cold_key(dice, &["tariff"], &[]),
+            Kind::ReadMostly => self.read_mostly(dice),
         };
         let has_id = matches!(program, Program::Toggle { .. }) || dice.chance(self.id_chance);
         let mut declared = program.known_keys();
@@ -117,7 +124,7 @@ impl Workload {
             Kind::Bank => dice.pick(&self.accounts()),
             Kind::Notes => self.key(dice, "note"),
             Kind::Hot | Kind::TwoHot | Kind::Enrol => dice.pick(&["hot/0", "hot/1"]).into(),
-            Kind::ReadMostly => "tariff".into(),
+            Kind::ReadMostly => dice.pick(&TARIFFS).into(),
             _ => self.key(dice, "list"),
         }
     }
@@ -133,6 +140,17 @@ impl Workload {
         }
         let (from, to) = (dice.pick(&accounts), dice.pick(&accounts));
         Program::Transfer { from, to, amount: dice.within(1..=120) }
+    }
+
+    fn read_mostly(&self, dice: &mut Dice) -> Program {
+        let tariffs = dice.pick(&[&TARIFFS[..], &TARIFFS[..1], &TARIFFS[1..]]);
+        if !dice.chance(self.tariff_write_chance) {
+            self.beside_a_cold_key(dice, tariffs, &[])
+        } else if dice.chance(0.2) {
+            Program::Toggle { keys: vec![dice.pick(&TARIFFS).into()] }
+        } else {
+            self.beside_a_cold_key(dice, &[], tariffs)
+        }
     }
 
     fn beside_a_cold_key(&self, dice: &mut Dice, reads: &[&str], writes: &[&str]) -> Program {

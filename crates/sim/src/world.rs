@@ -2,7 +2,7 @@
 
 use leaseflow_engine::Call;
 use leaseflow_machines::MemoryStore;
-use leaseflow_protocol::store::{Layout, Request, Unavailable};
+use leaseflow_protocol::store::{Layout, Reply, Request, Unavailable};
 use tracing::debug;
 
 use crate::Tally;
@@ -132,8 +132,12 @@ impl World {
         let now_us = self.now_us();
         let wall_ms =
             (EPOCH_UNIX_MS + now_us / MS).saturating_add_signed(self.store_clock_error_ms);
-        let reply =
+        let mut reply =
             self.store.apply(request.clone(), wall_ms).expect("keys go to their own shards");
+        // No journal here is long enough to fill a page, but any page may be short.
+        if let Reply::Entries { entries, .. } = &mut reply {
+            entries.truncate(self.dice.magnitude(1..=32) as usize);
+        }
         debug!("{now_us} store serves call {number} of worker {worker}: {request:?} -> {reply:?}");
         self.ledger.observe(&request, &reply, &mut self.tally)?;
         self.consider_ambush(worker, &request);
