@@ -105,6 +105,8 @@ impl Life {
                 Phase::Ready { turn } if turn <= queued.courtesy.turn => {
                     pinned_until_ms = pinned_until_ms.max(queued.courtesy.until_ms);
                 }
+                // It awaits a recall, which needs no other key and would start over elsewhere.
+                Phase::Gathering { .. } if is_older && user.awaiting => return true,
                 Phase::Gathering { pins_until_ms, .. } if is_older => {
                     pinned_until_ms = pinned_until_ms.max(pins_until_ms);
                 }

@@ -63,3 +63,18 @@ fn whoever_succeeds_a_dead_holder_recalls_its_sharers() {
     assert_eq!(world.run(C, "add", &["tariff"]), [2]);
     assert_eq!(world.run(B, "read", &["tariff"]), [2]);
 }
+
+#[test]
+fn a_writer_keeps_the_key_from_younger_ones_however_long_its_recall_takes() {
+    let mut world = with_a_read_mostly_key();
+    world.run(B, "read", &["tariff"]);
+    world.run(C, "read", &["tariff"]);
+    world.pause(C);
+    world.hold(B, Kind::Grant);
+    let older = world.submit(A, "add", &["tariff"], None);
+    world.start(B, "add", &["tariff"]);
+    world.wait(200);
+    world.resume(C);
+    world.settle();
+    assert_eq!(world.result(older), [2]);
+}
