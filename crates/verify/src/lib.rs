@@ -1,14 +1,99 @@
 //! Checks a real cluster's five promises from outside, under load and faults.
+//!
+//! A run has two halves, which share nothing but a file:
+//!
+//! 1. `load` sends the jobs of `workload` through the public API while `faults`
+//!    harms the nodes, and every request and answer goes into a `history`.
+//! 2. `check` looks in that history for what no correct cluster could have
+//!    done, and `report` tells the story.
+//!
+//! `docs/promises.md` says what is promised, and what would be seen if it failed.
+
+mod check;
+mod deploy;
+mod faults;
+mod history;
+mod load;
+mod report;
+mod run;
+mod workload;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::{ValueEnum, value_parser};
+
+pub use check::Promise;
+pub use faults::Fault;
+pub use history::Episode;
+pub use report::{Impact, Report};
+pub use run::examine;
 
 /// The command line of `leaseflow verify`.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Parser)]
 pub struct Args {
-    /// How long to keep up the load and the faults.
+    /// How long to go on. Each fault happens once at least, however long that takes
     #[arg(long, default_value_t = 60)]
-    pub seconds: u64,
+    seconds: u64,
+    /// The faults to inject, in shuffled rounds. With no value, none [default: all]
+    #[arg(long, value_delimiter = ',', num_args = 0..)]
+    faults: Option<Vec<Fault>>,
+    /// How long a fault lasts. Each draws one of these, as from 3,3,3,60
+    #[arg(long, value_delimiter = ',', default_value = "3")]
+    hold_seconds: Vec<u64>,
+    /// Whether a killed store node also loses what its machine kept in memory
+    #[arg(long, value_enum, default_value_t = Reboots::Sometimes)]
+    reboots: Reboots,
+    /// Chooses the jobs and the faults [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Jobs started each second
+    #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    rate: u32,
+    /// How many workers to start
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(2..))]
+    workers: u8,
+    /// How many store nodes to start
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u8).range(3..=5))]
+    stores: u8,
+    /// The first of the ports to use [default: any that are free]
+    #[arg(long)]
+    base_port: Option<u16>,
+    /// Where to keep the history, the report and the nodes' logs [default: a
+    /// temporary folder, which is kept only if the check fails]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The `leaseflow` program to test [default: this one]
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    /// Load these workers instead of starting any, and leave the faults to you
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["faults", "workers", "stores"])]
+    url: Vec<String>,
+    /// Only check this saved history
+    #[arg(long, exclusive = true, value_name = "HISTORY")]
+    check: Option<PathBuf>,
 }
 
-/// Runs the check, prints its report, and fails if a promise was broken.
-pub async fn run(args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("this build has no workloads to run for {} s", args.seconds)
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Reboots {
+    Never,
+    Sometimes,
+    Always,
+}
+
+impl Args {
+    fn faults(&self) -> Vec<Fault> {
+        self.faults.clone().unwrap_or_else(|| Fault::value_variants().to_vec())
+    }
+}
+
+/// Runs the check, prints its report, and fails unless all was well.
+pub async fn run(args: Args) -> Result<()> {
+    let report = match &args.check {
+        Some(history) => Report::of(history)?,
+        None => examine(&args).await?,
+    };
+    print!("{report}");
+    ensure!(report.passed(), "the check failed; the report above says why");
+    Ok(())
 }

@@ -1,0 +1,107 @@
+//! The five promises, on 3 store nodes and 4 workers, under load and across each fault.
+//!
+//! Every test runs the whole of `leaseflow verify`, and also demands proof that
+//! the load ran into the fault and out of it. None limits how long that may take.
+//! A test that fails keeps its history and its nodes' logs, and prints where.
+
+use std::sync::LazyLock;
+use std::thread::available_parallelism;
+
+use clap::Parser;
+use leaseflow_verify::{Args, Impact, Promise, Report, examine};
+use tokio::sync::Semaphore;
+
+const CORES_PER_CLUSTER: usize = 3;
+
+static CLUSTERS: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new((available_parallelism().map_or(1, usize::from) / CORES_PER_CLUSTER).max(1))
+});
+
+/// Injects each of `faults` once, for 3 s at least, under the default lease of 2 s.
+async fn promises_hold_across(faults: &str, reboots: &str) -> Report {
+    let _turn = CLUSTERS.acquire().await.unwrap();
+    let flags = format!("verify --seconds 0 --rate 400 --faults {faults} --reboots {reboots}");
+    let binary = ["--binary", env!("CARGO_BIN_EXE_leaseflow")];
+    let report = examine(&Args::parse_from(flags.split(' ').chain(binary))).await.unwrap();
+    println!("{report}");
+
+    for promise in Promise::ALL {
+        assert!(report.kept(promise), "broken: {promise}");
+    }
+    assert!(report.passed(), "a node crashed, or the cluster hung");
+    assert_eq!(report.impacts.len(), faults.split(',').count());
+    for impact in &report.impacts {
+        let Impact { commits_before, sent_meanwhile, commits_after, .. } = *impact;
+        assert!(commits_before > 0 && sent_meanwhile > 0 && commits_after > 0, "{impact:?}");
+        assert!(impact.episode.workers.is_empty() || impact.sent_to_victims > 0, "{impact:?}");
+    }
+    for kind in ["read", "replayed", "id reused", "aborted: on_purpose", "aborted: cancelled"] {
+        assert!(report.answers.contains_key(kind), "no answer was `{kind}`");
+    }
+    report
+}
+
+/// The other nodes must also write the hot keys while the fault lasts.
+async fn others_take_over_in(faults: &str, reboots: &str) {
+    for impact in promises_hold_across(faults, reboots).await.impacts {
+        assert_eq!(impact.episode.served_meanwhile, Some(true), "{impact:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_killed_worker() {
+    others_take_over_in("kill-worker", "never").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_stopped_for_longer_than_its_lease() {
+    others_take_over_in("pause-worker", "never").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_leader_killed_or_stopped() {
+    others_take_over_in("kill-store-leader,pause-store-leader", "never").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restart_of_everything() {
+    promises_hold_across("restart-all,crash-in-restart", "never").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reboot_of_everything() {
+    promises_hold_across("restart-all", "always").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_crash_or_a_deploy_during_a_recovery() {
+    others_take_over_in("crash-in-recovery,deploy-in-fault", "never").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_cut_off() {
+    let faults = "isolate-worker,deaf-worker,mute-worker,worker-from-store,worker-from-workers";
+    others_take_over_in(faults, "never").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_leader_cut_off() {
+    let faults =
+        "isolate-store-leader,deaf-store-leader,mute-store-leader,store-from-stores,split-cluster";
+    others_take_over_in(faults, "never").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_disk_empty_old_corrupt_or_full() {
+    others_take_over_in("empty-disk,old-disk,corrupt-disk,full-disk", "sometimes").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stale_replica_beside_an_empty_or_old_disk() {
+    promises_hold_across("stale-beside-empty,stale-beside-old", "never").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stale_replica_beside_an_empty_or_old_disk_after_reboots() {
+    promises_hold_across("stale-beside-empty,stale-beside-old", "always").await;
+}

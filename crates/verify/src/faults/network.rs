@@ -1,0 +1,217 @@
+//! A network that can be cut, without root: a TCP proxy on every link between nodes.
+//!
+//! A cut holds bytes back, hang-ups included, and delivers them when it heals,
+//! as TCP does across a real partition. A proxy listens only while the node
+//! behind it runs, so that a dead node refuses connections, as it would without one.
+
+use std::collections::HashSet;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::Duration;
+
+use leaseflow_cluster::{Link, Router};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+const CHUNK_BYTES: usize = 32 << 10;
+const HELLO_BYTES_MAX: u32 = 4 << 10;
+const RELISTEN_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+struct State {
+    /// Pairs of a sender, and a receiver that does not hear it.
+    cuts: HashSet<(String, String)>,
+    dead: HashSet<String>,
+}
+
+/// The proxies end when this and its routers are dropped.
+#[derive(Default)]
+pub(super) struct Network(watch::Sender<State>);
+
+impl Network {
+    pub(super) fn port_count(workers: usize, stores: usize) -> usize {
+        workers + (workers + stores) * stores
+    }
+
+    /// Starts a proxy for each link that it is asked about, on ports from `base_port` up.
+    pub(super) fn router(&self, base_port: u16) -> Router {
+        let (state, next_port) = (self.0.subscribe(), AtomicU16::new(base_port));
+        Arc::new(move |link: Link<'_>| {
+            let address = (Ipv4Addr::LOCALHOST, next_port.fetch_add(1, Ordering::Relaxed)).into();
+            let proxy = Proxy {
+                from: link.from.map(String::from),
+                to: link.to.into(),
+                target: link.address,
+                state: state.clone(),
+            };
+            tokio::spawn(proxy.serve(address));
+            address
+        })
+    }
+
+    /// From now on, `receiver` does not hear `sender`.
+    pub(super) fn cut(&self, sender: &str, receiver: &str) {
+        self.0.send_modify(|state| _ = state.cuts.insert((sender.into(), receiver.into())));
+    }
+
+    pub(super) fn heal(&self) {
+        self.0.send_modify(|state| state.cuts.clear());
+    }
+
+    pub(super) fn mark_dead(&self, node: &str) {
+        self.0.send_modify(|state| _ = state.dead.insert(node.into()));
+    }
+
+    pub(super) fn mark_running(&self, node: &str) {
+        self.0.send_modify(|state| _ = state.dead.remove(node));
+    }
+
+    pub(super) fn is_marked_dead(&self, node: &str) -> bool {
+        self.0.borrow().dead.contains(node)
+    }
+}
+
+#[derive(Clone)]
+struct Proxy {
+    /// All workers reach a worker at one address, so there the caller's hello must tell.
+    from: Option<String>,
+    to: String,
+    target: SocketAddr,
+    state: watch::Receiver<State>,
+}
+
+impl Proxy {
+    async fn serve(self, address: SocketAddr) {
+        while self.until(|state| !state.dead.contains(&self.to)).await.is_ok() {
+            tokio::select! {
+                _ = self.accept(address) => tokio::time::sleep(RELISTEN_PAUSE).await,
+                _ = self.until(|state| state.dead.contains(&self.to)) => {}
+            }
+            if self.state.has_changed().is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn accept(&self, address: SocketAddr) -> io::Result<()> {
+        let listener = TcpListener::bind(address).await?;
+        loop {
+            tokio::spawn(self.clone().relay(listener.accept().await?.0));
+        }
+    }
+
+    async fn relay(self, mut caller: TcpStream) -> io::Result<()> {
+        let (from, hello) = match &self.from {
+            Some(from) => (from.clone(), Vec::new()),
+            None => read_hello(&mut caller).await?,
+        };
+        self.until_open(&from, &self.to).await?;
+        let mut callee = TcpStream::connect(self.target).await?;
+        caller.set_nodelay(true)?;
+        callee.set_nodelay(true)?;
+        callee.write_all(&hello).await?;
+        let ((caller_says, caller_hears), (callee_says, callee_hears)) =
+            (caller.split(), callee.split());
+        tokio::select! {
+            ended = self.carry(caller_says, callee_hears, &from, &self.to) => ended,
+            ended = self.carry(callee_says, caller_hears, &self.to, &from) => ended,
+        }
+    }
+
+    /// Ends once the sender's hang-up has got through.
+    async fn carry(
+        &self,
+        mut source: ReadHalf<'_>,
+        mut sink: WriteHalf<'_>,
+        sender: &str,
+        receiver: &str,
+    ) -> io::Result<()> {
+        let mut chunk = vec![0; CHUNK_BYTES];
+        loop {
+            let read = source.read(&mut chunk).await;
+            self.until_open(sender, receiver).await?;
+            match read? {
+                0 => return Ok(()),
+                // If the receiver has gone, the other direction will say so when it may.
+                length => _ = sink.write_all(&chunk[..length]).await,
+            }
+        }
+    }
+
+    async fn until_open(&self, sender: &str, receiver: &str) -> io::Result<()> {
+        self.until(|state| !state.cuts.iter().any(|(from, to)| from == sender && to == receiver))
+            .await
+    }
+
+    async fn until(&self, condition: impl FnMut(&State) -> bool) -> io::Result<()> {
+        self.state.clone().wait_for(condition).await.map(drop).map_err(io::Error::other)
+    }
+}
+
+/// The caller's name, and the frame that it was found in.
+///
+/// A name is a length and then its bytes, wherever in the hello it may stand.
+/// Looking for that spares this crate from knowing the workers' protocol.
+async fn read_hello(caller: &mut TcpStream) -> io::Result<(String, Vec<u8>)> {
+    let length = caller.read_u32_le().await?;
+    let mut frame = length.to_le_bytes().to_vec();
+    caller.take(length.min(HELLO_BYTES_MAX).into()).read_to_end(&mut frame).await?;
+    let name = (1..frame.len()).find_map(|start| {
+        let name = frame.get(start..start + usize::from(frame[start - 1]))?;
+        str::from_utf8(name).ok().filter(|name| name.starts_with("worker-"))
+    });
+    let name = name.ok_or_else(|| io::Error::other("the hello names no worker"))?;
+    Ok((name.to_owned(), frame))
+}
+
+#[cfg(test)]
+mod tests {
+    use leaseflow_cluster::Ports;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    const HELLO: &[u8] = b"\x0b\0\0\0\x01\x08worker-17";
+    const A_WHILE: Duration = Duration::from_millis(100);
+
+    async fn dial(address: SocketAddr) -> TcpStream {
+        loop {
+            match TcpStream::connect(address).await {
+                Ok(stream) => return stream,
+                Err(_) => sleep(A_WHILE).await,
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_cut_delays_one_direction_and_a_dead_node_refuses() {
+        let (network, ports) = (Network::default(), Ports::reserve(1).unwrap());
+        let node = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let link = Link { from: None, to: "worker-0", address: node.local_addr().unwrap() };
+        let address = network.router(ports.base())(link);
+        let mut caller = dial(address).await;
+        caller.write_all(HELLO).await.unwrap();
+        let mut callee = node.accept().await.unwrap().0;
+        callee.read_exact(&mut [0; HELLO.len()]).await.unwrap();
+
+        network.cut("worker-1", "worker-0");
+        caller.write_u8(1).await.unwrap();
+        callee.write_u8(2).await.unwrap();
+        assert_eq!(caller.read_u8().await.unwrap(), 2);
+        drop(caller);
+        assert!(timeout(A_WHILE, callee.read_u8()).await.is_err());
+        network.heal();
+        assert_eq!(callee.read_u8().await.unwrap(), 1);
+        assert!(callee.read_u8().await.is_err());
+
+        network.mark_dead("worker-0");
+        sleep(A_WHILE).await;
+        assert!(TcpStream::connect(address).await.is_err());
+        network.mark_running("worker-0");
+        dial(address).await;
+    }
+}

@@ -1,0 +1,91 @@
+//! A local cluster behind proxies, and the few things that can be done to its nodes.
+//!
+//! It knows which nodes it has killed, so it can tell when one died by itself.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use leaseflow_client::Lease;
+use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec};
+
+use super::network::Network;
+
+const QUESTION_TIMEOUT: Duration = Duration::from_secs(10);
+const LEADER_METRIC: &str = "leaseflow_store_leading{";
+
+pub(crate) struct Testbed {
+    pub(super) cluster: Guard,
+    pub(super) network: Network,
+    http: reqwest::Client,
+    _ports: Option<Ports>,
+}
+
+impl Testbed {
+    /// Finds free ports itself if `spec.base_port` is zero.
+    pub(crate) async fn start(mut spec: Spec) -> Result<Self> {
+        let node_ports = Spec::port_count(spec.workers, spec.stores);
+        let port_count = node_ports + Network::port_count(spec.workers, spec.stores);
+        let ports = (spec.base_port == 0).then(|| Ports::reserve(port_count)).transpose()?;
+        spec.base_port = ports.as_ref().map_or(spec.base_port, Ports::base);
+        u16::try_from(usize::from(spec.base_port) + port_count)
+            .with_context(|| format!("{port_count} ports do not fit; pass a lower --base-port"))?;
+        let network = Network::default();
+        spec.router = network.router(spec.base_port + node_ports as u16);
+        let http = reqwest::Client::builder().no_proxy().timeout(QUESTION_TIMEOUT).build()?;
+        let cluster = Cluster::up(&spec).await?.down_on_drop();
+        Ok(Self { cluster, network, http, _ports: ports })
+    }
+
+    pub(crate) fn worker_urls(&self) -> Vec<String> {
+        self.cluster.worker_urls()
+    }
+
+    pub(super) fn nodes(&self, role: Role) -> Vec<&Node> {
+        self.cluster.with_role(role).collect()
+    }
+
+    pub(super) async fn holder_of(&self, key: &str) -> Result<Option<&Node>> {
+        let url = format!("{}/v1/leases/{}", self.worker_urls()[0], key.replace('/', "%2F"));
+        let lease: Lease = self.http.get(url).send().await?.error_for_status()?.json().await?;
+        lease.holder.map(|name| self.cluster.node(&name)).transpose()
+    }
+
+    /// How many of the store's groups `store` says that it leads.
+    pub(super) async fn groups_led_by(&self, store: &Node) -> Result<usize> {
+        let metrics = self.http.get(format!("{}/metrics", store.url)).send().await?.text().await?;
+        let leads = |line: &&str| line.starts_with(LEADER_METRIC) && line.ends_with(" 1");
+        Ok(metrics.lines().filter(leads).count())
+    }
+
+    /// Kills them all at once.
+    pub(super) async fn kill(&self, nodes: &[&Node]) -> Result<()> {
+        let deaths = nodes.iter().map(|&node| {
+            self.network.mark_dead(&node.name);
+            let node = node.clone();
+            tokio::task::spawn_blocking(move || node.kill())
+        });
+        futures::future::try_join_all(deaths).await?.into_iter().collect()
+    }
+
+    pub(super) async fn revive(&self, nodes: &[&Node]) -> Result<()> {
+        for node in nodes {
+            self.network.mark_running(&node.name);
+            node.start().await?;
+        }
+        Ok(())
+    }
+
+    /// The nodes that have died without being killed.
+    pub(super) fn crashed(&self) -> impl Iterator<Item = &Node> {
+        let nodes = self.cluster.nodes().iter();
+        nodes.filter(|node| node.pid().is_none() && !self.network.is_marked_dead(&node.name))
+    }
+
+    /// Ends every fault, and waits until every node is ready.
+    pub(super) async fn heal(&self) -> Result<()> {
+        self.network.heal();
+        self.cluster.nodes().iter().try_for_each(Node::resume)?;
+        self.revive(&self.cluster.nodes().iter().rev().collect::<Vec<_>>()).await?;
+        self.cluster.wait_until_ready().await
+    }
+}

@@ -1,0 +1,246 @@
+//! The clients: an open loop of errands, the probes between them, and the final reads.
+//!
+//! Errands go to every worker alike, however sick, since a paused or cut-off
+//! holder can only give a wrong answer if it is asked. Every call is awaited to
+//! its end, so that no request is missing from the history.
+
+mod caller;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::{FutureExt, join_all};
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
+
+use crate::history::{Number, Purpose, Recorder, Request};
+use crate::workload::{BANK_COUNT, Errand, HOT_KEYS, Job, Manner, Mix, Step};
+use caller::{Caller, Envelope};
+
+/// Errands under way. At the bound the load waits, and so stops being an open loop.
+const ERRANDS_MAX: u32 = 8192;
+/// Longer than a short pause, so that a holder which wakes still has requests to answer.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this, a request with an id is also sent to another worker.
+const HEDGE_DELAY: Duration = Duration::from_millis(250);
+const COPIES_MAX: usize = 3;
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(20);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
+/// Racing requests start within about one commit of each other.
+const RACE_WINDOW: Duration = Duration::from_millis(8);
+/// A healed cluster that finishes no errand for this long is stuck.
+const STALL_TIMEOUT: Duration = Duration::from_secs(100);
+const LISTS_PER_FINAL_READ: usize = 32;
+const FINAL_CALLS_MAX: usize = 256;
+
+pub(crate) struct Load {
+    caller: Caller,
+    errands: Arc<Semaphore>,
+    last_number: AtomicU32,
+    ids: Mutex<Vec<Number>>,
+    has_given_up: AtomicBool,
+}
+
+impl Load {
+    pub(crate) fn new(urls: &[String], recorder: Recorder) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            caller: Caller::new(urls, recorder)?,
+            errands: Arc::new(Semaphore::new(ERRANDS_MAX as usize)),
+            last_number: AtomicU32::new(0),
+            ids: Mutex::default(),
+            has_given_up: AtomicBool::new(false),
+        }))
+    }
+
+    /// The cluster's name for one of the workload's keys.
+    pub(crate) fn full_name(&self, key: &str) -> String {
+        format!("{}{key}", self.caller.prefix)
+    }
+
+    pub(crate) async fn open_banks(&self) -> Result<()> {
+        let open = |bank| self.run_with_id(self.envelope(Purpose::Probe, 0), Job::Open { bank });
+        let opened = timeout(STALL_TIMEOUT, join_all((0..BANK_COUNT).map(open))).await;
+        ensure!(opened.is_ok(), "the cluster ran no workflow for {STALL_TIMEOUT:?}");
+        Ok(())
+    }
+
+    /// Starts `rate` errands a second, for as long as it is polled.
+    pub(crate) async fn generate(self: &Arc<Self>, mix: &mut Mix, rate: u32) -> ! {
+        let mut ticks = interval(Duration::from_secs(1) / rate);
+        // Catching up after the bound was reached would add an overload to the fault.
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            ticks.tick().await;
+            let (load, errand) = (self.clone(), mix.next_errand());
+            self.start(async move { load.perform(errand).await }).await;
+        }
+    }
+
+    /// Whether the hot keys take a write by way of `worker`, within `patience`.
+    pub(crate) async fn probe(self: &Arc<Self>, worker: usize, patience: Duration) -> bool {
+        let (load, job) = (self.clone(), Job::lists(HOT_KEYS.map(Step::append)));
+        let envelope = self.envelope(Purpose::Probe, worker);
+        let probe = async move { load.run_with_id(envelope, job).await };
+        timeout(patience, async { self.start(probe).await.await }).await.is_ok()
+    }
+
+    /// Waits for every errand. Fails if they stopped finishing, and were given up.
+    pub(crate) async fn drain(&self) -> Result<()> {
+        let mut free = self.errands.available_permits();
+        let mut progress = Instant::now();
+        while free < ERRANDS_MAX as usize {
+            sleep(RETRY_PAUSE_MIN).await;
+            if std::mem::replace(&mut free, self.errands.available_permits()) != free {
+                progress = Instant::now();
+            } else if progress.elapsed() > STALL_TIMEOUT {
+                self.give_up();
+            }
+        }
+        self.ensure_patience_lasted()
+    }
+
+    /// Reads every list, audits every bank, and looks up every id ever sent.
+    pub(crate) async fn read_everything(&self, mix: &Mix) -> Result<()> {
+        let lookups = std::mem::take(&mut *self.ids.lock()).into_iter().map(|id| {
+            let envelope = self.envelope(Purpose::Final, id as usize);
+            (Envelope { number: id, ..envelope }, Request::Outcome { id })
+        });
+        let lists = mix.lists();
+        let reads = lists.chunks(LISTS_PER_FINAL_READ).map(|keys| keys.iter().map(Step::read));
+        let audits = (0..BANK_COUNT).map(|bank| Job::Audit { bank });
+        let jobs = reads.map(Job::lists).chain(audits).enumerate().map(|(index, job)| {
+            let envelope = self.envelope(Purpose::Final, index);
+            (envelope, Request::Run { id: Some(envelope.number), job })
+        });
+        let calls = jobs.chain(lookups).take_while(|_| !self.has_given_up());
+        let mut calls = futures::stream::iter(calls)
+            .map(async |(envelope, request)| self.insist(envelope, &request).await)
+            .buffer_unordered(FINAL_CALLS_MAX);
+        loop {
+            match timeout(STALL_TIMEOUT, calls.next()).await {
+                Ok(Some(())) => {}
+                Ok(None) => return self.ensure_patience_lasted(),
+                Err(_) => self.give_up(),
+            }
+        }
+    }
+
+    /// Stops retrying. Calls already made still run to their end.
+    pub(crate) fn give_up(&self) {
+        self.has_given_up.store(true, Ordering::Relaxed);
+    }
+
+    /// Also restores it, so that the final reads may still show what was lost.
+    fn ensure_patience_lasted(&self) -> Result<()> {
+        ensure!(!self.has_given_up.swap(false, Ordering::Relaxed), "requests were given up");
+        Ok(())
+    }
+
+    fn has_given_up(&self) -> bool {
+        self.has_given_up.load(Ordering::Relaxed)
+    }
+
+    async fn start(&self, errand: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+        let permit = self.errands.clone().acquire_owned().await.expect("it is never closed");
+        tokio::spawn(async move {
+            errand.await;
+            drop(permit);
+        })
+    }
+
+    async fn perform(&self, Errand { worker, manner }: Errand) {
+        let first = self.envelope(Purpose::Shared, worker);
+        let (id, elsewhere) = (first.number, self.at_another_worker(first));
+        match manner {
+            Manner::Get(key) => _ = self.caller.call(first, &Request::Get { key }).await,
+            Manner::Once(job) => _ = self.caller.call(first, &Request::Run { id: None, job }).await,
+            Manner::Hasty(job) => {
+                let timeout = race_delay().max(Duration::from_millis(1));
+                let hasty = Envelope { purpose: Purpose::Probe, timeout, ..first };
+                self.caller.call(hasty, &Request::Run { id: None, job }).await;
+            }
+            Manner::Retried(job) => self.run_with_id(first, job).await,
+            Manner::Private(job) => {
+                self.run_with_id(Envelope { purpose: Purpose::Private, ..first }, job).await;
+            }
+            Manner::Copied(job) => {
+                let copy = Request::Run { id: Some(id), job: job.clone() };
+                let third = self.at_another_worker(elsewhere);
+                let copies = [elsewhere, third].map(|to| self.caller.call(to, &copy));
+                tokio::join!(self.run_with_id(first, job), join_all(copies));
+            }
+            Manner::Cancelled(job) => {
+                let cancel = Request::Cancel { id };
+                race(self.run_with_id(first, job), self.insist(elsewhere, &cancel)).await;
+            }
+            Manner::Watched(job) => {
+                let lookup = Request::Outcome { id };
+                race(self.run_with_id(first, job), self.insist(elsewhere, &lookup)).await;
+                self.insist(elsewhere, &lookup).await;
+            }
+            Manner::Contested(job, rival) => {
+                let second = self.envelope(Purpose::Shared, elsewhere.worker);
+                let rival = Request::Run { id: Some(id), job: rival };
+                race(self.run_with_id(first, job), self.insist(second, &rival)).await;
+            }
+        }
+    }
+
+    async fn run_with_id(&self, envelope: Envelope, job: Job) {
+        self.ids.lock().push(envelope.number);
+        self.insist(envelope, &Request::Run { id: Some(envelope.number), job }).await;
+    }
+
+    /// Sends copies of `request` until one has a final answer, as a careful client would.
+    async fn insist(&self, mut envelope: Envelope, request: &Request) {
+        let began = Instant::now();
+        // In proportion, so that retrying adds at most a quarter to a long wait.
+        let pause = || (began.elapsed() / 4).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
+        let mut copies = FuturesUnordered::from_iter([self.caller.call(envelope, request)]);
+        let mut next_copy = began + HEDGE_DELAY;
+        while !self.has_given_up() {
+            tokio::select! {
+                Some(is_final) = copies.next() => {
+                    if is_final {
+                        break;
+                    }
+                    next_copy = next_copy.min(Instant::now() + pause());
+                }
+                () = sleep_until(next_copy), if copies.len() < COPIES_MAX => {
+                    if matches!(envelope.purpose, Purpose::Shared | Purpose::Final) {
+                        envelope = self.at_another_worker(envelope);
+                    }
+                    copies.push(self.caller.call(envelope, request));
+                    next_copy = Instant::now() + HEDGE_DELAY.max(pause());
+                }
+            }
+        }
+        copies.count().await;
+    }
+
+    fn envelope(&self, purpose: Purpose, worker: usize) -> Envelope {
+        let number = self.last_number.fetch_add(1, Ordering::Relaxed) + 1;
+        let worker = worker % self.caller.worker_count();
+        Envelope { number, purpose, worker, timeout: CALL_TIMEOUT }
+    }
+
+    fn at_another_worker(&self, envelope: Envelope) -> Envelope {
+        let count = self.caller.worker_count();
+        let worker = (envelope.worker + rand::random_range(1..count.max(2))) % count;
+        Envelope { worker, ..envelope }
+    }
+}
+
+fn race_delay() -> Duration {
+    RACE_WINDOW.mul_f64(rand::random())
+}
+
+/// Runs both, with either a little ahead.
+async fn race(one: impl Future<Output = ()>, other: impl Future<Output = ()>) {
+    tokio::join!(sleep(race_delay()).then(|()| one), sleep(race_delay()).then(|()| other));
+}

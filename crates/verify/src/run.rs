@@ -1,0 +1,103 @@
+//! One run, from an empty folder to a report.
+//!
+//! Once the load has begun, whatever goes wrong with the cluster goes into the
+//! history rather than ending the run, so that there is always a report.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use leaseflow_cluster::Spec;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::deploy::Deployer;
+use crate::faults::{Nemesis, Testbed};
+use crate::history::{Event, Recorder};
+use crate::load::Load;
+use crate::workload::Mix;
+use crate::{Args, Report};
+
+/// Loads a cluster, harms it if it is our own, and checks what it answered.
+pub async fn examine(args: &Args) -> Result<Report> {
+    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let dir = match &args.dir {
+        Some(dir) => dir.clone(),
+        None => tempfile::Builder::new().prefix("leaseflow-verify-").tempdir()?.keep(),
+    };
+    fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    eprintln!("seed {seed}; the history and the logs are in {}", dir.display());
+
+    let history = dir.join("history.jsonl");
+    let (recorder, writing) = Recorder::create(&history)?;
+    tokio::select! {
+        recorded = record(args, seed, &dir, &recorder) => recorded?,
+        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+    }
+    recorder.record(Event::End).await;
+    writing.await?.with_context(|| format!("cannot write {}", history.display()))?;
+
+    let report = tokio::task::spawn_blocking(move || Report::of(&history)).await??;
+    fs::write(dir.join("report.txt"), report.to_string())?;
+    if report.passed() && args.dir.is_none() {
+        fs::remove_dir_all(&dir)?;
+    }
+    Ok(report)
+}
+
+async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Result<()> {
+    let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
+    let testbed = if args.url.is_empty() {
+        let (workers, stores) = (args.workers.into(), args.stores.into());
+        let base_port = args.base_port.unwrap_or(0);
+        let spec = Spec::new(&binary, dir.join("cluster"), workers, stores, base_port);
+        Some(Testbed::start(spec).await?)
+    } else {
+        None
+    };
+    let urls = testbed.as_ref().map_or_else(|| args.url.clone(), Testbed::worker_urls);
+    let deployer = &Deployer::new(&binary, dir)?;
+    deployer.deploy(&urls[0]).await?;
+    let load = &Load::new(&urls, recorder.clone())?;
+    load.open_banks().await?;
+
+    let mut mix = Mix::new(seed, urls.len());
+    let random = StdRng::seed_from_u64(seed);
+    let mut nemesis = testbed.as_ref().map(|testbed| Nemesis {
+        testbed,
+        load,
+        recorder,
+        deployer,
+        args,
+        random,
+        corrupted: None,
+    });
+    let faults = async {
+        match &mut nemesis {
+            Some(nemesis) => nemesis.run().await,
+            None => {
+                tokio::time::sleep(Duration::from_secs(args.seconds)).await;
+                Ok(())
+            }
+        }
+    };
+    let harmed = tokio::select! {
+        harmed = faults => harmed,
+        never = load.generate(&mut mix, args.rate) => never,
+    };
+    if !recorder.note(harmed).await {
+        load.give_up();
+    }
+    recorder.note(load.drain().await).await;
+
+    let Some(nemesis) = &mut nemesis else {
+        recorder.note(load.read_everything(&mix).await).await;
+        return Ok(());
+    };
+    if recorder.note(nemesis.restart_everything().await).await {
+        recorder.note(load.read_everything(&mix).await).await;
+        nemesis.report_crashes(&[]).await;
+    }
+    Ok(())
+}

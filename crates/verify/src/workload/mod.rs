@@ -1,0 +1,132 @@
+//! The jobs that the load is made of, and the accounts that they give.
+//!
+//! These types mirror `workflows.ts`. Which jobs are sent is up to `mix`.
+
+mod mix;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::history::Number;
+pub(crate) use mix::{Errand, Manner, Mix};
+
+pub(crate) const SOURCE: &str = include_str!("workflows.ts");
+
+/// The keys that most jobs fight over, and whose holder faults aim at.
+pub(crate) const HOT_KEYS: [&str; 2] = ["hot/0", "hot/1"];
+
+pub(crate) const BANK_COUNT: u32 = 32;
+pub(crate) const ACCOUNTS_PER_BANK: u32 = 8;
+pub(crate) const BANK_CENTS: i64 = 100 * ACCOUNTS_PER_BANK as i64;
+
+/// The code of every abort that a job asks for. Its message is a [`Testimony`].
+pub(crate) const ON_PURPOSE: &str = "on_purpose";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "workflow", rename_all = "snake_case")]
+pub(crate) enum Job {
+    Lists {
+        steps: Vec<Step>,
+        #[serde(default, skip_serializing_if = "is_false")]
+        abort: bool,
+    },
+    Open {
+        bank: u32,
+    },
+    Transfer {
+        from: String,
+        to: String,
+        /// Without it, everything moves, and `from` is deleted.
+        cents: Option<u32>,
+    },
+    Audit {
+        bank: u32,
+    },
+}
+
+impl Job {
+    pub(crate) fn lists(steps: impl IntoIterator<Item = Step>) -> Self {
+        Self::Lists { steps: steps.into_iter().collect(), abort: false }
+    }
+
+    pub(crate) fn workflow(&self) -> &'static str {
+        match self {
+            Self::Lists { .. } => "verify_lists",
+            Self::Open { .. } => "verify_open",
+            Self::Transfer { .. } => "verify_transfer",
+            Self::Audit { .. } => "verify_audit",
+        }
+    }
+
+    pub(crate) fn arguments(&self, prefix: &str, number: Number) -> String {
+        #[derive(Serialize)]
+        struct Arguments<'a> {
+            prefix: &'a str,
+            number: Number,
+            #[serde(flatten)]
+            job: &'a Job,
+        }
+        serde_json::to_string(&Arguments { prefix, number, job: self }).expect("a job is JSON")
+    }
+
+    /// How many list elements it writes if it commits.
+    pub(crate) fn append_count(&self) -> usize {
+        match self {
+            Self::Lists { steps, .. } => steps.iter().filter(|step| step.append).count(),
+            _ => 0,
+        }
+    }
+}
+
+/// Reads a list, and perhaps appends the job's number to it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Step {
+    pub key: String,
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub append: bool,
+    /// Left out of the hint, for the engine to discover.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub hidden: bool,
+    /// Used in place of `key` when the list before this one has an odd length.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub or: Option<String>,
+}
+
+impl Step {
+    pub(crate) fn read(key: impl Into<String>) -> Self {
+        Self { key: key.into(), append: false, hidden: false, or: None }
+    }
+
+    pub(crate) fn append(key: impl Into<String>) -> Self {
+        Self { append: true, ..Self::read(key) }
+    }
+}
+
+fn is_false(flag: &bool) -> bool {
+    !flag
+}
+
+/// What a job says that it saw and did.
+#[derive(Debug, Default, Deserialize)]
+pub(crate) struct Testimony {
+    pub number: Number,
+    /// Each list as it was before the job touched it.
+    #[serde(default)]
+    pub lists: BTreeMap<String, Glimpse>,
+    /// Cents added to each account.
+    #[serde(default)]
+    pub changes: BTreeMap<String, i32>,
+    /// Every account that exists in one bank.
+    pub balances: Option<BTreeMap<String, i32>>,
+}
+
+/// The end of a list.
+#[derive(Debug, Default, Deserialize)]
+pub(crate) struct Glimpse {
+    pub length: u32,
+    pub tail: Vec<Number>,
+    /// How often the job then appended to it.
+    #[serde(default)]
+    pub appended: u8,
+}

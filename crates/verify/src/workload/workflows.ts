@@ -1,0 +1,94 @@
+// The workflows that `leaseflow verify` deploys.
+//
+// Each returns an account of what it saw and did, which names its job. So an
+// outcome can be checked however it was learned: as an answer, a replay or a lookup.
+
+import { workflow, abort } from "leaseflow";
+
+const TAIL_LENGTH = 8;
+const ACCOUNTS_PER_BANK = 8;
+const OPENING_CENTS = 100;
+
+/** `prefix` keeps one run's keys apart from everything else in the cluster. */
+type Job = { prefix: string; number: number };
+
+/** Only a list's end is kept, so that one key can stay hot for hours. */
+type List = { length: number; tail: number[] };
+
+type Step = {
+  key: string;
+  append?: boolean;
+  /** Leaves the key out of the hint. */
+  hidden?: boolean;
+  /** Used in place of `key` when the list before this one has an odd length. */
+  or?: string;
+};
+
+export const verify_lists = workflow({
+  keys: (job: Job & { steps: Step[]; abort?: boolean }) =>
+    job.steps.filter((step) => !step.hidden).map((step) => job.prefix + step.key),
+  run(tx, job) {
+    const lists: Record<string, List & { appended: number }> = {};
+    let previousLength = 0;
+    for (const step of job.steps) {
+      const key = step.or && previousLength % 2 === 1 ? step.or : step.key;
+      const list: List = tx.get(job.prefix + key) ?? { length: 0, tail: [] };
+      previousLength = list.length;
+      lists[key] ??= { ...list, appended: 0 };
+      if (step.append) {
+        const tail = [...list.tail, job.number].slice(-TAIL_LENGTH);
+        tx.put(job.prefix + key, { length: list.length + 1, tail });
+        lists[key].appended += 1;
+      }
+    }
+    const testimony = { number: job.number, lists };
+    return job.abort ? abort("on_purpose", JSON.stringify(testimony)) : testimony;
+  },
+});
+
+const accountsOf = (bank: number) =>
+  Array.from({ length: ACCOUNTS_PER_BANK }, (_, index) => `bank/${bank}/${index}`);
+
+export const verify_open = workflow({
+  run(tx, job: Job & { bank: number }) {
+    const changes: Record<string, number> = {};
+    for (const account of accountsOf(job.bank)) {
+      tx.put(job.prefix + account, OPENING_CENTS);
+      changes[account] = OPENING_CENTS;
+    }
+    return { number: job.number, changes };
+  },
+});
+
+/** Moves `cents`, or all that there is. An account exists only while it has money. */
+export const verify_transfer = workflow({
+  keys: (job: Job & { from: string; to: string; cents?: number }) => [
+    job.prefix + job.from,
+    job.prefix + job.to,
+  ],
+  run(tx, job) {
+    const [from, to] = [job.prefix + job.from, job.prefix + job.to];
+    const balance: number = tx.get(from) ?? 0;
+    const cents = job.cents ?? balance;
+    // Crediting first gives the abort a write to undo.
+    tx.put(to, (tx.get(to) ?? 0) + cents);
+    if (balance === 0 || balance < cents) {
+      abort("on_purpose", JSON.stringify({ number: job.number }));
+    }
+    if (balance === cents) tx.delete(from);
+    else tx.put(from, balance - cents);
+    return { number: job.number, changes: { [job.from]: -cents, [job.to]: cents } };
+  },
+});
+
+export const verify_audit = workflow({
+  keys: (job: Job & { bank: number }) => accountsOf(job.bank).map((name) => job.prefix + name),
+  run(tx, job) {
+    const balances: Record<string, number> = {};
+    for (const account of accountsOf(job.bank)) {
+      const balance = tx.get(job.prefix + account);
+      if (balance !== undefined) balances[account] = balance;
+    }
+    return { number: job.number, balances };
+  },
+});
