@@ -12,8 +12,9 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::io::Errno;
-use rustix::process::{Signal, kill_process, setsid};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::process::{PidfdFlags, Signal, kill_process, pidfd_open, setsid};
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 
@@ -85,8 +86,15 @@ impl Node {
 
     /// Ends its process as a crash would, and blocks until that is gone.
     pub fn kill(&self) -> Result<()> {
+        let holder = lock::holder(&self.lock).ok().flatten();
+        let process = holder.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
         self.signal(Signal::KILL)?;
         ensure!(self.wait_until_gone(Instant::now() + KILL_TIMEOUT), "{} will not die", self.name);
+        // A dying process gives up its lock before its ports and its folder, which a restart needs.
+        if let Some(process) = process {
+            let timeout = Timespec::try_from(KILL_TIMEOUT)?;
+            retry_on_intr(|| poll(&mut [PollFd::new(&process, PollFlags::IN)], Some(&timeout)))?;
+        }
         Ok(())
     }
 
