@@ -9,6 +9,7 @@ use std::thread::available_parallelism;
 
 use clap::Parser;
 use leaseflow_verify::{Args, Impact, Promise, Report, examine};
+use tempfile::TempDir;
 use tokio::sync::Semaphore;
 
 const CORES_PER_CLUSTER: usize = 3;
@@ -17,12 +18,23 @@ static CLUSTERS: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new((available_parallelism().map_or(1, usize::from) / CORES_PER_CLUSTER).max(1))
 });
 
+/// A run's folder, which is kept if the test fails.
+struct Evidence(TempDir);
+
+impl Drop for Evidence {
+    fn drop(&mut self) {
+        self.0.disable_cleanup(std::thread::panicking());
+    }
+}
+
 /// Injects each of `faults` once, for 3 s at least, under the default lease of 2 s.
-async fn promises_hold_across(faults: &str, reboots: &str) -> Report {
+async fn promises_hold_across(faults: &str, reboots: &str) -> (Report, Evidence) {
     let _turn = CLUSTERS.acquire().await.unwrap();
     let flags = format!("verify --seconds 0 --rate 400 --faults {faults} --reboots {reboots}");
-    let binary = ["--binary", env!("CARGO_BIN_EXE_leaseflow")];
-    let report = examine(&Args::parse_from(flags.split(' ').chain(binary))).await.unwrap();
+    let evidence = Evidence(tempfile::tempdir().unwrap());
+    let dir = evidence.0.path().to_str().unwrap();
+    let paths = ["--binary", env!("CARGO_BIN_EXE_leaseflow"), "--dir", dir];
+    let report = examine(&Args::parse_from(flags.split(' ').chain(paths))).await.unwrap();
     println!("{report}");
 
     for promise in Promise::ALL {
@@ -38,12 +50,13 @@ async fn promises_hold_across(faults: &str, reboots: &str) -> Report {
     for kind in ["read", "replayed", "id reused", "aborted: on_purpose", "aborted: cancelled"] {
         assert!(report.answers.contains_key(kind), "no answer was `{kind}`");
     }
-    report
+    (report, evidence)
 }
 
 /// The other nodes must also write the hot keys while the fault lasts.
 async fn others_take_over_in(faults: &str, reboots: &str) {
-    for impact in promises_hold_across(faults, reboots).await.impacts {
+    let (report, _evidence) = promises_hold_across(faults, reboots).await;
+    for impact in report.impacts {
         assert_eq!(impact.episode.served_meanwhile, Some(true), "{impact:?}");
     }
 }
