@@ -106,7 +106,7 @@ impl Life {
         }
     }
 
-    /// Deals with jobs that are out of time, or whose forward has come to nothing.
+    /// Deals with jobs whose time or reservation has run out, or whose forward has come to nothing.
     pub(super) fn review_jobs(&mut self) {
         if self.now_ms / REVIEW_INTERVAL_MS == self.ticked_ms / REVIEW_INTERVAL_MS {
             return;
@@ -133,6 +133,12 @@ impl Life {
                             "the worker that was running it failed",
                         );
                     }
+                }
+                // A reservation that has run out would only crowd ready jobs out of the queue.
+                Phase::Gathering { pins_until_ms, .. }
+                    if job.reserves && self.now_ms >= pins_until_ms =>
+                {
+                    self.queue.remove(&(job.priority(), id));
                 }
                 _ => {}
             }

@@ -91,6 +91,23 @@ fn a_workflow_that_a_reservation_holds_back_does_not_keep_its_keys_from_an_older
 }
 
 #[test]
+fn reservations_that_have_run_out_hold_up_nobody() {
+    let mut world = World::with(|config| config.batch_jobs_max = 1);
+    world.place(A, "next");
+    world.place(A, "x");
+    world.hold(A, Kind::ClaimReply);
+    for _ in 0..4 {
+        world.start(A, "issue", &["next"]);
+    }
+    world.start(A, "add", &["next"]);
+    let reply = world.intercept(A, Kind::ClaimReply);
+    world.inject(reply);
+    world.wait(500);
+    assert_eq!(world.count(Counter::Reservations), 4);
+    assert_eq!(world.run(A, "add", &["x"]), [2]);
+}
+
+#[test]
 fn without_an_id_a_workflow_that_never_ran_is_refused_and_with_one_it_is_unknown() {
     let mut world = World::new();
     world.hold(A, Kind::Claim);
