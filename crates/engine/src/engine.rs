@@ -100,6 +100,9 @@ impl Engine {
     /// A call to the store is over.
     pub fn handle_store(&mut self, now_ms: u64, call: Call, reply: Result<Reply, Unavailable>) {
         self.life_at(now_ms);
+        if matches!(call.0, Purpose::Begin { .. } | Purpose::Renew) && reply.is_ok() {
+            self.membership.handle_answer();
+        }
         match (call.0, reply) {
             (Purpose::Own(tenure, purpose), reply) => {
                 if let Some(life) = self.life.as_mut().filter(|life| life.tenure() == tenure) {
@@ -139,7 +142,7 @@ impl Engine {
 
     fn spread_view(&mut self) {
         let view = &self.membership.view;
-        self.recoveries.handle_view(self.now_ms, view, self.tenure(), &self.layout);
+        self.recoveries.handle_view(self.now_ms, view, self.tenure());
         if let Some(life) = &mut self.life {
             life.handle_view(Arc::clone(view));
         }
@@ -164,7 +167,7 @@ impl Engine {
         {
             self.actions.push(Action::Store(Call(purpose), Request::Meta(request)));
         }
-        self.recoveries.poll(self.now_ms, &mut self.actions);
+        self.recoveries.poll(self.now_ms, &self.layout, &mut self.actions);
         let calls = self.actions.iter().filter(|action| matches!(action, Action::Store(..)));
         self.stats.add(Counter::StoreCalls, calls.count());
         self.actions.drain(..)
