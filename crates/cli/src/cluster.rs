@@ -1,5 +1,6 @@
 //! `leaseflow cluster`: a whole cluster on this machine, one process for each node.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
@@ -82,7 +83,7 @@ async fn up(args: UpArgs) -> Result<()> {
         () = stop => bail!("interrupted; the nodes that this command started are stopped"),
     };
     for node in cluster.nodes() {
-        println!("{:<12} {}", node.name, node.url);
+        writeln!(io::stdout(), "{:<12} {}", node.name, node.url)?;
     }
     let dir = args.dir.display();
     eprintln!("The cluster is ready. Its logs are in {dir}/logs.");

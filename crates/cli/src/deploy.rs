@@ -1,5 +1,6 @@
 //! `leaseflow deploy`: compiles a module here, and has the cluster switch to it.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -24,6 +25,6 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 /// Deploys `bundle`, and says what is served now.
 pub(crate) async fn deploy(client: &Client, bundle: &Bundle) -> Result<()> {
     let deployed = client.deploy(bundle.encode().to_vec()).await?;
-    println!("deployment {} serves {}", deployed.deployment.0, deployed.workflows.join(", "));
-    Ok(())
+    let (number, workflows) = (deployed.deployment.0, deployed.workflows.join(", "));
+    Ok(writeln!(io::stdout(), "deployment {number} serves {workflows}")?)
 }

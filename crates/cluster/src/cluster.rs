@@ -21,6 +21,8 @@ use crate::{Node, Role, Spec, ports};
 const MANIFEST: &str = "cluster.json";
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A dying process keeps its ports a little longer than its lock.
+const PORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the nodes of one role get to stop by themselves.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -42,17 +44,15 @@ impl Cluster {
             Self::create(spec).await?
         };
         let mut started = Started(Vec::new());
-        for node in cluster.nodes.iter().rev().filter(|node| node.pid().is_none()) {
-            started.0.push((node.clone(), node.spawn(spec.detached)?));
+        loop {
+            cluster.start_missing(&mut started, spec.detached).await?;
+            match cluster.wait_until_ready().await {
+                Ok(()) => break,
+                // A node that was killed just before this call still looked alive.
+                Err(_) if cluster.nodes.iter().any(|node| started.misses(node)) => {}
+                Err(error) => return Err(error),
+            }
         }
-        for (node, child) in &mut started.0 {
-            node.wait_until_found(child).await?;
-        }
-        for node in &mut cluster.nodes {
-            node.pid = node.pid().unwrap_or(node.pid);
-        }
-        cluster.save()?;
-        cluster.wait_until_ready().await?;
         started.0.clear();
         Ok(cluster)
     }
@@ -138,13 +138,26 @@ impl Cluster {
         self.with_role(role).filter(|node| !node.wait_until_gone(deadline)).try_for_each(Node::kill)
     }
 
+    async fn start_missing(&mut self, started: &mut Started, detached: bool) -> Result<()> {
+        for node in self.nodes.iter().rev() {
+            if started.misses(node) {
+                wait_for_ports(node).await?;
+                started.0.push((node.clone(), node.spawn(detached)?));
+            }
+        }
+        for (node, child) in &mut started.0 {
+            node.wait_until_found(child).await?;
+        }
+        for node in &mut self.nodes {
+            node.pid = node.pid().unwrap_or(node.pid);
+        }
+        self.save()
+    }
+
     async fn create(spec: &Spec) -> Result<Self> {
         let cluster = Self { nodes: spec.plan()?, dir: spec.dir.clone() };
-        for port in cluster.nodes.iter().flat_map(Node::ports) {
-            ensure!(
-                ports::is_free(port),
-                "port {port} is in use; pass --base-port or stop the other cluster"
-            );
+        for node in &cluster.nodes {
+            wait_for_ports(node).await?;
         }
         for node in &cluster.nodes {
             node.create().await?;
@@ -169,6 +182,19 @@ impl Cluster {
     }
 }
 
+/// Without this, another cluster's node could answer in `node`'s place that it is ready.
+async fn wait_for_ports(node: &Node) -> Result<()> {
+    let deadline = Instant::now() + PORT_TIMEOUT;
+    while let Some(port) = node.ports().into_iter().find(|port| !ports::is_free(*port)) {
+        ensure!(
+            Instant::now() < deadline,
+            "port {port} is in use; stop what has it, or pass --base-port with a new --dir"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
 async fn probe(http: &reqwest::Client, node: &Node) -> Result<()> {
     let response = http.get(format!("{}/readyz", node.url)).send().await?;
     ensure!(response.status().is_success(), response.text().await?.trim().to_owned());
@@ -177,6 +203,13 @@ async fn probe(http: &reqwest::Client, node: &Node) -> Result<()> {
 
 /// The processes of an `up` that has not succeeded yet.
 struct Started(Vec<(Node, Child)>);
+
+impl Started {
+    /// Whether `node` is not running, and this `up` has yet to try it.
+    fn misses(&self, node: &Node) -> bool {
+        node.pid().is_none() && self.0.iter().all(|(tried, _)| tried.name != node.name)
+    }
+}
 
 impl Drop for Started {
     fn drop(&mut self) {

@@ -8,7 +8,7 @@ mod text;
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use futures::FutureExt;
 use futures::future::select_ok;
 use leaseflow_client::{Problem, Status};
@@ -60,10 +60,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let report = gather(&args.remote).await?;
     let printed =
         if args.json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
-    writeln!(io::stdout(), "{}", printed.trim_end())?;
-    let awaiting = report.awaiting.join(" and ");
-    ensure!(report.awaiting.is_empty(), "the store is waiting for {awaiting}");
-    Ok(())
+    Ok(writeln!(io::stdout(), "{}", printed.trim_end())?)
 }
 
 async fn gather(remote: &Remote) -> Result<Report> {
@@ -94,7 +91,7 @@ async fn ask<'a>(http: &reqwest::Client, url: &'a str) -> Result<(&'a str, Answe
     let request = http.get(format!("{}/v1/status", url.trim_end_matches('/')));
     let response = request.send().await.map_err(|error| {
         let cause = anyhow::Error::new(error).root_cause().to_string();
-        anyhow::anyhow!("cannot reach {url}: {cause}; check the address, and that the node runs")
+        anyhow!("cannot reach {url}: {cause}; check the address, and that the node runs")
     })?;
     let answer = response.json().await.ok();
     Ok((url, answer.with_context(|| format!("{url} is not a Leaseflow node; check the address"))?))

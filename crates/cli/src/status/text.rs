@@ -29,6 +29,7 @@ impl Display for Report {
             writeln!(out, "\nThe store says: {advice}.")?;
         }
         if !self.awaiting.is_empty() {
+            writeln!(out, "\nThe store is waiting for {}.", self.awaiting.join(" and "))?;
             writeln!(out, "To give up on a node's data, see: leaseflow go-on-without --help")?;
         }
         Ok(())

@@ -100,11 +100,11 @@ async fn status_names_an_awaited_store_node_and_an_operator_can_go_on_without_it
     node("store-0").start().await.unwrap();
     node("store-1").start().await.unwrap();
     eventually("store-2 alone to be named", async || {
-        let status = worker.command(&["status", "--json"]);
-        let is_named = status.stderr.contains("is waiting for store-2\n");
-        is_named.then(|| assert_eq!(parse(&status.stdout)["awaiting"], json!(["store-2"])))
+        worker.command(&["status"]).stdout.contains("is waiting for store-2.").then_some(())
     })
     .await;
+    let report = parse(&worker.command(&["status", "--json"]).succeeds());
+    assert_eq!(report["awaiting"], json!(["store-2"]));
     worker.command(&go_on).succeeds();
     assert_eq!(worker.get("key").await, Some(json!("kept")));
 }

@@ -4,11 +4,13 @@ use std::fs;
 use std::net::TcpStream;
 use std::process::Stdio;
 
-use leaseflow_cluster::{Cluster, Node};
+use leaseflow_cluster::{Cluster, Node, Spec};
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, Finished, Place, STORES, TestCluster, WORKERS, eventually, leaseflow};
+use crate::harness::{
+    Api, BINARY, Finished, Place, STORES, TestCluster, WORKERS, eventually, leaseflow,
+};
 
 fn cluster_up(place: &Place) -> Finished {
     let flags = format!("--workers={WORKERS} --stores={STORES} --base-port={}", place.base_port);
@@ -111,6 +113,15 @@ async fn a_nodes_command_brings_it_back_without_its_folder_and_down_finds_it() {
     for child in &mut children {
         eventually("its end", async || child.try_wait().unwrap()).await;
     }
+}
+
+#[tokio::test]
+async fn up_does_not_take_another_cluster_on_its_ports_for_its_own() {
+    let test = start_by_command().await;
+    cluster_down(&test.place).succeeds();
+    let other = Spec::new(BINARY, test.place.path("other"), WORKERS, STORES, test.place.base_port);
+    let _other = Cluster::up(&other).await.unwrap().down_on_drop();
+    cluster_up(&test.place).fails_saying("is in use");
 }
 
 #[tokio::test]
