@@ -6,7 +6,7 @@ DEMO_RATE ?= $(shell echo $$((500 * $$(nproc))))
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
-.PHONY: build demo test setup
+.PHONY: build demo test planted setup
 .NOTPARALLEL:
 
 ## Leaves the one program at target/release/leaseflow.
@@ -20,8 +20,13 @@ demo: build
 ## Formatting, lints and every test.
 test: setup
 	cargo fmt --all --check
+	planted/run --check
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	cargo test $(CARGO_FLAGS)
+
+## Plants each known bug in a copy of the source, and checks that it is caught.
+planted: setup
+	planted/run
 
 ## Installs whichever build tools are missing.
 setup:
