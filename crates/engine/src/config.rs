@@ -36,8 +36,8 @@ pub struct Config {
     /// How long durable facts are gathered before they are written back.
     pub write_back_interval_ms: u64,
 
-    /// How long a waiting workflow keeps a key from leaving. It doubles each
-    /// time that was not enough.
+    /// How long a waiting workflow keeps a key from leaving. It at least
+    /// doubles each time that was not enough.
     pub patience_ms: u64,
     /// How long to wait for another worker before asking again.
     pub ask_timeout_ms: u64,

@@ -59,8 +59,9 @@ pub(crate) struct Job {
     pub needs: Vec<Need>,
     /// The pull of the hottest key that keeps it at this worker.
     pub anchor: Pull,
-    /// How often it has had to gather again through no fault of its own.
-    pub setbacks: u32,
+    /// For how long into a round it keeps its keys from younger jobs.
+    pub patience_ms: u64,
+    pub round_began_ms: u64,
     /// Its keys depend on values that others keep changing, so they must wait for it.
     pub reserves: bool,
     /// It has waited for another worker.

@@ -4,9 +4,9 @@
 //! ends when each has come. If one has left again by then, another round starts.
 //!
 //! It cannot deadlock, since a job keeps a key only from younger jobs, and only
-//! for a while. It cannot starve, since that while doubles with each setback.
-//! And a job that is stuck on one key does not keep pulling the others back,
-//! since its round has not ended.
+//! for a while. It does not starve, since after a setback that while is twice
+//! what the last round took. And a job that is stuck on one key does not keep
+//! pulling the others back, since its round has not ended.
 
 use std::mem;
 
@@ -18,8 +18,8 @@ use crate::cache::{Cached, Lease, Slot, User};
 use crate::job::{Job, JobId, Need, Phase};
 use crate::message::Terms;
 
-/// Patience stops doubling after this many setbacks.
-const DOUBLINGS_MAX: u32 = 6;
+/// However many its setbacks, a job that is stuck keeps its other keys no longer than this.
+const PATIENCE_MS_MAX: u64 = 1280;
 
 impl Life {
     /// Starts a round.
@@ -38,8 +38,8 @@ impl Life {
         }
         let job = &mut self.jobs[id];
         job.needs = needs;
-        let patience_ms = self.config.patience_ms << job.setbacks.min(DOUBLINGS_MAX);
-        job.phase = Phase::Gathering { awaited, pins_until_ms: self.now_ms + patience_ms };
+        job.round_began_ms = self.now_ms;
+        job.phase = Phase::Gathering { awaited, pins_until_ms: self.now_ms + job.patience_ms };
         if awaited == 0 {
             self.make_ready(id);
         } else if job.reserves {
@@ -133,7 +133,9 @@ impl Life {
     /// Starts over, with more patience.
     pub(super) fn set_back(&mut self, id: JobId) {
         self.stats.count(Counter::Setbacks);
-        self.jobs[id].setbacks += 1;
+        let job = &mut self.jobs[id];
+        let round_ms = self.now_ms - job.round_began_ms;
+        job.patience_ms = (2 * round_ms.max(job.patience_ms)).min(PATIENCE_MS_MAX);
         self.route(id);
     }
 

@@ -50,7 +50,8 @@ impl Life {
             phase: Phase::Gathering { awaited: 0, pins_until_ms: 0 },
             needs: Vec::new(),
             anchor: Pull::COLD,
-            setbacks: 0,
+            patience_ms: self.config.patience_ms,
+            round_began_ms: self.now_ms,
             reserves: false,
         });
         self.route(job);

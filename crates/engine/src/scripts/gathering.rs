@@ -47,6 +47,23 @@ fn a_workflow_that_waits_for_a_paused_worker_lets_its_other_keys_go() {
 }
 
 #[test]
+fn a_workflow_that_lost_a_key_in_a_slow_round_keeps_its_keys_through_the_next() {
+    let mut world = World::new();
+    world.place(A, "x");
+    world.place(B, "y");
+    world.hold(B, Kind::Append);
+    let slow = world.start(A, "add", &["x", "y"]);
+    world.wait(200);
+    assert_eq!(world.run(C, "add", &["x"]), [2]);
+    world.hold(C, Kind::Append);
+    world.release(B, Kind::Append);
+    world.start(B, "add", &["y"]);
+    world.wait(200);
+    world.release(C, Kind::Append);
+    assert_eq!(world.result(slow), [3, 2]);
+}
+
+#[test]
 fn a_replay_does_not_wait_for_the_workflows_keys() {
     let mut world = World::new();
     world.place(A, "x");
