@@ -37,7 +37,7 @@ pub(crate) struct Setting {
     pub(crate) workers: usize,
     /// Those whose metrics were read.
     pub(crate) stores: usize,
-    pub(crate) scale: f64,
+    pub(crate) accounts: u64,
     pub(crate) protocol: &'static str,
 }
 

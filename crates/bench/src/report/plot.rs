@@ -11,6 +11,7 @@ use plotters::prelude::*;
 use super::{Figures, Measured, Moment, Report};
 
 const WIDTH_PX: u32 = 900;
+const LEGEND_WIDTH_PX: u32 = 130;
 const PANEL_HEIGHT_PX: u32 = 160;
 const FONT: &str = "sans-serif";
 /// They can be told apart with any colour vision.
@@ -34,7 +35,7 @@ const PANELS: [Panel; 6] = [
         lines: &[("due", |at| at.due as f64), ("committed", |at| at.committed as f64)],
     },
     Panel {
-        title: "Wait in ms (the top edge is never)",
+        title: "Wait in ms (the top edge is no answer)",
         logarithmic: true,
         lines: &[("p50", |at| at.p50_ms), ("p99", |at| at.p99_ms)],
     },
@@ -105,7 +106,7 @@ impl Panel {
     {
         let mut chart = ChartBuilder::on(area)
             .caption(self.title, (FONT, 16))
-            .margin_right(20)
+            .margin_right(LEGEND_WIDTH_PX)
             .x_label_area_size(24)
             .y_label_area_size(70)
             .build_cartesian_2d(0.0..f64::from(figures.seconds), axis)?;
@@ -129,9 +130,8 @@ impl Panel {
             let key = move |(x, y)| PathElement::new([(x, y), (x + 18, y)], style);
             chart.draw_series(LineSeries::new(points, style))?.label(*label).legend(key);
         }
-        let mut legend = chart.configure_series_labels();
-        legend.position(SeriesLabelPosition::UpperRight).label_font((FONT, 14));
-        Ok(legend.background_style(WHITE.mix(0.8)).draw()?)
+        let beside = SeriesLabelPosition::Coordinate(chart.plotting_area().dim_in_pixel().0 as i32, 0);
+        Ok(chart.configure_series_labels().position(beside).label_font((FONT, 14)).draw()?)
     }
 }
 

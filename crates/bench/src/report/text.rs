@@ -20,7 +20,7 @@ const WAIT_HEADINGS: [&str; 6] =
 fn number(value: f64) -> String {
     match value.abs() {
         size if size.is_nan() => "n/a".to_owned(),
-        f64::INFINITY => "never".to_owned(),
+        f64::INFINITY => "∞".to_owned(),
         ..0.005 => "0".to_owned(),
         ..10.0 => format!("{value:.2}"),
         ..100.0 => format!("{value:.1}"),
@@ -41,10 +41,11 @@ fn note(out: &mut Formatter<'_>, label: &str, text: &str) -> Result {
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> Result {
-        let Setting { cores, workers, stores, scale, protocol } = self.setting;
+        let Setting { cores, workers, stores, accounts, protocol } = self.setting;
+        let accounts = HumanCount(accounts);
         writeln!(
             out,
-            "\n{}: {workers} workers, {stores} store nodes, {cores} cores, scale {scale}, \
+            "\n{}: {workers} workers, {stores} store nodes, {cores} cores, {accounts} accounts, \
              {protocol} protocol, seed {}\n",
             self.scenario, self.seed
         )?;

@@ -102,7 +102,7 @@ impl Scenario {
             cores: core_count(),
             workers: testbed.workers(),
             stores: testbed.stores(),
-            scale: args.scale(),
+            accounts: plans.population().account_count(),
             protocol: if args.http { "http" } else { "batched" },
         };
         Ok(Report { scenario: self, seed, setting, floors, measured, books })

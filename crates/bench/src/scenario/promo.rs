@@ -61,7 +61,10 @@ pub(super) async fn paused(
         node.resume()?;
         Ok((holder, paused_at))
     };
-    let (stretch, (holder, paused_at)) = workload.run_beside(plan, pause).await?;
+    let (mut stretch, (holder, paused_at)) = workload.run_beside(plan, pause).await?;
+    // Finding the holder may have taken a while.
+    let start_s = paused_at.as_secs_f64().round() as u32 - stretch.plan.warm_up_s;
+    stretch.plan.event_s = start_s..start_s + PAUSE_S;
     let served_at = stretch.timeline.first_hot_commit_after(paused_at);
     let outage_s = served_at.map_or(f64::INFINITY, |at| at.saturating_sub(paused_at).as_secs_f64());
     let name = format!("promo served again, from the pause of {holder}");
