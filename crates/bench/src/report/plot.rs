@@ -130,7 +130,8 @@ impl Panel {
             let key = move |(x, y)| PathElement::new([(x, y), (x + 18, y)], style);
             chart.draw_series(LineSeries::new(points, style))?.label(*label).legend(key);
         }
-        let beside = SeriesLabelPosition::Coordinate(chart.plotting_area().dim_in_pixel().0 as i32, 0);
+        let beside =
+            SeriesLabelPosition::Coordinate(chart.plotting_area().dim_in_pixel().0 as i32, 0);
         Ok(chart.configure_series_labels().position(beside).label_font((FONT, 14)).draw()?)
     }
 }

@@ -4,6 +4,7 @@
 //! `promises.rs`.
 
 mod bad_input;
+mod bench;
 mod commands;
 mod dev;
 mod harness;

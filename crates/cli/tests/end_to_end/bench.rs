@@ -1,0 +1,85 @@
+//! `leaseflow bench` and the Kestrel example, at sizes that say nothing of speed.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use leaseflow_cluster::Cluster;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::harness::{BINARY, Place, TestCluster, leaseflow};
+
+const EXAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/kestrel");
+const SMALL: &str = "--json --scale 0.0001 --rate 300 --hot-rate 100 --warm-up 1";
+
+/// Succeeding means that every answer was right and the books balanced.
+fn bench(place: &Place, flags: &str) -> Vec<Value> {
+    let line = format!("bench {flags} {SMALL} --dir runs");
+    let printed = leaseflow(&place.path(""), &line.split(' ').collect::<Vec<_>>()).succeeds();
+    assert_eq!(fs::read_dir(place.path("runs")).unwrap().count(), 0);
+    printed.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[tokio::test]
+async fn the_books_balance_run_after_run_on_one_cluster() {
+    let test = TestCluster::start().await;
+    let url = &test.worker(0).url;
+    let mut reports = bench(&test.place, &format!("steady mixed --seconds 2 --seed 1 --url {url}"));
+    reports.extend(bench(&test.place, &format!("steady --http --seconds 2 --seed 1 --url {url}")));
+    assert_eq!(reports.len(), 3);
+    assert!(reports.iter().all(|report| report["books"]["receipts"].as_u64() > Some(0)));
+    assert_eq!(reports[0]["load"]["all"]["due"], reports[2]["load"]["all"]["due"]);
+}
+
+#[tokio::test]
+async fn nothing_is_stale_when_the_promos_holder_is_paused() {
+    let place = Place::new().await;
+    let report = &bench(&place, "paused-owner --seconds 6 --workers 2 --plots plots")[0];
+    assert!(report["books"]["receipts"].as_u64() > Some(0));
+    let last_second = report["load"]["course"][5].as_object().unwrap();
+    for metric in
+        ["lease_moves", "forwards", "claims", "store_calls", "store_cores", "worker_cores"]
+    {
+        assert!(last_second[metric].is_number(), "the nodes no longer export {metric}");
+    }
+    assert!(place.path(&format!("plots/paused-owner-{}.svg", report["seed"])).exists());
+}
+
+#[tokio::test]
+async fn an_interrupted_run_leaves_no_node_and_no_folder() {
+    let place = Place::new().await;
+    let mut command = Command::new(BINARY);
+    command.args(["bench", "steady", "--workers", "2", "--dir"]).arg(place.path("runs"));
+    let mut bench = command.args(SMALL.split(' ')).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines();
+    progress.find(|line| line.as_ref().unwrap().starts_with("opened")).unwrap().unwrap();
+    let folder = fs::read_dir(place.path("runs")).unwrap().next().unwrap().unwrap().path();
+    let cluster = Cluster::open(&folder).unwrap();
+
+    kill_process(Pid::from_child(&bench), Signal::INT).unwrap();
+    assert_eq!(bench.wait().unwrap().code(), Some(1));
+    assert!(!folder.exists());
+    for node in cluster.nodes() {
+        assert!(std::net::TcpStream::connect(node.http_address).is_err(), "{}", node.name);
+    }
+}
+
+#[tokio::test]
+async fn the_example_does_what_its_readme_says() {
+    let test = TestCluster::start().await;
+    let worker = test.worker(0);
+    worker.command(&["deploy", &format!("{EXAMPLE}/index.ts")]).succeeds();
+    worker.command(&["import", &format!("{EXAMPLE}/accounts.jsonl")]).succeeds();
+    let readme = fs::read_to_string(format!("{EXAMPLE}/README.md")).unwrap();
+    let ride = readme.split_once("ride-1 '").unwrap().1.split_once('\'').unwrap().0;
+
+    let first = worker.run_as("ride-1", "settle", ride).await;
+    assert_eq!(first.result()["discount"], 300);
+    assert_eq!(worker.run_as("ride-1", "settle", ride).await.text, first.text);
+    worker.run_as("ride-2", "settle", ride).await.message(409, "aborted", "insufficient_funds");
+
+    assert_eq!(worker.get("wallet:ada").await, Some(json!({"cents": 4400})));
+    assert_eq!(worker.get("promo:welcome").await.unwrap()["cents"], 99_700);
+    assert_eq!(worker.get("receipt:ride-1").await.unwrap()["shares"], json!([600, 600]));
+}
