@@ -10,6 +10,8 @@ use crate::scenario::Scenario;
 /// Rates that leave a sender about half idle.
 const BATCHED_SENDER_PER_SECOND: f64 = 100_000.0;
 const HTTP_SENDER_PER_SECOND: f64 = 10_000.0;
+/// With fewer cores, the fixed rates of `hot-promo` and `storm-flood` are scaled down.
+const FULL_RATE_CORES: usize = 16;
 
 /// The command line of `leaseflow bench`.
 #[derive(Clone, Debug, clap::Args)]
@@ -57,11 +59,11 @@ pub(crate) struct LoadArgs {
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = within(0.0, 1.0))]
     pub(crate) global_promo: f64,
     /// Extra rides a second in `hot-promo` and `paused-owner`
-    #[arg(long, value_name = "RATE", default_value_t = 5_000)]
+    #[arg(long, value_name = "RATE", default_value_t = for_this_machine(5_000))]
     #[arg(value_parser = value_parser!(u32).range(1..=10_000_000))]
     pub(crate) hot_rate: u32,
     /// Keys a second that each worker wants from others in `storm-flood`
-    #[arg(long, value_name = "RATE", default_value_t = 5_600)]
+    #[arg(long, value_name = "RATE", default_value_t = for_this_machine(5_600))]
     #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
     pub(crate) flood_rate: u32,
     /// Threads that send [default: as few as the rate needs]
@@ -115,6 +117,11 @@ impl ClusterArgs {
 
 pub(crate) fn core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// A scenario's fixed rate, or a part of it on a machine too small for all of it.
+fn for_this_machine(per_second: usize) -> u32 {
+    (per_second * core_count().min(FULL_RATE_CORES) / FULL_RATE_CORES) as u32
 }
 
 fn within(min: f64, max: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {

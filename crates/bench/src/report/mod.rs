@@ -18,6 +18,8 @@ use crate::workload::Stretch;
 
 /// Below this share of its requests answered in time, a cluster is falling behind.
 const KEPT_UP_SHARE_MIN: f64 = 0.95;
+/// Above this median wait, it is working off a queue.
+const KEPT_UP_P50_MS_MAX: f64 = 200.0;
 
 #[derive(Debug, Serialize)]
 pub(crate) struct Report {
@@ -168,6 +170,7 @@ impl Point {
     pub(crate) fn keeps_up(&self) -> bool {
         let answered = self.all.committed + self.all.aborted;
         answered as f64 >= KEPT_UP_SHARE_MIN * self.all.due as f64
+            && self.all.p50_ms <= KEPT_UP_P50_MS_MAX
     }
 
     pub(crate) fn holds(&self) -> bool {

@@ -122,17 +122,15 @@ impl Panel {
             .x_label_formatter(&tick)
             .y_label_formatter(&tick)
             .draw()?;
-        for ((label, value), colour) in self.lines.iter().zip(COLOURS) {
-            let style = colour.stroke_width(2);
+        for (place, ((label, value), colour)) in (1..).zip(self.lines.iter().zip(COLOURS)) {
             let points = (0..).zip(&figures.course).map(|(at, moment)| (at, value(moment)));
             let points = points.filter(|(_, value)| !value.is_nan());
             let points = points.map(|(at, value)| (f64::from(at) + 0.5, value.clamp(bottom, top)));
-            let key = move |(x, y)| PathElement::new([(x, y), (x + 18, y)], style);
-            chart.draw_series(LineSeries::new(points, style))?.label(*label).legend(key);
+            chart.draw_series(LineSeries::new(points, colour.stroke_width(2)))?;
+            let beside = ((WIDTH_PX - LEGEND_WIDTH_PX) as i32 + 12, 20 + 20 * place);
+            area.draw_text(label, &(FONT, 16).into_font().color(&colour), beside)?;
         }
-        let beside =
-            SeriesLabelPosition::Coordinate(chart.plotting_area().dim_in_pixel().0 as i32, 0);
-        Ok(chart.configure_series_labels().position(beside).label_font((FONT, 14)).draw()?)
+        Ok(())
     }
 }
 
