@@ -1,9 +1,9 @@
 //! What a node counts, for Prometheus.
 
 use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -40,7 +40,9 @@ impl Metrics {
     pub(crate) fn render(&self, status: &NodeStatus) -> String {
         let Self { requests, log_bytes, log_sync_seconds, snapshots_installed, faults } =
             self.clone();
-        let mut registry = Registry::with_prefix("leaseflow_store");
+        let mut root = Registry::default();
+        register_process(&mut root);
+        let registry = root.sub_registry_with_prefix("leaseflow_store");
         registry.register("requests", "Requests taken as leader", requests);
         registry.register("log_bytes", "Bytes appended to the log", log_bytes);
         registry.register("log_sync_seconds", "Time for one group commit", log_sync_seconds);
@@ -63,7 +65,18 @@ impl Metrics {
         });
 
         let mut text = String::new();
-        encode(&mut text, &registry).expect("writing to a string cannot fail");
+        encode(&mut text, &root).expect("writing to a string cannot fail");
         text
     }
+}
+
+/// Adds this process's CPU time and memory under Prometheus's usual names, if `/proc` has them.
+fn register_process(registry: &mut Registry) {
+    let Ok(stat) = procfs::process::Process::myself().and_then(|process| process.stat()) else {
+        return;
+    };
+    let cpu_seconds = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
+    let resident = ConstGauge::new((stat.rss * procfs::page_size()) as i64);
+    registry.register("process_cpu_seconds", "CPU time used", ConstCounter::new(cpu_seconds));
+    registry.register("process_resident_memory_bytes", "Resident memory", resident);
 }
