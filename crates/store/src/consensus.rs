@@ -17,6 +17,11 @@ use crate::shape::NodeIndex;
 /// What an entry or a request is taken to cost beyond its own bytes.
 const OVERHEAD_BYTES: usize = 128;
 
+#[cfg(not(test))]
+type Runtime = openraft::TokioRuntime;
+#[cfg(test)]
+type Runtime = crate::simulation::runtime::Seeded;
+
 openraft::declare_raft_types!(
     pub(crate) Types:
         D = Proposal,
@@ -24,7 +29,7 @@ openraft::declare_raft_types!(
         NodeId = NodeIndex,
         Node = EmptyNode,
         Responder<T> = Receipt<T>,
-        AsyncRuntime = openraft::TokioRuntime,
+        AsyncRuntime = Runtime,
 );
 
 pub(crate) type Raft = openraft::Raft<Types, Machine>;

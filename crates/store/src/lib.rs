@@ -29,6 +29,8 @@ mod node;
 mod peer;
 mod replica;
 mod shape;
+#[cfg(test)]
+mod simulation;
 mod status;
 
 pub use client::Client;

@@ -56,7 +56,7 @@ impl Metrics {
             }
             registry.register(name, help, family);
         };
-        gauge("leading", "Whether this node leads", &|g| (g.leader == Some(status.index)).into());
+        gauge("leader", "Whether this node leads", &|g| (g.leader == Some(status.index)).into());
         gauge("has_leader", "Whether any node leads", &|group| group.leader.is_some().into());
         gauge("voting", "Whether the replica has started", &|g| (g.phase == Phase::Voting).into());
         gauge("term", "Rises with each election", &|group| group.term);

@@ -1,0 +1,180 @@
+//! A disk in memory, whose syncs take time and whose unsynced writes a crash drops.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use openraft::LogIdOptionExt;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::consensus::Entry;
+use crate::disk::{Changes, Cursor, Disk, Header, LogWrite, Marker, Marks, Table};
+use crate::shape::Group;
+
+type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// What survives a crash. A clone is a backup.
+#[derive(Clone, Default)]
+pub(super) struct Durable {
+    logs: BTreeMap<Group, (Header, BTreeMap<u64, Entry>)>,
+    tables: BTreeMap<Group, Rows>,
+}
+
+impl Durable {
+    pub(super) fn apply<'a>(&mut self, writes: impl IntoIterator<Item = &'a LogWrite>) {
+        for write in writes {
+            let (header, entries) = self.logs.entry(write.group).or_default();
+            *header = write.header;
+            entries.extend(write.entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
+            entries.split_off(&header.last.next_index());
+            *entries = entries.split_off(&header.purged.next_index());
+        }
+    }
+}
+
+pub(super) struct State {
+    pub durable: Durable,
+    pub marks: Marks,
+    pub sync_ms_max: u64,
+    /// Makes every write fail.
+    pub full: bool,
+    /// Which table is each group's own, by the order in which they were made.
+    adopted: BTreeMap<Group, u64>,
+    tables_made: u64,
+    random: SmallRng,
+}
+
+/// One machine's disk, and its marker.
+#[derive(Clone)]
+pub(super) struct SimulatedDisk(Arc<Mutex<State>>);
+
+impl SimulatedDisk {
+    pub(super) fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            durable: Durable::default(),
+            marks: Marks::new(),
+            sync_ms_max: 4,
+            full: false,
+            adopted: BTreeMap::new(),
+            tables_made: 0,
+            random: SmallRng::seed_from_u64(seed),
+        })))
+    }
+
+    pub(super) fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap()
+    }
+
+    fn writable(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.state();
+        if state.full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(state) }
+    }
+
+    async fn take_time(&self) {
+        let ms = {
+            let state = &mut *self.state();
+            state.random.random_range(1..=state.sync_ms_max)
+        };
+        tokio::time::sleep(Duration::from_millis(ms)).await;
+    }
+
+    fn table(&self, group: Group, rows: Rows) -> SimulatedTable {
+        let mut state = self.state();
+        state.tables_made += 1;
+        SimulatedTable { disk: self.clone(), group, number: state.tables_made, rows: rows.into() }
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn header(&self, group: Group) -> io::Result<Header> {
+        Ok(self.state().durable.logs.get(&group).map(|(header, _)| *header).unwrap_or_default())
+    }
+
+    fn entries(&self, group: Group, indexes: Range<u64>, _: usize) -> io::Result<Vec<Entry>> {
+        let state = self.state();
+        Ok(indexes.take(7).map(|index| state.durable.logs[&group].1[&index].clone()).collect())
+    }
+
+    fn commit<'a>(&'a self, writes: &'a [&LogWrite]) -> BoxFuture<'a, io::Result<()>> {
+        Box::pin(async move {
+            // A crash may come before the writes are durable, or before anyone is told.
+            self.take_time().await;
+            self.writable()?.durable.apply(writes.iter().copied());
+            self.take_time().await;
+            Ok(())
+        })
+    }
+
+    fn open_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
+        let rows = self.state().durable.tables.get(&group).cloned().unwrap_or_default();
+        let table = self.table(group, rows);
+        table.adopt()?;
+        Ok(Arc::new(table))
+    }
+
+    fn stage_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
+        Ok(Arc::new(self.table(group, Rows::new())))
+    }
+
+    fn condemn(&self, reason: String) -> io::Error {
+        panic!("a disk that was never damaged was condemned: {reason}");
+    }
+}
+
+impl Marker for SimulatedDisk {
+    fn read(&self) -> Marks {
+        self.state().marks.clone()
+    }
+
+    fn write(&self, marks: &Marks) -> io::Result<()> {
+        self.state().marks = marks.clone();
+        Ok(())
+    }
+}
+
+struct SimulatedTable {
+    disk: SimulatedDisk,
+    group: Group,
+    number: u64,
+    rows: Mutex<Rows>,
+}
+
+impl Table for SimulatedTable {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.rows.lock().unwrap().get(key).cloned())
+    }
+
+    fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor {
+        Box::new(self.rows.lock().unwrap().clone().split_off(from).into_iter().map(Ok))
+    }
+
+    fn write(&self, changes: Changes) -> io::Result<()> {
+        for (key, value) in changes {
+            let mut rows = self.rows.lock().unwrap();
+            match value {
+                Some(value) => rows.insert(key, value),
+                None => rows.remove(&key),
+            };
+        }
+        // RocksDB also flushes when it sees fit, which can put a table ahead of its log.
+        let flushes = self.disk.state().random.random_ratio(1, 16);
+        if flushes { self.flush() } else { Ok(()) }
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        let mut state = self.disk.writable()?;
+        if state.adopted.get(&self.group) == Some(&self.number) {
+            state.durable.tables.insert(self.group, self.rows.lock().unwrap().clone());
+        }
+        Ok(())
+    }
+
+    fn adopt(&self) -> io::Result<()> {
+        self.disk.writable()?.adopted.insert(self.group, self.number);
+        self.flush()
+    }
+}

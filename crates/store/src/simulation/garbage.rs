@@ -1,0 +1,125 @@
+//! Fuzzing of every decoder that faces the network, through a running node.
+//!
+//! A node that stops or panics fails the test. A well-formed lie from a peer can
+//! still do harm, as it can to any Raft.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use leaseflow_protocol::store::{RecordRequest, Request, Shard};
+use leaseflow_protocol::{Fact, Key, Record, Tenure, Value};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use tokio::io::AsyncWriteExt;
+
+use super::world::{PORT, World, directory};
+use crate::consensus::{Entry, decode, encode};
+use crate::disk::{Header, LogWrite};
+use crate::gate::Report;
+use crate::machine::{Answer, Applied};
+use crate::net::{Introduction, Purpose, Service, within};
+use crate::shape::{ClusterId, Group, Identity, Shape};
+use crate::status::NodeStatus;
+
+const SHAPE: Shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_groups: 1 };
+const SERVICES: &[Service] = &[
+    Service::Requests,
+    Service::Append,
+    Service::Vote,
+    Service::PreVote,
+    Service::Snapshot,
+    Service::TransferLeader,
+];
+
+/// Mostly small bytes, which get further into a decoder than uniform ones.
+fn noise() -> impl Strategy<Value = Vec<u8>> {
+    vec(prop_oneof![4 => 0..4_u8, 1 => any::<u8>()], 0..48)
+}
+
+fn mangled(valid: Vec<u8>) -> impl Strategy<Value = Vec<u8>> {
+    vec((any::<Index>(), any::<u8>()), 1..4).prop_map(move |changes| {
+        let mut bytes = valid.clone();
+        changes.into_iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = byte);
+        bytes
+    })
+}
+
+fn request() -> impl Strategy<Value = Vec<u8>> {
+    let key = Key::user("key");
+    let known = vec![Fact { key: key.clone(), record: Record::default() }];
+    let claim = RecordRequest::Claim { tenure: Tenure(1), keys: vec![key], known };
+    prop_oneof![noise(), mangled(encode(&Request::Records(Shard(0), claim)))]
+}
+
+fn group() -> impl Strategy<Value = Group> {
+    select(SHAPE.groups().collect::<Vec<_>>())
+}
+
+fn survives(attack: impl Future<Output = ()> + 'static) {
+    let (mut world, over) = (World::new(0, SHAPE, 1 << 10), Rc::new(Cell::new(false)));
+    world.run_until("started", World::is_ready);
+    let flag = over.clone();
+    world.add_client(async move |_| {
+        attack.await;
+        flag.set(true);
+    });
+    world.run_until("ended the attack", |_| over.get());
+    world.run_for(200);
+    world.run_until("recovered", World::is_ready);
+}
+
+proptest! {
+    #[test]
+    fn every_request_is_answered(group in group(), requests in vec(request(), 1..40)) {
+        survives(async move {
+            let purpose = Purpose::Replica(group, Service::Requests);
+            let mut node = directory(SHAPE).dial(0, purpose).await.unwrap();
+            node.receive::<()>().await.unwrap();
+            for request in requests {
+                node.send(&Value::from(request)).await.unwrap();
+                decode::<Answer>(&node.receive::<Value>().await.unwrap()).unwrap().ok();
+            }
+        });
+    }
+
+    #[test]
+    fn no_frame_stops_a_node(group in group(), service in select(SERVICES), frames in vec(noise(), 1..4)) {
+        survives(async move {
+            let mut node = directory(SHAPE).dial(0, Purpose::Replica(group, service)).await.unwrap();
+            for mut frame in frames {
+                // An array is encoded as its bare bytes.
+                frame.resize(32, 0);
+                node.send(&<[u8; 32]>::try_from(frame).unwrap()).await.ok();
+            }
+            within(Duration::from_millis(50), node.receive::<()>()).await.ok();
+        });
+    }
+
+    #[test]
+    fn no_greeting_stops_a_node(bytes in noise()) {
+        survives(async move {
+            let mut stream = turmoil::net::TcpStream::connect(("store-0", PORT)).await.unwrap();
+            stream.write_all(&bytes).await.ok();
+        });
+    }
+
+    #[test]
+    fn no_reply_or_stored_value_causes_a_panic(
+        bytes in prop_oneof![noise(), mangled(encode(&founding_entry()))],
+    ) {
+        decode::<Answer>(&bytes).ok();
+        decode::<Introduction>(&bytes).ok();
+        decode::<NodeStatus>(&bytes).ok();
+        decode::<Report>(&bytes).ok();
+        decode::<Entry>(&bytes).ok();
+        decode::<Header>(&bytes).ok();
+        decode::<Applied>(&bytes).ok();
+    }
+}
+
+fn founding_entry() -> Entry {
+    let identity = Identity { cluster: ClusterId(0), shape: Shape::for_nodes(3), index: 0 };
+    LogWrite::founding(identity).remove(0).entries.remove(0)
+}

@@ -1,0 +1,60 @@
+//! The whole store but its files and sockets, under seeded faults.
+//!
+//! A seed replays exactly. To run others, or to watch one:
+//!
+//! ```text
+//! STORE_SEEDS=0..5000 cargo test --release -p leaseflow-store --lib seeded_faults
+//! STORE_SEEDS=7..8 RUST_LOG=leaseflow_store=debug cargo test ... -- --nocapture
+//! ```
+
+mod disk;
+mod faults;
+mod garbage;
+pub(crate) mod runtime;
+mod scripts;
+mod workload;
+mod world;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::thread;
+
+const SEEDS: Range<u64> = 0..48;
+
+fn seeds() -> Range<u64> {
+    let Ok(seeds) = std::env::var("STORE_SEEDS") else { return SEEDS };
+    let (start, end) = seeds.split_once("..").expect("STORE_SEEDS is a range, such as 0..100");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn seeded_faults_never_cost_a_right_answer() {
+    let filter = tracing_subscriber::EnvFilter::from_default_env();
+    tracing_subscriber::fmt().with_env_filter(filter).without_time().try_init().ok();
+    let (seeds, outcomes) = (Mutex::new(seeds()), Mutex::new(Vec::new()));
+    let next_seed = || seeds.lock().unwrap().next();
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| {
+                while let Some(seed) = next_seed() {
+                    let named = thread::Builder::new().name(format!("seed {seed}"));
+                    let run = named.spawn(move || faults::run(seed).reached).unwrap().join();
+                    outcomes.lock().unwrap().push(run.map_err(|_| seed));
+                }
+            });
+        }
+    });
+    let outcomes = outcomes.into_inner().unwrap();
+    let failed: BTreeSet<_> = outcomes.iter().filter_map(|run| run.as_ref().err()).collect();
+    assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
+    let reached: BTreeSet<_> = outcomes.iter().flatten().flatten().collect();
+    assert!(outcomes.len() < SEEDS.count() || reached.len() == 7, "only reached {reached:#?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..2 {
+        assert!(faults::run(seed) == faults::run(seed), "seed {seed} ran in two ways");
+    }
+}

@@ -1,0 +1,135 @@
+//! One short script for each race that random faults would seldom hit.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use leaseflow_protocol::store::{
+    JournalRequest, RecordRequest, Reply, Request, Sequence, Shard, Store, Unavailable,
+};
+use leaseflow_protocol::{Key, Tenure};
+
+use super::disk::Durable;
+use super::world::World;
+use crate::shape::Shape;
+
+const SHAPE: Shape = Shape { nodes: 3, replicas: 3, journal_groups: 1, record_groups: 1 };
+
+/// Node 0 leads every group.
+fn settled() -> World {
+    let mut world = World::new(1, SHAPE, 1 << 20);
+    world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
+    world
+}
+
+fn leads_all(world: &World, node: usize) -> bool {
+    let status = world.status(node).unwrap();
+    status.groups.iter().all(|group| group.leader == Some(status.index))
+}
+
+/// Makes one call from a new client, which can reach only the nodes in `reachable`.
+fn call(world: &mut World, reachable: &[usize], request: Request) -> Result<Reply, Unavailable> {
+    let reply = Rc::new(RefCell::new(None));
+    let slot = reply.clone();
+    let client = world.add_client(async move |client| {
+        slot.replace(Some(client.call(request).await));
+    });
+    (0..3).filter(|node| !reachable.contains(node)).for_each(|node| world.cut(client, node));
+    world.run_until("ended the call", |_| reply.borrow().is_some());
+    reply.take().unwrap()
+}
+
+fn isolate(world: &mut World, node: usize) {
+    for other in (0..3).filter(|other| *other != node) {
+        world.cut(node, other);
+        world.cut(other, node);
+    }
+}
+
+fn claim(tenure: u32) -> Request {
+    let (tenure, keys) = (Tenure(tenure), vec![Key::user("key")]);
+    Request::Records(Shard(0), RecordRequest::Claim { tenure, keys, known: Vec::new() })
+}
+
+fn append(sequence: u64) -> Request {
+    let (sequence, entry) = (Sequence(sequence), "entry".into());
+    Request::Journal(Tenure(1), JournalRequest::Append { sequence, entry })
+}
+
+#[test]
+fn rule_11_a_deposed_leader_answers_nothing_even_if_it_changes_nothing() {
+    let mut world = settled();
+    let harmless = [
+        claim(2),
+        Request::Records(Shard(0), RecordRequest::Read(vec![Key::user("key")])),
+        Request::Journal(Tenure(1), JournalRequest::Read { after: Sequence(0) }),
+        append(9),
+    ];
+    call(&mut world, &[0], claim(1)).unwrap();
+    harmless.iter().for_each(|request| drop(call(&mut world, &[0], request.clone()).unwrap()));
+
+    isolate(&mut world, 0);
+    call(&mut world, &[1, 2], append(1)).unwrap();
+    for request in harmless {
+        assert!(call(&mut world, &[0], request).is_err());
+    }
+    let term = |node| world.status(node).unwrap().groups[1].term;
+    assert!(term(0) < term(1), "node 0 was meant not to know");
+}
+
+#[test]
+fn an_old_disk_does_not_revive_a_deposed_leader() {
+    let mut world = settled();
+    let backup = world.nodes[1].disk.state().durable.clone();
+    isolate(&mut world, 0);
+    call(&mut world, &[1, 2], claim(1)).unwrap();
+
+    world.kill(&[1]);
+    world.nodes[1].disk.state().durable = backup;
+    world.heal();
+    isolate(&mut world, 2);
+    world.start(1);
+    for _ in 0..3 {
+        assert!(call(&mut world, &[0, 1], claim(2)).is_err());
+    }
+    assert_eq!(world.status(1).unwrap().awaiting(), [2].into());
+}
+
+#[test]
+fn a_replica_that_is_still_catching_up_elects_nobody() {
+    let mut world = settled();
+    world.kill(&[2]);
+    call(&mut world, &[0], claim(1)).unwrap();
+    world.kill(&[1]);
+    world.nodes[1].disk.state().durable = Durable::default();
+    // Node 1 hears from everyone, but its disk is too slow to catch up before node 0 dies.
+    world.nodes[1].disk.state().sync_ms_max = 100;
+    world.cut(0, 2);
+    world.start(1);
+    world.start(2);
+    world.run_until("found a floor", |world| {
+        world.status(1).is_some_and(|status| status.groups[2].term > 0)
+    });
+    world.cut_power(&[0]);
+    world.nodes[1].disk.state().sync_ms_max = 1;
+    for _ in 0..3 {
+        assert!(call(&mut world, &[1, 2], claim(2)).is_err());
+    }
+    assert_eq!(world.status(1).unwrap().awaiting(), [0].into());
+}
+
+#[test]
+fn a_call_outlives_a_leader_that_goes_silent() {
+    let mut world = settled();
+    let replies = Rc::new(RefCell::new(Vec::new()));
+    let log = replies.clone();
+    world.add_client(async move |client| {
+        for sequence in 1..=100 {
+            let reply = client.call(append(sequence)).await;
+            log.borrow_mut().push(reply);
+        }
+    });
+    world.run_until("got going", |_| replies.borrow().len() >= 10);
+    world.cut_power(&[0]);
+    world.run_until("finished", |_| replies.borrow().len() == 100);
+    assert!(replies.borrow().iter().all(Result::is_ok));
+}

@@ -1,0 +1,221 @@
+//! Real hosts and clients on turmoil's network and clock, and ways to hurt them.
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::{StreamExt, stream};
+use tokio::sync::Notify;
+use turmoil::Sim;
+use turmoil::net::{TcpListener, TcpStream};
+
+use super::disk::SimulatedDisk;
+use super::runtime::NEXT_SEED;
+use crate::client::Client;
+use crate::disk::LogWrite;
+use crate::host::{Context, Host, Opened};
+use crate::metrics::Metrics;
+use crate::net::{Connection, Directory, Network};
+use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
+use crate::status::NodeStatus;
+
+pub(super) const PORT: u16 = 7400;
+const CLUSTER: ClusterId = ClusterId(1);
+
+pub(super) struct World {
+    pub sim: Sim<'static>,
+    pub shape: Shape,
+    pub nodes: Vec<Rc<SimulatedNode>>,
+    pub metrics: Metrics,
+    /// Every machine, the nodes first.
+    pub names: Vec<String>,
+    /// Who cannot be heard by whom.
+    cuts: Vec<(usize, usize)>,
+}
+
+pub(super) struct SimulatedNode {
+    pub disk: SimulatedDisk,
+    /// Taken on the node itself, since only there does tokio tell the simulated time.
+    status: RefCell<Option<NodeStatus>>,
+    killed: Notify,
+}
+
+struct Turmoil;
+
+impl Network for Turmoil {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
+        Box::pin(async move { Ok(Connection::over(TcpStream::connect((address, PORT)).await?)) })
+    }
+}
+
+pub(super) fn directory(shape: Shape) -> Directory {
+    let addresses = (0..shape.nodes).map(|index| format!("store-{index}")).collect();
+    Directory { network: Arc::new(Turmoil), cluster: CLUSTER, shape, addresses }
+}
+
+impl World {
+    /// A cluster that has been created, and is starting.
+    pub(super) fn new(seed: u64, shape: Shape, log_retained_bytes: u64) -> Self {
+        NEXT_SEED.set(seed << 32);
+        let sim = turmoil::Builder::new()
+            .rng_seed(seed)
+            .simulation_duration(Duration::MAX)
+            .min_message_latency(Duration::ZERO)
+            .max_message_latency(Duration::from_millis(2 + seed % 3 * 6))
+            .ephemeral_ports(PORT + 1..=u16::MAX - 1)
+            .tcp_capacity(1 << 12)
+            .build();
+        let names = directory(shape).addresses.to_vec();
+        let (nodes, metrics, cuts) = (Vec::new(), Metrics::new(), Vec::new());
+        let mut world = Self { sim, shape, nodes, metrics, names, cuts };
+        for index in 0..shape.nodes {
+            world.add_node(index, seed, log_retained_bytes);
+        }
+        world
+    }
+
+    fn add_node(&mut self, index: NodeIndex, seed: u64, log_retained_bytes: u64) {
+        let identity = Identity { cluster: CLUSTER, shape: self.shape, index };
+        let disk = SimulatedDisk::new(seed << 8 | u64::from(index));
+        disk.state().durable.apply(&LogWrite::founding(identity));
+        let node =
+            Rc::new(SimulatedNode { disk, status: RefCell::default(), killed: Notify::new() });
+        self.nodes.push(node.clone());
+        let (name, metrics) = (self.names[usize::from(index)].clone(), self.metrics.clone());
+        self.sim.host(name.clone(), move || {
+            let context = Context {
+                name: name.clone(),
+                identity,
+                directory: directory(identity.shape),
+                disk: Arc::new(node.disk.clone()),
+                log_retained_bytes,
+                wall_ms: || turmoil::elapsed().as_millis() as u64,
+                metrics: metrics.clone(),
+            };
+            let node = node.clone();
+            async move {
+                let stopped = node.run(context).await;
+                node.status.take();
+                // A full disk is the only good reason to fail.
+                if !node.disk.state().full {
+                    stopped?;
+                }
+                std::future::pending().await
+            }
+        });
+    }
+
+    /// Adds a machine that runs `work`, and returns its place in `names`.
+    pub(super) fn add_client<F>(&mut self, work: impl FnOnce(Client) -> F + 'static) -> usize
+    where
+        F: Future<Output = ()> + 'static,
+    {
+        let (place, directory) = (self.names.len(), directory(self.shape));
+        self.names.push(format!("client-{place}"));
+        self.sim.client(self.names[place].as_str(), async move {
+            work(Client::over(directory)).await;
+            Ok(())
+        });
+        place
+    }
+
+    pub(super) fn run_for(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.sim.step().unwrap();
+        }
+    }
+
+    /// Fails if that takes more than 20 simulated seconds.
+    pub(super) fn run_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) {
+        for _ in 0..2000 {
+            if holds(self) {
+                return;
+            }
+            self.run_for(10);
+        }
+        panic!("never {what}: {:#?}", self.statuses().collect::<Vec<_>>());
+    }
+
+    pub(super) fn status(&self, node: usize) -> Option<NodeStatus> {
+        self.nodes[node].status.borrow().clone()
+    }
+
+    /// Of the nodes that are up.
+    pub(super) fn statuses(&self) -> impl Iterator<Item = NodeStatus> {
+        (0..self.nodes.len()).filter_map(|node| self.status(node))
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        self.statuses().filter(NodeStatus::is_ready).count() == self.nodes.len()
+    }
+
+    /// Stops nodes at the same instant, and closes the connections that they had accepted.
+    pub(super) fn kill(&mut self, nodes: &[usize]) {
+        nodes.iter().for_each(|node| self.nodes[*node].killed.notify_waiters());
+        self.run_for(1);
+        self.cut_power(nodes);
+    }
+
+    /// Stops nodes without a word to anyone.
+    pub(super) fn cut_power(&mut self, nodes: &[usize]) {
+        for &node in nodes {
+            // Tokio drops tasks in no fixed order, so their last words must not be heard.
+            let others = || (0..self.names.len()).filter(|other| *other != node);
+            let links: Vec<_> = others().map(|other| (node, other)).collect();
+            let open: Vec<_> = links.into_iter().filter(|link| !self.cuts.contains(link)).collect();
+            open.iter().for_each(|link| self.set_link(*link, false));
+            self.sim.crash(self.names[node].as_str());
+            open.iter().for_each(|link| self.set_link(*link, true));
+            self.nodes[node].status.take();
+        }
+    }
+
+    /// Starts a node, unless it is running.
+    pub(super) fn start(&mut self, node: usize) {
+        if !self.sim.is_host_running(self.names[node].as_str()) {
+            self.sim.bounce(self.names[node].as_str());
+        }
+    }
+
+    /// Drops all that `from` sends to `to`.
+    pub(super) fn cut(&mut self, from: usize, to: usize) {
+        self.cuts.push((from, to));
+        self.set_link((from, to), false);
+    }
+
+    pub(super) fn heal(&mut self) {
+        std::mem::take(&mut self.cuts).into_iter().for_each(|link| self.set_link(link, true));
+    }
+
+    fn set_link(&self, (from, to): (usize, usize), up: bool) {
+        let (from, to) = (self.names[from].as_str(), self.names[to].as_str());
+        if up { self.sim.repair_oneway(from, to) } else { self.sim.partition_oneway(from, to) }
+    }
+}
+
+impl SimulatedNode {
+    async fn run(&self, context: Context) -> io::Result<()> {
+        let listener = TcpListener::bind(("0.0.0.0", PORT)).await?;
+        let callers = stream::unfold(listener, |listener| async {
+            Some((Connection::over(listener.accept().await.ok()?.0), listener))
+        });
+        let marker = Arc::new(self.disk.clone());
+        let Opened { host, committer, machines } = Host::open(context, Some(marker))?;
+        let reporting = async {
+            loop {
+                self.status.replace(Some(host.status()));
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.killed.notified() => Ok(()),
+            fault = committer.run() => fault,
+            fault = host.clone().run(machines, callers.boxed_local()) => Err(fault),
+            never = reporting => never,
+        }
+    }
+}
