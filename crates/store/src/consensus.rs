@@ -1,11 +1,13 @@
 //! The types and settings that openraft runs with.
 
+use std::time::Duration;
 use std::{fmt, io};
 
 use leaseflow_protocol::Value;
+use openraft::async_runtime::WatchReceiver;
 use openraft::raft::responder::Responder;
 use openraft::type_config::alias;
-use openraft::{EmptyNode, EntryPayload, SnapshotPolicy};
+use openraft::{EmptyNode, EntryPayload, Instant, SnapshotPolicy};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Handle, RuntimeFlavor};
@@ -107,6 +109,16 @@ pub(crate) fn config() -> openraft::Config {
         ..Default::default()
     };
     config.validate().expect("these settings are valid")
+}
+
+/// The leader, if it has been heard by this replica, or by its quorum, within `silence_max`.
+pub(crate) fn leader_in_touch(raft: &Raft, silence_max: Duration) -> Option<NodeIndex> {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    let heard = metrics.last_quorum_acked.or(metrics.last_leader_contact);
+    let in_touch = heard.is_some_and(|at| at.into_inner().elapsed() < silence_max);
+    let alone = metrics.membership_config.voter_ids().count() == 1;
+    metrics.current_leader.filter(|_| in_touch || alone)
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -15,6 +15,10 @@ use serde::{Deserialize, Serialize};
 use crate::consensus::{Leadership, LogId, Vote};
 use crate::shape::NodeIndex;
 
+/// How many terms a group skips when it goes on without a node. That node may have
+/// seen later terms than the rest, and must not win with them if it comes back.
+const EXCUSAL_TERMS: u64 = 1 << 20;
+
 /// How far a replica has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Standing {
@@ -118,8 +122,11 @@ pub(crate) fn floor(
         Err(Obstacle::Lost(bereft))
     } else if position.is_none() {
         Err(Obstacle::NeverCreated)
-    } else {
+    } else if excused.is_empty() {
         Ok(Floor { leadership, position, unanimous: true })
+    } else {
+        let term = leadership.map_or(0, |known| known.term).saturating_add(EXCUSAL_TERMS);
+        Ok(Floor { leadership: Some(Leadership { term, node_id: 0 }), position, unanimous: true })
     }
 }
 

@@ -4,11 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
-use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::Raft;
+use crate::consensus::{Raft, leader_in_touch};
 use crate::gate::{Gate, Obstacle};
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 
@@ -94,11 +93,7 @@ impl GroupStatus {
     ) -> Self {
         let metrics = raft.map(|raft| raft.metrics().borrow_watched().clone());
         let metrics = metrics.as_ref();
-        let leader = metrics.and_then(|metrics| {
-            let heard = metrics.last_quorum_acked.or(metrics.last_leader_contact);
-            let in_touch = heard.is_some_and(|at| at.into_inner().elapsed() < SILENCE_MAX);
-            metrics.current_leader.filter(|_| in_touch || replicas.len() == 1)
-        });
+        let leader = raft.and_then(|raft| leader_in_touch(raft, SILENCE_MAX));
         let (phase, obstacle) = match gate {
             Gate::Closed(obstacle) => (Phase::Waiting, Some(obstacle)),
             Gate::CatchingUp(_, obstacle) => (Phase::CatchingUp, obstacle.as_ref()),
@@ -129,7 +124,7 @@ fn advice(obstacle: &Obstacle) -> Option<String> {
         Obstacle::Awaiting(nodes) => format!(
             "waiting for store {}, which may hold the only copy of an acknowledged write. Start \
              it, or check its address. If it is gone for good, tell the store to go on without it: \
-             any such write is then lost, and its data folder must be emptied before it returns",
+             any such write is then lost, and if the node does return its data is set aside",
             name(nodes)
         ),
         Obstacle::Lost(nodes) => format!(

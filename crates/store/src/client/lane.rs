@@ -29,7 +29,9 @@ use crate::shape::{Group, NodeIndex};
 /// Outlasts an election, so that most calls never notice one.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a leader may owe a reply before the lane looks for a later one.
-const QUIET_MAX: Duration = Duration::from_millis(100);
+const QUIET_MAX: Duration = Duration::from_millis(125);
+/// How long a leader may say that it is at work, and answer nothing.
+const BUSY_MAX: Duration = Duration::from_secs(15);
 const REDIAL_DELAY: Duration = Duration::from_millis(25);
 const TICK: Duration = Duration::from_millis(25);
 /// Bounds every queue in a lane. A call beyond it fails at once.
@@ -136,18 +138,22 @@ impl Driver {
         self.waiting.iter().for_each(send);
 
         let mut rival: Option<BoxFuture<'static, Leader>> = None;
-        let mut heard_at = Instant::now();
+        let (mut heard_at, mut answered_at) = (Instant::now(), Instant::now());
         loop {
             let owed = self.waiting.len();
             tokio::select! {
                 biased;
-                answer = reader.next() => {
-                    let answer = answer.ok()?;
+                frame = reader.next::<Value>() => {
+                    let frame = frame.ok()?;
                     (heard_at, rival) = (Instant::now(), None);
-                    self.waiting.pop_front()?.answer.send(answer).ok();
+                    // An empty frame only says that the leader is at work.
+                    if !frame.is_empty() {
+                        answered_at = heard_at;
+                        self.waiting.pop_front()?.answer.send(frame).ok();
+                    }
                 }
                 _ = self.ticks.tick(), if owed > 0 => {
-                    if heard_at.elapsed() >= CALL_TIMEOUT {
+                    if heard_at.elapsed() >= CALL_TIMEOUT || answered_at.elapsed() >= BUSY_MAX {
                         return None;
                     }
                     if heard_at.elapsed() >= QUIET_MAX && rival.is_none() {
@@ -158,7 +164,7 @@ impl Driver {
                 call = self.incoming.recv(), if owed == 0 || !self.incoming.is_closed() => {
                     let call = call?;
                     if owed == 0 {
-                        heard_at = Instant::now();
+                        (heard_at, answered_at) = (Instant::now(), Instant::now());
                     }
                     send(&call);
                     self.waiting.push_back(call);

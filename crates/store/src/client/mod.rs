@@ -90,8 +90,8 @@ impl Client {
     }
 
     /// Tells every replica that is now waiting for `node` to give up on its data, and
-    /// returns how each node took that. Writes that only `node` had are **lost**, and
-    /// its data folder must be emptied before it is started again.
+    /// returns how each node took that. Writes that only `node` had are **lost**. If
+    /// it returns once the store serves again, its data is set aside.
     pub async fn go_on_without(&self, node: NodeIndex) -> Vec<Result<(), Unavailable>> {
         self.ask_all(Purpose::GoOnWithout(node)).await
     }

@@ -12,11 +12,13 @@ use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use futures::{Stream, TryStreamExt, stream};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use self::commit::{Change, Job, Queue, Waiter};
 use crate::consensus::{Entry, Leadership, LogId, Types, Vote, blocking, entry_bytes};
@@ -28,6 +30,9 @@ use crate::shape::Group;
 const TAIL_BYTES: usize = 4 << 20;
 /// One read, and so one message to a follower, ends once it has this much.
 const PAGE_BYTES: usize = 1 << 20;
+/// An election takes this many syncs in a row: two at the candidate, two at a voter.
+const SETTLING_SYNCS: u32 = 4;
+const SETTLING_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub(crate) struct Log {
@@ -47,6 +52,7 @@ struct State {
     durable_end: Arc<AtomicU64>,
     trusted: bool,
     appended_bytes: u64,
+    vote_settles_at: Option<Instant>,
 }
 
 impl State {
@@ -81,6 +87,12 @@ impl Log {
     /// How much has been appended since this start.
     pub(crate) fn appended_bytes(&self) -> u64 {
         self.lock().appended_bytes
+    }
+
+    /// Whether the election behind the latest vote may still be waiting on disks.
+    /// Timeouts are fixed, so on slow disks each election would cut the last one short.
+    pub(crate) fn is_vote_settling(&self) -> bool {
+        self.lock().vote_settles_at.is_some_and(|settles_at| Instant::now() < settles_at)
     }
 
     /// How the log stands now, once all of that is durable and marked.
@@ -223,7 +235,12 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.change_durably(|state| state.header.vote = Some(*vote)).await
+        let started = Instant::now();
+        self.lock().vote_settles_at = Some(started + SETTLING_MAX);
+        self.change_durably(|state| state.header.vote = Some(*vote)).await?;
+        let settling = (started.elapsed() * SETTLING_SYNCS).min(SETTLING_MAX);
+        self.lock().vote_settles_at = Some(Instant::now() + settling);
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>

@@ -12,6 +12,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHi
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
+use super::vetting::Vetting;
 use crate::consensus::{LogId, Raft, Types, Vote};
 use crate::net::{Connection, within};
 
@@ -116,12 +117,13 @@ impl Pipeline {
 }
 
 /// The follower's end.
-pub(crate) async fn serve(connection: Connection, raft: &Raft) -> io::Result<()> {
+pub(crate) async fn serve(connection: Connection, raft: &Raft, vetting: Vetting) -> io::Result<()> {
     let Connection { reader, mut writer } = connection;
     let requests = stream::unfold(reader, |mut reader| async move {
         Some((reader.next::<Request>().await.ok()?, reader))
     });
-    let requests = requests.take_while(|request| future::ready(is_well_formed(request)));
+    let requests =
+        requests.take_while(move |request| future::ready(vetting.check_append(request).is_ok()));
     let mut batches = pin!(raft.stream_append(requests).ready_chunks(UNANSWERED_MAX));
     while let Some(results) = batches.next().await {
         for result in results {
@@ -130,16 +132,4 @@ pub(crate) async fn serve(connection: Connection, raft: &Raft) -> io::Result<()>
         writer.flush().await.map_err(io::Error::other)?;
     }
     Ok(())
-}
-
-/// openraft takes these things for granted, and would panic or write a broken log.
-fn is_well_formed(request: &Request) -> bool {
-    let mut last = request.prev_log_id;
-    let consecutive = request.entries.iter().all(|entry| {
-        let before = last.replace(entry.log_id);
-        before < last && before.map(|id| id.index) == entry.log_id.index.checked_sub(1)
-    });
-    consecutive
-        && request.vote.committed
-        && last.is_none_or(|last| last.leader_id <= request.vote.leader_id)
 }

@@ -5,6 +5,7 @@
 
 pub(crate) mod append;
 pub(crate) mod snapshot;
+pub(crate) mod vetting;
 pub(crate) mod vote;
 
 use std::io;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use leaseflow_protocol::Value;
 
+use super::vetting::Vetting;
 use crate::consensus::{Raft, Vote, blocking};
 use crate::disk::{Cursor, Table};
 use crate::log::Log;
@@ -58,6 +59,7 @@ pub(crate) async fn receive(
     staged: Arc<dyn Table>,
     raft: &Raft,
     log: &Log,
+    vetting: Vetting,
 ) -> io::Result<()> {
     let vote: Vote = within(STEP_TIMEOUT, connection.receive()).await?;
     loop {
@@ -72,9 +74,7 @@ pub(crate) async fn receive(
     let table = staged.clone();
     let meta = blocking(move || table.flush().and_then(|()| Saved::read(table))).await?.applied;
     let position = meta.last_log_id;
-    if !vote.committed || position.is_none_or(|last| last.leader_id > vote.leader_id) {
-        return Err(io::Error::other("a snapshot does not fit its sender's vote"));
-    }
+    vetting.check(vote, position)?;
     let snapshot = Snapshot { meta, snapshot: Contents::Incoming(staged) };
     let response = raft.install_full_snapshot(vote, snapshot).await.map_err(io::Error::other)?;
     // openraft answers once the table is in place. The log and the marker must show it too.

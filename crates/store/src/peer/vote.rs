@@ -72,3 +72,40 @@ pub(super) async fn ask(
     voter.send(request).await?;
     voter.receive().await
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// Grants `grants` requests, and then restarts.
+    fn voter(grants: usize) -> Connection {
+        let (near, far) = tokio::io::duplex(1 << 10);
+        tokio::spawn(async move {
+            let mut candidate = Connection::over(far);
+            for _ in 0..grants {
+                let request: VoteRequest<Types> = candidate.receive().await?;
+                candidate.send(&VoteResponse::<Types>::new(request.vote, None, true)).await?;
+            }
+            io::Result::Ok(())
+        });
+        Connection::over(near)
+    }
+
+    /// How many votes reach Raft in a group of five.
+    async fn votes_counted(voters: [Connection; 2]) -> usize {
+        let (ballots, request) = (Ballots::new(3), VoteRequest::new(Vote::new(7, 0), None));
+        let patience = std::time::Duration::from_secs(1);
+        let asking = voters.map(|voter| {
+            crate::net::within(patience, ballots.request(voter, &request)).map(|vote| vote.is_ok())
+        });
+        futures::future::join_all(asking).await.into_iter().filter(|counted| *counted).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_voter_that_restarts_during_an_election_spoils_it() {
+        assert_eq!(votes_counted([voter(2), voter(2)]).await, 2);
+        assert_eq!(votes_counted([voter(1), voter(2)]).await, 0);
+    }
+}

@@ -15,12 +15,13 @@ use std::sync::{Arc, Mutex, OnceLock};
 use openraft::raft::VoteRequest;
 use tokio::sync::Semaphore;
 
-use crate::consensus::{Leadership, Raft, Types, blocking};
+use crate::consensus::{Leadership, Raft, Types, Vote, blocking};
 use crate::gate::{Gate, Obstacle, Report, Standing};
 use crate::host::Context;
 use crate::log::Log;
 use crate::machine::Machine;
 use crate::net::{Connection, Service};
+use crate::peer::vetting::Vetting;
 use crate::peer::vote::Ballots;
 use crate::peer::{Peers, append, snapshot};
 use crate::shape::{Group, NodeIndex};
@@ -98,23 +99,23 @@ impl Replica {
             (Service::Report, _) => caller.send(&self.report().await?).await,
             (_, None) => Err(io::Error::other("the gate is closed")),
             (Service::Requests, Some(raft)) => self.serve_requests(caller, raft).await,
-            (Service::Append, Some(raft)) => append::serve(caller, raft).await,
-            (Service::Vote | Service::PreVote, Some(raft)) => loop {
-                let request: VoteRequest<Types> = caller.receive().await?;
-                if request.vote.committed || !self.gate().hears_candidate(request.last_log_id) {
-                    return Err(io::Error::other("this replica may not vote for that candidate"));
-                }
-                let response = match service {
-                    Service::Vote => raft.vote(request).await,
-                    _ => raft.pre_vote(request).await,
-                };
+            (Service::Append, Some(raft)) => append::serve(caller, raft, self.vetting(raft)).await,
+            (Service::Vote, Some(raft)) => loop {
+                let response = raft.vote(self.hear_candidate(&mut caller).await?).await;
                 caller.send(&response.map_err(io::Error::other)?).await?;
             },
+            (Service::PreVote, Some(raft)) => {
+                let request = self.hear_candidate(&mut caller).await?;
+                if self.log.is_vote_settling() {
+                    return Err(io::Error::other("the last election has not had time to end"));
+                }
+                caller.send(&raft.pre_vote(request).await.map_err(io::Error::other)?).await
+            }
             (Service::Snapshot, Some(raft)) => {
                 let _alone = self.receiving_snapshot.try_lock().map_err(io::Error::other)?;
                 let (disk, group) = (self.context.disk.clone(), self.group);
                 let staged = blocking(move || disk.stage_table(group)).await?;
-                snapshot::receive(caller, staged, raft, &self.log).await?;
+                snapshot::receive(caller, staged, raft, &self.log, self.vetting(raft)).await?;
                 self.context.metrics.snapshots_installed.inc();
                 Ok(())
             }
@@ -141,8 +142,27 @@ impl Replica {
         GroupStatus::new(self.group, &self.members, &self.gate(), self.raft.get())
     }
 
+    async fn hear_candidate(&self, caller: &mut Connection) -> io::Result<VoteRequest<Types>> {
+        let request: VoteRequest<Types> = caller.receive().await?;
+        let Vote { leader_id, committed } = request.vote;
+        let is_candidate = !committed && self.others().any(|node| node == leader_id.node_id);
+        if !is_candidate || !self.gate().hears_candidate(request.last_log_id) {
+            return Err(io::Error::other("this replica may not vote for that candidate"));
+        }
+        Ok(request)
+    }
+
     fn gate(&self) -> Gate {
         self.gate.lock().expect("nothing panics while it holds the gate").clone()
+    }
+
+    fn others(&self) -> impl Iterator<Item = NodeIndex> {
+        self.members.iter().copied().filter(|node| *node != self.context.identity.index)
+    }
+
+    fn vetting(&self, raft: &Raft) -> Vetting {
+        let (others, disk) = (self.others().collect(), self.context.disk.clone());
+        Vetting { group: self.group, others, metrics: raft.metrics(), disk }
     }
 
     fn leading(&self) -> Option<Leadership> {

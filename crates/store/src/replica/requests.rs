@@ -1,7 +1,9 @@
 //! A leader's side of a client's connection.
 //!
 //! Requests enter the log in the order that they arrive, and are answered in that
-//! order. The connection is closed as soon as one of them cannot be.
+//! order. The connection is closed as soon as one of them cannot be. While an
+//! answer is slow, a leader that still has its quorum says so with empty frames,
+//! or the client would give up and add a second copy to the same queue.
 
 use std::io;
 use std::time::Duration;
@@ -11,9 +13,10 @@ use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::ClientWriteResult;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
 use super::Replica;
-use crate::consensus::{Proposal, Raft, Receipt, Types, request_bytes};
+use crate::consensus::{self, Proposal, Raft, Receipt, Types, request_bytes};
 use crate::net::{Connection, MESSAGE_BYTES_MAX, Reader, Writer, within};
 
 /// For all of a group's clients together. Beyond it, their connections are not read.
@@ -22,6 +25,9 @@ pub(super) const PROPOSED_BYTES_MAX: usize = 32 << 20;
 const PROPOSAL_BYTES: usize = 256 << 10;
 /// For each connection.
 const UNANSWERED_PROPOSALS_MAX: usize = 256;
+const REASSURE_INTERVAL: Duration = Duration::from_millis(50);
+/// Shorter than an election, so that a client is looking by the time that one ends.
+const QUORUM_SILENCE_MAX: Duration = Duration::from_millis(250);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Pending = oneshot::Receiver<ClientWriteResult<Types>>;
@@ -43,7 +49,7 @@ impl Replica {
 
         let (pending, answerable) = mpsc::channel(UNANSWERED_PROPOSALS_MAX);
         let proposing = self.propose(client.reader, raft, pending);
-        tokio::try_join!(biased; answer(client.writer, answerable), proposing).map(drop)
+        tokio::try_join!(biased; answer(client.writer, answerable, raft), proposing).map(drop)
     }
 
     async fn propose(
@@ -59,15 +65,15 @@ impl Replica {
                 return Err(io::Error::other("a request is too large to replicate"));
             }
             counter.inc_by(requests.len() as u64);
+            let (replies, receiver) = oneshot::channel();
+            pending.send(receiver).await.map_err(io::Error::other)?;
+
             let mut proposal = Proposal { wall_ms: 0, requests };
             let bytes = proposal.size_bytes().min(PROPOSED_BYTES_MAX) as u32;
             let room = self.room.clone().acquire_many_owned(bytes).await;
             proposal.wall_ms = (self.context.wall_ms)();
-
-            let (replies, receiver) = oneshot::channel();
             let receipt = Receipt { replies, _room: room.map_err(io::Error::other)? };
             raft.write(proposal).responder(receipt).await.map_err(io::Error::other)?;
-            pending.send(receiver).await.map_err(io::Error::other)?;
         }
     }
 }
@@ -85,11 +91,26 @@ async fn gather(reader: &mut Reader) -> Result<Vec<Value>, leaseflow_wire::Error
     Ok(requests)
 }
 
-async fn answer(mut writer: Writer, mut answerable: mpsc::Receiver<Pending>) -> io::Result<()> {
-    while let Some(pending) = answerable.recv().await {
-        let applied = pending.await.map_err(io::Error::other)?.map_err(io::Error::other)?;
-        applied.data.iter().for_each(|answer| writer.push(answer));
-        within(WRITE_TIMEOUT, async { writer.flush().await.map_err(io::Error::other) }).await?;
+async fn answer(
+    mut writer: Writer,
+    mut answerable: mpsc::Receiver<Pending>,
+    raft: &Raft,
+) -> io::Result<()> {
+    while let Some(mut pending) = answerable.recv().await {
+        let applied = loop {
+            if let Ok(applied) = timeout(REASSURE_INTERVAL, &mut pending).await {
+                break applied.map_err(io::Error::other)?.map_err(io::Error::other)?;
+            }
+            if consensus::leader_in_touch(raft, QUORUM_SILENCE_MAX) == Some(*raft.node_id()) {
+                send(&mut writer, &[Value::default()]).await?;
+            }
+        };
+        send(&mut writer, &applied.data).await?;
     }
     Ok(())
+}
+
+async fn send(writer: &mut Writer, frames: &[Value]) -> io::Result<()> {
+    frames.iter().for_each(|frame| writer.push(frame));
+    within(WRITE_TIMEOUT, async { writer.flush().await.map_err(io::Error::other) }).await
 }

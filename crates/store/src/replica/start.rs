@@ -94,10 +94,10 @@ impl Replica {
     async fn find_floor(&self) -> io::Result<Result<Floor, Obstacle>> {
         let me = self.context.identity.index;
         let purpose = Purpose::Replica(self.group, Service::Report);
-        let asking = self.members.iter().filter(|node| **node != me).map(|node| async move {
-            let report = self.context.directory.ask(*node, purpose).await;
+        let asking = self.others().map(|node| async move {
+            let report = self.context.directory.ask(node, purpose).await;
             let report = report.inspect_err(|error| tracing::debug!(%error, "no report"));
-            Some((*node, report.ok()?))
+            Some((node, report.ok()?))
         });
         let mut reports: BTreeMap<_, _> = join_all(asking).await.into_iter().flatten().collect();
         reports.insert(me, self.report().await?);

@@ -42,6 +42,7 @@ pub(super) struct State {
     pub sync_ms_max: u64,
     /// Makes every write fail.
     pub full: bool,
+    pub condemned: Option<String>,
     /// Which table is each group's own, by the order in which they were made.
     adopted: BTreeMap<Group, u64>,
     tables_made: u64,
@@ -59,6 +60,7 @@ impl SimulatedDisk {
             marks: Marks::new(),
             sync_ms_max: 4,
             full: false,
+            condemned: None,
             adopted: BTreeMap::new(),
             tables_made: 0,
             random: SmallRng::seed_from_u64(seed),
@@ -121,7 +123,8 @@ impl Disk for SimulatedDisk {
     }
 
     fn condemn(&self, reason: String) -> io::Error {
-        panic!("a disk that was never damaged was condemned: {reason}");
+        self.state().condemned = Some(reason.clone());
+        io::Error::other(reason)
     }
 }
 

@@ -133,3 +133,23 @@ fn a_call_outlives_a_leader_that_goes_silent() {
     world.run_until("finished", |_| replies.borrow().len() == 100);
     assert!(replies.borrow().iter().all(Result::is_ok));
 }
+
+#[test]
+fn elections_end_though_a_sync_outlasts_their_timeout() {
+    let mut world = settled();
+    world.nodes.iter().for_each(|node| node.disk.state().sync_ms_max = 500);
+    world.kill(&[0]);
+    assert!((0..10).any(|_| call(&mut world, &[1, 2], append(1)).is_ok()));
+}
+
+#[test]
+fn a_leader_that_is_only_slow_is_not_asked_twice() {
+    let mut world = settled();
+    world.nodes.iter().for_each(|node| node.disk.state().sync_ms_max = 900);
+    let last_index = |world: &World| world.status(0).unwrap().groups[1].last_index.unwrap();
+    let before = last_index(&world);
+    for sequence in 1..=10 {
+        call(&mut world, &[0, 1, 2], append(sequence)).unwrap();
+    }
+    assert_eq!(last_index(&world), before + 10);
+}

@@ -206,6 +206,7 @@ impl SimulatedNode {
         let Opened { host, committer, machines } = Host::open(context, Some(marker))?;
         let reporting = async {
             loop {
+                assert_eq!(self.disk.state().condemned, None, "this disk was never damaged");
                 self.status.replace(Some(host.status()));
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }

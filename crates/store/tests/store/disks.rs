@@ -85,8 +85,21 @@ async fn an_old_disk_waits_for_the_only_copy_with_no_markers() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_operator_can_give_up_on_the_only_copy() {
-    let (cluster, client) = strand_writes_on_node_0(Disk::Old, Markers::Lost).await;
+    let (mut cluster, client) = strand_writes_on_node_0(Disk::Old, Markers::Kept).await;
     assert!(cluster.get(1, "/readyz").await.1.contains("waiting for store node 0"));
+    client.go_on_without(0).await;
+    assert_holds(&client, 5).await;
+
+    // What was given up must not come back when its node leads again.
+    cluster.start([0]).await;
+    let leads = || cluster.status(0).groups.get(1).is_some_and(|group| group.leader == Some(0));
+    cluster.until(|| leads() && cluster.status(0).is_ready()).await;
+    assert_holds(&client, 5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_can_give_up_on_the_only_copy_with_no_markers() {
+    let (_cluster, client) = strand_writes_on_node_0(Disk::Old, Markers::Lost).await;
     client.go_on_without(0).await;
     assert_holds(&client, 5).await;
 }
