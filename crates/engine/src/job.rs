@@ -7,7 +7,7 @@ use leaseflow_protocol::{Key, Tenure};
 use serde::{Deserialize, Serialize};
 
 use crate::cache::Slot;
-use crate::placement::Pull;
+use crate::placement::{Placement, Pull};
 use crate::submission::Priority;
 use crate::{Submission, Ticket};
 
@@ -29,8 +29,11 @@ pub(crate) struct Task {
 
 impl Task {
     /// Every key that it is known to need, some perhaps twice.
-    pub(crate) fn wants(&self) -> impl Iterator<Item = (&Key, bool)> {
-        let declared = self.submission.keys.iter().map(|key| (key, false));
+    pub(crate) fn wants<'a>(
+        &'a self,
+        placement: &'a Placement,
+    ) -> impl Iterator<Item = (&'a Key, bool)> {
+        let declared = self.submission.keys.iter().map(|key| (placement.stand_in(key), false));
         declared.chain(self.discovered.iter().map(|want| (&want.key, want.exclusive)))
     }
 }

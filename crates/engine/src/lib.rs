@@ -36,7 +36,7 @@ pub use action::{Action, Call, Ticket};
 pub use config::Config;
 pub use engine::Engine;
 pub use errands::Errand;
-pub use execute::{Executed, Part};
+pub use execute::{Executed, Part, Split};
 pub use journal::Entry;
 pub use message::Envelope;
 pub use placement::HotKey;

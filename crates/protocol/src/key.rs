@@ -19,11 +19,13 @@ pub enum Space {
     User = b'u',
     /// Clients' ids. An id's value is its outcome.
     Id = b'i',
+    /// Workers' portions of counters that are split.
+    Portion = b'p',
 }
 
 impl Space {
     fn from_tag(tag: u8) -> Option<Self> {
-        [Self::User, Self::Id].into_iter().find(|space| *space as u8 == tag)
+        [Self::User, Self::Id, Self::Portion].into_iter().find(|space| *space as u8 == tag)
     }
 }
 

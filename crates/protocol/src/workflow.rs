@@ -30,6 +30,37 @@ pub trait Transaction {
 
     /// Writes a JSON value, or deletes the key if there is none.
     fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop>;
+
+    /// Adds to a counter. An implementation may be cleverer than this, but no different.
+    fn add(&mut self, key: &str, amount: u64) -> Result<Result<(), NotACounter>, Stop> {
+        let Ok(count) = count_of(self.get(key)?.as_deref()) else { return Ok(Err(NotACounter)) };
+        if amount > 0 {
+            self.set(key, Some((count + i128::from(amount)).to_string().into()))?;
+        }
+        Ok(Ok(()))
+    }
+
+    /// Takes as much of `amount` as a counter has above zero, and gives what it took.
+    fn take(&mut self, key: &str, amount: u64) -> Result<Result<u64, NotACounter>, Stop> {
+        let Ok(count) = count_of(self.get(key)?.as_deref()) else { return Ok(Err(NotACounter)) };
+        let taken = count.clamp(0, amount.into());
+        if taken > 0 {
+            self.set(key, Some((count - taken).to_string().into()))?;
+        }
+        Ok(Ok(taken as u64))
+    }
+}
+
+/// The key's value is something other than a whole number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NotACounter;
+
+/// The count that a value stands for. A key with no value counts as zero.
+pub fn count_of(value: Option<&[u8]>) -> Result<i128, NotACounter> {
+    let Some(value) = value else { return Ok(0) };
+    let count = str::from_utf8(value.trim_ascii()).ok().and_then(|text| text.parse::<i128>().ok());
+    // No sum of amounts gets this far, so arithmetic on counts cannot overflow.
+    count.filter(|count| count.unsigned_abs() < 1 << 112).ok_or(NotACounter)
 }
 
 /// How a run of user code ended.

@@ -7,6 +7,7 @@
 //! written in the same transaction as the effects, and exactly-once needs no
 //! mechanism of its own.
 
+mod counter;
 mod transaction;
 
 use std::ops::Range;
@@ -17,6 +18,8 @@ use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
 use leaseflow_protocol::{Fingerprint, Key, Space, Tenure, Value};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::counter::Owner;
+pub use self::counter::Split;
 use self::transaction::Transaction;
 use crate::Submission;
 use crate::cache::Slot;
@@ -27,6 +30,7 @@ use crate::submission::Priority;
 #[derive(Debug)]
 pub struct Part {
     pub(crate) tenure: Tenure,
+    pub(crate) owner: Owner,
     pub(crate) runs: Vec<Run>,
     pub(crate) cells: Vec<Cell>,
     /// Indexes into `cells`. Each run owns a range of them.
@@ -60,6 +64,8 @@ pub(crate) struct Cell {
     pub key: Key,
     pub value: Option<Value>,
     pub writable: bool,
+    /// Many workers use it, so if it is a counter it is worth splitting.
+    pub is_contended: bool,
     pub writes: u32,
 }
 
@@ -73,7 +79,7 @@ impl Part {
         let mut written_bytes = 0;
         for run in &mut self.runs {
             let indexes = &self.cell_indexes[run.cells.clone()];
-            let mut transaction = Transaction::new(&mut self.cells, indexes);
+            let mut transaction = Transaction::new(&mut self.cells, indexes, self.owner);
             let answer = perform(&run.submission, &mut transaction, runner);
             run.end = match answer {
                 Ok(answer) if !transaction.has_missed() => {
@@ -124,14 +130,14 @@ fn perform(
         return Ok(Decision::replay(&stored, *fingerprint));
     }
     let outcome = match operation {
-        Operation::Get { key } => return Ok(Answer::Found(transaction.read(Space::User, key)?)),
+        Operation::Get { key } => return Ok(Answer::Found(transaction.merge(key)?)),
         Operation::Outcome { .. } => return Ok(Answer::Undecided),
         Operation::Cancel { .. } => {
             aborted("cancelled", "the id was cancelled before it ran".into())
         }
         Operation::Import { pairs, .. } => {
             for (name, value) in pairs {
-                transaction.write(Space::User, name, Some(value.clone()));
+                transaction.replace(name, Some(value.clone()));
             }
             Outcome::Committed { result: "null".into() }
         }

@@ -1,10 +1,11 @@
 //! One run's view of its keys. Its writes stay private until it commits.
 
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
-use leaseflow_protocol::workflow::{self, Stop};
+use leaseflow_protocol::workflow::{self, NotACounter, Stop};
 use leaseflow_protocol::{Key, Space, Value};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::Cell;
+use super::{Cell, Owner};
 use crate::job::Want;
 
 /// What a run has done to one key.
@@ -24,7 +25,9 @@ pub(super) struct Transaction<'a> {
     strays: Vec<Key>,
     /// One for each gathered key, then one for each stray.
     accesses: Vec<Access>,
-    user_keys_touched: usize,
+    owner: Owner,
+    /// The hashes of the keys that the workflow has named, which is what its limit counts.
+    named: Vec<u64>,
     /// Keys tend to be touched in the order declared, so searches start here.
     cursor: usize,
     read_a_stray: bool,
@@ -32,13 +35,14 @@ pub(super) struct Transaction<'a> {
 }
 
 impl<'a> Transaction<'a> {
-    pub(super) fn new(cells: &'a mut [Cell], gathered: &'a [usize]) -> Self {
+    pub(super) fn new(cells: &'a mut [Cell], gathered: &'a [usize], owner: Owner) -> Self {
         Self {
             cells,
             gathered,
             strays: Vec::new(),
             accesses: vec![Access::Untouched; gathered.len()],
-            user_keys_touched: 0,
+            owner,
+            named: Vec::with_capacity(gathered.len()),
             cursor: 0,
             read_a_stray: false,
             passed_limit: None,
@@ -53,30 +57,52 @@ impl<'a> Transaction<'a> {
         self.cell(place).map_or_else(|| &self.strays[place - self.gathered.len()], |cell| &cell.key)
     }
 
+    fn find(&self, space: Space, name: &str) -> Option<usize> {
+        let mut places = (self.cursor..self.accesses.len()).chain(0..self.cursor);
+        places.find(|place| self.key(*place).is(space, name))
+    }
+
+    /// `None` if the key is a stray that has not been written.
+    fn value_at(&self, place: usize) -> Option<Option<Value>> {
+        match (&self.accesses[place], self.cell(place)) {
+            (Access::Wrote(value), _) | (_, Some(Cell { value, .. })) => Some(value.clone()),
+            (_, None) => None,
+        }
+    }
+
+    pub(super) fn owner(&self) -> Owner {
+        self.owner
+    }
+
+    pub(super) fn is_contended(&self, name: &str) -> bool {
+        self.find(Space::User, name)
+            .and_then(|place| self.cell(place))
+            .is_some_and(|cell| cell.is_contended)
+    }
+
+    /// The key's value, if it is at hand. This does not make the run need the key.
+    pub(super) fn peek(&self, space: Space, name: &str) -> Option<Value> {
+        self.value_at(self.find(space, name)?)?
+    }
+
     /// Finds the key's place in `accesses`, making one if need be.
     fn touch(&mut self, space: Space, name: &str) -> usize {
-        let mut places = (self.cursor..self.accesses.len()).chain(0..self.cursor);
-        self.cursor = places.find(|place| self.key(*place).is(space, name)).unwrap_or_else(|| {
+        self.cursor = self.find(space, name).unwrap_or_else(|| {
             self.strays.push(Key::new(space, name));
             self.accesses.push(Access::Untouched);
             self.accesses.len() - 1
         });
         if let access @ Access::Untouched = &mut self.accesses[self.cursor] {
             *access = Access::Read;
-            self.user_keys_touched += usize::from(space == Space::User);
         }
         self.cursor
     }
 
     pub(super) fn read(&mut self, space: Space, name: &str) -> Result<Option<Value>, Stop> {
         let place = self.touch(space, name);
-        match (&self.accesses[place], self.cell(place)) {
-            (Access::Wrote(value), _) | (_, Some(Cell { value, .. })) => Ok(value.clone()),
-            (_, None) => {
-                self.read_a_stray = true;
-                Err(Stop)
-            }
-        }
+        let value = self.value_at(place);
+        self.read_a_stray |= value.is_none();
+        value.ok_or(Stop)
     }
 
     /// Succeeds even without the lease, so that one run discovers many keys.
@@ -139,22 +165,35 @@ impl<'a> Transaction<'a> {
 
     fn check_key(&mut self, key: &str) -> Result<(), Stop> {
         self.check("bytes in a key", key.len(), KEY_BYTES_MAX)?;
-        self.touch(Space::User, key);
-        self.check("keys in a workflow", self.user_keys_touched, WORKFLOW_KEYS_MAX)
+        let hash = xxh3_64(key.as_bytes());
+        if !self.named.contains(&hash) {
+            self.named.push(hash);
+        }
+        self.check("keys in a workflow", self.named.len(), WORKFLOW_KEYS_MAX)
     }
 }
 
 impl workflow::Transaction for Transaction<'_> {
     fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
         self.check_key(key)?;
-        self.read(Space::User, key)
+        self.merge(key)
     }
 
     fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
         self.check_key(key)?;
         let bytes = value.as_ref().map_or(0, |value| value.len());
         self.check("bytes in a value", bytes, VALUE_BYTES_MAX)?;
-        self.write(Space::User, key, value);
+        self.replace(key, value);
         Ok(())
+    }
+
+    fn add(&mut self, key: &str, amount: u64) -> Result<Result<(), NotACounter>, Stop> {
+        self.check_key(key)?;
+        Ok(self.count(key, amount.into())?.map(drop))
+    }
+
+    fn take(&mut self, key: &str, amount: u64) -> Result<Result<u64, NotACounter>, Stop> {
+        self.check_key(key)?;
+        Ok(self.count(key, -i128::from(amount))?.map(|change| -change as u64))
     }
 }

@@ -60,7 +60,7 @@ impl Life {
             entry.credit = (entry.credit + 1).min(CREDIT_MAX);
             let is_borrowed =
                 entry.activity_mut().asks.iter().any(|queued| queued.ask.terms.is_lender);
-            if entry.lease() == Lease::Held && !is_borrowed {
+            if entry.lease() == Lease::Held && !is_borrowed && entry.key.space() != Space::Portion {
                 self.placement.record_use(
                     &entry.key,
                     &entry.heat,
@@ -84,8 +84,8 @@ impl Life {
         let is_done_with = activity.users.is_empty()
             && activity.asks.is_empty()
             && (key.space() == Space::Id || is_first_use && writes > 0);
+        self.placement.record_value(&key, value.as_deref(), writes, self.now_ms);
         if writes > 0 {
-            self.placement.record_writes(&key, writes);
             self.write(slot, |record| record.value = value);
         }
         if is_done_with {

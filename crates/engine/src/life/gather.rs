@@ -51,7 +51,7 @@ impl Life {
     fn enlist(&mut self, id: JobId) {
         let Job { task, needs, .. } = &mut self.jobs[id];
         needs.reserve(task.submission.keys.len());
-        for (key, exclusive) in task.wants() {
+        for (key, exclusive) in task.wants(&self.placement) {
             let slot = self.cache.find_or_insert(key, self.now_ms);
             let users = &mut self.cache[slot].activity_mut().users;
             match users.back_mut().filter(|user| user.job == id) {

@@ -78,7 +78,8 @@ impl Life {
     /// Sends the job to the home of its hottest key, or starts a round of gathering here.
     pub(super) fn route(&mut self, id: JobId) {
         let job = &mut self.jobs[id];
-        let (home, pull) = self.placement.route(job.task.wants().map(|(key, _)| key), &self.view);
+        let (home, pull) =
+            self.placement.route(job.task.wants(&self.placement).map(|(key, _)| key), &self.view);
         job.anchor = match job.task.submission.operation {
             _ if job.task.hops >= HOPS_MAX => Pull::FIXED,
             Operation::Import { .. } => Pull::FIXED,

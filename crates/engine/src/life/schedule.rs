@@ -64,6 +64,7 @@ impl Life {
         let cells_expected = jobs.len() * 8;
         let mut part = Part {
             tenure: self.tenure,
+            owner: self.placement.owner(),
             runs: Vec::with_capacity(jobs.len()),
             cells: Vec::with_capacity(cells_expected),
             cell_indexes: Vec::with_capacity(cells_expected),
@@ -81,7 +82,8 @@ impl Life {
                     let (key, value) = (entry.key.clone(), entry.record().value.clone());
                     let writable = entry.is_writable();
                     entry.activity_mut().running |= writable;
-                    part.cells.push(Cell { slot, key, value, writable, writes: 0 });
+                    let is_contended = self.placement.is_contended(&key, self.now_ms);
+                    part.cells.push(Cell { slot, key, value, writable, is_contended, writes: 0 });
                     part.cells.len() - 1
                 }));
             }

@@ -15,12 +15,17 @@ use leaseflow_protocol::roster::View;
 use leaseflow_protocol::{Key, Tenure};
 
 pub(crate) use self::usage::{Heat, Pull, Usage};
+use crate::execute::Owner;
 use crate::message::Ask;
-use crate::{Config, Map};
+use crate::{Config, Map, Split};
 
 const REVIEW_INTERVAL_MS: u64 = 500;
 /// A hint that its holder has not repeated for this long is dropped.
 const HINT_LIFETIME_MS: u64 = 10_000;
+/// A counter that was merged stays so for this long, in case its whole count is wanted again.
+const MERGED_MS_MIN: u64 = 100;
+/// A key is contended when it has this spread over workers.
+const CONTENDED_WORKERS_MIN: f32 = 1.5;
 
 /// A hot key that this worker holds, for operators.
 #[derive(Clone, Debug)]
@@ -51,6 +56,7 @@ pub(crate) enum Ruling {
 struct Resident {
     usage: Usage,
     since_ms: u64,
+    merged_ms: u64,
     invited: Option<Tenure>,
     reason: &'static str,
 }
@@ -68,13 +74,33 @@ pub(crate) struct Placement {
     residents: Map<Key, Resident>,
     /// The hot keys whose home is elsewhere.
     hints: Map<Key, Hint>,
+    owner: Owner,
+    /// This worker's portions of split counters, by counter.
+    portions: Map<Key, Key>,
     reviewed_ms: u64,
 }
 
 impl Placement {
     pub(crate) fn new(tenure: Tenure, config: &Config, now_ms: u64) -> Self {
-        let (residents, hints) = Default::default();
-        Self { tenure, hot_keys_max: config.hot_keys_max, residents, hints, reviewed_ms: now_ms }
+        let (residents, hints, portions) = Default::default();
+        let (hot_keys_max, owner) = (config.hot_keys_max, Owner::named(&config.profile.name));
+        Self { tenure, hot_keys_max, residents, hints, owner, portions, reviewed_ms: now_ms }
+    }
+
+    pub(crate) fn owner(&self) -> Owner {
+        self.owner
+    }
+
+    /// What to gather for a declared key: our portion, if it is a split counter.
+    pub(crate) fn stand_in<'a>(&'a self, key: &'a Key) -> &'a Key {
+        self.portions.get(key).unwrap_or(key)
+    }
+
+    pub(crate) fn is_contended(&self, key: &Key, now_ms: u64) -> bool {
+        self.residents.get(key).is_some_and(|resident| {
+            resident.usage.spread() >= CONTENDED_WORKERS_MIN
+                && now_ms >= resident.merged_ms + MERGED_MS_MIN
+        })
     }
 
     /// The home of the key that pulls hardest, and its pull. With no hot key, that is here.
@@ -110,15 +136,33 @@ impl Placement {
         }
     }
 
-    pub(crate) fn record_writes(&mut self, key: &Key, writes: u32) {
+    /// Notes how a part left a held key.
+    pub(crate) fn record_value(
+        &mut self,
+        key: &Key,
+        value: Option<&[u8]>,
+        writes: u32,
+        now_ms: u64,
+    ) {
         if let Some(resident) = self.residents.get_mut(key) {
-            resident.usage.record_writes(writes);
+            let is_split = value.and_then(Split::decode).is_some();
+            if resident.usage.is_split() && !is_split {
+                resident.merged_ms = now_ms;
+            }
+            resident.usage.record_writes(writes, is_split);
+        } else if let Some(counter) = self.owner.counter_of(key) {
+            if value.is_none() {
+                self.portions.remove(&counter);
+            } else if self.portions.len() < self.hot_keys_max {
+                self.portions.insert(counter, key.clone());
+            }
         }
     }
 
     fn settle_in(&mut self, key: &Key, usage: Usage, reason: &'static str, now_ms: u64) {
         if self.residents.len() < self.hot_keys_max {
-            let resident = Resident { usage, since_ms: now_ms, invited: None, reason };
+            let resident =
+                Resident { usage, since_ms: now_ms, merged_ms: now_ms, invited: None, reason };
             self.residents.entry(key.clone()).or_insert(resident);
         }
     }
@@ -177,7 +221,7 @@ impl Placement {
             Ruling::Move
         } else if usage.pull() > ask.terms.anchor {
             Ruling::Stay(usage.pull())
-        } else if usage.is_worth_returning() {
+        } else if usage.is_worth_returning() && !usage.is_split() {
             Ruling::Lend
         } else {
             Ruling::Give

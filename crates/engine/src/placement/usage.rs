@@ -80,13 +80,23 @@ pub(crate) struct Usage {
     as_anchor: f32,
     writes: f32,
     loans: f32,
+    /// It is a split counter, which is needed only to get a portion or to merge them.
+    is_split: bool,
 }
 
 impl Usage {
     pub(super) fn new(entry: Tenure) -> Self {
         let uses = HOT_USES;
         let by_entry = vec![(entry, uses)];
-        Self { by_entry, uses, squares: uses * uses, as_anchor: 0.0, writes: 0.0, loans: 0.0 }
+        Self {
+            by_entry,
+            uses,
+            squares: uses * uses,
+            as_anchor: 0.0,
+            writes: 0.0,
+            loans: 0.0,
+            is_split: false,
+        }
     }
 
     pub(super) fn record_use(&mut self, entry: Tenure, anchor: Pull) {
@@ -103,8 +113,13 @@ impl Usage {
         self.uses += 1.0;
     }
 
-    pub(super) fn record_writes(&mut self, writes: u32) {
+    pub(super) fn record_writes(&mut self, writes: u32, is_split: bool) {
         self.writes += writes as f32;
+        self.is_split = is_split;
+    }
+
+    pub(super) fn is_split(&self) -> bool {
+        self.is_split
     }
 
     pub(super) fn record_loan(&mut self) {
@@ -142,19 +157,19 @@ impl Usage {
     /// Spread outweighs rate. A key that one worker wants can be lent and come
     /// straight back, but one that all want would never be at home.
     pub(super) fn pull(&self) -> Pull {
-        if self.is_read_mostly() {
+        if self.is_read_mostly() || self.is_split {
             return Pull::COLD;
         }
         Pull(((self.uses * self.spread().powi(2)) as u64).clamp(2, u64::MAX / 2))
     }
 
     pub(super) fn is_read_mostly(&self) -> bool {
-        self.uses >= USES_PER_WRITE_MIN * (self.writes + 1.0)
+        self.uses >= USES_PER_WRITE_MIN * (self.writes + 1.0) && !self.is_split
     }
 
     /// Whether it decides where its workflows run, rather than following a hotter key.
     pub(super) fn is_anchor(&self) -> bool {
-        self.as_anchor * 2.0 > self.uses && !self.is_read_mostly()
+        self.as_anchor * 2.0 > self.uses && self.pull() > Pull::COLD
     }
 
     /// Whether it is used at home more often than it is borrowed.

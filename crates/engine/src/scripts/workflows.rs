@@ -16,6 +16,12 @@ impl Runner for Workflows {
             "add" => keys.iter().map(|key| add(transaction, key)).collect(),
             "read" => keys.iter().map(|key| read(transaction, key)).collect(),
             "issue" => issue(transaction, &keys[0]).map(|number| vec![number]),
+            "count" => {
+                keys.iter().map(|key| transaction.add(key, 10_000).map(|_| 10_000)).collect()
+            }
+            "take" => {
+                keys.iter().map(|key| transaction.take(key, 100).map(Result::unwrap)).collect()
+            }
             _ => return Ending::UnknownWorkflow,
         };
         counts.map_or(Ending::Stopped, |counts| {
