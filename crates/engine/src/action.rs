@@ -2,7 +2,7 @@
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::request::Answer;
-use leaseflow_protocol::store::Request;
+use leaseflow_protocol::store::{Request, Shard};
 
 use crate::cache::Slot;
 use crate::journal::Append;
@@ -46,6 +46,6 @@ pub(crate) enum Purpose {
 #[derive(Clone, Debug)]
 pub(crate) enum OwnPurpose {
     Append(Append),
-    Claim(Vec<(Slot, Attempt)>),
+    Claim(Shard, Vec<(Slot, Attempt)>),
     WriteBack(Errand),
 }

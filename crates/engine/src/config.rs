@@ -45,8 +45,10 @@ pub struct Config {
     pub hot_keys_max: usize,
     /// How long a hot key stays before it may move for the sake of affinity.
     pub least_stay_ms: u64,
-    /// Moves for the sake of affinity that may start here each second.
+    /// No optional move starts while this many leases a second are leaving this worker,
     pub moves_per_second_max: u32,
+    /// or while it has this many claims outstanding at any one record shard.
+    pub shard_claims_max: usize,
 }
 
 impl Config {
@@ -70,7 +72,8 @@ impl Config {
             ask_timeout_ms: 250,
             hot_keys_max: 1 << 14,
             least_stay_ms: 2000,
-            moves_per_second_max: 100,
+            moves_per_second_max: 5000,
+            shard_claims_max: 1024,
         }
     }
 

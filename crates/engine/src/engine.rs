@@ -70,9 +70,9 @@ impl Engine {
 
     /// Another worker's message has arrived.
     pub fn handle_peer(&mut self, now_ms: u64, envelope: Envelope) {
-        let Envelope { from, to, message } = envelope;
+        let Envelope { from, to, is_busy, message } = envelope;
         if let Some(life) = self.life_at(now_ms).filter(|life| life.tenure() == to && from != to) {
-            life.handle_peer(from, message);
+            life.handle_peer(from, is_busy, message);
         }
     }
 

@@ -104,6 +104,7 @@ pub(crate) enum Phase {
     /// It had all its keys when it joined the queue, as the tenure's `turn`th.
     Ready {
         turn: u64,
+        since_ms: u64,
     },
     Running,
     /// It has run, and its answer waits for the journal (rule 2).

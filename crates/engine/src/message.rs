@@ -5,7 +5,7 @@ use leaseflow_protocol::{Key, Record, Stamp, Tenure, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::job::{JobId, Task};
-use crate::placement::{Pull, Usage};
+use crate::placement::{Pull, Reason, Usage};
 use crate::submission::Priority;
 
 /// A message from one tenure to another. The shell looks only at the addresses.
@@ -15,6 +15,8 @@ pub struct Envelope {
     pub from: Tenure,
     /// The receiver. No other tenure acts on it, even at the same address.
     pub to: Tenure,
+    /// The sender has no room for more hot keys.
+    pub(crate) is_busy: bool,
     pub(crate) message: Message,
 }
 
@@ -117,5 +119,5 @@ pub(crate) struct Grant {
     pub record: Record,
     pub asks: Vec<Ask>,
     pub heat: f32,
-    pub usage: Option<Usage>,
+    pub usage: Option<(Usage, Reason)>,
 }

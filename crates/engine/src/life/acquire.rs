@@ -57,12 +57,17 @@ enum Step {
 #[derive(Default)]
 pub(super) struct Claims {
     unsent: BTreeMap<Shard, Vec<(Slot, Attempt)>>,
-    backlog: usize,
+    /// How many keys each shard has yet to answer for.
+    owed: BTreeMap<Shard, usize>,
 }
 
 impl Claims {
     pub(super) fn backlog(&self) -> usize {
-        self.backlog
+        self.owed.values().sum()
+    }
+
+    pub(super) fn deepest_backlog(&self) -> usize {
+        self.owed.values().copied().max().unwrap_or(0)
     }
 }
 
@@ -198,11 +203,11 @@ impl Life {
                     }
                     keys.push(key);
                 }
-                self.claims.backlog += keys.len();
+                *self.claims.owed.entry(shard).or_default() += keys.len();
                 self.stats.add(Counter::Claims, keys.len());
                 let request = RecordRequest::Claim { tenure: self.tenure, keys, known };
                 self.call_store(
-                    OwnPurpose::Claim(claimed.to_vec()),
+                    OwnPurpose::Claim(shard, claimed.to_vec()),
                     Request::Records(shard, request),
                 );
             }
@@ -211,10 +216,11 @@ impl Life {
 
     pub(super) fn handle_claimed(
         &mut self,
+        shard: Shard,
         claimed: Vec<(Slot, Attempt)>,
         reply: Result<Reply, Unavailable>,
     ) {
-        self.claims.backlog = self.claims.backlog.saturating_sub(claimed.len());
+        self.claims.owed.entry(shard).and_modify(|owed| *owed = owed.saturating_sub(claimed.len()));
         let mut records =
             if let Ok(Reply::Records(records)) = reply { records } else { Vec::new() }.into_iter();
         for (slot, attempt) in claimed {

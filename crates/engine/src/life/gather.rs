@@ -125,7 +125,7 @@ impl Life {
         }
         self.turns += 1;
         let job = &mut self.jobs[id];
-        job.phase = Phase::Ready { turn: self.turns };
+        job.phase = Phase::Ready { turn: self.turns, since_ms: self.now_ms };
         self.queue.insert((job.priority(), id));
         self.queue_changed = true;
     }

@@ -102,7 +102,7 @@ impl Life {
             let is_older = (job.priority(), self.tenure) < queued.ask.rank();
             match job.phase {
                 Phase::Ready { .. } if is_older => return true,
-                Phase::Ready { turn } if turn <= queued.courtesy.turn => {
+                Phase::Ready { turn, .. } if turn <= queued.courtesy.turn => {
                     pinned_until_ms = pinned_until_ms.max(queued.courtesy.until_ms);
                 }
                 // It awaits a recall, which needs no other key and would start over elsewhere.
@@ -137,6 +137,7 @@ impl Life {
             let terms = Terms { priority, anchor: Pull::FIXED, exclusive: true, is_lender: true };
             asks.push(self.begin_return(slot, terms));
         } else {
+            self.placement.strain().handoffs += 1;
             heat = mem::replace(&mut entry.heat, Heat::new(0.0, self.now_ms)).uses(self.now_ms);
             usage = self.placement.handle_departure(&entry.key, Some(ask.from), self.now_ms);
         }

@@ -166,7 +166,7 @@ impl Life {
     pub(crate) fn handle_store(&mut self, purpose: OwnPurpose, reply: Result<Reply, Unavailable>) {
         match purpose {
             OwnPurpose::Append(append) => self.handle_appended(append, reply),
-            OwnPurpose::Claim(claimed) => self.handle_claimed(claimed, reply),
+            OwnPurpose::Claim(shard, claimed) => self.handle_claimed(shard, claimed, reply),
             OwnPurpose::WriteBack(errand) => {
                 self.write_back.handle(errand, reply == Ok(Reply::Done), self.now_ms);
             }

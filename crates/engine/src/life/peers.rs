@@ -61,13 +61,15 @@ impl Life {
                 self.peers.reach.expect(to, self.now_ms);
             }
             self.stats.count(Counter::PeerMessages);
-            self.actions.push(Action::Send(Envelope { from: self.tenure, to, message }));
+            let (from, is_busy) = (self.tenure, self.placement.is_busy(self.now_ms));
+            self.actions.push(Action::Send(Envelope { from, to, is_busy, message }));
         } else if !self.view.is_retired(to) && self.peers.parked.len() < PARKED_MAX {
             self.peers.parked.push((to, message));
         }
     }
 
-    pub(crate) fn handle_peer(&mut self, from: Tenure, message: Message) {
+    pub(crate) fn handle_peer(&mut self, from: Tenure, is_busy: bool, message: Message) {
+        self.placement.handle_load(from, is_busy);
         if message.is_response() {
             self.peers.reach.handle_response(from);
         }
@@ -136,7 +138,9 @@ impl Life {
     }
 
     pub(super) fn review_placement(&mut self) {
-        for (worker, hints) in self.placement.review(self.now_ms, &self.config) {
+        let deepest = &mut self.placement.strain().shard_backlog;
+        *deepest = self.claims.deepest_backlog().max(*deepest);
+        for (worker, hints) in self.placement.review(self.now_ms, &self.config, &self.view) {
             self.send(worker, Message::Hints(hints));
         }
     }

@@ -5,6 +5,7 @@
 //! so that each key sees its jobs in order. There is no barrier between
 //! batches: a slow workflow delays only its own part and its own keys.
 
+use std::mem;
 use std::sync::Arc;
 
 use super::Life;
@@ -74,7 +75,11 @@ impl Life {
         for id in jobs {
             let job = &mut self.jobs[id];
             self.queue.remove(&(job.priority(), id));
-            job.phase = Phase::Running;
+            if let Phase::Ready { since_ms, .. } = mem::replace(&mut job.phase, Phase::Running) {
+                let strain = self.placement.strain();
+                strain.runs += 1;
+                strain.waited_ms += self.now_ms - since_ms;
+            }
             let first = part.cell_indexes.len();
             for slot in job.needs.iter().map(|need| need.slot) {
                 part.cell_indexes.push(*index_of.entry(slot).or_insert_with(|| {

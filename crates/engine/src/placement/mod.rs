@@ -7,21 +7,21 @@
 //! All of this is advice, learned from traffic alone and kept in bounded
 //! memory. Wrong advice costs a hop or a handoff, never a right answer.
 
+mod review;
 mod usage;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use leaseflow_protocol::roster::View;
 use leaseflow_protocol::{Key, Tenure};
+use serde::{Deserialize, Serialize};
 
+use self::review::{Load, Strain};
 pub(crate) use self::usage::{Heat, Pull, Usage};
 use crate::execute::Owner;
 use crate::message::Ask;
 use crate::{Config, Map, Split};
 
-const REVIEW_INTERVAL_MS: u64 = 500;
-/// A hint that its holder has not repeated for this long is dropped.
-const HINT_LIFETIME_MS: u64 = 10_000;
 /// A counter that was merged stays so for this long, in case its whole count is wanted again.
 const MERGED_MS_MIN: u64 = 100;
 /// A key is contended when it has this spread over workers.
@@ -42,6 +42,26 @@ pub struct HotKey {
     pub reason: &'static str,
 }
 
+/// Why a hot key is where it is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Reason {
+    BecameHot,
+    Affinity,
+    Shed,
+    Demand,
+}
+
+impl Reason {
+    fn explain(self) -> &'static str {
+        match self {
+            Self::BecameHot => "it became hot here",
+            Self::Affinity => "most of its workflows enter here",
+            Self::Shed => "its last holder was overloaded",
+            Self::Demand => "it is used with a hotter key here",
+        }
+    }
+}
+
 /// What to do about another worker's ask.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Ruling {
@@ -57,8 +77,11 @@ struct Resident {
     usage: Usage,
     since_ms: u64,
     merged_ms: u64,
+    /// The worker that it should move to.
     invited: Option<Tenure>,
-    reason: &'static str,
+    /// That is to relieve this worker, so even our own workflows go there.
+    is_shed: bool,
+    reason: Reason,
 }
 
 struct Hint {
@@ -77,14 +100,27 @@ pub(crate) struct Placement {
     owner: Owner,
     /// This worker's portions of split counters, by counter.
     portions: Map<Key, Key>,
+    load: Load,
+    /// The workers that last said that they are busy.
+    busy: BTreeSet<Tenure>,
     reviewed_ms: u64,
 }
 
 impl Placement {
     pub(crate) fn new(tenure: Tenure, config: &Config, now_ms: u64) -> Self {
-        let (residents, hints, portions) = Default::default();
+        let (residents, hints, portions, load, busy) = Default::default();
         let (hot_keys_max, owner) = (config.hot_keys_max, Owner::named(&config.profile.name));
-        Self { tenure, hot_keys_max, residents, hints, owner, portions, reviewed_ms: now_ms }
+        Self {
+            tenure,
+            hot_keys_max,
+            residents,
+            hints,
+            owner,
+            portions,
+            load,
+            busy,
+            reviewed_ms: now_ms,
+        }
     }
 
     pub(crate) fn owner(&self) -> Owner {
@@ -110,7 +146,9 @@ impl Placement {
         view: &View,
     ) -> (Tenure, Pull) {
         let homes = keys.filter_map(|key| match self.residents.get(key) {
-            Some(resident) => Some((self.tenure, resident.usage.pull())),
+            Some(Resident { usage, invited, is_shed, .. }) => {
+                Some((invited.filter(|_| *is_shed).unwrap_or(self.tenure), usage.pull()))
+            }
             None => {
                 let hint = self.hints.get(key).filter(|hint| !view.has_ended(hint.holder))?;
                 Some((hint.holder, hint.pull))
@@ -132,7 +170,7 @@ impl Placement {
         if let Some(resident) = self.residents.get_mut(key) {
             resident.usage.record_use(entry, anchor);
         } else if heat.is_hot(now_ms) {
-            self.settle_in(key, Usage::new(entry), "it became hot here", now_ms);
+            self.settle_in(key, Usage::new(entry), Reason::BecameHot, now_ms);
         }
     }
 
@@ -159,23 +197,29 @@ impl Placement {
         }
     }
 
-    fn settle_in(&mut self, key: &Key, usage: Usage, reason: &'static str, now_ms: u64) {
+    fn settle_in(&mut self, key: &Key, usage: Usage, reason: Reason, now_ms: u64) {
         if self.residents.len() < self.hot_keys_max {
-            let resident =
-                Resident { usage, since_ms: now_ms, merged_ms: now_ms, invited: None, reason };
+            let resident = Resident {
+                usage,
+                since_ms: now_ms,
+                merged_ms: now_ms,
+                invited: None,
+                is_shed: false,
+                reason,
+            };
             self.residents.entry(key.clone()).or_insert(resident);
         }
     }
 
     /// Notes that a key, or a read lease on it, has come here.
-    pub(crate) fn handle_arrival(&mut self, key: &Key, usage: Option<Usage>, now_ms: u64) {
+    pub(crate) fn handle_arrival(
+        &mut self,
+        key: &Key,
+        usage: Option<(Usage, Reason)>,
+        now_ms: u64,
+    ) {
         self.hints.remove(key);
-        if let Some(usage) = usage {
-            let reason = if usage.favourite(self.tenure).is_none() && usage.is_anchor() {
-                "most of its workflows enter here"
-            } else {
-                "it is used with a hotter key here"
-            };
+        if let Some((usage, reason)) = usage {
             self.settle_in(key, usage, reason, now_ms);
         }
     }
@@ -186,10 +230,15 @@ impl Placement {
         key: &Key,
         to: Option<Tenure>,
         now_ms: u64,
-    ) -> Option<Usage> {
-        let Resident { usage, .. } = self.residents.remove(key)?;
+    ) -> Option<(Usage, Reason)> {
+        let Resident { usage, invited, is_shed, .. } = self.residents.remove(key)?;
         self.handle_hint(key.clone(), to?, usage.pull(), now_ms);
-        Some(usage)
+        let reason = match (invited == to, is_shed) {
+            (true, true) => Reason::Shed,
+            (true, false) => Reason::Affinity,
+            (false, _) => Reason::Demand,
+        };
+        Some((usage, reason))
     }
 
     pub(crate) fn handle_loan(&mut self, key: &Key) {
@@ -228,37 +277,21 @@ impl Placement {
         }
     }
 
-    /// Now and then, ages the statistics and chooses the keys that should move.
-    /// Gives the hints to send, to those workers alone that use the keys.
-    pub(crate) fn review(
-        &mut self,
-        now_ms: u64,
-        config: &Config,
-    ) -> BTreeMap<Tenure, Vec<(Key, Pull)>> {
-        let mut hints = BTreeMap::<_, Vec<_>>::new();
-        let elapsed_ms = now_ms - self.reviewed_ms;
-        if elapsed_ms < REVIEW_INTERVAL_MS {
-            return hints;
-        }
-        self.reviewed_ms = now_ms;
-        self.hints.retain(|_, hint| now_ms < hint.heard_ms + HINT_LIFETIME_MS);
-        self.residents.retain(|_, resident| resident.usage.decay(elapsed_ms));
+    pub(crate) fn strain(&mut self) -> &mut Strain {
+        &mut self.load.strain
+    }
 
-        let mut residents: Vec<_> = self.residents.iter_mut().collect();
-        residents.sort_by_key(|(_, resident)| std::cmp::Reverse(resident.usage.pull()));
-        let mut budget =
-            (u64::from(config.moves_per_second_max) * REVIEW_INTERVAL_MS).div_ceil(1000);
-        for (key, Resident { usage, since_ms, invited, .. }) in residents {
-            let may_move = budget > 0 && now_ms >= *since_ms + config.least_stay_ms;
-            *invited = usage.favourite(self.tenure).filter(|_| may_move && usage.is_anchor());
-            budget -= u64::from(invited.is_some());
-            for worker in usage.workers().filter(|worker| *worker != self.tenure) {
-                // A worker with no hint asks for the key, which is how it accepts an invitation.
-                let pull = if *invited == Some(worker) { Pull::COLD } else { usage.pull() };
-                hints.entry(worker).or_default().push((key.clone(), pull));
-            }
+    pub(crate) fn is_busy(&self, now_ms: u64) -> bool {
+        now_ms < self.load.busy_until_ms
+    }
+
+    /// Notes what another worker last said about its load.
+    pub(crate) fn handle_load(&mut self, worker: Tenure, is_busy: bool) {
+        if is_busy {
+            self.busy.insert(worker);
+        } else {
+            self.busy.remove(&worker);
         }
-        hints
     }
 
     pub(crate) fn hot_keys(&self, now_ms: u64) -> impl Iterator<Item = HotKey> {
@@ -267,7 +300,7 @@ impl Placement {
             uses_per_second: resident.usage.uses_per_second(),
             workers: resident.usage.spread(),
             held_ms: now_ms - resident.since_ms,
-            reason: resident.reason,
+            reason: resident.reason.explain(),
         })
     }
 }

@@ -177,6 +177,13 @@ impl Usage {
         self.uses > 2.0 * self.loans + HOT_USES
     }
 
+    /// The one of `workers` that sends most of its workflows, if any sends some.
+    pub(super) fn busiest_of(&self, workers: &[Tenure]) -> Option<Tenure> {
+        let shares =
+            self.by_entry.iter().filter(|(tenure, _)| workers.binary_search(tenure).is_ok());
+        shares.max_by(|one, other| one.1.total_cmp(&other.1)).map(|(tenure, _)| *tenure)
+    }
+
     /// The worker that sends most of its workflows, if that is clearly not `holder`.
     pub(super) fn favourite(&self, holder: Tenure) -> Option<Tenure> {
         let own = self.by_entry.iter().find(|(tenure, _)| *tenure == holder);

@@ -43,6 +43,22 @@ fn with_no_budget_for_moves_the_work_goes_to_the_key() {
 }
 
 #[test]
+fn an_overloaded_worker_keeps_its_hottest_key_and_sheds_another() {
+    let mut world = World::new();
+    for _ in 0..250 {
+        world.hold(A, Kind::Results);
+        for key in ["hottest", "hottest", "hottest", "hot", "hot"] {
+            world.start(A, "add", &[key]);
+        }
+        world.wait(20);
+        world.release(A, Kind::Results);
+    }
+    assert_eq!(world.holder("hottest"), Some(A));
+    assert!(matches!(world.holder("hot"), Some(B | C)));
+    assert_eq!(world.count(Counter::Handoffs), 1);
+}
+
+#[test]
 fn of_two_hot_keys_the_one_that_fewer_want_is_lent_and_comes_back() {
     let mut world = World::new();
     drive(&mut world, 1, &[(A, &["global"]), (B, &["local"])]);

@@ -1,6 +1,8 @@
 //! Three workers and a store, joined by a network that does as it is told.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
+use std::rc::Rc;
 
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::Key;
@@ -11,7 +13,7 @@ use leaseflow_protocol::store::{JournalRequest, Layout, RecordRequest, Reply, Re
 use super::workflows::Workflows;
 use crate::engine::TICK_MS;
 use crate::message::{AskReply, Message};
-use crate::{Action, Call, Config, Counter, Engine, Envelope, Submission, Ticket};
+use crate::{Action, Call, Config, Counter, Engine, Envelope, Executed, Submission, Ticket};
 
 /// What a script can hold up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +26,7 @@ pub(super) enum Kind {
     Roster,
     Grant,
     Share,
+    Results,
     Other,
 }
 
@@ -40,6 +43,7 @@ enum Body {
     Call(Call, Request),
     Reply(Call, Reply),
     Peer(Envelope),
+    Results(Rc<RefCell<Option<Executed>>>),
 }
 
 pub(super) struct World {
@@ -220,7 +224,8 @@ impl World {
                     assert_eq!(self.answers.insert(ticket, answer), None)
                 }
                 Action::Execute(part) => {
-                    self.engines[worker].handle_executed(self.now_ms, part.execute(&mut Workflows));
+                    let body = Body::Results(Rc::new(Some(part.execute(&mut Workflows)).into()));
+                    self.packets.push(Packet { worker, kind: Kind::Results, body });
                 }
                 Action::Store(call, request) => {
                     let kind = request_kind(&request);
@@ -253,6 +258,10 @@ impl World {
             }
             Body::Reply(call, reply) => {
                 self.engines[worker].handle_store(self.now_ms, call, Ok(reply))
+            }
+            Body::Results(results) => {
+                self.engines[worker]
+                    .handle_executed(self.now_ms, results.take().expect("not a copy"));
             }
             Body::Peer(envelope) => self.engines[worker].handle_peer(self.now_ms, envelope),
         }
