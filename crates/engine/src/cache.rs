@@ -22,6 +22,7 @@ const OVERHEAD_BYTES: usize = size_of::<Cached>() + 8 + 2 * 16;
 
 /// An entry's place. It is stable while the entry has any [`Activity`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(test, derive(Default))]
 pub(crate) struct Slot(u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

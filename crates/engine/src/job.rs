@@ -34,7 +34,9 @@ impl Task {
         placement: &'a Placement,
     ) -> impl Iterator<Item = (&'a Key, bool)> {
         let declared = self.submission.keys.iter().map(|key| (placement.stand_in(key), false));
-        declared.chain(self.discovered.iter().map(|want| (&want.key, want.exclusive)))
+        declared.chain(self.discovered.iter().map(|Want { key, exclusive, is_counter }| {
+            (if *is_counter { placement.stand_in(key) } else { key }, *exclusive)
+        }))
     }
 }
 
@@ -43,6 +45,8 @@ pub(crate) struct Want {
     pub key: Key,
     /// It writes the key, so a read lease will not do.
     pub exclusive: bool,
+    /// It only counts with the key, so a portion may do.
+    pub is_counter: bool,
 }
 
 /// Who is waiting for a job's answer.

@@ -5,6 +5,8 @@
 //! So a worker adds to its portion, and takes from it, without asking anyone.
 //! Whatever depends on the whole count *merges* them back into a plain number.
 //!
+//! A portion has a value exactly while its counter is split and lists it.
+//!
 //! Portions are ordinary keys, changed by ordinary transactions. That is why a
 //! dead worker's portion is never lost, and the lease protocol knows nothing of this.
 
@@ -14,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::transaction::Transaction;
+use crate::Counter;
 
 /// No JSON starts with this.
 const SPLIT_TAG: u8 = 0;
@@ -33,7 +36,7 @@ impl Owner {
         Self(xxh3_64(name.as_bytes()) as u32)
     }
 
-    fn portion_of(self, counter: &str) -> String {
+    pub(super) fn portion_of(self, counter: &str) -> String {
         format!("{:08x}{counter}", self.0)
     }
 
@@ -81,6 +84,16 @@ impl Split {
         counts.fold(self.pool, i128::saturating_add).to_string().into()
     }
 
+    /// What became of a user's key, if it is or was a split counter.
+    pub(crate) fn event(before: Option<&[u8]>, after: Option<&[u8]>) -> Option<Counter> {
+        match (before.and_then(Self::decode), after.and_then(Self::decode)) {
+            (None, Some(_)) => Some(Counter::Splits),
+            (Some(before), Some(after)) if after.pool < before.pool => Some(Counter::Refills),
+            (Some(_), None) => Some(Counter::Merges),
+            _ => None,
+        }
+    }
+
     fn refill(&self) -> i128 {
         self.pool / REFILLS_IN_POOL_MIN.max(2 * self.owners.len() as i128)
     }
@@ -106,7 +119,7 @@ impl Transaction<'_> {
 
     /// Writes a user's key, whatever it held.
     pub(super) fn replace(&mut self, key: &str, value: Option<Value>) {
-        let split = self.peek(Space::User, key).and_then(|value| Split::decode(&value));
+        let split = self.peek(Space::User, key).flatten().and_then(|value| Split::decode(&value));
         for portion in split.iter().flat_map(|split| split.portions(key)) {
             self.write(Space::Portion, portion.name(), None);
         }
@@ -119,14 +132,13 @@ impl Transaction<'_> {
         key: &str,
         change: i128,
     ) -> Result<Result<i128, NotACounter>, Stop> {
-        if change == 0 {
-            let value = self.read(Space::User, key)?;
-            let is_split = value.as_deref().and_then(Split::decode).is_some();
-            return Ok(if is_split { Ok(0) } else { count_of(value.as_deref()).map(|_| 0) });
-        }
         let portion = self.owner().portion_of(key);
-        let mut held =
-            self.peek(Space::Portion, &portion).and_then(|value| count_of(Some(&value)).ok());
+        let mut held = self.portion_at_hand(key, &portion)?;
+        if change == 0 {
+            let value = if held.is_some() { None } else { self.read(Space::User, key)? };
+            let plain = value.filter(|value| Split::decode(value).is_none());
+            return Ok(count_of(plain.as_deref()).map(|_| 0));
+        }
         if held.is_none_or(|held| held + change < 0) {
             held = self.escrow(key, &portion, -change.min(0))?;
         }
@@ -140,6 +152,17 @@ impl Transaction<'_> {
             self.write(Space::User, key, Some((count + change).to_string().into()));
         }
         Ok(Ok(change))
+    }
+
+    /// What this worker's portion holds, if it has one and that was gathered.
+    fn portion_at_hand(&mut self, key: &str, portion: &str) -> Result<Option<i128>, Stop> {
+        match (self.peek(Space::User, key), self.peek(Space::Portion, portion)) {
+            (None, None) => Err(self.miss_counter(key)),
+            (Some(_), None) => Ok(None),
+            // A run that wrote over the counter without its lease could not clear the portions.
+            (Some(whole), _) if whole.as_deref().and_then(Split::decode).is_none() => Ok(None),
+            _ => Ok(self.read(Space::Portion, portion)?.and_then(|it| count_of(Some(&it)).ok())),
+        }
     }
 
     /// Makes this worker's portion cover `needed`, and gives what it then holds.

@@ -8,6 +8,8 @@
 //! mechanism of its own.
 
 mod counter;
+#[cfg(test)]
+mod tests;
 mod transaction;
 
 use std::ops::Range;

@@ -31,6 +31,8 @@ pub(super) struct Transaction<'a> {
     /// Keys tend to be touched in the order declared, so searches start here.
     cursor: usize,
     read_a_stray: bool,
+    /// The place of the counter that the run stopped at, with no part of it gathered.
+    stray_counter: Option<usize>,
     passed_limit: Option<String>,
 }
 
@@ -45,6 +47,7 @@ impl<'a> Transaction<'a> {
             named: Vec::with_capacity(gathered.len()),
             cursor: 0,
             read_a_stray: false,
+            stray_counter: None,
             passed_limit: None,
         }
     }
@@ -80,9 +83,16 @@ impl<'a> Transaction<'a> {
             .is_some_and(|cell| cell.is_contended)
     }
 
-    /// The key's value, if it is at hand. This does not make the run need the key.
-    pub(super) fn peek(&self, space: Space, name: &str) -> Option<Value> {
-        self.value_at(self.find(space, name)?)?
+    /// What the key holds, if it is at hand. This does not make the run need the key.
+    pub(super) fn peek(&self, space: Space, name: &str) -> Option<Option<Value>> {
+        self.value_at(self.find(space, name)?)
+    }
+
+    /// Ends the run, and leaves it to placement whether to gather the counter or a portion.
+    pub(super) fn miss_counter(&mut self, name: &str) -> Stop {
+        self.stray_counter = Some(self.touch(Space::User, name));
+        self.read_a_stray = true;
+        Stop
     }
 
     /// Finds the key's place in `accesses`, making one if need be.
@@ -151,6 +161,7 @@ impl<'a> Transaction<'a> {
             .map(|(place, access)| Want {
                 key: self.key(place).clone(),
                 exclusive: matches!(access, Access::Wrote(_)),
+                is_counter: self.stray_counter == Some(place),
             })
             .collect()
     }

@@ -15,7 +15,7 @@ use crate::execute::{Cell, RunEnd};
 use crate::job::{JobId, Phase, Want};
 use crate::journal::Append;
 use crate::message::Message;
-use crate::{Counter, Part};
+use crate::{Counter, Part, Split};
 
 /// The most passes of the clock hand that frequent use can earn a key.
 const CREDIT_MAX: u8 = 3;
@@ -86,6 +86,11 @@ impl Life {
             && (key.space() == Space::Id || is_first_use && writes > 0);
         self.placement.record_value(&key, value.as_deref(), writes, self.now_ms);
         if writes > 0 {
+            if key.space() == Space::User
+                && let Some(event) = Split::event(entry.record().value.as_deref(), value.as_deref())
+            {
+                self.stats.count(event);
+            }
             self.write(slot, |record| record.value = value);
         }
         if is_done_with {

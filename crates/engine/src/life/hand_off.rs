@@ -15,7 +15,7 @@ use crate::Counter;
 use crate::cache::Slot;
 use crate::job::Phase;
 use crate::message::{Ask, AskReply, Grant, Message, Terms};
-use crate::placement::{Heat, Pull, Ruling};
+use crate::placement::{Heat, Pull, Reason, Ruling};
 use crate::submission::Priority;
 
 #[derive(Clone, Copy, Debug)]
@@ -124,7 +124,6 @@ impl Life {
     /// the other asks with it, so that none loses its place in line.
     fn hand_off(&mut self, slot: Slot, ask: Ask, ruling: Ruling, mut asks: Vec<Ask>) {
         self.stats.count(Counter::Handoffs);
-        self.stats.add(Counter::AffinityMoves, usize::from(ruling == Ruling::Move));
         self.pass(slot, Some(ask.from));
         let entry = &mut self.cache[slot];
         let (mut heat, mut usage) = (0.0, None);
@@ -140,6 +139,11 @@ impl Life {
             self.placement.strain().handoffs += 1;
             heat = mem::replace(&mut entry.heat, Heat::new(0.0, self.now_ms)).uses(self.now_ms);
             usage = self.placement.handle_departure(&entry.key, Some(ask.from), self.now_ms);
+            match usage {
+                Some((_, Reason::Affinity)) => self.stats.count(Counter::AffinityMoves),
+                Some((_, Reason::Shed)) => self.stats.count(Counter::Sheds),
+                _ => {}
+            }
         }
         // Those that waited for a recall now wait for the key.
         if let Some(terms) = self.awaited_terms(slot) {

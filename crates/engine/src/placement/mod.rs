@@ -90,6 +90,11 @@ struct Hint {
     heard_ms: u64,
 }
 
+struct Portion {
+    key: Key,
+    used_ms: u64,
+}
+
 pub(crate) struct Placement {
     tenure: Tenure,
     hot_keys_max: usize,
@@ -99,7 +104,7 @@ pub(crate) struct Placement {
     hints: Map<Key, Hint>,
     owner: Owner,
     /// This worker's portions of split counters, by counter.
-    portions: Map<Key, Key>,
+    portions: Map<Key, Portion>,
     load: Load,
     /// The workers that last said that they are busy.
     busy: BTreeSet<Tenure>,
@@ -129,7 +134,7 @@ impl Placement {
 
     /// What to gather for a declared key: our portion, if it is a split counter.
     pub(crate) fn stand_in<'a>(&'a self, key: &'a Key) -> &'a Key {
-        self.portions.get(key).unwrap_or(key)
+        self.portions.get(key).map_or(key, |portion| &portion.key)
     }
 
     pub(crate) fn is_contended(&self, key: &Key, now_ms: u64) -> bool {
@@ -191,8 +196,10 @@ impl Placement {
         } else if let Some(counter) = self.owner.counter_of(key) {
             if value.is_none() {
                 self.portions.remove(&counter);
-            } else if self.portions.len() < self.hot_keys_max {
-                self.portions.insert(counter, key.clone());
+            } else if self.portions.len() < self.hot_keys_max
+                || self.portions.contains_key(&counter)
+            {
+                self.portions.insert(counter, Portion { key: key.clone(), used_ms: now_ms });
             }
         }
     }

@@ -16,6 +16,8 @@ use crate::Config;
 const REVIEW_INTERVAL_MS: u64 = 500;
 /// A hint that its holder has not repeated for this long is dropped.
 const HINT_LIFETIME_MS: u64 = 10_000;
+/// A portion that is unused for this long is forgotten, and found again through its counter.
+const PORTION_IDLE_MS_MAX: u64 = 60_000;
 /// A worker whose workflows wait this long for an executor, on average, is offered no keys.
 const BUSY_WAIT_MS: f32 = 1.0;
 /// One whose workflows wait this long, for this many reviews in a row, sheds keys.
@@ -59,6 +61,7 @@ impl Placement {
         }
         self.reviewed_ms = now_ms;
         self.hints.retain(|_, hint| now_ms < hint.heard_ms + HINT_LIFETIME_MS);
+        self.portions.retain(|_, portion| now_ms < portion.used_ms + PORTION_IDLE_MS_MAX);
         self.residents.retain(|_, resident| resident.usage.decay(elapsed_ms));
         self.busy.retain(|tenure| !view.has_ended(*tenure));
 

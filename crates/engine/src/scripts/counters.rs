@@ -30,6 +30,17 @@ fn a_worker_adds_to_a_hot_counter_without_anyone_else() {
 }
 
 #[test]
+fn that_holds_when_the_counter_is_not_declared() {
+    let mut world = with_three_million();
+    let messages = world.count(Counter::PeerMessages);
+    for worker in [A, B, C] {
+        world.run(worker, "count_undeclared", &["budget"]);
+    }
+    assert_eq!(world.count(Counter::PeerMessages), messages);
+    assert_eq!(world.run(B, "read", &["budget"]), [3_030_000]);
+}
+
+#[test]
 fn a_dead_workers_portion_is_not_lost() {
     let mut world = with_three_million();
     world.pause(C);

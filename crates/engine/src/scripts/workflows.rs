@@ -7,16 +7,17 @@ pub(super) struct Workflows;
 
 impl Runner for Workflows {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
-        serde_json::from_slice(invocation.arguments).unwrap()
+        let keys = serde_json::from_slice(invocation.arguments).unwrap();
+        if invocation.workflow == "count_undeclared" { Vec::new() } else { keys }
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
-        let keys = self.keys(invocation);
+        let keys: Vec<String> = serde_json::from_slice(invocation.arguments).unwrap();
         let counts: Result<Vec<u64>, Stop> = match invocation.workflow {
             "add" => keys.iter().map(|key| add(transaction, key)).collect(),
             "read" => keys.iter().map(|key| read(transaction, key)).collect(),
             "issue" => issue(transaction, &keys[0]).map(|number| vec![number]),
-            "count" => {
+            "count" | "count_undeclared" => {
                 keys.iter().map(|key| transaction.add(key, 10_000).map(|_| 10_000)).collect()
             }
             "take" => {

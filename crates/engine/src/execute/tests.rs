@@ -1,0 +1,163 @@
+//! The escrow against the plain meaning of a counter, with several workers taking turns.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use leaseflow_protocol::workflow::{self, NotACounter, Stop, count_of};
+use leaseflow_protocol::{Key, Space, Value};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::{Cell, Owner, Split, Transaction};
+use crate::cache::Slot;
+
+const COUNTERS: [&str; 2] = ["fees", "budget"];
+/// Each miss teaches a run something, and there is only so much to learn.
+const RUNS_MAX: usize = 16;
+
+#[derive(Clone, Debug)]
+enum Step {
+    Add(u64),
+    Take(u64),
+    Get,
+    Set(Option<String>),
+}
+
+#[derive(Clone, Debug)]
+struct Turn {
+    worker: u8,
+    steps: Vec<(&'static str, Step)>,
+    /// For each counter, whether its key and this worker's portion are gathered at first.
+    hints: [(bool, bool); 2],
+    is_contended: bool,
+    aborts: bool,
+}
+
+fn turn() -> impl Strategy<Value = Turn> {
+    let amount =
+        |bits: u32| (0..bits, any::<u64>()).prop_map(|(bits, random)| random % (1_u64 << bits));
+    let value = prop_oneof![
+        6 => amount(24).prop_map(|count| Some(count.to_string())),
+        1 => prop::option::of(prop::sample::select(&["-7", "1.5", "{}"]).prop_map(String::from)),
+    ];
+    let step = prop_oneof![
+        6 => amount(22).prop_map(Step::Add),
+        12 => amount(16).prop_map(Step::Take),
+        1 => Just(Step::Get),
+        1 => value.prop_map(Step::Set),
+    ];
+    let steps = vec((prop::sample::select(&COUNTERS), step), 1..5);
+    (0..4_u8, steps, any::<[(bool, bool); 2]>(), any::<bool>(), prop::bool::weighted(0.2)).prop_map(
+        |(worker, steps, hints, is_contended, aborts)| Turn {
+            worker,
+            steps,
+            hints,
+            is_contended,
+            aborts,
+        },
+    )
+}
+
+type Seen = Vec<Result<Option<Value>, NotACounter>>;
+
+fn perform(turn: &Turn, keys: &mut dyn workflow::Transaction) -> Result<Seen, Stop> {
+    let step = |(key, step): &(&str, Step)| match step {
+        Step::Add(amount) => Ok(keys.add(key, *amount)?.map(|()| None)),
+        Step::Take(amount) => Ok(keys.take(key, *amount)?.map(|got| Some(got.to_string().into()))),
+        Step::Get => keys.get(key).map(Ok),
+        Step::Set(value) => keys.set(key, value.clone().map(Value::from)).map(|()| Ok(None)),
+    };
+    turn.steps.iter().map(step).collect()
+}
+
+/// As a transaction it has the trait's own `add` and `take`, which define them.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Keys(BTreeMap<Key, Value>);
+
+impl workflow::Transaction for Keys {
+    fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
+        Ok(self.0.get(&Key::user(key)).cloned())
+    }
+
+    fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
+        self.store(Key::user(key), value);
+        Ok(())
+    }
+}
+
+impl Keys {
+    fn store(&mut self, key: Key, value: Option<Value>) {
+        match value {
+            Some(value) => self.0.insert(key, value),
+            None => self.0.remove(&key),
+        };
+    }
+
+    /// Runs the turn as an engine would: again, with what it touched, until it misses nothing.
+    fn escrow(&mut self, turn: &Turn) -> Seen {
+        let owner = Owner::named(&turn.worker.to_string());
+        let portion = |counter: &str| Key::new(Space::Portion, &owner.portion_of(counter));
+        let hints = COUNTERS.iter().zip(turn.hints).flat_map(|(counter, (whole, own))| {
+            [whole.then(|| Key::user(counter)), own.then(|| portion(counter))]
+        });
+        let declared: BTreeSet<Key> = hints.flatten().collect();
+        let mut gathered = declared.clone();
+        for _ in 0..RUNS_MAX {
+            let cell = |key: &Key| Cell {
+                slot: Slot::default(),
+                key: key.clone(),
+                value: self.0.get(key).cloned(),
+                writable: true,
+                is_contended: turn.is_contended,
+                writes: 0,
+            };
+            let mut cells: Vec<Cell> = gathered.iter().map(cell).collect();
+            let indexes: Vec<usize> = (0..cells.len()).collect();
+            let mut transaction = Transaction::new(&mut cells, &indexes, owner);
+            let seen = perform(turn, &mut transaction);
+            if seen.is_ok() && turn.aborts {
+                transaction.discard_writes();
+            }
+            if let (Ok(seen), false) = (seen, transaction.has_missed()) {
+                transaction.commit();
+                cells.into_iter().for_each(|cell| self.store(cell.key, cell.value));
+                return seen;
+            }
+            let wants = transaction.into_wants().into_iter();
+            let found = wants.map(|it| if it.is_counter { portion(it.key.name()) } else { it.key });
+            gathered = declared.iter().cloned().chain(found).collect();
+        }
+        panic!("{turn:?} never got all its keys");
+    }
+
+    /// Any portion that its counter does not list is left over.
+    fn merged(mut self) -> Self {
+        for counter in COUNTERS {
+            let key = Key::user(counter);
+            if let Some(split) = self.0.get(&key).and_then(|value| Split::decode(value)) {
+                let portions = split.portions(counter).into_iter().map(|key| self.0.remove(&key));
+                let portions: Vec<_> = portions.collect();
+                let is_sound = |value: &Option<Value>| count_of(value.as_deref()).unwrap() >= 0;
+                assert!(portions.iter().all(is_sound), "a portion is overdrawn");
+                self.0.insert(key, split.total(portions));
+            }
+        }
+        self
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn no_workflow_can_tell_that_a_counter_is_split(turns in vec(turn(), 1..80)) {
+        let (mut plain, mut split) = (Keys::default(), Keys::default());
+        for turn in &turns {
+            let mut after = plain.clone();
+            prop_assert_eq!(split.escrow(turn), perform(turn, &mut after).unwrap());
+            if !turn.aborts {
+                plain = after;
+            }
+            prop_assert_eq!(&split.clone().merged(), &plain);
+        }
+    }
+}
