@@ -12,6 +12,10 @@ export interface Transaction {
   put(key: string, value: string | number | boolean | object | null): void;
   /** Removes the key, if it exists. */
   delete(key: string): void;
+  /** Adds a whole amount, from 0 up, to a counter: a key that holds a whole number, or nothing. */
+  add(key: string, amount: number): void;
+  /** Takes as much of `amount` as a counter has above zero, and returns what it took. */
+  take(key: string, amount: number): number;
   /** Calls `body`, and names it in errors. */
   step<T>(name: string, body: () => Synchronous<T>): T;
   /** The time in Unix milliseconds. It does not advance during a run. */

@@ -8,7 +8,7 @@ use std::{array, ptr, str};
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::limits::KEY_BYTES_MAX;
-use leaseflow_protocol::workflow::{Stop, Transaction};
+use leaseflow_protocol::workflow::{NotACounter, Stop, Transaction};
 use rquickjs_sys as sys;
 
 use super::call::{Call, Failure, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
@@ -19,15 +19,19 @@ use crate::machine::halt;
 
 /// Lines of console output from one call. Later ones are dropped.
 const LINES_LOGGED_MAX: u32 = 100;
+/// JavaScript's `Number.MAX_SAFE_INTEGER`.
+const AMOUNT_MAX: f64 = ((1_u64 << f64::MANTISSA_DIGITS) - 1) as f64;
 
 /// Missing arguments are `undefined`.
 type Arguments<'a> = [&'a Handle; 2];
 type Function = fn(&Call<'_>, Context, Arguments<'_>) -> Result<Handle, Thrown>;
 
-const FUNCTIONS: [(&CStr, Function); 10] = [
+const FUNCTIONS: [(&CStr, Function); 12] = [
     (c"get", get),
     (c"put", put),
     (c"delete", delete),
+    (c"add", add),
+    (c"take", take),
     (c"step", step),
     (c"abort", abort),
     (c"now", |call, context, _| Ok(context.number(call.now_unix_ms as f64))),
@@ -121,6 +125,31 @@ fn put(call: &Call<'_>, context: Context, [key, value]: Arguments<'_>) -> Result
 fn delete(call: &Call<'_>, context: Context, [key, _]: Arguments<'_>) -> Result<Handle, Thrown> {
     access(call, context, key, |transaction, key, _| transaction.set(key, None))?;
     Ok(context.undefined())
+}
+
+fn add(call: &Call<'_>, context: Context, [key, amount]: Arguments<'_>) -> Result<Handle, Thrown> {
+    let amount = amount_of(context, amount)?;
+    let added = access(call, context, key, |transaction, key, _| transaction.add(key, amount))?;
+    added.map(|()| context.undefined()).map_err(|NotACounter| throw_not_a_counter(context))
+}
+
+fn take(call: &Call<'_>, context: Context, [key, amount]: Arguments<'_>) -> Result<Handle, Thrown> {
+    let amount = amount_of(context, amount)?;
+    let taken = access(call, context, key, |transaction, key, _| transaction.take(key, amount))?;
+    taken
+        .map(|taken| context.number(taken as f64))
+        .map_err(|NotACounter| throw_not_a_counter(context))
+}
+
+fn amount_of(context: Context, amount: &Handle) -> Result<u64, Thrown> {
+    match amount.kind() {
+        Kind::Number(number @ 0.0..=AMOUNT_MAX) if number.fract() == 0.0 => Ok(number as u64),
+        _ => Err(context.throw_type_error(c"an amount must be a whole number from 0 to 2^53 - 1")),
+    }
+}
+
+fn throw_not_a_counter(context: Context) -> Thrown {
+    context.throw_type_error(c"the key's value is not a whole number; give a counter its own key")
 }
 
 /// Checks `key`, then gives `operation` the transaction, the key and the JSON written so far.

@@ -27,7 +27,7 @@ host.listWorkflows = (module) =>
     .map(([name, definition]) => [name, definition, definition.keys, definition.run]);
 
 host.tx = Object.defineProperty(
-  { get: host.get, put: host.put, delete: host.delete, step: host.step },
+  { get: host.get, put: host.put, delete: host.delete, add: host.add, take: host.take, step: host.step },
   "now",
   { get: host.now, enumerable: true },
 );

@@ -37,6 +37,29 @@ fn a_workflow_reads_copies_of_its_own_writes() {
 }
 
 #[test]
+fn a_counter_gives_what_it_has_and_no_more() {
+    let body = "const none = [tx.take('k', 5), tx.get('k') === undefined];
+        tx.add('k', 7); tx.add('k', -0); tx.put('owed', -3); tx.add('big', 2 ** 53 - 1);
+        return [none, tx.take('k', 5), tx.take('k', 5), tx.take('k', 5), tx.get('k'),
+            tx.take('owed', 1), tx.get('owed'), tx.take('big', 2 ** 53 - 1)]";
+    assert_eq!(run_body(body), committed("[[0,true],5,2,0,0,0,-3,9007199254740991]"));
+}
+
+#[test]
+fn a_counter_deals_only_in_whole_numbers() {
+    for method in ["add", "take"] {
+        for amount in ["-1", "0.5", "2 ** 53", "NaN", "Infinity", "'1'", "1n", "undefined"] {
+            let ending = run_body(&format!("tx.{method}('k', {amount})"));
+            assert!(aborted_saying(&ending, "exception", "TypeError: an amount"), "{amount}");
+        }
+        for value in ["0.5", "'1'", "null", "{ cents: 1 }"] {
+            let ending = run_body(&format!("tx.put('k', {value}); tx.{method}('k', 0)"));
+            assert!(aborted_saying(&ending, "exception", "TypeError: the key's value"), "{value}");
+        }
+    }
+}
+
+#[test]
 fn a_hint_that_fails_is_empty() {
     for (keys, expected) in [
         ("undefined", &[][..]),
@@ -61,6 +84,8 @@ fn neither_catch_nor_finally_runs_after_a_stop_or_an_abort() {
         ("tx.step('s', () => tx.put('not held', 1))", Ending::Stopped),
         ("new Promise(() => tx.delete('not held'))", Ending::Stopped),
         ("tx.put('k', { get n() { return tx.get('not held') } })", Ending::Stopped),
+        ("tx.add('not held', 1)", Ending::Stopped),
+        ("tx.take('not held', 1)", Ending::Stopped),
         ("abort('no', 'because')", aborted("no", "because")),
         ("(async () => abort('no'))()", aborted("no", "")),
         ("abort('no', { toString() { throw 1 } })", aborted("no", "")),
