@@ -7,6 +7,8 @@ use leaseflow_protocol::Value;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use serde::{Deserialize, Serialize};
 
+use crate::counting::Step;
+
 /// A place in the one true order of events. No two events share one.
 pub(crate) type Moment = u64;
 
@@ -17,7 +19,7 @@ pub(crate) enum Writer {
     Import(usize),
 }
 
-/// What every user key holds.
+/// What every user key holds, unless it is a counter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cell {
     pub(crate) by: Writer,
@@ -63,6 +65,8 @@ pub(crate) struct Run {
     pub(crate) reads: Vec<(String, Option<Value>)>,
     /// What it left in each key.
     pub(crate) writes: Vec<(String, Option<Value>)>,
+    /// What it did to each counter, and what that gave.
+    pub(crate) counts: Vec<(String, Step, Option<u64>)>,
     /// `None` if the engine stopped it.
     pub(crate) outcome: Option<Outcome>,
 }

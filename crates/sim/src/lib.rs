@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `phases` | A simulation from start to end: faults, healing, a full restart |
 //! | `world`, `worker`, `network`, `faults` | The cluster, and all that goes wrong with it |
-//! | `clients`, `workload`, `workflows` | Who asks for what |
+//! | `clients`, `workload`, `workflows`, `counting` | Who asks for what |
 //! | `history`, `check` | What clients saw, judged against the five promises |
 //! | `ledger` | What the store saw, judged as it happens |
 //!
@@ -18,6 +18,7 @@
 mod agenda;
 mod check;
 mod clients;
+mod counting;
 mod dice;
 mod faults;
 mod history;

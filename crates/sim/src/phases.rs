@@ -16,12 +16,15 @@ use tracing::debug;
 use crate::Tally;
 use crate::agenda::MS;
 use crate::check::check;
+use crate::counting::COUNTERS;
 use crate::history::History;
 use crate::violation::{Checked, require};
 use crate::world::{Event, World};
 
 /// How long a cluster with no faults may take over anything that it is waited for.
 const PATIENCE_US: u64 = 30_000 * MS;
+/// How many calls fit in that time, one after another, on the slowest network.
+const WRITE_BACKS_IN_TIME: usize = 1000;
 /// How often a wait looks at whether it is over.
 const GLANCE_US: u64 = 20 * MS;
 /// By this long after the last fault, its late messages have come and its verdicts been passed.
@@ -75,6 +78,13 @@ impl World {
                 self.agenda.after(delay_us, Event::Fault(None));
             }
         }
+        // Placement takes seconds of unbroken traffic to make up its mind.
+        if self.dice.chance(0.25) {
+            for _ in 0..duration_us / self.dice.within(4 * MS..=20 * MS) {
+                let delay_us = self.dice.within(0..=duration_us);
+                self.plan_new_request(delay_us);
+            }
+        }
         self.run_for(duration_us + 1000 * MS)?;
         self.faults.budget = 0;
         self.run_for(self.faults.over_us.saturating_sub(self.now_us()))?;
@@ -105,6 +115,7 @@ impl World {
         self.history.final_restart = Some(self.history.next_moment());
         let written = self.history.runs.iter().flat_map(|run| &run.writes);
         let mut keys: BTreeSet<String> = written.map(|(key, _)| key.clone()).collect();
+        keys.extend(COUNTERS.map(String::from));
         let mut requests = Vec::new();
         for (request, operation) in self.history.requests.iter().enumerate() {
             if let Operation::Import { pairs, .. } = operation {
@@ -114,10 +125,15 @@ impl World {
         }
         requests
             .extend(keys.into_iter().map(|key| self.history.add_request(Operation::Get { key })));
-        for (place, request) in requests.into_iter().enumerate() {
-            self.insist_on(request, place as u64 * 200);
+        // All at once, unless a worker's calls carry too few keys to write that many back in time.
+        let call_keys = self.workers.iter().map(|worker| worker.config.call_keys_max).min();
+        for wave in requests.chunks(WRITE_BACKS_IN_TIME * call_keys.unwrap_or(1)) {
+            for (place, request) in wave.iter().enumerate() {
+                self.insist_on(*request, place as u64 * 200);
+            }
+            self.await_clients()?;
         }
-        self.await_clients()
+        Ok(())
     }
 
     /// Runs until `check` passes, and fails as it does if that takes too long.

@@ -9,7 +9,7 @@ use crate::dice::Dice;
 use crate::history::{Cell, Receipt};
 use crate::workload::Workload;
 use crate::world::World;
-use crate::{Tally, simulate};
+use crate::{Tally, counting, simulate};
 
 const SEEDS: u64 = 400;
 const THREADS: u64 = 4;
@@ -63,7 +63,9 @@ fn run_serially(script_seed: u64, cluster_seed: u64) -> Vec<Vec<Option<u64>>> {
     let numbers = |(_, _, answer): (_, _, &Answer)| match answer {
         Answer::Decided { outcome, .. } => Some(Receipt::of(outcome)?.numbers),
         Answer::Found(value) => {
-            Some(vec![value.as_deref().and_then(Cell::parse).map(|cell| cell.number)])
+            let number =
+                |value| Cell::parse(value).map(|cell| cell.number).or(counting::parse(value));
+            Some(vec![value.as_deref().and_then(number)])
         }
         _ => None,
     };

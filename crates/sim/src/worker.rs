@@ -56,6 +56,7 @@ impl Worker {
     pub(crate) fn draw_all(dice: &mut Dice) -> Vec<Self> {
         let lease_timeout_ms = dice.pick(&[2000, 2000, 1000, 500]);
         let tightness = dice.pick(&[0.0, 0.1, 0.1, 0.3, 0.7]);
+        let slowness = dice.pick(&[0.0, 0.0, 0.5]);
         let count = dice.pick(&[1, 2, 2, 3, 3, 3, 4, 5, 7]);
         let draw = |index: u64| {
             let (name, peer_address) = (format!("worker-{index}"), index.to_string());
@@ -69,7 +70,10 @@ impl Worker {
                 clock_lead_ms: dice.magnitude(1..=1 << 40),
                 wall_clock_error_ms: 0,
                 poll_delay_us: dice.magnitude(1..=MS),
-                execution_us: dice.magnitude(10..=2 * MS),
+                execution_us: match dice.chance(slowness) {
+                    true => dice.within(5 * MS..=20 * MS),
+                    false => dice.magnitude(10..=2 * MS),
+                },
             }
         };
         (0..count).map(draw).collect()

@@ -9,6 +9,7 @@ use leaseflow_protocol::request::{Operation, Outcome};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
 use serde::{Deserialize, Serialize};
 
+use crate::counting::Step;
 use crate::history::{Cell, History, Receipt, Run, Writer};
 
 const WORKFLOW: &str = "program";
@@ -31,6 +32,8 @@ pub(crate) enum Program {
     Toggle { keys: Vec<String> },
     /// Writes without reading.
     Overwrite { key: String, number: u64 },
+    /// Works on counters, adds one to each of some other keys, and perhaps aborts.
+    Count { steps: Vec<(String, Step)>, writes: Vec<String>, commits: bool },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,6 +65,9 @@ impl Program {
             Self::Audit { accounts: keys } | Self::Toggle { keys } => keys.clone(),
             Self::Follow { keys, .. } => keys[..1].to_vec(),
             Self::Enrol { counter: key } | Self::Overwrite { key, .. } => vec![key.clone()],
+            Self::Count { steps, writes, .. } => {
+                steps.iter().map(|(key, _)| key).chain(writes).cloned().collect()
+            }
         }
     }
 
@@ -101,6 +107,11 @@ impl Program {
                 }
             }
             Self::Overwrite { key, number } => keys.set(key, Some(*number))?,
+            Self::Count { steps, writes, commits } => {
+                steps.iter().try_for_each(|(key, step)| keys.count(key, *step))?;
+                writes.iter().try_for_each(|key| keys.increment(key).map(drop))?;
+                return Ok(*commits);
+            }
         }
         Ok(true)
     }
@@ -134,6 +145,13 @@ impl Noted<'_> {
         self.transaction.set(key, value)
     }
 
+    fn count(&mut self, key: &str, step: Step) -> Result<(), Stop> {
+        let seen = step.run(key, self.transaction)?;
+        self.receipt.numbers.push(seen);
+        self.run.counts.push((key.into(), step, seen));
+        Ok(())
+    }
+
     fn increment(&mut self, key: &str) -> Result<u64, Stop> {
         let number = self.get(key)?.unwrap_or(0) + 1;
         self.set(key, Some(number))?;
@@ -150,7 +168,8 @@ impl Runner for History {
         let Arguments { request, program, padding_bytes, .. } =
             Arguments::parse(invocation.arguments);
         let at = self.next_moment();
-        let run = Run { request, at, reads: Vec::new(), writes: Vec::new(), outcome: None };
+        let (reads, writes, counts) = Default::default();
+        let run = Run { request, at, reads, writes, counts, outcome: None };
         let receipt = Receipt { run: self.runs.len(), numbers: Vec::new() };
         let mut noted = Noted { transaction, run, receipt, padding_bytes };
         let outcome = program.run(&mut noted).ok().map(|commit| {

@@ -3,12 +3,14 @@
 //! Keys come in families, so that the order of every key's values can be
 //! worked out afterwards. Only `list` keys are imported, each at most once, and
 //! they are never deleted or written blindly. A delete always has an id, since
-//! it leaves no value to show that it happened.
+//! it leaves no value to show that it happened. So does all work on counters, each of
+//! which is imported at most once.
 
 use std::collections::BTreeSet;
 
 use leaseflow_protocol::request::Operation;
 
+use crate::counting::{COUNTERS, Step};
 use crate::dice::Dice;
 use crate::history::{Cell, Writer};
 use crate::workflows::{Arguments, Program};
@@ -26,14 +28,15 @@ enum Kind {
     Hot,
     TwoHot,
     ReadMostly,
+    Count,
 }
 
-/// Read-mostly keys come up most, since a key must be read a lot before it is shared.
-const KINDS: [Kind; 13] = {
+/// Read-mostly keys and counters come up most, since it takes much use to share or split one.
+const KINDS: [Kind; 16] = {
     use Kind::*;
     [
         Append, Read, Get, Import, Bank, Follow, Enrol, Notes, Hot, TwoHot, ReadMostly, ReadMostly,
-        ReadMostly,
+        ReadMostly, Count, Count, Count,
     ]
 };
 
@@ -98,8 +101,14 @@ impl Workload {
             }
             Kind::TwoHot => self.beside_a_cold_key(dice, &[], &["hot/0", "hot/1"]),
             Kind::ReadMostly => self.read_mostly(dice),
+            Kind::Count if dice.chance(0.02) => return self.import_counter(dice, own_id),
+            Kind::Count if dice.chance(0.02) => {
+                return Operation::Get { key: dice.pick(&COUNTERS).into() };
+            }
+            Kind::Count => self.count(dice),
         };
-        let has_id = matches!(program, Program::Toggle { .. }) || dice.chance(self.id_chance);
+        let has_id = matches!(program, Program::Toggle { .. } | Program::Count { .. })
+            || dice.chance(self.id_chance);
         let mut declared = program.known_keys();
         declared.retain(|_| !dice.chance(self.undeclared_chance));
         if dice.chance(self.undeclared_chance / 4.0) {
@@ -160,6 +169,27 @@ impl Workload {
             writes.push(self.key(dice, "list"));
         }
         Program::Append { reads: owned(reads), writes }
+    }
+
+    fn count(&self, dice: &mut Dice) -> Program {
+        let step_count = dice.pick(&[1, 1, 1, 2, 3]);
+        let steps = (0..step_count).map(|_| (dice.pick(&COUNTERS).into(), Step::draw(dice)));
+        let steps = steps.collect();
+        let beside = [None, Some(self.key(dice, "list")), Some("hot/0".into())];
+        Program::Count {
+            steps,
+            writes: Vec::from_iter(dice.pick(&beside)),
+            commits: dice.chance(0.9),
+        }
+    }
+
+    /// Reads the counter instead, if it has been imported before.
+    fn import_counter(&mut self, dice: &mut Dice, id: String) -> Operation {
+        let key = dice.pick(&COUNTERS).to_owned();
+        if !self.imported.insert(key.clone()) {
+            return Operation::Get { key };
+        }
+        Operation::Import { id, pairs: vec![(key, dice.magnitude(1..=1 << 22).to_string().into())] }
     }
 
     fn import(&mut self, dice: &mut Dice, request: usize, id: String) -> Operation {

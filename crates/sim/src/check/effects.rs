@@ -10,6 +10,7 @@ use leaseflow_protocol::Value;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 
 use super::ids::Decisions;
+use crate::counting::COUNTERS;
 use crate::history::{Cell, History, Moment, Receipt, Writer};
 use crate::violation::{Checked, require, violated};
 
@@ -65,6 +66,7 @@ pub(super) fn transactions<'a>(
             (Operation::Run { id: None, .. }, Answer::Decided { outcome, .. }) => {
                 search.add_decided(call.request, outcome, at)?;
             }
+            (Operation::Get { key }, Answer::Found(_)) if COUNTERS.contains(&key.as_str()) => {}
             (Operation::Get { key }, Answer::Found(value)) => {
                 search.found.push(Transaction { reads: vec![(key, value.as_ref())], ..lookup });
             }

@@ -1,8 +1,10 @@
 //! Judging a finished [`History`] against the promises, from outside.
 //!
 //! [`ids`] finds each id's one outcome, [`effects`] finds the transactions that
-//! took effect, and [`order`] looks for an order that explains them.
+//! took effect, and [`order`] looks for an order that explains them. [`counters`]
+//! replays those that count.
 
+mod counters;
 mod effects;
 mod ids;
 mod order;
@@ -20,6 +22,7 @@ pub(crate) fn check(history: &History) -> Checked {
     let decisions = ids::decisions(history)?;
     let transactions = effects::transactions(history, &decisions)?;
     order::check(history, &transactions)?;
+    counters::check(history, &transactions)?;
     check_audits(history)
 }
 

@@ -8,6 +8,7 @@ use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction
 
 use super::check;
 use crate::Property;
+use crate::counting::{COUNTERS, Step};
 use crate::history::History;
 use crate::workflows::{Arguments, Program};
 
@@ -186,4 +187,31 @@ fn an_aborted_workflow_leaves_no_trace() {
     history.commit(Program::Transfer { from: "a".into(), to: "b".into(), amount: 999 }, &mut keys);
     history.get("b", &mut keys);
     assert_eq!(history.broken(), Some(Property::NoEffects));
+}
+
+impl History {
+    fn count(&mut self, step: Step, keys: &mut Keys) {
+        let steps = vec![(COUNTERS[0].into(), step)];
+        self.commit(Program::Count { steps, writes: Vec::new(), commits: true }, keys);
+    }
+}
+
+#[test]
+fn a_counter_is_neither_overdrawn_nor_found_empty_too_soon() {
+    for (step, is_from_before_the_add) in
+        [(Step::Take(8), false), (Step::Take(1), true), (Step::Read, true), (Step::Read, false)]
+    {
+        let (mut history, mut keys) = <(History, Keys)>::default();
+        history.count(Step::Add(10), &mut keys);
+        let mut stale = if is_from_before_the_add { Keys::default() } else { keys.clone() };
+        history.count(Step::Take(3), &mut keys);
+        history.get(COUNTERS[0], &mut keys);
+        assert_eq!(history.broken(), None);
+        let mut by_get = history.clone();
+        by_get.get(COUNTERS[0], &mut stale);
+        history.count(step, &mut stale);
+        for history in [history, by_get] {
+            assert_eq!(history.broken(), Some(Property::StrictSerializability));
+        }
+    }
 }
