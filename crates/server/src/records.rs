@@ -6,9 +6,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::try_join_all;
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
-use leaseflow_engine::{Entry, Settlement};
+use leaseflow_engine::{Entry, Settlement, Split};
 use leaseflow_protocol::admin::Lease;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Sequence, Shard};
@@ -116,8 +117,20 @@ async fn page(
 ) -> Result<(Vec<Fact>, Option<Value>), Problem> {
     let request = Request::Records(shard, RecordRequest::Scan { space: Space::User, cursor });
     match timeout(PAGE_TIMEOUT, shell.ask_store(request)).await {
-        Ok(Reply::Page { facts, cursor }) => Ok((facts, cursor)),
+        Ok(Reply::Page { facts, cursor }) => Ok((with_totals(shell, facts).await?, cursor)),
         Ok(_) => Err(misfit()),
         Err(_) => Err(Problem::new(Code::Timeout, "the store stopped answering during a scan")),
     }
+}
+
+/// Shows each split counter as the plain number that it stands for.
+async fn with_totals(shell: &Shell, mut facts: Vec<Fact>) -> Result<Vec<Fact>, Problem> {
+    for Fact { key, record } in &mut facts {
+        if let Some(split) = record.value.as_deref().and_then(Split::decode) {
+            let keys = split.portions(key.name());
+            let portions = try_join_all(keys.iter().map(|portion| read(shell, portion))).await?;
+            record.value = Some(split.total(portions.into_iter().map(|portion| portion.value)));
+        }
+    }
+    Ok(facts)
 }

@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::thread;
 
 use futures::future::join_all;
+use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, TestCluster};
+use crate::harness::{Api, TestCluster, eventually};
 
 fn line(key: &str, value: impl Into<Value>) -> String {
     format!("{}\n", json!({"key": key, "value": value.into()}))
@@ -107,4 +108,28 @@ async fn an_import_over_keys_in_use_respects_their_leases() {
     let expected = join_all((0..8).map(count)).await.into_iter().collect();
     import.join().unwrap().succeeds();
     assert_eq!(export(test.worker(1)), expected);
+}
+
+#[tokio::test]
+async fn a_split_counter_is_exported_and_imported_as_one_number() {
+    let test = TestCluster::start().await;
+    let (key, mut total) = ("k".repeat(512), 0);
+    let mut collect_everywhere = async || {
+        let mut is_split = false;
+        for number in (0..3).cycle().take(30) {
+            test.worker(number).run("collect", json!({"key": key, "amount": 7})).await.result();
+            total += 7;
+            let metrics = test.worker(number).request(Method::GET, "/metrics").send().await;
+            let metrics = metrics.unwrap().text().await.unwrap();
+            is_split |= metrics.lines().any(|line| line.ends_with("splits_total 1"));
+        }
+        is_split.then_some(())
+    };
+    eventually("the counter is split", &mut collect_everywhere).await;
+    collect_everywhere().await;
+    assert_eq!(export(test.worker(1)), [(key.clone(), json!(total))].into());
+
+    test.worker(0).command_with_input(&["import", "-"], &line(&key, 100)).succeeds();
+    test.worker(1).run("collect", json!({"key": key, "amount": 7})).await.result();
+    assert_eq!(test.worker(2).get(&key).await, Some(json!(107)));
 }

@@ -56,3 +56,8 @@ export const misbehave = workflow({
     }
   },
 });
+
+export const collect = workflow({
+  keys: (a: { key: string; amount: number }) => [a.key],
+  run: (tx, a) => tx.add(a.key, a.amount),
+});
