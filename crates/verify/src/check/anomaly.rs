@@ -70,7 +70,9 @@ pub(crate) enum Anomaly {
     NoFinalAnswer,
     /// An audit saw money made or lost, or an account that should have been deleted.
     Unbalanced,
-    /// A final balance is not the sum of the committed transfers.
+    /// A counter was overdrawn, ran dry too soon, or showed a count that it cannot have had.
+    Miscount,
+    /// A final balance or count is not the sum of the committed changes.
     WrongBooks,
 }
 
@@ -81,7 +83,9 @@ impl Anomaly {
         match self {
             Self::LostWrite => &[Durable],
             Self::Fork => &[Durable, Serializable, Fenced],
-            Self::DirtyRead | Self::Cycle | Self::Garbage | Self::Unbalanced => &[Serializable],
+            Self::DirtyRead | Self::Cycle | Self::Garbage | Self::Unbalanced | Self::Miscount => {
+                &[Serializable]
+            }
             Self::AbortedRead => &[Serializable, CleanAbort],
             Self::Duplicate | Self::ChangedOutcome | Self::MistakenIdentity => &[AtMostOnce],
             Self::ForgottenOutcome => &[Durable, AtMostOnce],

@@ -7,6 +7,7 @@
 
 mod anomaly;
 mod bank;
+mod counters;
 mod cycles;
 mod ids;
 mod lists;
@@ -64,6 +65,7 @@ pub(crate) struct Checker {
     ids: ids::Ids,
     lists: lists::Lists,
     bank: bank::Bank,
+    counters: counters::Counters,
     findings: Findings,
 }
 
@@ -140,6 +142,7 @@ impl Checker {
     fn hear(&mut self, testimony: &Testimony, fate: Fate, purpose: Purpose) {
         let is_final = purpose == Purpose::Final;
         self.lists.observe(testimony, fate, is_final, &mut self.findings);
+        self.counters.observe(testimony, is_final);
         self.bank.observe(testimony, is_final, &mut self.findings);
     }
 
@@ -152,6 +155,7 @@ impl Checker {
         self.ids.settle(&mut self.transactions, &mut self.findings);
         self.lists.check(&self.transactions, &mut self.findings);
         self.bank.check(&mut self.findings);
+        self.counters.check(&self.transactions, &mut self.findings);
         cycles::check(&self.transactions, self.lists.dependencies(), &mut self.findings);
         self.findings
     }

@@ -104,7 +104,7 @@ impl Load {
         self.ensure_patience_lasted()
     }
 
-    /// Reads every list, audits every bank, and looks up every id ever sent.
+    /// Reads every list and counter, audits every bank, and looks up every id ever sent.
     pub(crate) async fn read_everything(&self, mix: &Mix) -> Result<()> {
         let lookups = std::mem::take(&mut *self.ids.lock()).into_iter().map(|id| {
             let envelope = self.envelope(Purpose::Final, id as usize);
@@ -113,10 +113,13 @@ impl Load {
         let lists = mix.lists();
         let reads = lists.chunks(LISTS_PER_FINAL_READ).map(|keys| keys.iter().map(Step::read));
         let audits = (0..BANK_COUNT).map(|bank| Job::Audit { bank });
-        let jobs = reads.map(Job::lists).chain(audits).enumerate().map(|(index, job)| {
-            let envelope = self.envelope(Purpose::Final, index);
-            (envelope, Request::Run { id: Some(envelope.number), job })
-        });
+        let jobs =
+            reads.map(Job::lists).chain(audits).chain([Job::read_counters()]).enumerate().map(
+                |(index, job)| {
+                    let envelope = self.envelope(Purpose::Final, index);
+                    (envelope, Request::Run { id: Some(envelope.number), job })
+                },
+            );
         let calls = jobs.chain(lookups).take_while(|_| !self.has_given_up());
         let mut calls = futures::stream::iter(calls)
             .map(async |(envelope, request)| self.insist(envelope, &request).await)

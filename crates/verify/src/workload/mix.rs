@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{ACCOUNTS_PER_BANK, BANK_COUNT, HOT_KEYS, Job, Step};
+use super::{ACCOUNTS_PER_BANK, BANK_COUNT, BUDGET, FEES, HOT_KEYS, Job, Step};
 
 /// Read by every worker, and seldom written.
 const READ_MOSTLY_KEY_COUNT: u32 = 2;
@@ -18,6 +18,8 @@ const PRIVATE_KEY_COUNT: u32 = 16;
 /// Cold keys keep being born, are used a few times, and then lie idle until picked again.
 const JOBS_PER_NEW_COLD_KEY: u32 = 16;
 const YOUNG_COLD_KEY_COUNT: u32 = 32;
+/// Three hundred takes want a little more than this.
+const TOP_UP: i64 = 12_000;
 
 /// Something for one client to do.
 pub(crate) struct Errand {
@@ -94,7 +96,23 @@ impl Mix {
     }
 
     fn write(&mut self) -> Job {
-        if self.random.random_ratio(1, 3) { self.transfer() } else { self.update() }
+        match self.random.random_range(0..4) {
+            0 => self.transfer(),
+            1 => self.count(),
+            _ => self.update(),
+        }
+    }
+
+    /// A top-up is enough to split the budget, and is usually spent before the next.
+    fn count(&mut self) -> Job {
+        let scale = 1 << self.random.random_range(0..10);
+        let budget = match self.random.random_range(0..300) {
+            0..6 => return Job::read_counters(),
+            6 => TOP_UP,
+            _ => -self.random.random_range(1..=scale),
+        };
+        let changes = [(FEES.into(), self.random.random_range(1..=100)), (BUDGET.into(), budget)];
+        Job::Count { changes: changes.into(), abort: self.random.random_ratio(1, 10) }
     }
 
     fn update(&mut self) -> Job {

@@ -16,6 +16,11 @@ pub(crate) const SOURCE: &str = include_str!("workflows.ts");
 /// The keys that most jobs fight over, and whose holder faults aim at.
 pub(crate) const HOT_KEYS: [&str; 2] = ["hot/0", "hot/1"];
 
+/// Only ever added to.
+pub(crate) const FEES: &str = "counter/fees";
+/// Taken from until it is empty, and now and then topped up.
+pub(crate) const BUDGET: &str = "counter/budget";
+
 pub(crate) const BANK_COUNT: u32 = 32;
 pub(crate) const ACCOUNTS_PER_BANK: u32 = 8;
 pub(crate) const BANK_CENTS: i64 = 100 * ACCOUNTS_PER_BANK as i64;
@@ -43,11 +48,21 @@ pub(crate) enum Job {
     Audit {
         bank: u32,
     },
+    Count {
+        /// What to add to each counter, or take if it is negative. Zero reads it.
+        changes: BTreeMap<String, i64>,
+        #[serde(default, skip_serializing_if = "is_false")]
+        abort: bool,
+    },
 }
 
 impl Job {
     pub(crate) fn lists(steps: impl IntoIterator<Item = Step>) -> Self {
         Self::Lists { steps: steps.into_iter().collect(), abort: false }
+    }
+
+    pub(crate) fn read_counters() -> Self {
+        Self::Count { changes: [FEES, BUDGET].map(|key| (key.into(), 0)).into(), abort: false }
     }
 
     pub(crate) fn workflow(&self) -> &'static str {
@@ -56,6 +71,7 @@ impl Job {
             Self::Open { .. } => "verify_open",
             Self::Transfer { .. } => "verify_transfer",
             Self::Audit { .. } => "verify_audit",
+            Self::Count { .. } => "verify_count",
         }
     }
 
@@ -119,6 +135,16 @@ pub(crate) struct Testimony {
     pub changes: BTreeMap<String, i32>,
     /// Every account that exists in one bank.
     pub balances: Option<BTreeMap<String, i32>>,
+    #[serde(default)]
+    pub counts: BTreeMap<String, Count>,
+}
+
+/// What a job did to a counter.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub(crate) struct Count {
+    pub change: i64,
+    /// The count before that, if it was read, or a take came up short.
+    pub found: Option<i64>,
 }
 
 /// The end of a list.

@@ -92,3 +92,25 @@ export const verify_audit = workflow({
     return { number: job.number, balances };
   },
 });
+
+/** Adds to or takes from each counter, or reads it if the change is zero. */
+export const verify_count = workflow({
+  keys: (job: Job & { changes: Record<string, number>; abort?: boolean }) =>
+    Object.keys(job.changes).map((key) => job.prefix + key),
+  run(tx, job) {
+    const counts: Record<string, { change: number; found?: number }> = {};
+    for (const [key, change] of Object.entries(job.changes)) {
+      if (change > 0) {
+        tx.add(job.prefix + key, change);
+        counts[key] = { change };
+      } else if (change < 0) {
+        const taken = tx.take(job.prefix + key, -change);
+        counts[key] = { change: -taken, found: taken < -change ? taken : undefined };
+      } else {
+        counts[key] = { change, found: tx.get(job.prefix + key) ?? 0 };
+      }
+    }
+    const testimony = { number: job.number, counts };
+    return job.abort ? abort("on_purpose", JSON.stringify(testimony)) : testimony;
+  },
+});

@@ -1,5 +1,6 @@
 //! Hand-made histories: one for each anomaly, and the near misses that are allowed.
 
+mod counters;
 mod effects;
 mod order;
 mod outcomes;
