@@ -29,7 +29,7 @@ export const settle = workflow({
 
   run(tx, { id, riders, driver, city, fare, promo, tariff }) {
     const rates = tariff ? load<Tariff>(tx, tariffKey(tariff)) : undefined;
-    const fee = Math.floor((fare * (rates?.feePercent ?? STANDARD_FEE_PERCENT)) / 100);
+    const fee = feeOf(fare, rates);
 
     const drawn = promo ? tx.step("discount", () => draw(tx, promo, fare)) : undefined;
     const discount = drawn?.cents ?? 0;
@@ -60,8 +60,12 @@ function draw(tx: Transaction, name: string, fare: number) {
   return { cents, left: promo.cents };
 }
 
+export function feeOf(fare: number, rates?: Tariff) {
+  return Math.floor((fare * (rates?.feePercent ?? STANDARD_FEE_PERCENT)) / 100);
+}
+
 /** Equal shares. The first takes the cents that do not divide. */
-function split(cents: number, ways: number): number[] {
+export function split(cents: number, ways: number): number[] {
   const shares = new Array<number>(ways).fill(Math.floor(cents / ways));
   shares[0] += cents % ways;
   return shares;

@@ -58,6 +58,9 @@ pub(crate) struct LoadArgs {
     /// The share of the cities' rides that draw on one global promo, such as 0.2
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = within(0.0, 1.0))]
     pub(crate) global_promo: f64,
+    /// Keep fees and budgets as counters, with tx.add and tx.take
+    #[arg(long)]
+    pub(crate) counters: bool,
     /// Extra rides a second in `hot-promo` and `paused-owner`
     #[arg(long, value_name = "RATE", default_value_t = for_this_machine(5_000))]
     #[arg(value_parser = value_parser!(u32).range(1..=10_000_000))]

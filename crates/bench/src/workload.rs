@@ -51,7 +51,8 @@ impl<'a> Workload<'a> {
         seed: u64,
     ) -> Result<Self> {
         let (names, count, started) = (Names::fresh(), population.account_count(), Instant::now());
-        testbed.deploy().await?;
+        let population = population.with_counters(args.counters);
+        testbed.deploy(args.counters).await?;
         testbed.open_accounts(names, &population, &progress("opening accounts", count)).await?;
         eprintln!("opened {} accounts in {:.1?}", HumanCount(count), started.elapsed());
         let referee = Arc::new(Referee::new(population.clone()));

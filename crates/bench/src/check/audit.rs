@@ -3,11 +3,11 @@
 //! The books are read once, in any order, and not kept. An account costs nine
 //! bytes here, and a ride five with its line in the ledger.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use super::ledger::{NO_RECEIPT, digest};
 use super::{Page, Violations};
-use crate::job::{Account, Kind, Population, Receipt, Ticket};
+use crate::job::{Account, DISCOUNT_CENTS, Kind, Population, Receipt, Ticket};
 
 /// What an audit found.
 #[derive(Clone, Debug, Default, serde::Serialize)]
@@ -28,6 +28,9 @@ pub(crate) struct Audit<'a> {
     has_receipt: Vec<Vec<bool>>,
     /// The last balances of the riders whose rides aborted.
     short_wallets: HashMap<u32, i64, foldhash::fast::RandomState>,
+    /// The promos that have something left, and those that gave less than a full discount.
+    unspent_promos: BTreeSet<u32>,
+    short_promos: BTreeSet<u32>,
     created_cents: i128,
     books: Books,
 }
@@ -44,6 +47,8 @@ impl<'a> Audit<'a> {
             has_balance: Kind::ALL.map(|kind| vec![false; count(kind)]),
             has_receipt: ledger.iter().map(|page| vec![false; page.lines.len()]).collect(),
             short_wallets: short_riders.map(|rider| (*rider, 0)).collect(),
+            unspent_promos: BTreeSet::new(),
+            short_promos: BTreeSet::new(),
             created_cents: 0,
             books: Books::default(),
         };
@@ -76,6 +81,8 @@ impl<'a> Audit<'a> {
         self.books.accounts += 1;
         if account.kind == Kind::Wallet {
             self.short_wallets.entry(account.index).and_modify(|last| *last = cents);
+        } else if account.kind == Kind::Promo && cents > 0 {
+            self.unspent_promos.insert(account.index);
         }
     }
 
@@ -92,6 +99,8 @@ impl<'a> Audit<'a> {
             }
             Some(_) => {
                 self.books.receipts += 1;
+                self.short_promos
+                    .extend(receipt.promo.filter(|_| receipt.discount < DISCOUNT_CENTS));
                 return self.explain(receipt.postings());
             }
         };
@@ -102,6 +111,9 @@ impl<'a> Audit<'a> {
         let violations = &mut self.books.violations;
         if self.created_cents != 0 {
             violations.add(format!("money is not conserved: {:+} cents", self.created_cents));
+        }
+        for promo in self.short_promos.intersection(&self.unspent_promos) {
+            violations.add(format!("promo {promo} gave a short discount, yet is not empty"));
         }
         for (page, has_receipt) in self.ledger.iter().zip(&self.has_receipt) {
             for (line, (digest, found)) in (0..).zip(page.lines.iter().zip(has_receipt)) {

@@ -97,6 +97,15 @@ impl Referee {
         self.fees_acknowledged[ride.city as usize].fetch_add(fee.into(), SeqCst);
         match (ride.promo, promo_left) {
             (None, None) => require(discount == 0, "a ride with no promo had a discount"),
+            (Some(promo), None) if self.population.is_counter(Kind::Promo) => {
+                require(discount <= DISCOUNT_CENTS, "the discount is wrong")?;
+                require(i64::from(discount) <= bounds.promo_left_max, "it drew on a stale budget")?;
+                // Only a short discount says what is left.
+                if discount < DISCOUNT_CENTS {
+                    self.balance(Kind::Promo.account(promo), bounds, 0)?;
+                }
+                Ok(())
+            }
             (Some(promo), Some(left)) => {
                 let before = left.saturating_add(discount.into());
                 let due = before.min(DISCOUNT_CENTS.into());

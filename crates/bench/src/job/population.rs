@@ -59,6 +59,7 @@ pub(crate) struct Population {
     promos_per_city: u32,
     savings_count: u32,
     global_promo_cents: i64,
+    has_counters: bool,
 }
 
 impl Population {
@@ -69,6 +70,7 @@ impl Population {
             promos_per_city: (PROMOS_AT_SCALE_1 * scale / CITY_COUNT as f64).ceil() as u32,
             savings_count: 0,
             global_promo_cents: AMPLE_CENTS,
+            has_counters: false,
         }
     }
 
@@ -83,6 +85,15 @@ impl Population {
 
     pub(crate) fn with_global_promo(self, global_promo_cents: i64) -> Self {
         Self { global_promo_cents, ..self }
+    }
+
+    pub(crate) fn with_counters(self, has_counters: bool) -> Self {
+        Self { has_counters, ..self }
+    }
+
+    /// Whether such accounts are bare numbers, which a ride changes without learning them.
+    pub(crate) fn is_counter(&self, kind: Kind) -> bool {
+        self.has_counters && matches!(kind, Kind::Fees | Kind::Promo)
     }
 
     pub(crate) fn riders_of(&self, city: usize) -> Range<u32> {

@@ -51,7 +51,7 @@ impl Testbed {
 
     pub(crate) async fn balance(&self, key: &str) -> Result<i64> {
         let value = self.clients[0].get(key).await?.with_context(|| format!("{key} is gone"))?;
-        Ok(serde_json::from_slice::<Balance>(&value)?.cents)
+        Ok(cents_in(str::from_utf8(&value)?)?)
     }
 
     pub(crate) async fn read_books(
@@ -77,6 +77,7 @@ impl Testbed {
 fn opening_value(population: &Population, account: Account) -> Value {
     let cents = population.opening_cents(account);
     match account.kind {
+        kind if population.is_counter(kind) => cents.to_string().into(),
         Kind::Promo => format!(r#"{{"cents":{cents},"centsPerRide":{DISCOUNT_CENTS}}}"#).into(),
         _ => format!(r#"{{"cents":{cents}}}"#).into(),
     }
@@ -92,6 +93,11 @@ struct Line<'a> {
 #[derive(Deserialize)]
 struct Balance {
     cents: i64,
+}
+
+/// Reads a counter, or an ordinary account.
+fn cents_in(value: &str) -> serde_json::Result<i64> {
+    value.parse().or_else(|_| Ok(serde_json::from_str::<Balance>(value)?.cents))
 }
 
 #[derive(Deserialize)]
@@ -122,7 +128,7 @@ impl StoredReceipt<'_> {
 fn enter(line: &str, names: Names, audit: &mut Audit<'_>) -> Option<()> {
     let Line { key, value } = serde_json::from_str(line).ok()?;
     if let Some(account) = names.account(&key) {
-        audit.balance(account, serde_json::from_str::<Balance>(value.get()).ok()?.cents);
+        audit.balance(account, cents_in(value.get()).ok()?);
     } else if let Some(id) = key.strip_prefix("receipt:") {
         let ticket = Uuid::try_parse(id).ok().and_then(|id| names.ticket(id));
         let stored = serde_json::from_str::<StoredReceipt<'_>>(value.get()).ok();

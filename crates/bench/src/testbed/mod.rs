@@ -24,8 +24,9 @@ use tokio::process::Command;
 
 use crate::args::ClusterArgs;
 
-/// The example's modules, with its entry first.
-const SOURCES: [(&str, &str); 3] = [
+/// The example's modules.
+const SOURCES: [(&str, &str); 4] = [
+    ("counters.ts", include_str!("../../../../examples/kestrel/counters.ts")),
     ("index.ts", include_str!("../../../../examples/kestrel/index.ts")),
     ("settle.ts", include_str!("../../../../examples/kestrel/settle.ts")),
     ("accounts.ts", include_str!("../../../../examples/kestrel/accounts.ts")),
@@ -85,12 +86,13 @@ impl Testbed {
     }
 
     /// Deploys the Kestrel example with `leaseflow deploy`, in place of whatever is deployed.
-    pub(crate) async fn deploy(&self) -> Result<()> {
+    pub(crate) async fn deploy(&self, with_counters: bool) -> Result<()> {
         for (name, source) in SOURCES {
             std::fs::write(self.folder.path().join(name), source)?;
         }
         let mut command = Command::new(env::current_exe()?);
-        command.arg("deploy").arg(self.folder.path().join(SOURCES[0].0));
+        let entry = if with_counters { "counters.ts" } else { "index.ts" };
+        command.arg("deploy").arg(self.folder.path().join(entry));
         let output = command.args(["--url", &self.worker_urls[0]]).kill_on_drop(true).output();
         let output = output.await?;
         let complaint = String::from_utf8_lossy(&output.stderr);

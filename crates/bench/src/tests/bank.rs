@@ -17,6 +17,8 @@ pub(super) enum Vice {
     OverchargesFees,
     AbortsGoodRides,
     DrawsOnStaleBudget,
+    /// It says that nothing is left of a budget when a little is.
+    StrandsBudget,
     ReadsStaleFees,
     ReadsStaleTariff,
     CommitsAfterCancel,
@@ -28,6 +30,7 @@ pub(super) struct Bank(pub(super) Arc<Mutex<Vault>>);
 #[derive(Clone)]
 pub(super) struct Vault {
     vice: Vice,
+    has_counters: bool,
     pub(super) balances: HashMap<Account, i64>,
     pub(super) receipts: Vec<(Ticket, Receipt)>,
     outcomes: HashMap<Ticket, Reply>,
@@ -39,7 +42,15 @@ impl Bank {
         let opening = |account| (account, population.opening_cents(account));
         let balances = population.accounts().map(opening).collect();
         let (receipts, outcomes) = Default::default();
-        Self(Arc::new(Mutex::new(Vault { vice, balances, receipts, outcomes, tariff_version: 0 })))
+        let has_counters = population.is_counter(Kind::Promo);
+        Self(Arc::new(Mutex::new(Vault {
+            vice,
+            has_counters,
+            balances,
+            receipts,
+            outcomes,
+            tariff_version: 0,
+        })))
     }
 }
 
@@ -118,7 +129,9 @@ impl Vault {
             + u32::from(self.vice == Vice::OverchargesFees);
         let budget = ride.promo.map(|promo| self.balances[&Kind::Promo.account(promo)]);
         let discount = budget.unwrap_or(0).min(DISCOUNT_CENTS.into());
-        let promo_left = budget.map(|budget| budget - discount);
+        let is_stranded = self.vice == Vice::StrandsBudget && discount < DISCOUNT_CENTS.into();
+        let discount = if is_stranded { 0 } else { discount };
+        let promo_left = budget.filter(|_| !self.has_counters).map(|budget| budget - discount);
         let settled = Settled { discount: discount as u32, fee, promo_left, tariff_version };
         let receipt = ride.receipt(&settled);
         let overdraws = receipt.postings().any(|(account, cents)| self.balances[&account] < -cents);

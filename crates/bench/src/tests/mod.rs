@@ -16,8 +16,12 @@ fn population() -> Population {
     Population::of_savings(100).with_global_promo(30_001)
 }
 
-/// A second of every kind of request.
 async fn run(vice: Vice) -> (Vault, Vec<Page>, Summary) {
+    run_on(population(), vice).await
+}
+
+/// A second of every kind of request.
+async fn run_on(population: Population, vice: Vice) -> (Vault, Vec<Page>, Summary) {
     let streams = vec![
         Stream::constant(Source::Cities, 10_000.0),
         Stream::constant(Source::HotRides, 500.0),
@@ -27,8 +31,9 @@ async fn run(vice: Vice) -> (Vault, Vec<Page>, Summary) {
     let shape = Shape { read_only_share: 0.3, reads_tariff: true, ..Shape::default() };
     let patience = Duration::from_millis(300);
     let plan = Plan { warm_up_s: 0, length_s: 1, streams, shape, event_s: 1..1, patience };
-    let load = Load::new(Traffic::new(plan, population(), 4), Arc::new(Referee::new(population())));
-    let (bank, mut ledger) = (Bank::new(&population(), vice), Vec::new());
+    let referee = Arc::new(Referee::new(population.clone()));
+    let load = Load::new(Traffic::new(plan, population.clone(), 4), referee);
+    let (bank, mut ledger) = (Bank::new(&population, vice), Vec::new());
     let shared = bank.clone();
     let timeline = load.drive(2, 1, &mut ledger, move || Ok(shared.clone())).await.unwrap();
     let vault = bank.0.lock().unwrap().clone();
@@ -77,6 +82,16 @@ async fn wrong_answers_are_caught() {
         let (vault, ledger, _) = run(vice).await;
         assert_caught(&audit(&vault, &ledger), complaint);
     }
+}
+
+#[tokio::test]
+async fn a_budget_that_is_a_counter_must_be_spent_to_the_cent() {
+    let books = async |vice| {
+        let (vault, ledger, _) = run_on(population().with_counters(true), vice).await;
+        audit(&vault, &ledger)
+    };
+    assert_eq!(books(Vice::None).await.violations.examples, [""; 0]);
+    assert_caught(&books(Vice::StrandsBudget).await, "gave a short discount, yet is not empty");
 }
 
 type Recipe = fn(&mut Vault);
