@@ -39,3 +39,5 @@ What is left: in that profile three quarters of the time was in the kernel, clea
 ## One build of RocksDB
 
 Cargo builds RocksDB again whenever the profile differs, or the features of anything its build script uses. So every `make` target uses `--release --workspace`. A new dev-dependency can still break this, by turning on a feature of `syn`, `regex` or `cc` at build time. The sign is more than two `librocksdb-sys-*` folders in `target/release/build`.
+
+Checked in a fresh clone: `make build`, `make demo` and `make test` compiled it once between them. The first build took 7 minutes with 14 jobs.
