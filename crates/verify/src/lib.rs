@@ -56,6 +56,9 @@ pub struct Args {
     /// How many store nodes to start
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u8).range(3..=5))]
     stores: u8,
+    /// Added to each worker's command, such as "--lease-timeout-ms 200 --cache-mib 1"
+    #[arg(long, value_delimiter = ' ', allow_hyphen_values = true, value_name = "FLAGS")]
+    worker_flags: Vec<String>,
     /// The first of the ports to use [default: any that are free]
     #[arg(long)]
     base_port: Option<u16>,

@@ -52,7 +52,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         let (workers, stores) = (args.workers.into(), args.stores.into());
         let base_port = args.base_port.unwrap_or(0);
         let spec = Spec::new(&binary, dir.join("cluster"), workers, stores, base_port);
-        Some(Testbed::start(spec).await?)
+        Some(Testbed::start(Spec { worker_flags: args.worker_flags.clone(), ..spec }).await?)
     } else {
         None
     };

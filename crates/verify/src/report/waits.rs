@@ -128,9 +128,9 @@ impl Waits {
         };
         let is_victim = |wait: &Wait| episode.workers.contains(&wait.worker);
         let meanwhile = near.iter().filter(|wait| (began_us..healed_us).contains(&wait.sent_us));
-        // What a job still has to wait when the next fault begins is that fault's doing.
+        // A wait that spans the start of a fault is shared out between it and the one before.
         let end_us = |wait: &Wait| wait.ended_us.unwrap_or(u64::MAX).min(until_us);
-        let length_us = |wait: &&Wait| end_us(wait).saturating_sub(wait.sent_us);
+        let length_us = |wait: &&Wait| end_us(wait).saturating_sub(wait.sent_us.max(began_us));
         let others = near.iter().copied();
         let others = others.filter(|wait| !is_victim(wait) && wait.ended_us >= Some(began_us));
         let private = others.clone().filter(|wait| wait.purpose == Purpose::Private);
