@@ -72,6 +72,11 @@ async fn a_worker_stopped_for_longer_than_its_lease() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stale_holder_that_is_not_told() {
+    others_take_over_in("stale-holder,stale-holder,stale-holder", "never").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_store_leader_killed_or_stopped() {
     others_take_over_in("kill-store-leader,pause-store-leader", "never").await;
 }

@@ -11,11 +11,12 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
-use super::{CALM, Injury, Nemesis, disk};
+use super::{CALM, Injury, Nemesis, TAKEOVER_TIMEOUT, disk};
 use crate::workload::HOT_KEYS;
 
 /// A second crash comes within this long of the first, or of a start, to land in a recovery.
 const RECOVERY_WINDOW: Duration = Duration::from_millis(800);
+const ROSTER_GROUP: &str = "meta";
 /// A key or a group may be between holders, or between leaders, for a moment.
 const AIM_ATTEMPTS_MAX: usize = 100;
 const AIM_PAUSE: Duration = Duration::from_millis(100);
@@ -29,6 +30,8 @@ pub enum Fault {
     KillStoreLeader,
     /// Freeze a hot key's holder
     PauseWorker,
+    /// Freeze a holder until it loses its keys, and wake it where nobody can tell it so
+    StaleHolder,
     /// Freeze a store node that leads
     PauseStoreLeader,
     /// Cut a holder off from every other node
@@ -80,6 +83,7 @@ impl<'a> Nemesis<'a> {
             Fault::KillWorker => self.kill_one(Worker).await,
             Fault::KillStoreLeader => self.kill_one(Store).await,
             Fault::PauseWorker => self.pause_one(Worker).await,
+            Fault::StaleHolder => self.stale_holder().await,
             Fault::PauseStoreLeader => self.pause_one(Store).await,
             Fault::IsolateWorker => self.cut_off(&[Worker], &[Worker, Store]).await,
             Fault::IsolateStoreLeader => self.cut_off(&[Store], &[Worker, Store]).await,
@@ -109,6 +113,26 @@ impl<'a> Nemesis<'a> {
         let victim = self.aim(role).await?;
         victim.pause()?;
         Ok(Injury::to(vec![victim], format!("pause {}", victim.name)))
+    }
+
+    /// A holder that simply wakes usually hears from the roster before it can do harm, and the
+    /// fence goes untested. This one can reach its journal, unless that has the roster's leader.
+    async fn stale_holder(&mut self) -> Result<Injury<'a>> {
+        let holder = self.aim(Role::Worker).await?;
+        holder.pause()?;
+        let workers = self.testbed.nodes(Role::Worker);
+        let other = workers.iter().position(|worker| worker.name != holder.name).unwrap_or(0);
+        self.load.probe(other, TAKEOVER_TIMEOUT).await;
+        let mut informers = self.others(Role::Worker, &[holder]);
+        for store in self.testbed.nodes(Role::Store) {
+            if self.testbed.groups_led_by(store).await?.iter().any(|group| group == ROSTER_GROUP) {
+                informers.push(store);
+            }
+        }
+        informers.iter().for_each(|node| self.testbed.network.cut(&node.name, &holder.name));
+        holder.resume()?;
+        let description = format!("pause {}, and wake it deaf to the roster", holder.name);
+        Ok(Injury::to(vec![holder], description))
     }
 
     /// Puts one node of each of the roles `inside` apart from the rest of the roles `outside`.
@@ -268,8 +292,8 @@ impl<'a> Nemesis<'a> {
                 }
             } else {
                 for store in self.testbed.nodes(Role::Store) {
-                    let group_count = self.testbed.groups_led_by(store).await.unwrap_or(0);
-                    targets.extend(std::iter::repeat_n(store, group_count));
+                    let groups = self.testbed.groups_led_by(store).await.unwrap_or_default();
+                    targets.extend(groups.iter().map(|_| store));
                 }
             }
             if let Some(target) = targets.choose(&mut self.random) {

@@ -11,7 +11,6 @@ use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec};
 use super::network::Network;
 
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(10);
-const LEADER_METRIC: &str = "leaseflow_store_leading{";
 
 pub(crate) struct Testbed {
     pub(super) cluster: Guard,
@@ -50,11 +49,13 @@ impl Testbed {
         lease.holder.map(|name| self.cluster.node(&name)).transpose()
     }
 
-    /// How many of the store's groups `store` says that it leads.
-    pub(super) async fn groups_led_by(&self, store: &Node) -> Result<usize> {
+    /// The groups that `store` says that it leads.
+    pub(super) async fn groups_led_by(&self, store: &Node) -> Result<Vec<String>> {
         let metrics = self.http.get(format!("{}/metrics", store.url)).send().await?.text().await?;
-        let leads = |line: &&str| line.starts_with(LEADER_METRIC) && line.ends_with(" 1");
-        Ok(metrics.lines().filter(leads).count())
+        let led = metrics.lines().filter_map(|line| {
+            line.strip_prefix("leaseflow_store_leading{group=\"")?.strip_suffix("\"} 1")
+        });
+        Ok(led.map(String::from).collect())
     }
 
     /// Kills them all at once.

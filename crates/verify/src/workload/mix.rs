@@ -69,7 +69,9 @@ impl Mix {
             20..33 => Manner::Once(self.update()),
             33..35 => Manner::Hasty(self.update()),
             35..40 => Manner::Once(Job::Audit { bank: self.bank() }),
-            40..55 => Manner::Private(self.private_update(worker)),
+            // With no id to claim, these need nothing but their worker's cache and its journal.
+            40..48 => Manner::Once(self.private_update(worker)),
+            48..55 => Manner::Private(self.private_update(worker)),
             55..58 => Manner::Retried(self.read_only()),
             58..80 => Manner::Retried(self.write()),
             80..88 => Manner::Copied(self.write()),
