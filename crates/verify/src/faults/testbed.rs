@@ -53,7 +53,7 @@ impl Testbed {
     pub(super) async fn groups_led_by(&self, store: &Node) -> Result<Vec<String>> {
         let metrics = self.http.get(format!("{}/metrics", store.url)).send().await?.text().await?;
         let led = metrics.lines().filter_map(|line| {
-            line.strip_prefix("leaseflow_store_leading{group=\"")?.strip_suffix("\"} 1")
+            line.strip_prefix("leaseflow_store_leader{group=\"")?.strip_suffix("\"} 1")
         });
         Ok(led.map(String::from).collect())
     }
