@@ -34,6 +34,8 @@ The first loop chose fairly between new arrivals and answers. At 400,000 a secon
 
 Now answers come first, outside that budget. The same run holds 400,000, and one sender that is offered 600,000 carries 512,000 and is only late.
 
+That loop still took one release a turn, beside any number of resends. On a starved machine (load average 130 to 175) with most requests being resent, new ones went out 5 s late. It now takes every queued release, and they went out 2.4 s late. Under that load 200,000 a second cost 4.6 µs each, but the one overwhelmed sender carried only 169,000. I could not tell the change's part in that from the machine's.
+
 ## Checking in little memory
 
 Keeping each ride and each name would take gigabytes. Drawing the rides again for the check would tie it to the traffic's timing. Instead:

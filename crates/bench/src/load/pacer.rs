@@ -15,7 +15,7 @@ use crate::traffic::{Arrival, Schedule};
 const RELEASE_INTERVAL_MIN: Duration = Duration::from_micros(200);
 const RELEASE_ARRIVALS_MAX: usize = 256;
 /// A sender this far behind holds its pacer up. Waits still count from when due.
-const RELEASES_QUEUED_MAX: usize = 64;
+pub(super) const RELEASES_QUEUED_MAX: usize = 64;
 
 /// The thread ends with the schedule, or soon after the receiver is dropped.
 pub(super) fn spawn(schedule: Schedule, start: Instant) -> mpsc::Receiver<Vec<Arrival>> {

@@ -14,6 +14,7 @@ use tokio::sync::mpsc::Receiver;
 use tokio::task::{unconstrained, yield_now};
 
 use super::exchange::{Exchange, persist};
+use super::pacer::RELEASES_QUEUED_MAX;
 use super::timeline::Ending;
 use super::{Attempt, Gateway, Load, Timeline};
 use crate::check::{Bounds, Page};
@@ -50,7 +51,7 @@ impl<'a> Sender<'a> {
         gateway: &impl Gateway,
         mut releases: Receiver<Vec<Arrival>>,
     ) -> Result<(Page, Timeline)> {
-        let mut waiting = FuturesUnordered::new();
+        let (mut waiting, mut released) = (FuturesUnordered::new(), Vec::new());
         loop {
             // Answers come first, so that a sender that falls behind only sends late. Under
             // tokio's budget, each few of them would cost a poll of all the others.
@@ -59,9 +60,10 @@ impl<'a> Sender<'a> {
                 Some((sent, original, copy)) = unconstrained(waiting.next()) => {
                     self.finish(sent, original, copy);
                 }
-                Some(release) = releases.recv() => {
+                // All that are queued, or resending would crowd out requests that are due.
+                1.. = releases.recv_many(&mut released, RELEASES_QUEUED_MAX) => {
                     let now = self.load.start.elapsed();
-                    for arrival in release {
+                    for arrival in released.drain(..).flatten() {
                         let Arrival { class, due, copy_entry, .. } = arrival;
                         self.timeline.send_lags.record(Some(now.saturating_sub(due)));
                         if waiting.len() < WAITING_MAX {

@@ -13,6 +13,8 @@ use super::{Figures, Measured, Moment, Report};
 const WIDTH_PX: u32 = 900;
 const LEGEND_WIDTH_PX: u32 = 130;
 const PANEL_HEIGHT_PX: u32 = 160;
+/// Keeps the top edge above any wait that a client would sit through.
+const NO_ANSWER_MS: f64 = 20_000.0;
 const FONT: &str = "sans-serif";
 /// They can be told apart with any colour vision.
 const COLOURS: [RGBColor; 2] = [RGBColor(0, 114, 178), RGBColor(213, 94, 0)];
@@ -85,7 +87,8 @@ impl Report {
 impl Panel {
     fn draw(&self, area: &Area<'_>, figures: &Figures) -> Result<()> {
         let values = self.lines.iter().flat_map(|(_, value)| figures.course.iter().map(value));
-        let highest = values.filter(|value| value.is_finite()).fold(1.0, f64::max);
+        let drawn = |value| if value == f64::INFINITY { NO_ANSWER_MS } else { value };
+        let highest = values.map(drawn).fold(1.0, f64::max);
         if self.logarithmic {
             let top = 10_f64.powf((1.5 * highest).log10().ceil());
             self.draw_on(area, figures, (0.1..top).log_scale(), [0.1, top])
