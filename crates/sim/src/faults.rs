@@ -10,7 +10,7 @@ use crate::network::{Cut, Node};
 use crate::world::{Event, World};
 
 #[derive(Clone, Copy, Debug)]
-enum Fault {
+pub(crate) enum Fault {
     /// The process dies, and its machine says so.
     Kill,
     /// The machine goes silent.
@@ -22,6 +22,8 @@ enum Fault {
     /// A firewall makes a live worker look dead.
     FalseRefusal,
     Isolate,
+    /// It can still commit, but hears of no recall and no verdict.
+    CutFromAllButJournals,
     CutFromStore,
     CutFromShard,
     Partition,
@@ -29,7 +31,7 @@ enum Fault {
     StoreOutage,
 }
 
-const FAULTS: [(Fault, &str); 13] = [
+pub(crate) const FAULTS: [(Fault, &str); 14] = [
     (Fault::Kill, "fault_kill"),
     (Fault::PowerLoss, "fault_power_loss"),
     (Fault::RestartAll, "fault_restart_all"),
@@ -38,6 +40,7 @@ const FAULTS: [(Fault, &str); 13] = [
     (Fault::ClockJump, "fault_clock_jump"),
     (Fault::FalseRefusal, "fault_false_refusal"),
     (Fault::Isolate, "fault_isolate"),
+    (Fault::CutFromAllButJournals, "fault_cut_from_all_but_journals"),
     (Fault::CutFromStore, "fault_cut_from_store"),
     (Fault::CutFromShard, "fault_cut_from_shard"),
     (Fault::Partition, "fault_partition"),
@@ -50,6 +53,11 @@ pub(crate) struct Faults {
     mix: Vec<(Fault, &'static str)>,
     /// The chance that a worker is struck just as it recovers another.
     ambush_chance: f64,
+    /// The longest that a seal is held up, while its tenure runs on past its verdict.
+    seal_delay_us: u64,
+    /// The chance that a claim loses its leads, which would hide a stale record.
+    lead_loss_chance: f64,
+    pub(crate) are_on: bool,
     /// How many more may strike.
     pub(crate) budget: u64,
     /// When the last of those so far is over.
@@ -58,8 +66,30 @@ pub(crate) struct Faults {
 
 impl Faults {
     pub(crate) fn draw(dice: &mut Dice) -> Self {
-        let ambush_chance = dice.pick(&[0.0, 0.1, 0.4]);
-        Self { mix: dice.swarm(&FAULTS), ambush_chance, budget: 0, over_us: 0 }
+        Self {
+            mix: dice.swarm(&FAULTS),
+            ambush_chance: dice.pick(&[0.0, 0.1, 0.4]),
+            seal_delay_us: dice.pick(&[0, 3000 * MS]),
+            lead_loss_chance: dice.pick(&[0.0, 0.0, 0.9]),
+            are_on: false,
+            budget: 0,
+            over_us: 0,
+        }
+    }
+
+    /// Widens the races that a request to the store is part of. Returns how long it is held up.
+    pub(crate) fn meddle(&self, dice: &mut Dice, request: &mut Request) -> u64 {
+        match request {
+            _ if !self.are_on => {}
+            Request::Journal(_, JournalRequest::Seal) => {
+                return dice.within(self.seal_delay_us / 2..=self.seal_delay_us);
+            }
+            Request::Records(_, RecordRequest::Claim { known, .. }) => {
+                known.retain(|_| !dice.chance(self.lead_loss_chance));
+            }
+            _ => {}
+        }
+        0
     }
 }
 
@@ -71,14 +101,16 @@ impl World {
             Request::Journal(_, JournalRequest::Seal)
                 | Request::Records(_, RecordRequest::Retire(_))
         );
-        if is_recovering && self.faults.budget > 0 && self.dice.chance(self.faults.ambush_chance) {
+        if is_recovering && self.faults.are_on && self.dice.chance(self.faults.ambush_chance) {
             self.tally.add("ambushes", 1);
             self.agenda.after(self.dice.magnitude(1..=20 * MS), Event::Fault(Some(worker)));
         }
     }
 
     pub(crate) fn strike(&mut self, victim: Option<usize>) {
-        let Some(budget) = self.faults.budget.checked_sub(1) else { return };
+        let Some(budget) = self.faults.budget.checked_sub(1).filter(|_| self.faults.are_on) else {
+            return;
+        };
         self.faults.budget = budget;
         let (fault, name) = self.dice.pick(&self.faults.mix);
         let victim = victim.unwrap_or_else(|| self.dice.below(self.workers.len()));
@@ -115,6 +147,9 @@ impl World {
             Fault::ClockJump => self.jump_clock(victim),
             Fault::FalseRefusal => self.refuse_everyone(victim),
             Fault::Isolate => self.cut(one, [workers, store].concat(), until_us),
+            Fault::CutFromAllButJournals => {
+                self.cut(one, [workers, vec![Node::Meta]].concat(), until_us)
+            }
             Fault::CutFromStore => self.cut(one, store, until_us),
             Fault::CutFromShard => self.cut(one, shard, until_us),
             Fault::Partition => {

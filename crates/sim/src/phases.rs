@@ -67,6 +67,7 @@ impl World {
         self.clients.expect_service = is_calm;
         if !is_calm {
             self.network.add_noise(&mut self.dice);
+            self.faults.are_on = true;
             self.faults.budget = self.dice.within(2..=24);
         }
         // Faults do most harm when there is work in flight.
@@ -86,7 +87,7 @@ impl World {
             }
         }
         self.run_for(duration_us + 1000 * MS)?;
-        self.faults.budget = 0;
+        self.faults.are_on = false;
         self.run_for(self.faults.over_us.saturating_sub(self.now_us()))?;
         debug!("{} phase: the faults are over", self.now_us());
         self.network.quieten();

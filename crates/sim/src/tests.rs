@@ -6,6 +6,7 @@ use leaseflow_engine::Counter;
 use leaseflow_protocol::request::Answer;
 
 use crate::dice::Dice;
+use crate::faults::FAULTS;
 use crate::history::{Cell, Receipt};
 use crate::workload::Workload;
 use crate::world::World;
@@ -34,7 +35,7 @@ fn a_few_hundred_seeds_keep_the_promises_and_reach_every_rare_branch() {
         assert!(total.0.get(name).is_some_and(|count| *count > 0), "no seed reached {name}");
     }
     let kinds = |prefix| total.0.keys().filter(|name| name.starts_with(prefix)).count();
-    assert_eq!((kinds("fault_"), kinds("answer_")), (13, 9), "{total:?}");
+    assert_eq!((kinds("fault_"), kinds("answer_")), (FAULTS.len(), 9), "{total:?}");
 }
 
 #[test]

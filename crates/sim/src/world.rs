@@ -115,13 +115,15 @@ impl World {
     }
 
     /// A call ends with its first reply or its timeout. The request may still arrive after that.
-    pub(crate) fn call_store(&mut self, worker: usize, call: Call, request: Request) {
+    pub(crate) fn call_store(&mut self, worker: usize, call: Call, mut request: Request) {
         self.store_calls += 1;
         let number = self.store_calls;
         self.workers[worker].await_store(number, call);
+        let delay_us = self.faults.meddle(&mut self.dice, &mut request);
         let mut timeout_us = self.dice.magnitude(MS..=self.store_timeout_us);
         for arrival_us in self.arrivals_us(Node::Worker(worker), Node::serving(&request)) {
-            self.agenda.at(arrival_us, Event::Store { worker, number, request: request.clone() });
+            let request = request.clone();
+            self.agenda.at(arrival_us + delay_us, Event::Store { worker, number, request });
             timeout_us = self.store_timeout_us;
         }
         let failure = Input::Store(number, Err(Unavailable(String::new())));

@@ -44,6 +44,7 @@ pub(super) fn check(history: &History, transactions: &[Transaction<'_>]) -> Chec
         }
     };
     let keys = versions(transactions);
+    let mut stale_run = None;
     for (key, versions) in &keys {
         for pair in versions.windows(2) {
             before(pair[0].0, pair[1].0, Before::WasOverwritten(key));
@@ -62,6 +63,9 @@ pub(super) fn check(history: &History, transactions: &[Transaction<'_>]) -> Chec
                 let is_final = history.final_restart.is_some_and(|restart| reader.sent > restart);
                 require!(!is_final, Durability, "{key} lost {:?}", transactions[*missed]);
                 before(index, *missed, Before::MissedWrite(key));
+                if reader.writer.is_some() && transactions[*missed].ran < reader.ran {
+                    stale_run = Some((reader.writer, key));
+                }
             }
         }
         if let Some(decider) = reader.precedes {
@@ -70,12 +74,13 @@ pub(super) fn check(history: &History, transactions: &[Transaction<'_>]) -> Chec
         }
     }
     add_real_time(&mut graph, transactions);
-    match kosaraju_scc(&graph).into_iter().find(|component| component.len() > 1) {
-        None => Ok(()),
-        Some(tangle) => {
-            violated!(StrictSerializability, "{}", cycle(&graph, &tangle, transactions))
-        }
+    if let Some(tangle) = kosaraju_scc(&graph).into_iter().find(|component| component.len() > 1) {
+        violated!(StrictSerializability, "{}", cycle(&graph, &tangle, transactions));
     }
+    // The engine means a run to take effect as it starts. That is more than it
+    // promises, and a lapse shows here even if no client was placed to notice.
+    require!(stale_run.is_none(), Invariant, "a run read an overwritten value: {stale_run:?}");
+    Ok(())
 }
 
 /// Runs write a key in the order that they ran. Its one import goes just
