@@ -95,6 +95,24 @@ fn an_old_disk_does_not_revive_a_deposed_leader() {
 }
 
 #[test]
+fn a_replica_that_is_catching_up_refuses_the_leader_that_it_once_deposed() {
+    let mut world = settled();
+    let backup = world.nodes[1].disk.state().durable.clone();
+    isolate(&mut world, 0);
+    call(&mut world, &[1, 2], claim(1)).unwrap();
+
+    // Node 2 restarts too, so that node 0 is the only leader to be heard for a while.
+    world.kill(&[1, 2]);
+    world.nodes[1].disk.state().durable = backup;
+    world.heal();
+    world.cut(0, 2);
+    world.cut(2, 0);
+    world.start(1);
+    world.start(2);
+    assert!(call(&mut world, &[0], claim(2)).is_err());
+}
+
+#[test]
 fn a_replica_that_is_still_catching_up_elects_nobody() {
     let mut world = settled();
     world.kill(&[2]);
