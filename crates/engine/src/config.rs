@@ -31,7 +31,7 @@ pub struct Config {
     pub entry_bytes_max: usize,
     /// Appends that may await the store at once.
     pub appends_in_flight_max: usize,
-    /// Keys in one claim or write-back.
+    /// Keys in one claim, or in one write-back while that is keeping up.
     pub call_keys_max: usize,
     /// How long durable facts are gathered before they are written back.
     pub write_back_interval_ms: u64,

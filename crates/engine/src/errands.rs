@@ -14,6 +14,8 @@ use crate::Map;
 use crate::config::RETRY_PAUSE_MS;
 use crate::journal::fact_bytes;
 
+/// Nobody's claim should wait behind a larger write-back than this.
+pub(crate) const WRITE_BACK_KEYS_MAX: usize = 1024;
 /// A write-back takes no more facts once it is this large.
 const WRITE_BACK_BYTES_MAX: usize = 1 << 20;
 

@@ -9,11 +9,8 @@ use leaseflow_protocol::store::{
     JournalRequest, Layout, MetaRequest, RecordRequest, Reply, Request, Sequence, Unavailable,
 };
 
-use crate::errands::{Errands, Facts};
+use crate::errands::{Errands, Facts, WRITE_BACK_KEYS_MAX};
 use crate::{Entry, Errand};
-
-/// Nobody's claim should wait behind a larger write-back than this.
-const CALL_KEYS_MAX: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
@@ -115,7 +112,7 @@ impl Settlement {
             return;
         }
         self.step = Step::WritingBack { end };
-        self.errands.push_facts(&mut self.facts, &self.layout, CALL_KEYS_MAX);
+        self.errands.push_facts(&mut self.facts, &self.layout, WRITE_BACK_KEYS_MAX);
         if self.retires {
             // Each shard frees the tenure's keys only after it has their last facts (rule 4).
             for shard in self.layout.shards() {

@@ -8,8 +8,12 @@ use std::mem;
 use leaseflow_protocol::store::{JournalRequest, Layout, Request, Sequence};
 use leaseflow_protocol::{Fact, Tenure};
 
-use crate::errands::{Errands, Facts};
+use crate::errands::{Errands, Facts, WRITE_BACK_KEYS_MAX};
 use crate::{Config, Counter, Errand, Stats};
+
+/// A shard takes one call at a time. So a large round makes larger calls, rather than
+/// more than this many: otherwise write-back that has fallen behind could never speed up.
+const ROUND_TRIPS_WANTED: usize = 8;
 
 /// The journal up to some entry.
 #[derive(Clone, Copy, Default)]
@@ -56,7 +60,9 @@ impl WriteBack {
         let is_due = now_ms >= self.next_round_ms && self.gathered.through > self.through;
         if is_due && self.errands.is_empty() && self.round.is_none() {
             stats.add(Counter::FactsWrittenBack, self.facts.len());
-            self.errands.push_facts(&mut self.facts, layout, config.call_keys_max);
+            let share = self.facts.len().div_ceil(layout.shards().len() * ROUND_TRIPS_WANTED);
+            let keys_max = share.min(WRITE_BACK_KEYS_MAX).max(config.call_keys_max);
+            self.errands.push_facts(&mut self.facts, layout, keys_max);
             let bytes = mem::take(&mut self.gathered.bytes);
             self.round = Some(Stretch { through: self.gathered.through, bytes });
             self.next_round_ms = now_ms + config.write_back_interval_ms;
