@@ -1,0 +1,180 @@
+//! What placement does to waits and traffic, in virtual time.
+//!
+//! Real engines run against a store that is never busy, over links with fixed
+//! delays. So a run shows the protocol's own costs, the same on any machine, and
+//! says nothing about CPU or disks. `leaseflow bench` measures those.
+//!
+//!     cargo run --release -p leaseflow-engine --example placement SCENARIO WORKERS RATE SECONDS
+
+mod traffic;
+
+use std::collections::BTreeMap;
+
+use leaseflow_engine::{
+    Action, Call, Config, Counter, Engine, Envelope, Executed, Stats, Submission, Ticket,
+};
+use leaseflow_machines::MemoryStore;
+use leaseflow_protocol::request::Answer;
+use leaseflow_protocol::roster::Profile;
+use leaseflow_protocol::store::{Layout, Reply, Request};
+
+use self::traffic::{Scenario, Traffic, Workflows};
+
+const STEP_US: u64 = 50;
+const HOP_US: u64 = 150;
+const QUORUM_US: u64 = 600;
+const RUN_US: u64 = 20;
+const SHOWN: [Counter; 7] = {
+    use Counter::*;
+    [Finished, FinishedLocally, Forwards, Handoffs, Loans, Claims, Setbacks]
+};
+
+enum Event {
+    Call(Call, Request),
+    Reply(Call, Reply),
+    Peer(Envelope),
+    Executed(Executed),
+}
+
+struct Cluster {
+    engines: Vec<Engine>,
+    store: MemoryStore,
+    events: BTreeMap<u64, Vec<(usize, Event)>>,
+    is_stirred: Vec<bool>,
+    now_us: u64,
+    /// When each request was sent, and whether it is one of the scenario's extra ones.
+    sent: Vec<(u64, bool)>,
+    /// This second's waits, for ordinary requests and for extra ones.
+    waits_us: [Vec<u64>; 2],
+}
+
+impl Cluster {
+    fn new(workers: usize) -> Self {
+        let layout = Layout::even(6);
+        let engine = |index: usize| {
+            let (name, url, peer_address) = (index.to_string(), String::new(), index.to_string());
+            let profile = Profile { name, url, peer_address, lease_timeout_ms: 2000 };
+            Engine::new(Config::new(profile), layout.clone(), (index as u64) << 32)
+        };
+        Self {
+            engines: (0..workers).map(engine).collect(),
+            store: MemoryStore::new(layout),
+            events: BTreeMap::new(),
+            is_stirred: vec![true; workers],
+            now_us: 0,
+            sent: Vec::new(),
+            waits_us: Default::default(),
+        }
+    }
+
+    fn after(&mut self, delay_us: u64, worker: usize, event: Event) {
+        self.events.entry(self.now_us + delay_us).or_default().push((worker, event));
+    }
+
+    fn step(&mut self, traffic: &mut Traffic) {
+        self.now_us += STEP_US;
+        let now_ms = self.now_us / 1000;
+        while let Some((worker, operation, is_extra)) = traffic.poll(self.now_us) {
+            let ticket = Ticket(self.sent.len() as u64);
+            self.sent.push((self.now_us, is_extra));
+            let submission =
+                Submission::new(operation, 10_000, now_ms, ticket.0, &mut Workflows(0));
+            self.engines[worker].handle_request(now_ms, ticket, submission.unwrap());
+            self.is_stirred[worker] = true;
+        }
+        while let Some(due) = self.events.first_entry().filter(|due| *due.key() <= self.now_us) {
+            due.remove().into_iter().for_each(|(worker, event)| self.handle(worker, event));
+        }
+        for worker in (0..self.engines.len()).filter(|worker| !traffic.is_paused(*worker)) {
+            let is_due = now_ms >= self.engines[worker].poll_timeout();
+            if std::mem::take(&mut self.is_stirred[worker])
+                || is_due
+                || self.now_us.is_multiple_of(10_000)
+            {
+                let actions: Vec<_> = self.engines[worker].poll_actions(now_ms).collect();
+                actions.into_iter().for_each(|action| self.perform(worker, action));
+            }
+        }
+    }
+
+    fn handle(&mut self, worker: usize, event: Event) {
+        let (engine, now_ms) = (&mut self.engines[worker], self.now_us / 1000);
+        self.is_stirred[worker] = true;
+        match event {
+            Event::Call(call, request) => {
+                let reply = self.store.apply(request, now_ms).unwrap();
+                self.after(HOP_US, worker, Event::Reply(call, reply));
+            }
+            Event::Reply(call, reply) => engine.handle_store(now_ms, call, Ok(reply)),
+            Event::Peer(envelope) => engine.handle_peer(now_ms, envelope),
+            Event::Executed(executed) => engine.handle_executed(now_ms, executed),
+        }
+    }
+
+    fn perform(&mut self, worker: usize, action: Action) {
+        match action {
+            Action::Answer(Ticket(ticket), answer) => {
+                let (sent_us, is_extra) = self.sent[ticket as usize];
+                let is_final = matches!(answer, Answer::Decided { .. });
+                let wait_us = if is_final { self.now_us - sent_us } else { 99_999_000 };
+                self.waits_us[usize::from(is_extra)].push(wait_us);
+            }
+            Action::Store(call, request) => {
+                self.after(HOP_US + QUORUM_US, worker, Event::Call(call, request))
+            }
+            Action::Send(envelope) => {
+                let member = self.engines[worker].view().member(envelope.to).unwrap();
+                self.after(HOP_US, member.profile.name.parse().unwrap(), Event::Peer(envelope));
+            }
+            Action::Execute(part) => {
+                let mut workflows = Workflows(0);
+                let executed = part.execute(&mut workflows);
+                self.after(STEP_US + workflows.0 * RUN_US, worker, Event::Executed(executed));
+            }
+        }
+    }
+
+    /// Prints the second that has just ended, given the counts at its start.
+    fn report(&mut self, before: &mut Stats) {
+        let mut stats = Stats::default();
+        self.engines.iter().for_each(|engine| stats.merge(&engine.stats()));
+        print!("{:6}", self.now_us / 1_000_000);
+        for mut waits_us in std::mem::take(&mut self.waits_us) {
+            waits_us.sort_unstable();
+            for percent in [50, 99] {
+                let wait_us = waits_us.get(waits_us.len() * percent / 100).unwrap_or(&0);
+                print!(" {:9.1}", *wait_us as f64 / 1000.0);
+            }
+        }
+        SHOWN
+            .iter()
+            .for_each(|counter| print!(" {:9}", stats.get(*counter) - before.get(*counter)));
+        println!();
+        *before = stats;
+    }
+}
+
+fn main() {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let numbers: Vec<usize> = arguments.iter().filter_map(|word| word.parse().ok()).collect();
+    let scenario =
+        Scenario::ALL.into_iter().find(|known| arguments.contains(&format!("{known:?}")));
+    let (Some(scenario), &[workers, rate, seconds]) = (scenario, &numbers[..]) else {
+        return eprintln!("give one of {:?}, then workers, rate and seconds", Scenario::ALL);
+    };
+    let (mut cluster, mut traffic) = (Cluster::new(workers), Traffic::new(scenario, workers, rate));
+    print!("second    p50 ms    p99 ms extra p50 extra p99");
+    SHOWN
+        .iter()
+        .for_each(|counter| print!(" {:>9.9}", counter.name().trim_start_matches("finished_")));
+    println!();
+    let mut before = Stats::default();
+    for _ in 0..seconds {
+        (0..1_000_000 / STEP_US).for_each(|_| cluster.step(&mut traffic));
+        cluster.report(&mut before);
+        let holds_promo =
+            |engine: &Engine| engine.hot_keys(8).iter().any(|hot| hot.key.name() == "promo");
+        traffic.promo_holder =
+            cluster.engines.iter().position(holds_promo).or(traffic.promo_holder);
+    }
+}
