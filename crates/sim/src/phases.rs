@@ -23,8 +23,6 @@ use crate::world::{Event, World};
 
 /// How long a cluster with no faults may take over anything that it is waited for.
 const PATIENCE_US: u64 = 30_000 * MS;
-/// How many calls fit in that time, one after another, on the slowest network.
-const WRITE_BACKS_IN_TIME: usize = 1000;
 /// How often a wait looks at whether it is over.
 const GLANCE_US: u64 = 20 * MS;
 /// By this long after the last fault, its late messages have come and its verdicts been passed.
@@ -126,15 +124,10 @@ impl World {
         }
         requests
             .extend(keys.into_iter().map(|key| self.history.add_request(Operation::Get { key })));
-        // All at once, unless a worker's calls carry too few keys to write that many back in time.
-        let call_keys = self.workers.iter().map(|worker| worker.config.call_keys_max).min();
-        for wave in requests.chunks(WRITE_BACKS_IN_TIME * call_keys.unwrap_or(1)) {
-            for (place, request) in wave.iter().enumerate() {
-                self.insist_on(*request, place as u64 * 200);
-            }
-            self.await_clients()?;
+        for (place, request) in requests.into_iter().enumerate() {
+            self.insist_on(request, place as u64 * 200);
         }
-        Ok(())
+        self.await_clients()
     }
 
     /// Runs until `check` passes, and fails as it does if that takes too long.
