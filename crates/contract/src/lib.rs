@@ -26,11 +26,13 @@ macro_rules! tests {
             meta::a_tenure_begins_once_and_ends_for_ever,
             meta::a_tenure_that_stops_renewing_expires,
             meta::a_deployment_happens_once,
+            meta::deployments_are_listed_newest_first,
             records::one_of_many_claimants_wins,
             records::a_key_is_free_once_its_holder_is_retired,
             records::only_a_newer_fact_is_written_back,
             records::a_late_fact_does_not_bring_a_removed_record_back,
             records::a_scan_gives_each_value_of_its_space_once,
+            records::a_listing_gives_the_keys_with_a_prefix_in_order,
         );
     };
     ($open:path => $($module:ident::$test:ident,)*) => {$(

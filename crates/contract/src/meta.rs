@@ -80,3 +80,16 @@ pub async fn a_deployment_happens_once(store: &dyn Store) {
     assert_eq!(code(2).await, Reply::Code(Some("new".into())));
     assert_eq!(code(3).await, Reply::Code(None));
 }
+
+/// Those of the same code have the same digest.
+pub async fn deployments_are_listed_newest_first(store: &dyn Store) {
+    for (nonce, code) in (0..).zip(["one", "other", "one"]) {
+        ask(store, MetaRequest::Deploy { code: code.into(), nonce }).await;
+    }
+    let Reply::Deployments(listed) = ask(store, MetaRequest::Deployments).await else {
+        panic!("not a list of deployments")
+    };
+    let numbers: Vec<_> = listed.iter().map(|each| (each.id.0, each.has_code)).collect();
+    assert_eq!(numbers, [(3, true), (2, true), (1, true)]);
+    assert!(listed[0].digest == listed[2].digest && listed[0].digest != listed[1].digest);
+}

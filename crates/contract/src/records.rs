@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use leaseflow_protocol::store::{RecordRequest, Reply, Request, Store};
+use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request, Store};
 use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Value, Version};
 
 use crate::insist;
@@ -126,4 +126,27 @@ pub async fn a_scan_gives_each_value_of_its_space_once(store: &dyn Store) {
     claim(store, 1, &Key::user("unwritten"), Vec::new()).await;
     assert!(scan_all(store, Space::User).await == expected);
     assert_eq!(scan_all(store, Space::Id).await, [(Key::id("é/0"), "outcome".into())].into());
+}
+
+/// Over several pages, and leaving out other spaces and keys that are only claimed.
+pub async fn a_listing_gives_the_keys_with_a_prefix_in_order(store: &dyn Store) {
+    let mut wanted: Vec<_> = (0..400).map(|number| Key::user(&format!("é/{number}"))).collect();
+    wanted.push(Key::user("é/"));
+    wanted.sort();
+    let others = [Key::user("a"), Key::user("é"), Key::user("é0"), Key::id("é/id")];
+    join_all(wanted.iter().chain(&others).map(|key| put(store, key, "1".into()))).await;
+    claim(store, 1, &Key::user("é/unwritten"), Vec::new()).await;
+    for shard in store.layout().shards() {
+        let (mut listed, mut next) = (Vec::new(), Some(String::new()));
+        while let Some(start) = next {
+            let list = RecordRequest::List(Listing { prefix: "é/".into(), start, limit: 7 });
+            let reply = insist(store, Request::Records(shard, list)).await;
+            let Reply::Keys(page) = reply else { panic!("a listing got {reply:?}") };
+            assert!(page.keys.len() <= 7);
+            listed.extend(page.keys);
+            next = page.next;
+        }
+        let own = wanted.iter().filter(|key| store.layout().shard_of(key) == shard);
+        assert_eq!(listed, own.map(Key::name).collect::<Vec<_>>());
+    }
 }

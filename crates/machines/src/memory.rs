@@ -69,7 +69,9 @@ impl MemoryStore {
             RecordRequest::Claim { keys, known, .. } => (keys, known),
             RecordRequest::WriteBack(facts) => (&[], facts),
             RecordRequest::Read(keys) => (keys, &[]),
-            RecordRequest::Retire(_) | RecordRequest::Scan { .. } => (&[], &[]),
+            RecordRequest::Retire(_) | RecordRequest::Scan { .. } | RecordRequest::List(_) => {
+                (&[], &[])
+            }
         };
         let mut named = keys.iter().chain(facts.iter().map(|fact| &fact.key));
         named.all(|key| self.layout.shard_of(key) == shard)

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use leaseflow_protocol::Value;
-use leaseflow_protocol::roster::{DeploymentId, Verdict, View};
+use leaseflow_protocol::roster::{self, DeploymentId, Verdict, View};
 use leaseflow_protocol::store::{MetaRequest, Reply};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::roster::Roster;
 
@@ -26,6 +27,8 @@ pub struct Meta {
 struct Deployment {
     id: DeploymentId,
     nonce: u64,
+    wall_ms: u64,
+    digest: u64,
     code: Option<Value>,
 }
 
@@ -56,8 +59,11 @@ impl Meta {
                 self.roster.retire(tenure);
                 Reply::Done
             }
-            MetaRequest::Deploy { code, nonce } => Reply::Deployed(self.deploy(code, nonce)),
+            MetaRequest::Deploy { code, nonce } => {
+                Reply::Deployed(self.deploy(code, nonce, wall_ms))
+            }
             MetaRequest::Code(id) => self.code(id),
+            MetaRequest::Deployments => self.deployments(),
         }
     }
 
@@ -66,6 +72,7 @@ impl Meta {
         match request {
             MetaRequest::View => Some(Reply::View(self.view())),
             MetaRequest::Code(id) => Some(self.code(*id)),
+            MetaRequest::Deployments => Some(self.deployments()),
             _ => None,
         }
     }
@@ -75,17 +82,28 @@ impl Meta {
         self.roster.view()
     }
 
-    fn deploy(&mut self, code: Value, nonce: u64) -> DeploymentId {
+    fn deploy(&mut self, code: Value, nonce: u64, wall_ms: u64) -> DeploymentId {
         if let Some(repeated) = self.deployments.iter().find(|known| known.nonce == nonce) {
             return repeated.id;
         }
         let id = self.roster.next_deployment();
-        self.deployments.push_front(Deployment { id, nonce, code: Some(code) });
+        let digest = xxh3_64(&code);
+        self.deployments.push_front(Deployment { id, nonce, wall_ms, digest, code: Some(code) });
         self.deployments.truncate(DEPLOYMENTS_MAX);
         if let Some(old) = self.deployments.get_mut(CODES_MAX) {
             old.code = None;
         }
         id
+    }
+
+    fn deployments(&self) -> Reply {
+        let describe = |deployment: &Deployment| roster::Deployment {
+            id: deployment.id,
+            deployed_unix_ms: deployment.wall_ms,
+            digest: format!("{:016x}", deployment.digest),
+            has_code: deployment.code.is_some(),
+        };
+        Reply::Deployments(self.deployments.iter().map(describe).collect())
     }
 
     fn code(&self, id: DeploymentId) -> Reply {

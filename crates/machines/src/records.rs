@@ -3,14 +3,16 @@
 //! A key's stamp never falls, even across the removal of its record, because
 //! only a claim makes a record and it starts above every token ever removed.
 
-use leaseflow_protocol::store::{RecordRequest, Reply};
+use leaseflow_protocol::admin::KeyPage;
+use leaseflow_protocol::limits::LISTING_KEYS_MAX;
+use leaseflow_protocol::store::{Listing, RecordRequest, Reply};
 use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Token, Value};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::{PAGE_BYTES, Table};
 
-/// Bounds the work of one page of a scan, where few records have values.
+/// Bounds the work of one page of a scan or a listing, where few records have values.
 const SCAN_RECORDS_MAX: usize = 16 << 10;
 
 /// All of a record shard but its [`Table`]. Small, and saved atomically with it.
@@ -43,6 +45,7 @@ impl Records {
             }
             RecordRequest::Read(keys) => self.read(table, keys),
             RecordRequest::Scan { space, cursor } => self.scan(table, *space, cursor.as_ref()),
+            RecordRequest::List(listing) => list(table, listing),
         }
     }
 
@@ -57,6 +60,7 @@ impl Records {
             RecordRequest::Scan { space, cursor } => {
                 Some(self.scan(table, *space, cursor.as_ref()))
             }
+            RecordRequest::List(listing) => Some(list(table, listing)),
             _ => None,
         }
     }
@@ -128,4 +132,21 @@ impl Records {
         }
         Ok(Reply::Page { facts, cursor: None })
     }
+}
+
+fn list<T: Table>(table: &T, listing: &Listing) -> Result<Reply, T::Error> {
+    let limit = usize::from(listing.limit.min(LISTING_KEYS_MAX));
+    let mut page = KeyPage::default();
+    for (index, fact) in table.sorted_from(&listing.first()).enumerate() {
+        let Fact { key, record } = fact?;
+        if !key.name().starts_with(&listing.prefix) {
+            break;
+        }
+        if page.keys.len() >= limit || index >= SCAN_RECORDS_MAX {
+            page.next = Some(key.name().to_owned());
+            break;
+        }
+        page.keys.extend(record.value.map(|_| key.name().to_owned()));
+    }
+    Ok(Reply::Keys(page))
 }

@@ -30,6 +30,9 @@ pub trait Table {
         space: Space,
         after: Option<&Key>,
     ) -> impl Iterator<Item = Result<Fact, Self::Error>>;
+
+    /// The records in the space of `first`, from `first` on, in the order of their keys.
+    fn sorted_from(&self, first: &Key) -> impl Iterator<Item = Result<Fact, Self::Error>>;
 }
 
 /// A [`Table`] in memory.
@@ -62,5 +65,11 @@ impl Table for MemoryTable {
         self.range((start, Bound::Unbounded))
             .take_while(move |(key, _)| key.space() == space)
             .map(|(key, record)| Ok(Fact { key: key.clone(), record: record.clone() }))
+    }
+
+    fn sorted_from(&self, first: &Key) -> impl Iterator<Item = Result<Fact, Infallible>> {
+        let own = self.get_key_value(first);
+        let own = own.map(|(key, record)| Ok(Fact { key: key.clone(), record: record.clone() }));
+        own.into_iter().chain(self.scan(first.space(), Some(first)))
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::roster::{DeploymentId, View};
+use crate::roster::{Deployment, DeploymentId, View};
 use crate::{Tenure, Token};
 
 /// The answer to `POST /v1/deployments`.
@@ -12,6 +12,22 @@ pub struct Deployed {
     pub deployment: DeploymentId,
     /// The workflows that it exports.
     pub workflows: Vec<String>,
+}
+
+/// The answer to `GET /v1/deployments`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deployments {
+    /// Newest first, so the first is current.
+    pub deployments: Vec<Deployment>,
+}
+
+/// The answer to `GET /v1/keys`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyPage {
+    /// In order. There may be fewer than were asked for, or none, even when more follow.
+    pub keys: Vec<String>,
+    /// Where the next page starts, unless this is the last.
+    pub next: Option<String>,
 }
 
 /// The answer to `GET /v1/leases/{key}`.

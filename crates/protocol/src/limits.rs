@@ -16,6 +16,8 @@ pub const ID_BYTES_MAX: usize = 256;
 pub const IMPORT_KEYS_MAX: usize = 1024;
 /// Names and values in one batch of an import.
 pub const IMPORT_BYTES_MAX: usize = 1 << 20;
+/// Keys in one page of a listing.
+pub const LISTING_KEYS_MAX: u16 = 1000;
 /// The length of a deployment, once compiled.
 pub const DEPLOYMENT_BYTES_MAX: usize = 4 << 20;
 /// How long a request waits when its client names no timeout.

@@ -11,6 +11,19 @@ use crate::Tenure;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DeploymentId(pub u64);
 
+/// What is remembered of a deployment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deployment {
+    /// Its number.
+    pub id: DeploymentId,
+    /// When the store took it, by the store's clock.
+    pub deployed_unix_ms: u64,
+    /// The same for deployments of the same code. In hexadecimal.
+    pub digest: String,
+    /// Whether the store still has its code, so that it can be rolled back to.
+    pub has_code: bool,
+}
+
 /// How a worker introduces itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {

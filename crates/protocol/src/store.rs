@@ -12,7 +12,8 @@ use std::pin::Pin;
 
 use serde::{Deserialize, Serialize};
 
-use crate::roster::{DeploymentId, Profile, Renewal, View};
+use crate::admin::KeyPage;
+use crate::roster::{Deployment, DeploymentId, Profile, Renewal, View};
 use crate::{Fact, Key, Record, SLOT_COUNT, Space, Tenure, Value};
 
 /// A connection to a store.
@@ -102,6 +103,8 @@ pub enum MetaRequest {
     },
     /// → [`Reply::Code`]
     Code(DeploymentId),
+    /// → [`Reply::Deployments`]
+    Deployments,
 }
 
 /// A position in a journal. The first entry is number 1.
@@ -174,6 +177,27 @@ pub enum RecordRequest {
         /// From the page before, if any.
         cursor: Option<Value>,
     },
+    /// Names the users' keys that have values, in the order of their bytes. The cost
+    /// does not grow with the number of keys that are passed over. → [`Reply::Keys`]
+    List(Listing),
+}
+
+/// One page's worth of users' keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// Every name begins with this.
+    pub prefix: String,
+    /// No name is before this.
+    pub start: String,
+    /// The most names to give.
+    pub limit: u16,
+}
+
+impl Listing {
+    /// The lowest key that can be listed.
+    pub fn first(&self) -> Key {
+        Key::user(self.prefix.as_str().max(&self.start))
+    }
 }
 
 /// What the store says. Each request names the reply that it gets.
@@ -212,4 +236,8 @@ pub enum Reply {
         /// Where to go on from, unless this is the end.
         cursor: Option<Value>,
     },
+    /// A page of a listing.
+    Keys(KeyPage),
+    /// The latest deployments, newest first.
+    Deployments(Vec<Deployment>),
 }

@@ -2,6 +2,7 @@
 //!
 //! A row's key is the record's space, then its slot, then its name. So a scan of
 //! a space is one range, and a slot can be moved as one range for each space.
+//! Names are in order only within a slot, so a listing merges the slots.
 
 use std::cmp::Ordering;
 use std::io;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
 use leaseflow_protocol::store::RecordRequest;
-use leaseflow_protocol::{Fact, Key, Record, Space};
+use leaseflow_protocol::{Fact, Key, Record, SLOT_COUNT, Space};
 
 use crate::consensus::{decode, encode};
 use crate::disk::{Changes, Table};
@@ -27,6 +28,23 @@ impl Overlay {
 
     pub(super) fn into_changes(self) -> Changes {
         self.changes
+    }
+
+    /// The records in `space`, from the row at or after `from` on.
+    fn rows(&self, space: Space, from: Vec<u8>) -> impl Iterator<Item = io::Result<Fact>> {
+        let stored = self.table.clone().cursor(&from);
+        stored
+            .merge_join_by(self.changes.range(from..), |row, (changed, _)| {
+                row.as_ref().map_or(Ordering::Less, |(key, _)| key.cmp(changed))
+            })
+            .filter_map(|row| match row {
+                EitherOrBoth::Left(row) => Some(row),
+                EitherOrBoth::Right((key, value)) | EitherOrBoth::Both(_, (key, value)) => {
+                    Some(Ok((key.clone(), value.clone()?)))
+                }
+            })
+            .take_while(move |row| !matches!(row, Ok((key, _)) if !key.starts_with(&[space as u8])))
+            .map(|row| row.and_then(|(key, value)| fact_of(&key, &value)))
     }
 }
 
@@ -51,30 +69,46 @@ impl leaseflow_machines::Table for Overlay {
 
     fn scan(&self, space: Space, after: Option<&Key>) -> impl Iterator<Item = io::Result<Fact>> {
         let from = after.map_or(vec![space as u8], |key| [row_key(key), vec![0]].concat());
-        let stored = self.table.clone().cursor(&from);
-        stored
-            .merge_join_by(self.changes.range(from..), |row, (changed, _)| {
-                row.as_ref().map_or(Ordering::Less, |(key, _)| key.cmp(changed))
-            })
-            .filter_map(|row| match row {
-                EitherOrBoth::Left(row) => Some(row),
-                EitherOrBoth::Right((key, value)) | EitherOrBoth::Both(_, (key, value)) => {
-                    Some(Ok((key.clone(), value.clone()?)))
+        self.rows(space, from)
+    }
+
+    fn sorted_from(&self, first: &Key) -> impl Iterator<Item = io::Result<Fact>> {
+        let mut slots = Vec::new();
+        let mut slot = 0;
+        while slot < SLOT_COUNT {
+            let mut rows = self.rows(first.space(), row_key_in(slot, first)).peekable();
+            match rows.peek() {
+                None => break,
+                // Most slots are other groups', and one seek passes over all those.
+                Some(Ok(fact)) if fact.key.slot() > slot => slot = fact.key.slot(),
+                Some(_) => {
+                    let is_in_slot = move |fact: &Fact| fact.key.slot() == slot;
+                    slots.push(rows.take_while(move |row| row.as_ref().map_or(true, is_in_slot)));
+                    slot += 1;
                 }
-            })
-            .take_while(move |row| !matches!(row, Ok((key, _)) if !key.starts_with(&[space as u8])))
-            .map(|row| row.and_then(|(key, value)| fact_of(&key, &value)))
+            }
+        }
+        slots.into_iter().kmerge_by(|one, other| match (one, other) {
+            (Ok(one), Ok(other)) => one.key < other.key,
+            // An error comes first, or the keys behind it would silently be left out.
+            _ => one.is_err(),
+        })
     }
 }
 
 /// Whether a replica that has nobody to answer can skip `request`.
 pub(super) fn is_read(request: &RecordRequest) -> bool {
-    matches!(request, RecordRequest::Read(_) | RecordRequest::Scan { .. })
+    matches!(request, RecordRequest::Read(_) | RecordRequest::Scan { .. } | RecordRequest::List(_))
 }
 
 fn row_key(key: &Key) -> Vec<u8> {
+    row_key_in(key.slot(), key)
+}
+
+/// Where `key` would be, if it hashed to `slot`.
+fn row_key_in(slot: usize, key: &Key) -> Vec<u8> {
     let (space, name) = key.encoded().split_at(1);
-    [space, &(key.slot() as u16).to_be_bytes(), name].concat()
+    [space, &(slot as u16).to_be_bytes(), name].concat()
 }
 
 fn fact_of(row_key: &[u8], value: &[u8]) -> io::Result<Fact> {
