@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Deserialize;
@@ -12,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 use crate::client::is_passing;
 use crate::endpoint::Endpoint;
-use crate::{Client, Code, Deployed, Error, Lease, Problem, Status};
+use crate::{Client, Code, Deployed, Deployments, Error, KeyPage, Lease, Problem, Status};
 
 #[derive(Deserialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
@@ -25,6 +26,25 @@ impl Client {
     /// Deploys an encoded bundle, and returns once every live worker serves it.
     pub async fn deploy(&self, bundle: Vec<u8>) -> Result<Deployed, Error> {
         parse(self.request(Method::POST, "/v1/deployments", bundle.into()).await?).await
+    }
+
+    /// The latest deployments.
+    pub async fn deployments(&self) -> Result<Deployments, Error> {
+        parse(self.request(Method::GET, "/v1/deployments", Bytes::new()).await?).await
+    }
+
+    /// Deploys the code of an earlier deployment again, under a new number.
+    pub async fn roll_back(&self, number: u64) -> Result<Deployed, Error> {
+        let path = format!("/v1/deployments/{number}/rollback");
+        parse(self.request(Method::POST, &path, Bytes::new()).await?).await
+    }
+
+    /// A page of the keys that begin with `prefix`, in order. `start` is empty for
+    /// the first page, and then the `next` of the page before.
+    pub async fn keys(&self, prefix: &str, start: &str) -> Result<KeyPage, Error> {
+        let [prefix, start] = [prefix, start].map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
+        let path = format!("/v1/keys?prefix={prefix}&start={start}&limit={LISTING_KEYS_MAX}");
+        parse(self.request(Method::GET, &path, Bytes::new()).await?).await
     }
 
     /// One worker's state, and its view of the others.

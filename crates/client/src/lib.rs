@@ -21,7 +21,7 @@ mod table;
 pub use client::{Client, new_id};
 pub use connection::Connection;
 pub use leaseflow_protocol::Value;
-pub use leaseflow_protocol::admin::{Deployed, Lease, Status};
+pub use leaseflow_protocol::admin::{Deployed, Deployments, KeyPage, Lease, Status};
 pub use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 
 /// Why a call gave no result.

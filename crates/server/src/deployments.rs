@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leaseflow_protocol::Value;
+use leaseflow_protocol::admin::Deployments;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::roster::DeploymentId;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
@@ -91,6 +92,23 @@ pub(crate) async fn publish(shell: &Shell, code: Value) -> Result<DeploymentId, 
         sleep(ROLLOUT_POLL_INTERVAL).await;
     }
     Ok(id)
+}
+
+pub(crate) async fn list(shell: &Shell) -> Result<Deployments, Problem> {
+    match shell.ask_store(Request::Meta(MetaRequest::Deployments)).await {
+        Reply::Deployments(deployments) => Ok(Deployments { deployments }),
+        _ => Err(misfit()),
+    }
+}
+
+/// The code of an earlier deployment, to publish again.
+pub(crate) async fn code_of(shell: &Shell, id: DeploymentId) -> Result<Value, Problem> {
+    let Reply::Code(code) = shell.ask_store(Request::Meta(MetaRequest::Code(id))).await else {
+        return Err(misfit());
+    };
+    let advice = "see `leaseflow deployments` for those that it has";
+    let message = format!("the store has no code for deployment {}; {advice}", id.0);
+    code.ok_or_else(|| Problem::new(Code::BadRequest, message))
 }
 
 async fn off_the_runtime<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

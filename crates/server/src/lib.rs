@@ -21,6 +21,7 @@ mod deployments;
 mod driver;
 mod http;
 mod intake;
+mod listing;
 mod metrics;
 mod outbox;
 mod peers;

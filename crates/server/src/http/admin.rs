@@ -9,31 +9,37 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::{Request, State};
+use axum::extract::{Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt};
-use leaseflow_protocol::admin::{Deployed, HotKey, Lease, Status};
-use leaseflow_protocol::limits::{DEPLOYMENT_BYTES_MAX, KEY_BYTES_MAX};
+use leaseflow_protocol::admin::{Deployed, Deployments, HotKey, KeyPage, Lease, Status};
+use leaseflow_protocol::limits::{DEPLOYMENT_BYTES_MAX, KEY_BYTES_MAX, LISTING_KEYS_MAX};
 use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::roster::DeploymentId;
+use leaseflow_protocol::store::Listing;
 use leaseflow_protocol::{Fact, Key, Value};
+use serde::Deserialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 use super::reading;
 use super::spelling::{self, Failure};
 use crate::shell::Shell;
-use crate::{deployments, records};
+use crate::{deployments, listing, records};
 
 const TRIAL_LOADS_MAX: usize = 2;
 const EXPORTS_MAX: usize = 4;
 const LEASE_LOOKUPS_MAX: usize = 64;
+const LISTINGS_MAX: usize = 4;
+const LISTING_KEYS_DEFAULT: u16 = 100;
 
 /// Turns at each kind of call.
 pub(crate) struct Turns {
     trial_loads: Arc<Semaphore>,
     exports: Arc<Semaphore>,
     lease_lookups: Arc<Semaphore>,
+    listings: Arc<Semaphore>,
 }
 
 impl Turns {
@@ -42,6 +48,7 @@ impl Turns {
             trial_loads: Arc::new(Semaphore::new(TRIAL_LOADS_MAX)),
             exports: Arc::new(Semaphore::new(EXPORTS_MAX)),
             lease_lookups: Arc::new(Semaphore::new(LEASE_LOOKUPS_MAX)),
+            listings: Arc::new(Semaphore::new(LISTINGS_MAX)),
         }
     }
 }
@@ -54,11 +61,68 @@ pub(super) async fn deploy(
     let (code, _pass) = reading::body(body, DEPLOYMENT_BYTES_MAX, &shell.admission).await?;
     let (code, deadline) = (Value::from(code), deadline(&head.headers)?);
     let turn = turn(&shell.turns.trial_loads, deadline).await?;
+    switch_to(&shell, code, turn, deadline).await
+}
+
+/// Deploys old code under a new number, so that the numbers that workers follow only rise.
+pub(super) async fn roll_back(
+    State(shell): State<Arc<Shell>>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Json<Deployed>, Failure> {
+    let number = reading::path_tail(&uri).trim_end_matches("/rollback").parse();
+    let number = number.map_err(|_| reading::malformed("a deployment is named by its number"))?;
+    let deadline = deadline(&headers)?;
+    let turn = turn(&shell.turns.trial_loads, deadline).await?;
+    let fetching = deployments::code_of(&shell, DeploymentId(number));
+    switch_to(&shell, by(deadline, STORE_IS_LATE, fetching).await?, turn, deadline).await
+}
+
+async fn switch_to(
+    shell: &Shell,
+    code: Value,
+    turn: OwnedSemaphorePermit,
+    deadline: Instant,
+) -> Result<Json<Deployed>, Failure> {
     let workflows = deployments::try_out(code.clone(), turn).await?;
-    let publishing = deployments::publish(&shell, code);
+    let publishing = deployments::publish(shell, code);
     let late = "the deployment has not reached every worker yet; see the status for who is behind";
     let deployment = by(deadline, late, publishing).await.map_err(Failure::Unknown)?;
     Ok(Json(Deployed { deployment, workflows }))
+}
+
+pub(super) async fn deployments(
+    State(shell): State<Arc<Shell>>,
+    headers: HeaderMap,
+) -> Result<Json<Deployments>, Failure> {
+    let deadline = deadline(&headers)?;
+    let _turn = turn(&shell.turns.listings, deadline).await?;
+    Ok(Json(by(deadline, STORE_IS_LATE, deployments::list(&shell)).await?))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct KeysQuery {
+    prefix: String,
+    start: String,
+    limit: Option<u16>,
+}
+
+pub(super) async fn keys(
+    State(shell): State<Arc<Shell>>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Json<KeyPage>, Failure> {
+    let query = Query::try_from_uri(&uri).map_err(|error| reading::malformed(error.body_text()))?;
+    let Query(KeysQuery { prefix, start, limit }) = query;
+    let (limit, deadline) = (limit.unwrap_or(LISTING_KEYS_DEFAULT), deadline(&headers)?);
+    if !(1..=LISTING_KEYS_MAX).contains(&limit) {
+        return Err(reading::malformed(format!("limit is from 1 to {LISTING_KEYS_MAX}")).into());
+    }
+    check_key(&prefix).and(check_key(&start))?;
+    let _turn = turn(&shell.turns.listings, deadline).await?;
+    let listing = listing::page(&shell, Listing { prefix, start, limit });
+    Ok(Json(by(deadline, STORE_IS_LATE, listing).await?))
 }
 
 pub(super) async fn lease(
@@ -67,10 +131,7 @@ pub(super) async fn lease(
     headers: HeaderMap,
 ) -> Result<Json<Lease>, Failure> {
     let (key, deadline) = (reading::decode(reading::path_tail(&uri))?, deadline(&headers)?);
-    if key.len() > KEY_BYTES_MAX {
-        let message = format!("a key is at most {KEY_BYTES_MAX} bytes");
-        return Err(Problem::new(Code::TooLarge, message).into());
-    }
+    check_key(&key)?;
     let _turn = turn(&shell.turns.lease_lookups, deadline).await?;
     Ok(Json(by(deadline, STORE_IS_LATE, records::lease(&shell, Key::user(&key))).await?))
 }
@@ -137,6 +198,14 @@ pub(super) async fn metrics(State(shell): State<Arc<Shell>>) -> impl IntoRespons
 }
 
 const STORE_IS_LATE: &str = "the store did not answer in time; check its status";
+
+fn check_key(key: &str) -> Result<(), Problem> {
+    if key.len() > KEY_BYTES_MAX {
+        let message = format!("a key is at most {KEY_BYTES_MAX} bytes");
+        return Err(Problem::new(Code::TooLarge, message));
+    }
+    Ok(())
+}
 
 fn deadline(headers: &HeaderMap) -> Result<Instant, Problem> {
     Ok(Instant::now() + Duration::from_millis(reading::timeout_ms(headers)?.into()))

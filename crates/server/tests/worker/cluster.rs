@@ -150,6 +150,25 @@ async fn an_export_has_writes_that_are_only_in_a_journal() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_listing_has_writes_that_are_only_in_a_journal() {
+    let store = TestStore::new();
+    let writer = Node::start(config("writer"), Arc::new(Forgetful(store.clone()))).await;
+    let lister = join(&store, config("lister")).await;
+    writer.worker.ready().await;
+    let expected: Vec<_> = (0..2500).map(|index| format!("a+b &{index:04}")).collect();
+    let keys = expected.iter().cloned().chain(["a+b".into(), "b".into()]);
+    writer.client.import(keys.map(|key| (key, "1".into()))).await.unwrap();
+
+    let (mut pages, mut next) = (Vec::new(), Some(String::new()));
+    while let Some(start) = next {
+        let page = lister.client.keys("a+b &", &start).await.unwrap();
+        pages.push(page.keys);
+        next = page.next;
+    }
+    assert_eq!(pages, expected.chunks(1000).collect::<Vec<_>>());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lease_shows_a_handoff_before_it_is_written_back() {
     let (store, [first, second]) = cluster().await;
     assert_eq!(first.get("/v1/leases/a").await.json(), json!({ "holder": null, "token": 0 }));

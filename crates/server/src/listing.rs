@@ -1,0 +1,60 @@
+//! Listing keys by prefix, in order, one page at a time.
+//!
+//! Keys are hashed over the shards, so every shard has some of every page. Nothing
+//! is kept between pages, and any worker can give the next one.
+
+use futures::future::try_join_all;
+use leaseflow_protocol::admin::KeyPage;
+use leaseflow_protocol::request::Problem;
+use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request};
+
+use crate::records;
+use crate::shell::{Shell, misfit};
+
+/// With twice its even share and this many more, a shard almost never cuts a page short.
+const SPARE_KEYS: u16 = 16;
+
+pub(crate) async fn page(shell: &Shell, listing: Listing) -> Result<KeyPage, Problem> {
+    // Records never go back, so once for the first page is enough for all the others.
+    if listing.start.is_empty() {
+        records::write_back_every_journal(shell).await?;
+    }
+    let shards = shell.store.layout().shards();
+    let share = listing.limit.min(2 * listing.limit / shards.len() as u16 + SPARE_KEYS);
+    let request = RecordRequest::List(Listing { limit: share, ..listing });
+    let ask = async |shard| match shell.ask_store(Request::Records(shard, request.clone())).await {
+        Reply::Keys(page) => Ok(page),
+        _ => Err(misfit()),
+    };
+    Ok(merge(try_join_all(shards.map(ask)).await?, listing.limit.into()))
+}
+
+/// Goes only as far as every shard has looked, or a key of the slowest would be skipped.
+fn merge(pages: Vec<KeyPage>, limit: usize) -> KeyPage {
+    let frontier = pages.iter().filter_map(|page| page.next.clone()).min();
+    let mut keys: Vec<_> = pages.into_iter().flat_map(|page| page.keys).collect();
+    keys.retain(|key| frontier.as_ref().is_none_or(|frontier| key < frontier));
+    keys.sort_unstable();
+    let next = keys.get(limit).cloned().or(frontier);
+    keys.truncate(limit);
+    KeyPage { keys, next }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn page(keys: &[&str], next: Option<&str>) -> KeyPage {
+        KeyPage {
+            keys: keys.iter().map(|key| key.to_string()).collect(),
+            next: next.map(From::from),
+        }
+    }
+
+    #[test]
+    fn a_page_ends_at_its_limit_or_where_a_shard_stopped_looking() {
+        let shards = || vec![page(&["a", "c"], Some("d")), page(&["b", "e"], None)];
+        assert_eq!(merge(shards(), 2), page(&["a", "b"], Some("c")));
+        assert_eq!(merge(shards(), 4), page(&["a", "b", "c"], Some("d")));
+    }
+}

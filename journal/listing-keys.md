@@ -1,0 +1,39 @@
+# Listing keys by prefix
+
+Keys hash to 1,024 slots, and a row's key is its space, its slot and then its name. That spreads load and lets a slot move as one range, but it scatters the keys of any prefix over every slot.
+
+## The options
+
+Only the last was built, so the others have reasons and not numbers.
+
+| Way | Why not |
+|---|---|
+| Scan and filter | A rare prefix reads all 2 billion records to fill one page. |
+| A second index, by name | Every new key, so every receipt, would pay a second write for something that people do now and then. |
+| Slot after slot, unordered | The cheapest for a whole listing: 1,024 seeks in all. But a rare prefix still needs them all for its first page, the cursor is opaque, and nobody can browse it. |
+| **Seek in every slot, and merge** | Chosen. Pages are in order, and the cursor is just the next name, so any worker can go on from it at any time. |
+
+A group does not need to know which slots are its own: a seek lands on the next row that exists, which says which slot to try next. So a page costs at most about 2,000 seeks over the whole store. A worker asks each group for twice its even share of the page, and cuts the merged page where the first of them stopped looking.
+
+## What it costs
+
+Three store nodes, six record groups, medians of 21 calls. The machine had 32 cores and a load average near 130, so these are upper bounds of little precision.
+
+| Page | 20,000 keys | 3,000,000 keys |
+|---|---|---|
+| The first 100 | 15 ms | 37 ms |
+| 100 from the middle | 9 ms | 29 ms |
+| 1,000 from the middle | 33 ms | 30 ms |
+| A prefix that matches nothing | 12 ms | 27 ms |
+
+Listing all 3,000,000 took 92 s, where `export` took 5.6 s. That is the price of order, and the documents send whoever wants everything to `export`.
+
+## Consistency
+
+Records lag journals, so the first page writes every journal back, as an export does. Later pages need not: records never go back, and no promise is made about changes after the listing began.
+
+A page has names and no values. A value read outside a transaction looks like an answer and is not one.
+
+## Left open
+
+A store group answers reads in the order of its log, so claims wait behind a page. A worker runs at most four listings at once, but nothing paces a client that pages without pause. We have not measured what that does to the main job.
