@@ -1,0 +1,94 @@
+// Types for "leaseflow/client". README.md is the guide.
+
+import type { Workflow } from "./workflow.js";
+
+/** What is assumed of a deployment whose module's type is not given. */
+export type AnyWorkflows = Record<string, Workflow<any, any>>;
+
+/** The names of a module's workflows. Its other exports are left out. */
+export type NameIn<Module> = {
+  [Name in keyof Module & string]: Module[Name] extends Workflow ? Name : never;
+}[keyof Module & string];
+
+export type ArgumentsOf<Each> = Each extends Workflow<infer Arguments> ? Arguments : never;
+
+/** What a caller gets. A workflow that returns nothing gives `null`. */
+export type ResultOf<Each> =
+  Each extends Workflow<any, infer Result> ? (Result extends void ? null : Result) : never;
+
+/** How an id ended, for good. */
+export type Outcome =
+  { status: "committed"; result: unknown } | { status: "aborted"; code: string; message: string };
+
+export interface ClientOptions {
+  /** Workers' URLs. The default is `LEASEFLOW_URL`, or else `http://127.0.0.1:7400`. */
+  urls?: string | readonly string[];
+  /** Sent as a bearer token. The default is `LEASEFLOW_TOKEN`. */
+  token?: string;
+  /** A PEM file of the only authorities to trust. The default is `LEASEFLOW_CA`. */
+  caFile?: string;
+  /** The bound on each call, retries included. The default is 10,000. */
+  timeoutMs?: number;
+}
+
+export interface CallOptions {
+  /** The bound on this call, retries included. It does not cancel the work. */
+  timeoutMs?: number;
+}
+
+export interface RunOptions extends CallOptions {
+  /** The workflow takes effect at most once for this id. The default is a new one. */
+  id?: string;
+  /** When this id was first sent, in Unix milliseconds, if an earlier call sent it. */
+  firstSentMs?: number;
+}
+
+/** A client of a whole cluster. Make one, and share it. */
+export class Client<Module = AnyWorkflows> {
+  constructor(options?: ClientOptions);
+
+  /**
+   * Runs a workflow, and gives its result once it has committed.
+   * @throws {AbortedError | RefusedError | UnknownError}
+   */
+  run<Name extends NameIn<Module>>(
+    name: Name,
+    args: ArgumentsOf<Module[Name]>,
+    options?: RunOptions,
+  ): Promise<ResultOf<Module[Name]>>;
+
+  /** A key's value, or `undefined`. The read is strictly serializable. */
+  get<T = any>(key: string, options?: CallOptions): Promise<NoInfer<T> | undefined>;
+
+  /** The keys that begin with `prefix`, in order. Not a snapshot. The timeout is for each page. */
+  keys(prefix?: string, options?: CallOptions): AsyncGenerator<string, void>;
+
+  /** An id's outcome, or `undefined` if it has none yet. */
+  outcome(id: string, options?: CallOptions): Promise<Outcome | undefined>;
+
+  /** Aborts an id for good unless it has an outcome, and gives the outcome either way. */
+  cancel(id: string, options?: CallOptions): Promise<Outcome>;
+}
+
+export abstract class LeaseflowError extends Error {
+  /** For programs. `message` is for people. */
+  readonly code: string;
+}
+
+/** The workflow ran, and ended with no effects. This is final for its id. */
+export class AbortedError extends LeaseflowError {}
+
+/** This call had no effects, and never will. */
+export class RefusedError extends LeaseflowError {
+  /** With the code `id_reused`: the outcome of the id's first use. */
+  readonly original?: Outcome;
+}
+
+/** No worker is at any of the URLs, so nothing was sent. */
+export class AddressError extends RefusedError {}
+
+/** It may have committed, or may yet. Run it again with this `id`, or cancel the id. */
+export class UnknownError extends LeaseflowError {
+  readonly id?: string;
+  readonly firstSentMs?: number;
+}

@@ -1,0 +1,91 @@
+// A testbed is a `leaseflow testbed` process, so nothing here imitates the engine.
+// ../testing.d.ts describes it.
+//
+// The process keeps Node alive only while it owes an answer, so it need not be closed.
+
+import { spawn } from "node:child_process";
+import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
+import { resultOf, toJson } from "./answers.js";
+
+export class Testbed {
+  now = Date.now();
+  /** @type {string[]} */
+  logs = [];
+  #child;
+  /** @type {{ resolve(body: any): void, reject(error: Error): void }[]} */
+  #waiting = [];
+  /** @type {Error | undefined} */
+  #failure;
+
+  /** @param {string | URL} file */
+  constructor(file) {
+    const program = process.env.LEASEFLOW_BIN || "leaseflow";
+    this.#child = spawn(program, ["testbed", file instanceof URL ? fileURLToPath(file) : file]);
+    let complaint = "";
+    this.#child.stderr.setEncoding("utf8").on("data", (text) => (complaint += text));
+    this.#child.on("close", () => this.#fail(complaint.trim() || "the testbed is closed"));
+    this.#child.on("error", (error) => {
+      this.#fail(`${error.message}; put leaseflow in the PATH, or its path in LEASEFLOW_BIN`);
+    });
+    // A write fails only if the process has ended, and "close" says why it did.
+    this.#child.stdin.on("error", () => {});
+    createInterface(this.#child.stdout).on("line", (line) => this.#hear(JSON.parse(line)));
+    this.#holdNodeIfWaiting();
+  }
+
+  /** @param {Record<string, unknown>} values */
+  async put(values) {
+    const pairs = Object.entries(values).map(([key, value]) => [key, toJson(value)]);
+    resultOf(await this.#ask({ put: { values: Object.fromEntries(pairs) } }));
+  }
+
+  /** @param {string} workflow @param {unknown} args @param {{ id?: string }} options */
+  async run(workflow, args, { id } = {}) {
+    const run = { workflow, arguments: toJson(args), id, now: Math.floor(this.now) };
+    return JSON.parse(resultOf(await this.#ask({ run })));
+  }
+
+  /** @param {string} key */
+  async get(key) {
+    const body = await this.#ask({ get: { key } });
+    return body.status ? resultOf(body) : body.value && JSON.parse(body.value);
+  }
+
+  close() {
+    this.#child.stdin.end();
+  }
+
+  /** @param {object} question @returns {Promise<any>} */
+  #ask(question) {
+    return new Promise((resolve, reject) => {
+      if (this.#failure) return reject(this.#failure);
+      this.#waiting.push({ resolve, reject });
+      this.#holdNodeIfWaiting();
+      this.#child.stdin.write(`${JSON.stringify(question)}\n`);
+    });
+  }
+
+  /** @param {any} line */
+  #hear(line) {
+    if ("log" in line) return void this.logs.push(line.log);
+    const { status, result } = line.original ?? {};
+    if (result) line.original = { status, result: JSON.parse(result) };
+    this.#waiting.shift()?.resolve(line);
+    this.#holdNodeIfWaiting();
+  }
+
+  /** @param {string} message */
+  #fail(message) {
+    this.#failure ??= new Error(message);
+    for (const { reject } of this.#waiting.splice(0)) reject(this.#failure);
+  }
+
+  #holdNodeIfWaiting() {
+    const { stdin, stdout, stderr } = this.#child;
+    for (const handle of /** @type {any[]} */ ([this.#child, stdin, stdout, stderr])) {
+      if (this.#waiting.length > 0) handle.ref();
+      else handle.unref();
+    }
+  }
+}

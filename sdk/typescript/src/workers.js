@@ -1,0 +1,101 @@
+// Sending a request to one worker after another, until it has a lasting answer.
+//
+// Every request here can be repeated safely. Once any copy may have arrived,
+// only an outcome settles it: a later refusal speaks for its own copy alone.
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { AddressError, RefusedError, UnknownError } from "./answers.js";
+import { Silence } from "./worker.js";
+
+/** How long the first worker gets. It doubles, so that slow work still finishes. */
+const PATIENCE_FIRST_MS = 1000;
+/** A worker is asked to give up at this share of our patience, so that we hear why. */
+const WORKER_SHARE = 0.9;
+const PAUSE_FIRST_MS = 5;
+const PAUSE_MAX_MS = 500;
+const PASSING_CODES = ["overloaded", "unavailable", "timeout"];
+
+/** @typedef {import("./worker.js").Worker} Worker */
+/** @typedef {import("./worker.js").Request} Request */
+
+export class Workers {
+  #all;
+  /** Staying with one worker keeps this client's keys together. Clients start apart. */
+  #preferred;
+
+  /** @param {Worker[]} all */
+  constructor(all) {
+    this.#all = all;
+    this.#preferred = Math.floor(Math.random() * all.length);
+  }
+
+  /**
+   * @param {Request} request @param {number} timeoutMs
+   * @param {{ id?: string, firstSentMs?: number }} [identity] for an `UnknownError` to carry
+   * @returns {Promise<any>} the body of an answer that is neither refused nor unknown
+   */
+  async settle(request, timeoutMs, identity) {
+    const deadline = performance.now() + timeoutMs;
+    let [patienceMs, pauseMs, isInDoubt] = [PATIENCE_FIRST_MS, PAUSE_FIRST_MS, false];
+    /** @type {Map<Worker, string>} */
+    const failures = new Map();
+    for (;;) {
+      const worker = this.#all[this.#preferred];
+      const body = await attempt(worker, request, patienceMs, deadline);
+      if (body.status !== "refused" && body.status !== "unknown") return body;
+      const { status, code, message, original } = body;
+      // This refusal speaks for every copy, since the id belongs to another request.
+      if (code === "id_reused") throw new RefusedError(code, message, { original });
+      isInDoubt ||= status === "unknown";
+
+      const isPassing = status === "unknown" || PASSING_CODES.includes(code);
+      if (isPassing) this.#moveOnFrom(worker);
+      failures.set(worker, message);
+      const jitteredMs = pauseMs * (0.5 + Math.random() / 2);
+      const isOutOfTime = performance.now() + jitteredMs >= deadline;
+      if (isOutOfTime || failures.size === this.#all.length) this.#checkAddresses(failures);
+      if (isOutOfTime || !isPassing) {
+        throw isInDoubt
+          ? new UnknownError(code, message, identity)
+          : new RefusedError(code, message);
+      }
+      // A worker that has not been tried is no reason to wait.
+      if (failures.size < this.#all.length && !worker.hasAnswered) continue;
+      await sleep(jitteredMs);
+      pauseMs = Math.min(pauseMs * 2, PAUSE_MAX_MS);
+      if (code === "timeout") patienceMs *= 2;
+    }
+  }
+
+  /** Requests that fail together move the preference only once. @param {Worker} worker */
+  #moveOnFrom(worker) {
+    if (this.#all[this.#preferred] !== worker) return;
+    this.#preferred = (this.#preferred + 1) % this.#all.length;
+  }
+
+  /** A cluster that has answered before is worth waiting for. @param {Map<Worker, string>} failures */
+  #checkAddresses(failures) {
+    if (this.#all.some((worker) => worker.hasAnswered)) return;
+    const advice = "check the address, and that the worker is running";
+    const message = `cannot reach a worker at ${[...failures.values()].join(", or at ")}; ${advice}`;
+    throw new AddressError("bad_address", message);
+  }
+}
+
+/**
+ * Gives the answer's body, or one that stands for there being none.
+ * @param {Worker} worker @param {Request} request @param {number} patienceMs @param {number} deadline
+ */
+async function attempt(worker, request, patienceMs, deadline) {
+  try {
+    if (!worker.hasAnswered) await worker.greet(deadline - performance.now());
+    const timeoutMs = Math.max(0, Math.min(patienceMs, deadline - performance.now()));
+    const told = String(Math.ceil(timeoutMs * WORKER_SHARE));
+    const headers = { ...request.headers, "leaseflow-timeout-ms": told };
+    return await worker.ask({ ...request, headers }, timeoutMs);
+  } catch (error) {
+    if (!(error instanceof Silence)) throw error;
+    const status = error.mayHaveArrived ? "unknown" : "refused";
+    return { status, code: error.isLate ? "timeout" : "unavailable", message: error.message };
+  }
+}

@@ -1,0 +1,60 @@
+// The testbed, and that a cluster agrees with it.
+
+import assert from "node:assert/strict";
+import test from "node:test";
+import { Client } from "leaseflow/client";
+import { Testbed } from "leaseflow/testing";
+import { PATIENCE_MS, WORKFLOWS, startCluster } from "./cluster.js";
+
+/** @returns {Testbed<typeof import("./workflows.ts")>} */
+const open = () => new Testbed(WORKFLOWS);
+
+/** @param {Pick<Client, "run" | "get">} leaseflow */
+async function transcript(leaseflow) {
+  const calls = [
+    () => leaseflow.run("increment", { keys: ["a", "a"] }, { id: "first" }),
+    () => leaseflow.run("increment", { keys: ["a", "a"] }, { id: "first" }),
+    () => leaseflow.run("increment", { keys: ["b"] }, { id: "first" }),
+    () => leaseflow.run("decline", { key: "a" }),
+    () => leaseflow.run("absent", null),
+    () => leaseflow.run("put", { key: "order", value: { z: 1, a: [0.1, 2 ** 53] } }),
+    ...["throw", "spin", "sprawl", "bloat", "mangle"].map(
+      (how) => () => leaseflow.run("misbehave", how),
+    ),
+    ...["a", "order", "misbehaved", "k".repeat(513)].map((key) => () => leaseflow.get(key)),
+  ];
+  const lines = [];
+  for (const call of calls) {
+    lines.push(JSON.stringify(await call().catch((error) => [error, error.message])));
+  }
+  return lines;
+}
+
+test("it gives the answers that a cluster gives, to the letter", async (t) => {
+  const cluster = await startCluster();
+  t.after(cluster.stop);
+  const client = new Client({ urls: cluster.urls, timeoutMs: PATIENCE_MS });
+  const expected = await transcript(client);
+  assert.deepEqual(await transcript(new Testbed(WORKFLOWS)), expected);
+  assert.match(expected.join(), /in step \\"the step\\", at workflows.ts:\d+/);
+});
+
+test("the test sets the time, and nothing carries over but keys", async () => {
+  const [bed, other] = [open(), open()];
+  bed.now = 1234;
+  const [first, second] = await Promise.all([bed.run("observe", {}), bed.run("observe", {})]);
+  assert.deepEqual([first.now, first.runs, second.runs], [1234, 1, 1]);
+  assert.notEqual(first.random, second.random);
+  assert.equal((await other.run("observe", {})).random, first.random);
+  assert.match(bed.logs[0], /observing.*1234/);
+
+  await bed.put({ zero: 0 });
+  assert.deepEqual([await bed.get("zero"), await other.get("zero")], [0, undefined]);
+  bed.close();
+  await assert.rejects(bed.get("zero"), /closed/);
+});
+
+test("a module that does not load fails the first call, with its file and line", async () => {
+  const bed = new Testbed(new URL("cluster.js", import.meta.url));
+  await assert.rejects(bed.get("a"), /cluster\.js:3/);
+});

@@ -1,0 +1,46 @@
+// The deployment that both SDKs are tested against.
+
+import { abort, workflow } from "leaseflow";
+
+export const notAWorkflow = 7;
+
+/** Adds one to each key, and gives their new values. */
+export const increment = workflow({
+  keys: ({ keys }: { keys: string[] }) => keys,
+  run: (tx, { keys }) =>
+    keys.map((key) => {
+      const count = (tx.get<number>(key) ?? 0) + 1;
+      tx.put(key, count);
+      return count;
+    }),
+});
+
+export const put = workflow({
+  run: (tx, { key, value }: { key: string; value: any }) => tx.put(key, value),
+});
+
+export const decline = workflow({
+  run(tx, { key }: { key: string }) {
+    tx.put(key, "never seen");
+    abort("declined", "not today");
+  },
+});
+
+let runs = 0;
+
+export const observe = workflow({
+  run(tx) {
+    console.log("observing", { now: tx.now });
+    return { now: tx.now, runs: ++runs, random: Math.random() };
+  },
+});
+
+export const misbehave = workflow({
+  run(tx, how: "throw" | "spin" | "sprawl" | "bloat" | "mangle") {
+    tx.put("misbehaved", true);
+    if (how === "throw") tx.step("the step", () => JSON.parse("{"));
+    while (how === "spin");
+    if (how === "sprawl") for (let index = 0; index < 64; index++) tx.get(`sprawl:${index}`);
+    tx.put("value", how === "bloat" ? "x".repeat(1 << 16) : NaN);
+  },
+});

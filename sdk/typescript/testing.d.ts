@@ -1,0 +1,31 @@
+// Types for "leaseflow/testing". README.md is the guide.
+
+import type { AnyWorkflows, ArgumentsOf, NameIn, ResultOf } from "./client.js";
+
+/** A private Leaseflow for one test: the real engine and runtime, on a store in memory. */
+export class Testbed<Module = AnyWorkflows> {
+  /** Serves the workflows in `file`, with no keys. A fault in it fails the first call. */
+  constructor(file: string | URL);
+
+  /** What workflows see as `tx.now`. It changes only when it is set. */
+  now: number;
+
+  /** Each line that workflows have passed to `console.log`. */
+  readonly logs: string[];
+
+  /** Writes up to 1,024 keys. */
+  put(values: Record<string, unknown>): Promise<void>;
+
+  /** As a client's. */
+  run<Name extends NameIn<Module>>(
+    name: Name,
+    args: ArgumentsOf<Module[Name]>,
+    options?: { id?: string },
+  ): Promise<ResultOf<Module[Name]>>;
+
+  /** As a client's. */
+  get<T = any>(key: string): Promise<NoInfer<T> | undefined>;
+
+  /** Frees its process now, rather than when the tests end. */
+  close(): void;
+}
