@@ -1,0 +1,31 @@
+"""A Leaseflow client: `Client` blocks, and `AsyncClient` is for asyncio.
+
+Both make ids, and retry under them on other workers until a deadline. All that
+they decide is in `_calls` and `_workers`, which do no I/O, so they cannot differ.
+"""
+
+from ._answers import (
+    Aborted,
+    AbortedError,
+    AddressError,
+    Committed,
+    LeaseflowError,
+    Outcome,
+    RefusedError,
+    UnknownError,
+)
+from ._async import AsyncClient
+from ._sync import Client
+
+__all__ = [
+    "Aborted",
+    "AbortedError",
+    "AddressError",
+    "AsyncClient",
+    "Client",
+    "Committed",
+    "LeaseflowError",
+    "Outcome",
+    "RefusedError",
+    "UnknownError",
+]

@@ -1,0 +1,70 @@
+"""How a call can end."""
+
+from dataclasses import dataclass
+from typing import Any
+
+
+@dataclass(frozen=True)
+class Committed:
+    """The workflow's writes are durable."""
+
+    result: Any
+
+
+@dataclass(frozen=True)
+class Aborted:
+    """The workflow had no effects."""
+
+    code: str
+    message: str
+
+
+Outcome = Committed | Aborted
+
+
+def outcome_of(body: dict[str, Any]) -> Outcome:
+    if body["status"] == "committed":
+        return Committed(body["result"])
+    return Aborted(body["code"], body["message"])
+
+
+class LeaseflowError(Exception):
+    """`code` is for programs, and `message` for people."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+class AbortedError(LeaseflowError):
+    """The workflow ran, and ended with no effects. This is final for its id."""
+
+
+class RefusedError(LeaseflowError):
+    """This call had no effects, and never will.
+
+    With the code `id_reused`, `original` is the outcome of the id's first use.
+    """
+
+    def __init__(self, code: str, message: str, original: Outcome | None = None) -> None:
+        super().__init__(code, message)
+        self.original = original
+
+
+class AddressError(RefusedError):
+    """No worker is at any of the URLs, so nothing was sent."""
+
+
+class UnknownError(LeaseflowError):
+    """It may have committed, or may yet. Run it again with this `id`, or cancel the id."""
+
+    def __init__(
+        self, code: str, message: str, id: str | None = None, first_sent_ms: int | None = None
+    ) -> None:
+        super().__init__(code, message)
+        self.id = id
+        self.first_sent_ms = first_sent_ms

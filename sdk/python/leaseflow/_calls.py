@@ -1,0 +1,96 @@
+"""The calls that a program makes, as plans that either client can follow."""
+
+import json
+import os
+import re
+import ssl
+import time
+import uuid
+from collections.abc import Iterable
+from typing import Any
+from urllib.parse import quote, urlencode
+
+from ._answers import AbortedError, Outcome, RefusedError, outcome_of
+from ._http import Body, Request
+from ._workers import Plan, Workers
+
+URL_DEFAULT = "http://127.0.0.1:7400"
+TIMEOUT_S_DEFAULT = 10.0
+PAGE_KEYS = 1000
+VISIBLE_ASCII = re.compile("[!-~]+")
+
+Urls = str | Iterable[str] | None
+File = str | os.PathLike[str] | None
+
+
+class Calls:
+    def __init__(self, urls: Urls, token: str | None, ca_file: File, timeout_s: float) -> None:
+        if urls is None:
+            urls = os.environ.get("LEASEFLOW_URL") or URL_DEFAULT
+        token = token or os.environ.get("LEASEFLOW_TOKEN")
+        # HTTP's own complaint would print the token.
+        if token and not VISIBLE_ASCII.fullmatch(token):
+            raise ValueError("a token is made of visible ASCII characters, with no line break")
+        self.workers = Workers(urls.split(",") if isinstance(urls, str) else list(urls), token)
+        self.tls = None
+        if any(worker.is_secure for worker in self.workers.all):
+            ca_file = ca_file or os.environ.get("LEASEFLOW_CA") or None
+            self.tls = ssl.create_default_context(cafile=ca_file)
+        self._timeout_s = timeout_s
+
+    def run(
+        self,
+        name: str,
+        args: Any,
+        id: str | None,
+        first_sent_ms: int | None,
+        timeout_s: float | None,
+    ) -> Plan[Any]:
+        id = uuid.uuid4().hex if id is None else id
+        if not VISIBLE_ASCII.fullmatch(id):
+            raise RefusedError("bad_request", "an id must be made of visible ASCII characters")
+        first_sent_ms = first_sent_ms or time.time_ns() // 1_000_000
+        headers = {
+            "content-type": "application/json",
+            "idempotency-key": id,
+            "leaseflow-first-sent": str(first_sent_ms),
+        }
+        sending = json.dumps(args, allow_nan=False, ensure_ascii=False, separators=(",", ":"))
+        request = Request("POST", f"/v1/workflows/{_encode(name)}", headers, sending.encode())
+        body = yield from self._settle(request, timeout_s, id, first_sent_ms)
+        if body["status"] == "aborted":
+            raise AbortedError(body["code"], body["message"])
+        return body["result"]
+
+    def get(self, key: str, default: Any, timeout_s: float | None) -> Plan[Any]:
+        body = yield from self._settle(Request("GET", f"/v1/keys/{_encode(key)}"), timeout_s)
+        return body.get("value", default)
+
+    def page(
+        self, prefix: str, start: str, timeout_s: float | None
+    ) -> Plan[tuple[list[str], str | None]]:
+        query = urlencode({"prefix": prefix, "start": start, "limit": PAGE_KEYS})
+        body = yield from self._settle(Request("GET", f"/v1/keys?{query}"), timeout_s)
+        return body["keys"], body["next"]
+
+    def outcome(self, id: str, timeout_s: float | None) -> Plan[Outcome | None]:
+        body = yield from self._settle(Request("GET", f"/v1/outcomes/{_encode(id)}"), timeout_s, id)
+        return outcome_of(body) if "status" in body else None
+
+    def cancel(self, id: str, timeout_s: float | None) -> Plan[Outcome]:
+        request = Request("POST", f"/v1/outcomes/{_encode(id)}/cancel")
+        return outcome_of((yield from self._settle(request, timeout_s, id)))
+
+    def _settle(
+        self,
+        request: Request,
+        timeout_s: float | None,
+        id: str | None = None,
+        first_sent_ms: int | None = None,
+    ) -> Plan[Body]:
+        timeout_s = self._timeout_s if timeout_s is None else timeout_s
+        return self.workers.settle(request, timeout_s, id, first_sent_ms)
+
+
+def _encode(text: str) -> str:
+    return quote(text, safe="")

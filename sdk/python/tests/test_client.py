@@ -1,0 +1,166 @@
+"""Both clients against a real cluster. The last test kills workers."""
+
+import os
+import signal
+import ssl
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from leaseflow import Aborted, AbortedError, AddressError, Committed, RefusedError, UnknownError
+
+
+@pytest.fixture
+def relay():
+    """Passes requests on to a worker. `meddle` may replace or drop the answer to a run."""
+    servers = []
+
+    def relay(url, meddle=lambda headers, answer: answer, tls=None):
+        class Handler(BaseHTTPRequestHandler):
+            def do_GET(self):
+                body = self.rfile.read(int(self.headers["content-length"]))
+                with closing(HTTPConnection(url.removeprefix("http://"))) as onward:
+                    onward.request(self.command, self.path, body, dict(self.headers))
+                    response = onward.getresponse()
+                    answer = response.status, response.read()
+                if answer := meddle(self.headers, answer) if self.command == "POST" else answer:
+                    self.send_response(answer[0])
+                    self.end_headers()
+                    self.wfile.write(answer[1])
+
+            do_POST = do_GET
+
+        servers.append(server := ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        return f"{'https' if tls else 'http'}://127.0.0.1:{server.server_port}"
+
+    yield relay
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+def test_a_result_an_abort_and_a_refusal_are_told_apart(client):
+    assert client.run("increment", {"keys": ["told"]}) == [1]
+    with pytest.raises(AbortedError, match="declined: not today"):
+        client.run("decline", {"key": "told"})
+    with pytest.raises(RefusedError, match="unknown_workflow"):
+        client.run("absent")
+    with pytest.raises(ValueError):
+        client.run("put", {"key": "told", "value": float("nan")})
+    assert client.get("told") == 1
+
+
+def test_an_id_replays_its_outcome_and_can_be_looked_up_or_cancelled(cluster, connect, client):
+    args, id = {"keys": ["once"]}, "a/b?c"
+    assert client.outcome(id) is None
+    for url in cluster.urls:
+        assert connect(url).run("increment", args, id=id) == [1]
+    assert client.outcome(id) == client.cancel(id) == Committed([1])
+    with pytest.raises(RefusedError, match="id_reused") as reuse:
+        client.run("increment", {"keys": []}, id=id)
+    assert reuse.value.original == Committed([1])
+
+    assert isinstance(client.cancel("never"), Aborted)
+    with pytest.raises(AbortedError, match="cancelled"):
+        client.run("increment", args, id="never")
+    with pytest.raises(RefusedError):
+        client.run("increment", args, id="é\n")
+
+
+def test_any_key_and_any_value_can_be_read(client):
+    for key in ["", ".", "..", "a/../b", "%41 ?#+é😀\n"]:
+        assert client.get(key, "absent") == "absent"
+        for value in [None, {"key": key, "status": "refused"}, "x" * 65_000]:
+            client.run("put", {"key": key, "value": value})
+            assert client.get(key, "absent") == value
+
+
+def test_keys_are_listed_in_order_over_several_pages(client):
+    expected = [f"l+ &{index:04}" for index in range(2100)]
+    for start in range(0, len(expected), 60):
+        client.run("increment", {"keys": expected[start : start + 60]})
+    assert list(client.keys("l+ &")) == expected
+
+
+def test_a_wrong_address_fails_without_waiting_for_the_deadline(cluster, connect):
+    for url in ["http://127.0.0.1:1", cluster.stores[0]["url"]]:
+        with pytest.raises(AddressError, match=url):
+            connect(url, timeout_s=1e6).run("increment", {"keys": []})
+        assert connect([url, cluster.urls[0]]).run("increment", {"keys": []}) == []
+    with pytest.raises(AddressError):
+        connect("localhost:7400")
+
+
+def test_a_lost_answer_is_asked_for_at_another_worker(cluster, connect, relay, monkeypatch):
+    seen = []
+
+    def lose_the_first(headers, answer):
+        seen.append(headers)
+        return answer if len(seen) > 1 else None
+
+    monkeypatch.setenv("LEASEFLOW_TOKEN", "secret")
+    monkeypatch.setenv("LEASEFLOW_URL", ",".join(relay(u, lose_the_first) for u in cluster.urls))
+    assert connect(None).run("increment", {"keys": ["lost"]}) == [1]
+
+    first, second, *_ = seen
+    assert first["host"] != second["host"]
+    assert first["authorization"] == "Bearer secret"
+    for name in ["idempotency-key", "leaseflow-first-sent"]:
+        assert first[name] and first[name] == second[name]
+
+
+def test_a_refusal_that_follows_a_lost_answer_is_unknown(cluster, connect, relay):
+    refusal = b'{"status": "refused", "code": "unknown_workflow", "message": ""}'
+    answers = iter([(502, b"Bad Gateway"), (404, refusal)])
+    client = connect(relay(cluster.urls[0], lambda *_: next(answers)))
+    with pytest.raises(UnknownError):
+        client.run("increment", {"keys": ["doubt"]})
+
+
+def test_a_certificate_is_trusted_only_through_the_ca_file(cluster, connect, relay, tmp_path):
+    making = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key -out cert -subj /CN=test"
+    names = ["-addext", "subjectAltName=IP:127.0.0.1"]
+    subprocess.run(making.split() + names, cwd=tmp_path, check=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(tmp_path / "cert", tmp_path / "key")
+    url = relay(cluster.urls[0], tls=tls)
+    with pytest.raises(AddressError, match="certificate"):
+        connect(url).get("secure")
+    assert connect(url, ca_file=tmp_path / "cert").get("secure") is None
+
+
+def test_the_deadline_gives_unknown_and_its_id_then_settles_it(cluster, client):
+    args = {"keys": ["late"]}
+    for store in cluster.stores:
+        os.kill(store["pid"], signal.SIGSTOP)
+    with pytest.raises(UnknownError) as unknown:
+        client.run("increment", args, timeout_s=1.5)
+    for store in cluster.stores:
+        os.kill(store["pid"], signal.SIGCONT)
+    assert client.run("increment", args, id=unknown.value.id) == [1]
+
+
+def test_each_run_counts_once_while_one_worker_is_killed_and_another_paused(cluster, connect):
+    killed, paused, _ = (worker["pid"] for worker in cluster.workers)
+    faults = {100: (killed, signal.SIGKILL), 250: (paused, signal.SIGSTOP)}
+    clients = [connect(cluster.urls) for _ in range(24)]
+
+    def call(turn):
+        [count] = clients[turn % len(clients)].run("increment", {"keys": ["count"]})
+        if count in faults:
+            os.kill(*faults[count])
+        return count
+
+    with ThreadPoolExecutor(len(clients)) as threads:
+        counts = sorted(threads.map(call, range(480)))
+    os.kill(paused, signal.SIGCONT)
+    assert counts == list(range(1, 481))
+    assert clients[0].get("count") == 480
