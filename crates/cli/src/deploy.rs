@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
-use leaseflow_client::Client;
+use leaseflow_client::{Client, Deployed};
 use leaseflow_runtime::{Bundle, compile};
 
 use crate::remote::Remote;
@@ -24,7 +24,10 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 
 /// Deploys `bundle`, and says what is served now.
 pub(crate) async fn deploy(client: &Client, bundle: &Bundle) -> Result<()> {
-    let deployed = client.deploy(bundle.encode().to_vec()).await?;
+    announce(&client.deploy(bundle.encode().to_vec()).await?)
+}
+
+pub(crate) fn announce(deployed: &Deployed) -> Result<()> {
     let (number, workflows) = (deployed.deployment.0, deployed.workflows.join(", "));
     Ok(writeln!(io::stdout(), "deployment {number} serves {workflows}")?)
 }

@@ -5,16 +5,20 @@
 
 mod cluster;
 mod deploy;
+mod deployments;
 mod dev;
 mod export;
 mod get;
 mod go_on_without;
 mod import;
+mod init;
+mod keys;
 mod process;
 mod remote;
 mod run;
 mod status;
 mod store;
+mod testbed;
 mod worker;
 
 use std::io;
@@ -31,6 +35,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Debug, Parser)]
 #[command(name = "leaseflow", version)]
 enum Command {
+    /// Make a small working project, with types and a test.
+    Init(init::Args),
     /// Run everything in one process, and deploy a module on each save.
     Dev(dev::Args),
     /// Start or stop a cluster on this machine.
@@ -42,10 +48,16 @@ enum Command {
     Worker(worker::Args),
     /// Switch every worker to a module's workflows.
     Deploy(deploy::Args),
+    /// List the latest deployments.
+    Deployments(remote::Remote),
+    /// Deploy the code of an earlier deployment again.
+    Rollback(deployments::RollbackArgs),
     /// Run a workflow, and print its outcome.
     Run(run::Args),
     /// Print a key's value.
     Get(get::Args),
+    /// List the keys that begin with a prefix, in order.
+    Keys(keys::Args),
     /// Show the nodes, the deployment, and what the store is waiting for.
     Status(status::Args),
     /// Write keys from JSON lines.
@@ -58,6 +70,9 @@ enum Command {
     Bench(Box<leaseflow_bench::Args>),
     /// Check the promises on a real cluster, under faults.
     Verify(leaseflow_verify::Args),
+    /// Serve one unit test, for `leaseflow/testing`.
+    #[command(hide = true)]
+    Testbed(testbed::Args),
 }
 
 impl Command {
@@ -97,14 +112,19 @@ fn run(command: Command) -> Result<ExitCode> {
     runtime.block_on(async {
         match command {
             Command::Run(args) => return run::run(args).await,
+            Command::Init(args) => init::run(args)?,
+            Command::Testbed(args) => testbed::run(args)?,
             Command::Dev(args) => dev::run(args).await?,
             Command::Store(args) => store::run(args).await?,
             Command::Worker(args) => worker::run(args).await?,
             Command::Deploy(args) => deploy::run(args).await?,
+            Command::Deployments(remote) => deployments::list(remote).await?,
+            Command::Rollback(args) => deployments::roll_back(args).await?,
             Command::Status(args) => status::run(args).await?,
             Command::GoOnWithout(args) => go_on_without::run(args).await?,
             Command::Cluster(command) => cluster::run(command).await?,
             Command::Get(args) => get::run(args).await?,
+            Command::Keys(args) => keys::run(args).await?,
             Command::Import(args) => import::run(args).await?,
             Command::Export(args) => export::run(args).await?,
             Command::Bench(args) => leaseflow_bench::run(*args).await?,

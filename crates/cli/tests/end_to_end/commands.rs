@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Api, Place, TestCluster, WORKFLOWS, eventually};
+use crate::harness::{Api, Place, TestCluster, WORKFLOWS, eventually, leaseflow};
 
 fn parse(text: &str) -> Value {
     serde_json::from_str(text).unwrap()
@@ -107,4 +107,43 @@ async fn status_names_an_awaited_store_node_and_an_operator_can_go_on_without_it
     assert_eq!(report["awaiting"], json!(["store-2"]));
     worker.command(&go_on).succeeds();
     assert_eq!(worker.get("key").await, Some(json!("kept")));
+}
+
+#[tokio::test]
+async fn a_rollback_serves_old_code_under_a_new_number() {
+    let test = TestCluster::start().await;
+    let command = |arguments: &[&str]| test.worker(0).command(arguments);
+    let other = "import { workflow } from 'leaseflow'; export const a = workflow({ run() {} });";
+    command(&["deploy", &test.place.write("other.ts", other)]).succeeds();
+    assert!(command(&["rollback", "1"]).succeeds().starts_with("deployment 3 serves"));
+    assert_eq!(test.worker(1).run("increment", json!({"keys": ["a"]})).await.result(), &json!([1]));
+    command(&["rollback", "4"]).fails_saying("no code for deployment 4");
+
+    let listed = command(&["deployments"]).succeeds();
+    let rows: Vec<Vec<_>> = listed.lines().map(|line| line.split_whitespace().collect()).collect();
+    let states: Vec<_> = rows[1..].iter().map(|row| (row[0], row[3])).collect();
+    assert_eq!(states, [("3", "current"), ("2", "kept"), ("1", "kept")]);
+    assert!(rows[1][2] == rows[3][2] && rows[1][2] != rows[2][2], "{listed}");
+}
+
+#[tokio::test]
+async fn keys_are_listed_by_prefix_without_those_just_deleted() {
+    let test = TestCluster::start().await;
+    let command = |arguments: &[&str]| test.worker(0).command(arguments).succeeds();
+    test.worker(1)
+        .run("increment", json!({"keys": ["b:2", "a", "b:\n", "b:1", "c"]}))
+        .await
+        .result();
+    test.worker(2).run("remove", json!({"key": "b:1"})).await.result();
+    assert_eq!(command(&["keys", "b:", "--json"]), "\"b:\\n\"\n\"b:2\"\n");
+    assert_eq!(command(&["keys", "--limit", "1"]), "a\n");
+}
+
+#[tokio::test]
+async fn init_overwrites_nothing() {
+    let place = Place::new().await;
+    let mine = place.write("workflows.ts", "mine");
+    leaseflow(&place.path(""), &["init"]).fails_saying("workflows.ts exists");
+    assert_eq!(std::fs::read_to_string(mine).unwrap(), "mine");
+    assert!(!place.path("package.json").exists());
 }

@@ -45,6 +45,9 @@ async fn each_save_is_deployed_and_a_broken_one_is_only_reported() {
     wait_for_output(&place, "step.ts:2").await;
     assert_eq!(api.run("count", json!({})).await.result(), 2);
 
+    place.write("step.ts", "export const step = 5;\n\nthrow new Error('at load');");
+    wait_for_output(&place, "step.ts:3").await;
+
     // Many editors save by renaming a new file over the old one.
     let draft = place.write("step.ts~", "export const step = 10;");
     fs::rename(draft, place.path("step.ts")).unwrap();

@@ -1,0 +1,96 @@
+//! `leaseflow testbed`: the other end of `leaseflow/testing`, which unit-tests workflows.
+//!
+//! It reads a line of JSON for each question, and writes one for each answer, in the
+//! same order. Answers are spelled as HTTP's are, but a value or a result is JSON text
+//! in a string. A line with `log` is a workflow's console. It ends with its input.
+
+mod solo;
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use leaseflow_client::{Answer, Operation, Outcome, Problem, Value, new_id};
+use leaseflow_runtime::{Console, Limits, Sandbox, compile};
+use serde::Deserialize;
+use serde_json::{Value as Json, json};
+
+use self::solo::Solo;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// A TypeScript or JavaScript module that exports workflows.
+    file: PathBuf,
+}
+
+/// Arguments and values come as JSON text, so that the engine is the first to judge them.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Question {
+    Run { workflow: String, arguments: String, id: Option<String>, now: u64 },
+    Get { key: String },
+    Put { values: BTreeMap<String, String> },
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let mut solo = Solo::start(load(&args.file)?);
+    for line in io::stdin().lines() {
+        let question = serde_json::from_str(&line?).context("the question is malformed")?;
+        writeln!(io::stdout(), "{}", spell(ask(&mut solo, question))?)?;
+    }
+    Ok(())
+}
+
+fn load(file: &Path) -> Result<Sandbox> {
+    let console: Console =
+        Box::new(|line| drop(writeln!(io::stdout(), "{}", json!({"log": line}))));
+    Ok(Sandbox::load_with_console(&compile(file)?, Limits::default(), Some(console))?)
+}
+
+fn ask(solo: &mut Solo, question: Question) -> Answer {
+    match question {
+        Question::Run { workflow, arguments, id, now } => {
+            solo.perform(Operation::Run { workflow, arguments: arguments.into(), id }, now)
+        }
+        Question::Get { key } => solo.perform(Operation::Get { key }, 0),
+        Question::Put { values } => {
+            let pairs = values.into_iter().map(|(key, value)| (key, value.into())).collect();
+            solo.perform(Operation::Import { id: new_id(), pairs }, 0)
+        }
+    }
+}
+
+fn spell(answer: Answer) -> Result<Json> {
+    Ok(match answer {
+        Answer::Decided { outcome, .. } => spell_outcome(outcome)?,
+        Answer::Found(Some(value)) => json!({"value": verbatim(&value)?}),
+        Answer::Found(None) | Answer::Undecided => json!({}),
+        Answer::IdReused { original } => json!({
+            "status": "refused",
+            "code": "id_reused",
+            "message": "the id was first used with another workflow or other arguments",
+            "original": spell_outcome(original)?,
+        }),
+        Answer::Refused(Problem { code, message }) => {
+            json!({"status": "refused", "code": code, "message": message})
+        }
+        Answer::Unknown(problem) => bail!("the engine gave no outcome: {}", problem.message),
+    })
+}
+
+fn spell_outcome(outcome: Outcome) -> Result<Json> {
+    Ok(match outcome {
+        Outcome::Committed { result } => {
+            json!({"status": "committed", "result": verbatim(&result)?})
+        }
+        Outcome::Aborted { code, message } => {
+            json!({"status": "aborted", "code": code, "message": message})
+        }
+    })
+}
+
+/// Parsing it here would put an object's members in another order.
+fn verbatim(json: &Value) -> Result<&str> {
+    Ok(str::from_utf8(json)?)
+}

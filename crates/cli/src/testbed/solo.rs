@@ -1,0 +1,76 @@
+//! A cluster of one worker, in one thread: the real engine, runtime and store machines.
+//!
+//! Time passes only while the engine has nothing to do, so no test can lose a lease
+//! or run into a timeout, however slow its machine.
+
+use leaseflow_client::{Answer, Operation};
+use leaseflow_engine::{Action, Config, Engine, Submission, Ticket};
+use leaseflow_machines::MemoryStore;
+use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
+use leaseflow_protocol::roster::Profile;
+use leaseflow_protocol::store::Layout;
+use leaseflow_runtime::Sandbox;
+
+pub(super) struct Solo {
+    engine: Engine,
+    store: MemoryStore,
+    sandbox: Sandbox,
+    now_ms: u64,
+    /// Also seeds each request, so that `Math.random` is the same in every run of a test.
+    requests: u64,
+}
+
+impl Solo {
+    pub(super) fn start(sandbox: Sandbox) -> Self {
+        let profile = Profile {
+            name: "testbed".to_owned(),
+            url: String::new(),
+            peer_address: String::new(),
+            lease_timeout_ms: TIMEOUT_MS_DEFAULT,
+        };
+        let store = MemoryStore::new(Layout::even(1));
+        let engine = Engine::new(Config::new(profile), store.layout().clone(), 0);
+        let mut solo = Self { engine, store, sandbox, now_ms: 0, requests: 0 };
+        while !solo.engine.is_ready() {
+            solo.step();
+        }
+        solo
+    }
+
+    /// `now_unix_ms` is what a workflow sees as `tx.now`.
+    pub(super) fn perform(&mut self, operation: Operation, now_unix_ms: u64) -> Answer {
+        self.requests += 1;
+        let (seed, runner) = (self.requests, &mut self.sandbox);
+        match Submission::new(operation, TIMEOUT_MS_DEFAULT, now_unix_ms, seed, runner) {
+            Ok(submission) => self.engine.handle_request(self.now_ms, Ticket(seed), submission),
+            Err(problem) => return Answer::Refused(problem),
+        }
+        loop {
+            if let Some(answer) = self.step() {
+                return answer;
+            }
+        }
+    }
+
+    fn step(&mut self) -> Option<Answer> {
+        let actions: Vec<_> = self.engine.poll_actions(self.now_ms).collect();
+        if actions.is_empty() {
+            self.now_ms = self.engine.poll_timeout();
+        }
+        let mut answered = None;
+        for action in actions {
+            match action {
+                Action::Answer(_, answer) => answered = Some(answer),
+                Action::Store(call, request) => {
+                    let reply = self.store.apply(request, self.now_ms);
+                    self.engine.handle_store(self.now_ms, call, reply);
+                }
+                Action::Execute(part) => {
+                    self.engine.handle_executed(self.now_ms, part.execute(&mut self.sandbox));
+                }
+                Action::Send(_) => unreachable!("the only worker has nobody to send to"),
+            }
+        }
+        answered
+    }
+}
