@@ -3,10 +3,12 @@
 CARGO_FLAGS := --release --workspace --locked
 # Rides a second. `leaseflow bench steady` alone searches for the most that a machine can do.
 DEMO_RATE ?= $(shell echo $$((500 * $$(nproc))))
+PYTHON := $(CURDIR)/target/python/bin/python
+PYTHON_READY := target/python/installed
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
-.PHONY: build demo test planted setup
+.PHONY: build demo test test-rust test-typescript test-python program-for-tests planted setup
 .NOTPARALLEL:
 
 ## Leaves the one program at target/release/leaseflow.
@@ -18,11 +20,37 @@ demo: build
 	target/release/leaseflow bench steady --rate $(DEMO_RATE) --warm-up 5 --seconds 15 --dir target
 
 ## Formatting, lints and every test.
-test: setup
+test: test-rust test-typescript test-python
+
+test-rust: setup
 	cargo fmt --all --check
 	planted/run --check
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	cargo test $(CARGO_FLAGS)
+
+## The TypeScript SDK, the examples, the tutorial and the OpenAPI description.
+test-typescript: program-for-tests node_modules
+	npm run check
+	npm test
+
+test-python: program-for-tests $(PYTHON_READY)
+	cd sdk/python && $(PYTHON) -m ruff format --check --no-cache && $(PYTHON) -m ruff check --no-cache
+	cd sdk/python && $(PYTHON) -m mypy --cache-dir $(CURDIR)/target/mypy leaseflow
+	cd sdk/python && $(PYTHON) -m pytest -p no:cacheprovider
+
+# Built as `cargo test` builds it, so that nothing is compiled twice.
+program-for-tests: setup
+	@scripts/setup sdks
+	cargo test $(CARGO_FLAGS) --no-run --quiet
+
+node_modules: package-lock.json
+	npm ci --no-audit --no-fund
+	touch $@
+
+$(PYTHON_READY): sdk/python/tests/requirements.txt
+	python3 -m venv $(@D)
+	$(PYTHON) -m pip install --quiet --requirement $<
+	touch $@
 
 ## Plants each known bug in a copy of the source, and checks that it is caught.
 planted: setup

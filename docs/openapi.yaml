@@ -1,0 +1,387 @@
+# tests/openapi.test.js checks this against a running cluster.
+openapi: 3.1.0
+info:
+  title: Leaseflow
+  version: 0.1.0
+  description: What every worker serves. api.md says what the answers mean.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - url: http://127.0.0.1:7400
+
+paths:
+  /v1/workflows/{name}:
+    post:
+      operationId: run
+      summary: Run a workflow, as one strictly serializable transaction
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - name: Idempotency-Key
+          in: header
+          description: With an id, it takes effect at most once, and a repeat gets the first outcome.
+          schema: { $ref: "#/components/schemas/Id" }
+        - name: Leaseflow-First-Sent
+          in: header
+          description: When the id was first sent, in Unix milliseconds. The same on each retry.
+          schema: { type: integer }
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        description: The workflow's arguments, at most 1 MiB.
+        required: true
+        content: { application/json: { schema: {} } }
+      responses:
+        "200": { $ref: "#/components/responses/Committed" }
+        "409": { $ref: "#/components/responses/Aborted" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/outcomes/{id}:
+    get:
+      operationId: outcome
+      summary: An id's outcome, as running it gave it
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Committed" }
+        "404": { $ref: "#/components/responses/Absent" }
+        "409": { $ref: "#/components/responses/Aborted" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/outcomes/{id}/cancel:
+    post:
+      operationId: cancel
+      summary: Abort an id for good unless it has an outcome, and give the outcome either way
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Committed" }
+        "409": { $ref: "#/components/responses/Aborted" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/keys:
+    get:
+      operationId: keys
+      summary: A page of the keys that begin with a prefix, in the order of their bytes
+      description: >
+        Not a snapshot. A listing has every key that existed from before its first page
+        until its last, once, and none that was deleted before it began.
+      parameters:
+        - { name: prefix, in: query, schema: { type: string, default: "" } }
+        - name: start
+          in: query
+          description: The `next` of the page before.
+          schema: { type: string, default: "" }
+        - name: limit
+          in: query
+          schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: A page may be short or empty. Only a `next` of null ends the listing.
+          content: { application/json: { schema: { $ref: "#/components/schemas/KeyPage" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/keys/{key}:
+    get:
+      operationId: get
+      summary: A strictly serializable read
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The key has a value.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Pair" } } }
+        "404": { $ref: "#/components/responses/Absent" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/leases/{key}:
+    get:
+      operationId: lease
+      summary: Who holds a key. Asking moves nothing.
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The token rises with each change of holder.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Lease" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/deployments:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: deployments
+      summary: The latest deployments
+      responses:
+        "200":
+          description: Newest first, so the first is current.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Deployments" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+    post:
+      operationId: deploy
+      summary: Switch every worker to new code
+      requestBody:
+        description: A bundle, as `leaseflow deploy` compiles it.
+        required: true
+        content: { application/octet-stream: {} }
+      responses:
+        "200": { $ref: "#/components/responses/Deployed" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/deployments/{number}/rollback:
+    post:
+      operationId: rollBack
+      summary: Deploy the code of an earlier deployment again, under a new number
+      parameters:
+        - { name: number, in: path, required: true, schema: { type: integer } }
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Deployed" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/export:
+    get:
+      operationId: export
+      summary: Every user key, with its value
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The schema is that of each line. A failure breaks the stream off.
+          content: { application/jsonl: { schema: { $ref: "#/components/schemas/Pair" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: This worker, and its view of the others
+      responses:
+        "200":
+          description: It is given even while the store is down.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/batch:
+    get:
+      operationId: batch
+      summary: Switch this connection to the batched protocol
+      parameters:
+        - { name: Upgrade, in: header, required: true, schema: { const: leaseflow-batch/1 } }
+      responses:
+        "101": { description: Frames follow. }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /healthz:
+    get:
+      operationId: health
+      summary: Whether the process is up
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+
+  /readyz:
+    get:
+      operationId: readiness
+      summary: Whether it can serve, and if not, why
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+        "503": { $ref: "#/components/responses/Text" }
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Counters and histograms for Prometheus
+      responses:
+        "200":
+          description: OpenMetrics text.
+          content: { application/openmetrics-text: { schema: { type: string } } }
+
+components:
+  parameters:
+    Id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Id" } }
+    Key:
+      name: key
+      in: path
+      required: true
+      description: At most 512 bytes of UTF-8.
+      schema: { type: string }
+    Timeout:
+      name: Leaseflow-Timeout-Ms
+      in: header
+      description: Bounds the wait, and does not cancel the work.
+      schema: { type: integer, minimum: 0, default: 10000 }
+
+  headers:
+    Replayed:
+      description: Present if an earlier request decided the outcome.
+      schema: { const: "true" }
+
+  responses:
+    Committed:
+      description: The writes are on a majority of the store. Final.
+      headers: { Idempotent-Replayed: { $ref: "#/components/headers/Replayed" } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Committed" } } }
+    Aborted:
+      description: It had no effects. Final.
+      headers: { Idempotent-Replayed: { $ref: "#/components/headers/Replayed" } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Aborted" } } }
+    NoOutcome:
+      description: >
+        `refused` (4xx, 503) had no effects and never will.
+        `unknown` (429, 503, 504) may have taken effect, or may yet.
+      content:
+        application/json:
+          schema:
+            oneOf:
+              - $ref: "#/components/schemas/Refused"
+              - $ref: "#/components/schemas/Unknown"
+    Absent:
+      description: The key has no value, or the id has no outcome yet.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Absent" } } }
+    Deployed:
+      description: Every live worker serves it.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Deployed" } } }
+    Text:
+      description: A line for people.
+      content: { text/plain: { schema: { type: string } } }
+
+  schemas:
+    Id: { type: string, pattern: "^[!-~]{1,256}$" }
+    Names: { type: array, items: { type: string } }
+    Committed:
+      type: object
+      required: [status, result]
+      properties:
+        status: { const: committed }
+        result: {}
+    Aborted:
+      type: object
+      required: [status, code, message]
+      properties:
+        status: { const: aborted }
+        code:
+          type: string
+          description: The workflow's own, or `exception`, `limit_exceeded` or `cancelled`.
+        message: { type: string }
+    Refused:
+      type: object
+      required: [status, code, message]
+      properties:
+        status: { const: refused }
+        code:
+          enum:
+            - bad_request
+            - id_reused
+            - method_not_allowed
+            - not_found
+            - overloaded
+            - timeout
+            - too_large
+            - unavailable
+            - unknown_workflow
+            - upgrade_required
+        message: { type: string }
+        original:
+          description: With `id_reused`, the outcome of the id's first use.
+          oneOf:
+            - $ref: "#/components/schemas/Committed"
+            - $ref: "#/components/schemas/Aborted"
+    Unknown:
+      type: object
+      required: [status, code, message]
+      properties:
+        status: { const: unknown }
+        code: { enum: [overloaded, timeout, unavailable] }
+        message: { type: string }
+    Absent:
+      type: object
+      required: [code, message]
+      properties:
+        code: { const: not_found }
+        message: { type: string }
+    Pair:
+      type: object
+      required: [key, value]
+      properties:
+        key: { type: string }
+        value: {}
+    KeyPage:
+      type: object
+      required: [keys, next]
+      properties:
+        keys: { $ref: "#/components/schemas/Names" }
+        next: { type: [string, "null"] }
+    Lease:
+      type: object
+      required: [holder, token]
+      properties:
+        holder: { type: [string, "null"] }
+        token: { type: integer }
+    Deployed:
+      type: object
+      required: [deployment, workflows]
+      properties:
+        deployment: { type: integer }
+        workflows: { $ref: "#/components/schemas/Names" }
+    Deployments:
+      type: object
+      required: [deployments]
+      properties:
+        deployments:
+          type: array
+          items:
+            type: object
+            required: [id, deployed_unix_ms, digest, has_code]
+            properties:
+              id: { type: integer }
+              deployed_unix_ms: { type: integer }
+              digest: { type: string, description: The same for deployments of the same code. }
+              has_code: { type: boolean, description: Whether it can be rolled back to. }
+    Status:
+      type: object
+      required: [name, tenure, ready, serving, workflows, view, store_addresses, hot_keys]
+      properties:
+        name: { type: string }
+        tenure: { type: [integer, "null"] }
+        ready: { type: boolean }
+        serving: { type: integer, description: The deployment that it has loaded. }
+        workflows: { $ref: "#/components/schemas/Names" }
+        view: { $ref: "#/components/schemas/View" }
+        store_addresses: { $ref: "#/components/schemas/Names" }
+        hot_keys: { type: array, items: { $ref: "#/components/schemas/HotKey" } }
+    View:
+      type: object
+      required: [revision, members, tenures_begun, suspects, deployment]
+      properties:
+        revision: { type: integer }
+        members: { type: array, items: { $ref: "#/components/schemas/Member" } }
+        tenures_begun: { type: integer }
+        suspects: { type: array, items: { type: integer } }
+        deployment: { type: integer, description: The one that every worker should serve. }
+    Member:
+      type: object
+      required: [tenure, profile, verdict, serving]
+      properties:
+        tenure: { type: integer }
+        profile:
+          type: object
+          required: [name, url, peer_address, lease_timeout_ms]
+          properties:
+            name: { type: string }
+            url: { type: string }
+            peer_address: { type: string }
+            lease_timeout_ms: { type: integer }
+        verdict:
+          description: Why it was given up on, or null while it is live.
+          enum: [null, Expired, Gone, Unreachable, Replaced, Resigned]
+        serving: { type: integer }
+    HotKey:
+      type: object
+      required: [key, uses_per_second, workers, held_ms, reason]
+      properties:
+        key: { type: string }
+        uses_per_second: { type: number }
+        workers: { type: number }
+        held_ms: { type: integer }
+        reason: { type: string }

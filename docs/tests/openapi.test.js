@@ -1,0 +1,137 @@
+// Checks ../openapi.yaml against the server's routes, and against a real cluster's answers.
+
+import assert from "node:assert/strict";
+import { readFileSync, readdirSync } from "node:fs";
+import { join } from "node:path";
+import test, { after } from "node:test";
+import { Validator } from "@seriousme/openapi-schema-validator";
+import { Ajv2020 } from "ajv/dist/2020.js";
+import { CLONE, PATIENCE_MS, startCluster } from "../../sdk/typescript/test/cluster.js";
+
+const validator = new Validator();
+const validity = await validator.validate(join(CLONE, "docs/openapi.yaml"));
+/** @type {Record<string, Record<string, any>>} */
+const paths = /** @type {any} */ (validator.resolveRefs()).paths;
+const ajv = new Ajv2020({ allowUnionTypes: true });
+
+const cluster = await startCluster();
+after(cluster.stop);
+
+/** @typedef {{ body?: string, headers?: Record<string, string> }} Options */
+
+/** The operations that have been called. */
+const called = new Set();
+
+/** @param {string} template @param {string} path */
+const fits = (template, path) => new RegExp(`^${template.replace(/{\w+}/g, "[^/]*")}$`).test(path);
+
+/** The description lets later versions add members. This version must have no others. @param {any} schema */
+const closed = (schema) =>
+  JSON.parse(JSON.stringify(schema), (_, part) =>
+    part?.properties ? { ...part, additionalProperties: false } : part,
+  );
+
+/** Makes a call, and checks its answer. @param {number} status @param {string} call @param {Options} options */
+async function expect(status, call, { body, headers } = {}) {
+  const [method, target] = call.split(" ");
+  const template = Object.keys(paths).find((each) => fits(each, target.split("?")[0]));
+  const operation = paths[template ?? ""]?.[method.toLowerCase()];
+  assert.ok(operation, `${call} is not described`);
+  called.add(operation);
+
+  headers = { "leaseflow-timeout-ms": String(PATIENCE_MS), ...headers };
+  const response = await fetch(cluster.urls[0] + target, { method, body, headers });
+  const text = await response.text();
+  assert.equal(response.status, status, `${call}: ${text}`);
+  const type = response.headers.get("content-type")?.split(";")[0] ?? "";
+  const content = (operation.responses[status] ?? operation.responses.default)?.content?.[type];
+  assert.ok(content, `${call}: ${status} as ${type} is not described`);
+  const values = type.includes("json")
+    ? text
+        .trim()
+        .split("\n")
+        .map((line) => JSON.parse(line))
+    : [text];
+  for (const value of values) {
+    assert.ok(
+      ajv.validate(closed(content.schema), value),
+      `${call}: ${ajv.errorsText()} in ${text}`,
+    );
+  }
+}
+
+/** A router cannot be asked for its routes, so they are read from the source. */
+function routes() {
+  const root = join(CLONE, "crates/server/src");
+  const files = readdirSync(root, { recursive: true, encoding: "utf8" });
+  const sources = files
+    .filter((file) => file.endsWith(".rs"))
+    .map((file) => readFileSync(join(root, file)));
+  return [...sources.join().matchAll(/\.route\(\s*([^,]+),/g)].map(([, path]) =>
+    path.endsWith("batch::PATH") ? "/v1/batch" : JSON.parse(path).replace(/{\*?\w+}/g, "1"),
+  );
+}
+
+test("it is valid OpenAPI", () => assert.deepEqual(validity, { valid: true }));
+
+test("every route is described, with each method that the server allows there", async () => {
+  assert.ok(routes().includes("/healthz"));
+  for (const path of routes()) {
+    const refusal = await fetch(cluster.urls[0] + path, { method: "PATCH" });
+    const allowed = refusal.headers.get("allow")?.toLowerCase().split(",") ?? ["?"];
+    // Cancelling shares a route with looking up, since an id may have slashes in it.
+    const templates = Object.keys(paths).filter((each) =>
+      fits(each.replace(/\/cancel$/, ""), path),
+    );
+    for (const method of allowed.filter((method) => method !== "head")) {
+      assert.ok(
+        templates.some((each) => paths[each][method]),
+        `describe ${method} ${path} in docs/openapi.yaml`,
+      );
+    }
+  }
+});
+
+test("answers fit their descriptions", async () => {
+  const [run, headers] = ["POST /v1/workflows/increment", { "idempotency-key": "first" }];
+  await expect(200, run, { body: '{"keys": ["a", "b"]}', headers });
+  await expect(422, run, { body: '{"keys": []}', headers });
+  await expect(409, run, { body: "null" });
+  await expect(400, run, { body: "{" });
+  await expect(413, run, { body: " ".repeat(2 << 20) });
+  await expect(404, "POST /v1/workflows/absent", { body: "{}" });
+  await expect(200, "GET /v1/outcomes/first");
+  await expect(404, "GET /v1/outcomes/second");
+  await expect(200, "POST /v1/outcomes/first/cancel");
+  await expect(409, "POST /v1/outcomes/second/cancel");
+  await expect(409, "GET /v1/outcomes/second");
+  await expect(200, "GET /v1/keys/a");
+  await expect(404, "GET /v1/keys/absent");
+  await expect(200, "GET /v1/keys");
+  await expect(200, "GET /v1/keys?prefix=&start=a&limit=1");
+  await expect(400, "GET /v1/keys?limit=1001");
+  await expect(200, "GET /v1/leases/a");
+  await expect(200, "GET /v1/leases/absent");
+  await expect(200, "GET /v1/deployments");
+  await expect(400, "POST /v1/deployments", { body: "not a bundle" });
+  await expect(200, "POST /v1/deployments/1/rollback");
+  await expect(400, "POST /v1/deployments/99/rollback");
+  await expect(426, "GET /v1/batch");
+  for (const path of ["/v1/export", "/v1/status", "/healthz", "/readyz", "/metrics"]) {
+    await expect(200, `GET ${path}`);
+  }
+
+  cluster.stores.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+  const hurried = { "idempotency-key": "third", "leaseflow-timeout-ms": "100" };
+  await expect(504, run, { body: '{"keys": ["a"]}', headers: hurried });
+  await expect(503, "GET /v1/deployments", { headers: hurried });
+  cluster.stores.forEach(({ pid }) => process.kill(pid, "SIGCONT"));
+
+  const operations = Object.values(paths).flatMap(Object.values);
+  const missed = operations.filter((each) => each.operationId && !called.has(each));
+  assert.deepEqual(
+    missed.map((each) => each.operationId),
+    [],
+    "call these in this test",
+  );
+});
