@@ -1,0 +1,77 @@
+# Seeded simulation
+
+## The problem
+
+The model checks the protocol, and `verify` checks real processes. Neither runs the real
+engine through thousands of rare orderings. `crates/sim` does: the engine and the store's
+state machines have no I/O, so a whole cluster fits in one thread and one seed.
+
+```sh
+cargo run --release -p leaseflow-sim -- --seeds 100000
+cargo run --release -p leaseflow-sim -- --trace 233     # every event of one seed
+```
+
+A seed names a run only within one commit. Any change to the engine or the simulator sends
+it another way, so a bug that a seed finds is kept as a script in `engine/src/scripts`.
+
+## Choices
+
+- **A loop of our own, rather than turmoil.** The engine has no sockets or tasks to simulate.
+  We did not measure turmoil.
+- **Values name the run that wrote them, and workflows note what they read.** That gives what
+  list-append histories give, with values that do not grow. It also tells two runs of one
+  request apart, so a double effect or a leaked write is named as such. Searching for a serial
+  order, as Knossos does, was not tried: with the order of each key's writes known, finding a
+  cycle is linear.
+- **A ledger at the store.** It knows each key's true state from claims and journals, and
+  stops a run at the append that breaks a rule. Most planted bugs die there, within the first
+  few seeds.
+- **Swarm testing.** Each seed draws a few kinds of fault and of workload, and its own limits.
+- **Liveness is checked as strictly as safety.** With no fault, a timeout is a failure, and
+  after faults every id has 30 s to reach its outcome. Every seed below failed one of the two.
+
+## What it found
+
+No seed has broken one of the five promises. These broke progress:
+
+| Seed | Story | Fix |
+|---|---|---|
+| 4733, 4968 | A repeated forward left copies of one request, of equal priority, at two workers. Each gave way to the other, and they traded keys until both timed out. | Ties go to the lower tenure. |
+| 6135 | Five workers stood still for seconds at a time. A young ready workflow may finish before an older ask is served, but it can itself be held back by a reservation that waits for the asker. We reasoned that out, then showed it in a script. | That courtesy lasts one patience at most. |
+| 6456 | With one small entry in flight, a journal had a queue of seconds but few bytes, so admission never stopped. Meanwhile each repeat of a forward became another job. | Admission also counts queued entries. A forward that is still in progress is not admitted again. |
+| 6125 | Two writers wanted a shared key. Each got it with its patience already spent, began a recall, and gave the key up before the recall ended. No round ended, so no patience grew. | An older writer keeps a key until its recall is over. |
+| 10183 | Wide workflows over a few keys, on seven workers: about 2,500 asks and a handful of runs each second. Patience doubled six times at most, from 1 ms here, and a round took longer than that. | After a setback, patience is twice what the round took, up to 1,280 ms. |
+| 233 | Write-back made one call at a time, of a fixed size, so once behind it could not speed up. | A large round makes larger calls. |
+
+Reading the scheduler for 6135 showed one more: reservations that had run out stayed in the
+queue, and enough of them hid ready workflows from it.
+
+Options that we tried, each on the same seeds as the row above it:
+
+| Change | Seeds | Healthy waits of 1 to 3 s | Longer | Setbacks |
+|---|---|---|---|---|
+| Before the fix for 6135 | 7,000 | 674 | 13 | 704,305 |
+| A workflow loses its turn when a reservation holds it back | | 912 | 46 | 729,580 |
+| **The courtesy is bounded in time** | | 738 | 0 | 721,422 |
+| Before the fix for 10183 | 3,000 | 288 | 0 | 389,379 |
+| Doubling up to 1,280 ms from any start | | 312 | 4 | 387,976 |
+| **Twice the last round** | | 220 | 0 | 342,741 |
+
+The long waits come from a few seeds, so those columns are noisy. Wide workflows that all
+contend are still slow: a key moves for one workflow at a time.
+
+## Wrong guesses
+
+- The first failures were the checker's. Of several cancels of one id it credited the first
+  to be made up, which is not always the first to be sent.
+- We expected random faults to reach every race. Of 27 bugs that we planted, four survived
+  1,000 seeds. Two were hidden by the leads that a claim carries, which repair a stale record
+  in passing. One needed a tenure that runs on between its verdict and its seal. So some seeds
+  now lose leads, hold seals up, or cut a worker off from all but its journal. All four were
+  then caught, but the two about read leases only once and twice in 3,000 seeds. Read leases
+  are the thinnest part of the coverage.
+
+## What it leaves out
+
+Raft, the start-up rule and disks: each shard is taken to be linearizable and durable. Also the
+server's shell, the encoding of messages, deployments, export, and the JavaScript runtime.
