@@ -80,7 +80,7 @@ impl Command {
         match self {
             // The libraries under the store narrate every election and retry.
             Self::Store(_) | Self::Worker(_) => "info,openraft=off,raft_engine=warn",
-            Self::Dev(_) => "warn,openraft=off,workflow=info",
+            Self::Dev(_) => "warn,openraft=off,workflow=debug",
             _ => "warn",
         }
     }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
 use leaseflow_runtime::{Bundle, Console, Limits, LoadError, Sandbox};
 use parking_lot::Mutex;
@@ -23,7 +24,11 @@ impl Runner for Loaded {
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
         let Some(sandbox) = &mut self.0 else { return Ending::UnknownWorkflow };
-        sandbox.run(invocation, transaction)
+        let ending = sandbox.run(invocation, transaction);
+        if let Ending::Finished(Outcome::Aborted { code, message }) = &ending {
+            tracing::debug!(target: "workflow", "{} aborted: {code}: {message}", invocation.workflow);
+        }
+        ending
     }
 }
 

@@ -15,7 +15,8 @@ export const count = workflow({
     console.log("counted to", tx.get("count"));
     return tx.get("count");
   },
-});"#;
+});
+export const fail = workflow({ run: () => JSON.parse("{") });"#;
 
 fn start(place: &Place) -> (Child, Api) {
     let address = format!("127.0.0.1:{}", place.base_port);
@@ -40,6 +41,8 @@ async fn each_save_is_deployed_and_a_broken_one_is_only_reported() {
     wait_for_output(&place, "deployment 1").await;
     assert_eq!(api.run("count", json!({})).await.result(), 1);
     wait_for_output(&place, "counted to 1").await;
+    api.run("fail", json!({})).await;
+    wait_for_output(&place, "at main.ts:10").await;
 
     place.write("step.ts", "\nexport const step = ;");
     wait_for_output(&place, "step.ts:2").await;
