@@ -10,7 +10,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import test from "node:test";
 import { promisify } from "node:util";
-import { CLONE, somePort } from "../../sdk/typescript/test/cluster.js";
+import { CLONE, freePorts } from "../../sdk/typescript/test/cluster.js";
 
 const PRELUDE = `
 set -eu
@@ -57,7 +57,7 @@ test("the tutorial works as it is written", async (t) => {
   const PROJECTS = await mkdtemp(join(tmpdir(), "leaseflow-"));
   t.after(() => rm(PROJECTS, { recursive: true }));
 
-  const PORT = String(somePort());
+  const PORT = await freePorts();
   // With the first of these, the project's own tests would report to this runner, and never fail.
   const { NODE_TEST_CONTEXT, LEASEFLOW_BIN, ...inherited } = process.env;
   const env = { ...inherited, PROJECTS, PORT, LEASEFLOW_URL: `http://127.0.0.1:${PORT}` };

@@ -1,8 +1,8 @@
-// A real cluster for one test file.
+// A real cluster for one test file. The files run one at a time, so ports found free stay so.
 
 import { execFile } from "node:child_process";
-import { randomInt } from "node:crypto";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -17,10 +17,24 @@ export const WORKFLOWS = inClone("sdk/typescript/test/workflows.ts");
 /** Only a test that is going to fail waits this long. */
 export const PATIENCE_MS = 60_000;
 
-const PORT_CHOICES_MAX = 5;
+const BLOCK_PORTS = 20;
 
-/** The first of a few ports that are probably free, below those that the system hands out. */
-export const somePort = () => 27_000 + 20 * randomInt(50);
+/** The first of enough free ports for a cluster, below those that the system hands out. */
+export async function freePorts() {
+  for (let first = 27_000; first < 28_000; first += BLOCK_PORTS) {
+    const block = Array.from({ length: BLOCK_PORTS }, (_, offset) => isFree(first + offset));
+    if ((await Promise.all(block)).every(Boolean)) return String(first);
+  }
+  throw new Error("the ports from 27000 to 27999 are in use");
+}
+
+/** @param {number} port */
+function isFree(port) {
+  return new Promise((resolve) => {
+    const server = createServer().on("error", () => resolve(false));
+    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+  });
+}
 
 /** Runs the program, and gives what it printed. @param {string[]} args */
 export async function leaseflow(...args) {
@@ -29,8 +43,17 @@ export async function leaseflow(...args) {
 
 /** Three workers and three store nodes, which serve workflows.ts. */
 export async function startCluster() {
-  const folder = await mkdtemp(join(tmpdir(), "leaseflow-"));
-  const dir = await bringUp(folder);
+  const dir = await mkdtemp(join(tmpdir(), "leaseflow-"));
+  await leaseflow(
+    "cluster",
+    "up",
+    "--dir",
+    dir,
+    "--workers",
+    "3",
+    "--base-port",
+    await freePorts(),
+  );
   /** @type {{ role: string, url: string, pid: number }[]} */
   const nodes = JSON.parse(await readFile(join(dir, "cluster.json"), "utf8")).nodes;
   const workers = nodes.filter((node) => node.role === "worker");
@@ -41,20 +64,7 @@ export async function startCluster() {
     urls: workers.map((worker) => worker.url),
     async stop() {
       await leaseflow("cluster", "down", "--dir", dir);
-      await rm(folder, { recursive: true });
+      await rm(dir, { recursive: true });
     },
   };
-}
-
-/** @param {string} folder */
-async function bringUp(folder) {
-  for (let choice = 1; ; choice++) {
-    const [dir, port] = [join(folder, String(choice)), String(somePort())];
-    try {
-      await leaseflow("cluster", "up", "--dir", dir, "--workers", "3", "--base-port", port);
-      return dir;
-    } catch (error) {
-      if (choice === PORT_CHOICES_MAX || !String(error).includes("in use")) throw error;
-    }
-  }
 }
