@@ -36,7 +36,18 @@ async fn verdict(store: &dyn Store, tenure: Tenure) -> Option<Verdict> {
 
 async fn renew(store: &dyn Store, tenure: Tenure) {
     let (serving, silent, gone) = (DeploymentId(0), Vec::new(), Vec::new());
-    ask(store, MetaRequest::Renew(Renewal { tenure, revision: 0, serving, silent, gone })).await;
+    ask(
+        store,
+        MetaRequest::Renew(Renewal {
+            tenure,
+            revision: 0,
+            serving,
+            silent,
+            gone,
+            is_stalled: false,
+        }),
+    )
+    .await;
 }
 
 /// A repeat gets the same tenure, a successor replaces it, and nothing revives it.

@@ -9,12 +9,12 @@ use std::ops::{Index, IndexMut};
 
 use hashbrown::HashTable;
 use leaseflow_protocol::store::Sequence;
-use leaseflow_protocol::{Key, Record, Tenure};
+use leaseflow_protocol::{Key, Record, Space, Tenure};
 use slab::Slab;
 
 use crate::job::JobId;
 use crate::life::{Acquisition, QueuedAsk, Recall};
-use crate::placement::Heat;
+use crate::placement::{Escort, Heat};
 
 /// What a key costs beyond its name and value: the entry, its place in the
 /// index, and the headers of two allocations.
@@ -41,8 +41,9 @@ pub(crate) struct Cached {
     /// The last journal entry with a fact about this key.
     pub journaled_at: Sequence,
     pub heat: Heat,
-    /// Passes of the clock hand that it survives without another use.
+    /// Passes of the clock hand that it survives without another use. Zero when it comes.
     pub credit: u8,
+    pub escort: Escort,
     activity: Option<Box<Activity>>,
 }
 
@@ -86,6 +87,14 @@ impl Cached {
 
     pub(crate) fn is_usable(&self, exclusive: bool) -> bool {
         if exclusive { self.is_writable() } else { self.lease != Lease::None }
+    }
+
+    /// Whether it is held, and placement has a say in where it belongs.
+    pub(crate) fn is_at_home(&self) -> bool {
+        let mut asks = self.activity().into_iter().flat_map(|activity| &activity.asks);
+        self.lease == Lease::Held
+            && !asks.any(QueuedAsk::is_lenders)
+            && self.key.space() != Space::Portion
     }
 
     pub(crate) fn activity(&self) -> Option<&Activity> {
@@ -165,6 +174,7 @@ impl Cache {
             journaled_at: Sequence::default(),
             heat: Heat::new(0.0, now_ms),
             credit: 0,
+            escort: Escort::default(),
             activity: None,
         });
         let slot = Slot(u32::try_from(place).expect("memory runs out before slots do"));

@@ -31,6 +31,8 @@ pub struct Config {
     pub entry_bytes_max: usize,
     /// Appends that may await the store at once.
     pub appends_in_flight_max: usize,
+    /// Claims that may await one shard at once, not counting full ones.
+    pub claims_in_flight_max: usize,
     /// Keys in one claim, or in one write-back while that is keeping up.
     pub call_keys_max: usize,
     /// How long durable facts are gathered before they are written back.
@@ -65,14 +67,15 @@ impl Config {
             journal_bytes_max: 32 << 20,
             batch_jobs_max: 256,
             entry_bytes_max: 1 << 20,
-            appends_in_flight_max: 4,
+            appends_in_flight_max: 2,
+            claims_in_flight_max: 2,
             call_keys_max: 256,
             write_back_interval_ms: 50,
             patience_ms: 20,
             ask_timeout_ms: 250,
             hot_keys_max: 1 << 14,
             least_stay_ms: 2000,
-            moves_per_second_max: 5000,
+            moves_per_second_max: 20_000,
             shard_claims_max: 1024,
         }
     }

@@ -7,7 +7,7 @@ use leaseflow_protocol::{Key, Tenure};
 use serde::{Deserialize, Serialize};
 
 use crate::cache::Slot;
-use crate::placement::{Placement, Pull};
+use crate::placement::{Escort, Placement, Pull};
 use crate::submission::Priority;
 use crate::{Submission, Ticket};
 
@@ -66,6 +66,7 @@ pub(crate) struct Job {
     pub needs: Vec<Need>,
     /// The pull of the hottest key that keeps it at this worker.
     pub anchor: Pull,
+    pub escort: Escort,
     /// For how long into a round it keeps its keys from younger jobs.
     pub patience_ms: u64,
     pub round_began_ms: u64,

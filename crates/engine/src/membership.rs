@@ -90,15 +90,18 @@ impl Membership {
             let (profile, nonce) = (config.profile.clone(), self.nonce);
             return Some((Purpose::Begin { nonce }, MetaRequest::Begin { profile, nonce }));
         };
-        if life.is_stalled() {
-            // Its keys are no use to anyone while it cannot commit, so it lets itself expire.
-            return Some((Purpose::Renew, MetaRequest::View));
-        }
         let (silent, gone) = life.complaints();
         let (tenure, revision, serving) = (life.tenure(), self.view.revision, self.serving);
         Some((
             Purpose::Renew,
-            MetaRequest::Renew(Renewal { tenure, revision, serving, silent, gone }),
+            MetaRequest::Renew(Renewal {
+                tenure,
+                revision,
+                serving,
+                silent,
+                gone,
+                is_stalled: life.is_stalled(),
+            }),
         ))
     }
 }

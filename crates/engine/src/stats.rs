@@ -35,6 +35,7 @@ counters! {
     ForwardsRepeated "forwards_repeated" "Forwarded requests routed again for want of an answer",
     Parts "parts" "Parts of batches given to executors",
     Reruns "reruns" "Runs that ended at a key that was not gathered",
+    Runaways "runaways" "Long runs that passed a limit, after which their workflow is batched apart",
     Setbacks "setbacks" "Times that a workflow lost a key before it could run",
     Reservations "reservations" "Workflows that held others back because their keys kept changing",
     Claims "claims" "Keys claimed from the store, taken or not",

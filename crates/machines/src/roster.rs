@@ -34,6 +34,8 @@ struct Seat {
     member: Member,
     nonce: u64,
     renewed_ms: u64,
+    /// Since when it has been unable to commit, not counting outages that stalled most others too.
+    stalled_ms: Option<u64>,
     /// Those that it cannot reach, in order. All were live when it said so.
     silent: Vec<Tenure>,
     /// How many seats have this one in `silent`.
@@ -88,15 +90,19 @@ impl Roster {
         let tenure = Tenure(self.tenures_begun);
         let member = Member { tenure, profile, verdict: None, serving: DeploymentId::default() };
         let renewed_ms = self.clock_ms;
-        self.seats.insert(tenure, Seat { member, nonce, renewed_ms, silent: vec![], accusers: 0 });
+        self.seats.insert(
+            tenure,
+            Seat { member, nonce, renewed_ms, stalled_ms: None, silent: vec![], accusers: 0 },
+        );
         self.revision += 1;
         Some(tenure)
     }
 
     pub(crate) fn renew(&mut self, renewal: Renewal) {
-        let Renewal { tenure, serving, mut silent, gone, .. } = renewal;
+        let Renewal { tenure, serving, mut silent, gone, is_stalled, .. } = renewal;
         let Some(seat) = self.seats.get_mut(&tenure).filter(|seat| seat.is_live()) else { return };
         seat.renewed_ms = self.clock_ms;
+        seat.stalled_ms = is_stalled.then(|| seat.stalled_ms.unwrap_or(self.clock_ms));
         if mem::replace(&mut seat.member.serving, serving) != serving {
             self.revision += 1;
         }
@@ -136,11 +142,33 @@ impl Roster {
         for tenure in expired {
             self.give_up_on(tenure, Verdict::Expired);
         }
+        self.judge_stalls();
         if self.clock_ms >= self.next_unreachable_ms
             && let Some(tenure) = self.most_unreachable()
         {
             self.give_up_on(tenure, Verdict::Unreachable);
             self.next_unreachable_ms = self.clock_ms + UNREACHABLE_GAP_MS;
+        }
+    }
+
+    /// Its keys are no use to anyone. But if most are stalled, it is the store that has failed.
+    fn judge_stalls(&mut self) {
+        let stalled: Vec<Tenure> = self
+            .live()
+            .filter(|seat| seat.stalled_ms.is_some())
+            .map(|seat| seat.member.tenure)
+            .collect();
+        let is_outage = 2 * stalled.len() > self.live().count();
+        for tenure in stalled {
+            let seat = self.seats.get_mut(&tenure).expect("it is live");
+            let since_ms = seat.stalled_ms.get_or_insert_default();
+            if is_outage {
+                *since_ms = self.clock_ms;
+            } else if self.clock_ms - *since_ms
+                >= u64::from(seat.member.profile.lease_timeout_ms) * 3 / 4
+            {
+                self.give_up_on(tenure, Verdict::Stalled);
+            }
         }
     }
 

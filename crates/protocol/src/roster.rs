@@ -46,6 +46,8 @@ pub enum Verdict {
     Gone,
     /// It renews, but most other workers cannot reach it.
     Unreachable,
+    /// It renews, but cannot commit, while most other workers can.
+    Stalled,
     /// Another tenure began at its address.
     Replaced,
     /// It asked to leave.
@@ -116,4 +118,6 @@ pub struct Renewal {
     pub silent: Vec<Tenure>,
     /// Tenures whose address refuses its connections.
     pub gone: Vec<Tenure>,
+    /// Whether its journal has stopped taking appends.
+    pub is_stalled: bool,
 }

@@ -109,6 +109,7 @@ fn draw_config(dice: &mut Dice, profile: Profile, tightness: f64) -> Config {
         batch_jobs_max: limit(usual.batch_jobs_max, 1..=16),
         entry_bytes_max: limit(usual.entry_bytes_max, 1..=2000),
         appends_in_flight_max: limit(usual.appends_in_flight_max, 1..=16),
+        claims_in_flight_max: limit(usual.claims_in_flight_max, 1..=16),
         call_keys_max: limit(usual.call_keys_max, 1..=8),
         write_back_interval_ms: limit(usual.write_back_interval_ms as usize, 1..=500) as u64,
         patience_ms: limit(usual.patience_ms as usize, 1..=50) as u64,

@@ -28,11 +28,16 @@ use crate::cache::Slot;
 use crate::job::{JobId, Want};
 use crate::submission::Priority;
 
+const LIMIT_EXCEEDED: &str = "limit_exceeded";
+
 /// Workflows that one executor runs back to back.
 #[derive(Debug)]
 pub struct Part {
     pub(crate) tenure: Tenure,
     pub(crate) owner: Owner,
+    pub(crate) began_ms: u64,
+    /// Its workflows have lately run into their limits.
+    pub(crate) has_suspects: bool,
     pub(crate) runs: Vec<Run>,
     pub(crate) cells: Vec<Cell>,
     /// Indexes into `cells`. Each run owns a range of them.
@@ -90,13 +95,22 @@ impl Part {
                 }
                 _ => RunEnd::Missed(transaction.into_wants()),
             };
-            let must_wait = run.reserves && matches!(run.end, RunEnd::Missed(_));
+            let must_wait = match &run.end {
+                RunEnd::Answered(answer) => passed_a_limit(answer),
+                _ => run.reserves,
+            };
             if must_wait || written_bytes >= self.written_bytes_max {
                 break;
             }
         }
         Executed(self)
     }
+}
+
+/// Whether the run that gave `answer` passed a limit, and so may have taken very long.
+pub(crate) fn passed_a_limit(answer: &Answer) -> bool {
+    let Answer::Decided { outcome, replayed: false } = answer else { return false };
+    matches!(outcome, Outcome::Aborted { code, .. } if code == LIMIT_EXCEEDED)
 }
 
 /// The value of an id's key.
@@ -148,9 +162,7 @@ fn perform(
             let invocation = Invocation { workflow, arguments, now_unix_ms, seed };
             match runner.run(invocation, transaction) {
                 Ending::Finished(outcome) => outcome,
-                Ending::Stopped => {
-                    aborted("limit_exceeded", transaction.passed_limit().ok_or(Stop)?)
-                }
+                Ending::Stopped => aborted(LIMIT_EXCEEDED, transaction.passed_limit().ok_or(Stop)?),
                 Ending::UnknownWorkflow => {
                     let message = format!("no workflow named {workflow:?} is deployed");
                     return Ok(Answer::Refused(Problem::new(Code::UnknownWorkflow, message)));

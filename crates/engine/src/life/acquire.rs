@@ -4,9 +4,6 @@
 //! lately. Whenever a lead goes cold it claims again, and passes the store its
 //! best lead, so that it never has to wait for somebody else's write-back.
 
-use std::collections::BTreeMap;
-use std::mem;
-
 use leaseflow_protocol::store::{RecordRequest, Reply, Request, Shard, Unavailable};
 use leaseflow_protocol::{Fact, Key, Record, Stamp, Tenure};
 
@@ -14,13 +11,13 @@ use super::Life;
 use super::commit::Waiter;
 use crate::Counter;
 use crate::action::OwnPurpose;
-use crate::cache::{Lease, Slot};
+use crate::cache::{Cache, Lease, Slot};
 use crate::config::RETRY_PAUSE_MS;
 use crate::message::{Ask, AskReply, Attempt, Grant, Message, Terms};
 use crate::placement::Pull;
 
-/// A claim's reply carries values, and so may its leads. This keeps both to a few megabytes.
-const CLAIM_KEYS_MAX: usize = 128;
+/// The wait for an ask's reply doubles this often, so that asking again does not swamp a slow holder.
+const BACKOFFS_MAX: u32 = 2;
 
 /// The attempt in progress.
 #[derive(Debug)]
@@ -30,6 +27,7 @@ pub(crate) struct Acquisition {
     /// `None` if the key is wanted only to answer other workers' asks.
     terms: Option<Terms>,
     step: Step,
+    backoffs: u32,
     /// A share with this stamp or an older one has been recalled.
     pub(super) recalled: Stamp,
 }
@@ -53,24 +51,6 @@ enum Step {
     Claiming,
 }
 
-/// Keys to claim, gathered into one call for each shard.
-#[derive(Default)]
-pub(super) struct Claims {
-    unsent: BTreeMap<Shard, Vec<(Slot, Attempt)>>,
-    /// How many keys each shard has yet to answer for.
-    owed: BTreeMap<Shard, usize>,
-}
-
-impl Claims {
-    pub(super) fn backlog(&self) -> usize {
-        self.owed.values().sum()
-    }
-
-    pub(super) fn deepest_backlog(&self) -> usize {
-        self.owed.values().copied().max().unwrap_or(0)
-    }
-}
-
 impl Life {
     /// Starts an attempt on a key that is not held, or adds to the terms of the one in progress.
     pub(super) fn want(&mut self, slot: Slot, terms: Terms) {
@@ -91,6 +71,7 @@ impl Life {
                 attempt: Attempt(self.attempts),
                 lead: entry.record().clone(),
                 terms: None,
+                backoffs: 0,
                 step: if is_durable { Step::ToAsk } else { Step::AwaitingJournal },
                 recalled: Stamp::default(),
             });
@@ -114,9 +95,7 @@ impl Life {
 
     /// Whether a reply is to the attempt in progress, the only kind that counts (rule 6).
     fn is_current(&mut self, slot: Option<Slot>, attempt: Attempt) -> bool {
-        let activity = slot.and_then(|slot| self.cache.get(slot)?.activity());
-        let current = activity.and_then(|activity| activity.acquisition.as_ref());
-        let is_current = current.is_some_and(|current| current.attempt == attempt);
+        let is_current = slot.is_some_and(|slot| is_in_progress(&self.cache, slot, attempt));
         self.stats.add(Counter::StaleGrants, usize::from(!is_current));
         is_current
     }
@@ -139,6 +118,7 @@ impl Life {
             (Step::Claiming, _) => {}
             (Step::Asking { until_ms, .. }, Some(_)) if self.now_ms >= until_ms => {
                 self.stats.count(Counter::AsksTimedOut);
+                self.acquisition(slot).backoffs = BACKOFFS_MAX.min(acquisition.backoffs + 1);
                 self.claim(slot);
             }
             (Step::Asking { sent, until_ms }, Some((_, terms))) if sent == terms => {
@@ -163,11 +143,11 @@ impl Life {
     }
 
     fn ask(&mut self, slot: Slot, holder: Tenure, terms: Terms) {
-        let (from, timeout_at_ms) = (self.tenure, self.now_ms + self.config.ask_timeout_ms);
+        let (from, now_ms, timeout_ms) = (self.tenure, self.now_ms, self.config.ask_timeout_ms);
         let acquisition = self.acquisition(slot);
         let until_ms = match acquisition.step {
             Step::Asking { until_ms, .. } => until_ms,
-            _ => timeout_at_ms,
+            _ => now_ms + (timeout_ms << acquisition.backoffs),
         };
         acquisition.step = Step::Asking { sent: terms, until_ms };
         let ask = Ask { from, attempt: acquisition.attempt, token: acquisition.lead.token, terms };
@@ -188,29 +168,24 @@ impl Life {
         (acquisition.terms, acquisition.step) = (terms, Step::Claiming);
         let attempt = acquisition.attempt;
         let shard = self.layout.shard_of(&self.cache[slot].key);
-        self.claims.unsent.entry(shard).or_default().push((slot, attempt));
+        self.claims.push(shard, slot, attempt);
     }
 
     pub(super) fn send_claims(&mut self) {
-        for (shard, claimed) in mem::take(&mut self.claims.unsent) {
-            for claimed in claimed.chunks(self.config.call_keys_max.min(CLAIM_KEYS_MAX)) {
-                let (mut keys, mut known) = (Vec::with_capacity(claimed.len()), Vec::new());
-                for (slot, _) in claimed {
-                    let key = self.cache[*slot].key.clone();
-                    let lead = &self.acquisition(*slot).lead;
-                    if lead.stamp() > Stamp::default() {
-                        known.push(Fact { key: key.clone(), record: lead.clone() });
-                    }
-                    keys.push(key);
+        let is_current = |slot, attempt| is_in_progress(&self.cache, slot, attempt);
+        for (shard, batch) in self.claims.poll(&self.config, is_current) {
+            let (mut keys, mut known) = (Vec::with_capacity(batch.len()), Vec::new());
+            for (slot, _) in &batch {
+                let key = self.cache[*slot].key.clone();
+                let lead = &self.acquisition(*slot).lead;
+                if lead.stamp() > Stamp::default() {
+                    known.push(Fact { key: key.clone(), record: lead.clone() });
                 }
-                *self.claims.owed.entry(shard).or_default() += keys.len();
-                self.stats.add(Counter::Claims, keys.len());
-                let request = RecordRequest::Claim { tenure: self.tenure, keys, known };
-                self.call_store(
-                    OwnPurpose::Claim(shard, claimed.to_vec()),
-                    Request::Records(shard, request),
-                );
+                keys.push(key);
             }
+            self.stats.add(Counter::Claims, keys.len());
+            let request = RecordRequest::Claim { tenure: self.tenure, keys, known };
+            self.call_store(OwnPurpose::Claim(shard, batch), Request::Records(shard, request));
         }
     }
 
@@ -220,7 +195,7 @@ impl Life {
         claimed: Vec<(Slot, Attempt)>,
         reply: Result<Reply, Unavailable>,
     ) {
-        self.claims.owed.entry(shard).and_modify(|owed| *owed = owed.saturating_sub(claimed.len()));
+        self.claims.finish(shard, &claimed);
         let mut records =
             if let Ok(Reply::Records(records)) = reply { records } else { Vec::new() }.into_iter();
         for (slot, attempt) in claimed {
@@ -229,7 +204,10 @@ impl Life {
                 continue;
             }
             match record {
-                Some(record) if self.may_adopt(slot, &record) => self.adopt(slot, record, false),
+                Some(record) if self.may_adopt(slot, &record) => {
+                    self.placement.handle_claim(&self.cache[slot].key, self.now_ms);
+                    self.adopt(slot, record, false);
+                }
                 Some(record) if record.holder.is_some_and(|holder| holder != self.tenure) => {
                     self.follow(slot, record);
                     self.acquisition(slot).step = Step::ToAsk;
@@ -331,4 +309,9 @@ impl Life {
         self.ask_again(slot);
         assert_ne!(self.cache[slot].lease(), Lease::Held, "a held key has no attempt");
     }
+}
+
+fn is_in_progress(cache: &Cache, slot: Slot, attempt: Attempt) -> bool {
+    let current = cache.get(slot).and_then(|entry| entry.activity()?.acquisition.as_ref());
+    current.is_some_and(|current| current.attempt == attempt)
 }

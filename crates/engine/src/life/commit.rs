@@ -9,9 +9,10 @@ use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
 use leaseflow_protocol::{Fact, Record, Space, Tenure, Version};
 
 use super::Life;
+use super::runaways::RUNAWAY_MS_MIN;
 use crate::action::OwnPurpose;
 use crate::cache::{Lease, Slot};
-use crate::execute::{Cell, RunEnd};
+use crate::execute::{Cell, RunEnd, passed_a_limit};
 use crate::job::{JobId, Phase, Want};
 use crate::journal::Append;
 use crate::message::Message;
@@ -31,6 +32,7 @@ impl Life {
     /// Puts all of a part in one entry, so that no workflow spans two (rule 10).
     pub(crate) fn commit(&mut self, part: Part) {
         self.parts_running -= 1;
+        self.runaways.is_running &= !part.has_suspects;
         self.queue_changed = true;
         let mut missed = Vec::new();
         for run in part.runs {
@@ -38,6 +40,10 @@ impl Life {
                 RunEnd::NotStarted => self.make_ready(run.job),
                 RunEnd::Missed(wants) => missed.push((run.job, wants)),
                 RunEnd::Answered(answer) => {
+                    if passed_a_limit(&answer) && self.now_ms >= part.began_ms + RUNAWAY_MS_MIN {
+                        self.stats.count(Counter::Runaways);
+                        self.runaways.record(&run.submission, self.now_ms);
+                    }
                     self.record_uses(run.job);
                     self.let_go(run.job);
                     self.jobs[run.job].phase = Phase::Committing(answer);
@@ -57,10 +63,11 @@ impl Life {
         for need in &job.needs {
             let entry = &mut self.cache[need.slot];
             entry.heat.add(1.0, self.now_ms);
-            entry.credit = (entry.credit + 1).min(CREDIT_MAX);
-            let is_borrowed =
-                entry.activity_mut().asks.iter().any(|queued| queued.ask.terms.is_lender);
-            if entry.lease() == Lease::Held && !is_borrowed && entry.key.space() != Space::Portion {
+            if entry.credit > 0 && !entry.heat.is_hot(self.now_ms) {
+                self.placement.retention.record_reuse(&entry.key, self.now_ms);
+            }
+            (entry.credit, entry.escort) = ((entry.credit + 1).min(CREDIT_MAX), job.escort);
+            if entry.is_at_home() {
                 self.placement.record_use(
                     &entry.key,
                     &entry.heat,
@@ -76,14 +83,19 @@ impl Life {
         let Cell { slot, key, value, writes, .. } = cell;
         self.stir(slot);
         let entry = &mut self.cache[slot];
-        let is_first_use = entry.record().version == Version(0) && entry.credit == 1;
+        let is_newborn = entry.record().version == Version(0) && writes > 0;
+        let is_first_use = entry.credit == 1 && !entry.heat.is_hot(self.now_ms);
         let activity = entry.activity_mut();
         activity.running = false;
-        // Most keys that are made are never touched again, like ids and receipts.
-        // Left with us, they would fill the cache, and be slow for others to get.
         let is_done_with = activity.users.is_empty()
             && activity.asks.is_empty()
-            && (key.space() == Space::Id || is_first_use && writes > 0);
+            && match key.space() {
+                Space::Id => true,
+                Space::User => {
+                    is_first_use && !self.placement.retention.keeps(&key, is_newborn, self.now_ms)
+                }
+                Space::Portion => false,
+            };
         self.placement.record_value(&key, value.as_deref(), writes, self.now_ms);
         if writes > 0 {
             if key.space() == Space::User

@@ -7,6 +7,7 @@
 use super::Life;
 use crate::Counter;
 use crate::cache::{Lease, Slot};
+use crate::engine::TICK_MS;
 
 /// How far the clock hand may move, and how many keys be forgotten, in one poll.
 const STEPS_PER_POLL_MAX: usize = 4096;
@@ -34,6 +35,23 @@ impl Life {
                 && self.cache[slot].heat.idle_ms(self.now_ms) >= timeout_ms
             {
                 self.evict(slot);
+            }
+        }
+    }
+
+    /// Lets go of the cold keys whose workflows have followed a hot key elsewhere.
+    pub(super) fn evict_orphans(&mut self) {
+        let mut budget = (u64::from(self.config.moves_per_second_max) * TICK_MS).div_ceil(1000);
+        for _ in 0..STEPS_PER_POLL_MAX {
+            if budget == 0 || !self.placement.retention.step() {
+                break;
+            }
+            if let Some(slot) = self.cache.advance_hand()
+                && self.placement.retention.has_departed(self.cache[slot].escort)
+                && !self.cache[slot].heat.is_hot(self.now_ms)
+            {
+                self.evict(slot);
+                budget -= 1;
             }
         }
     }

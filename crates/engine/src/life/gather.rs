@@ -10,7 +10,7 @@
 
 use std::mem;
 
-use leaseflow_protocol::Space;
+use leaseflow_protocol::{Key, Space};
 
 use super::Life;
 use crate::Counter;
@@ -22,10 +22,10 @@ use crate::message::Terms;
 const PATIENCE_MS_MAX: u64 = 1280;
 
 impl Life {
-    /// Starts a round.
-    pub(super) fn gather(&mut self, id: JobId) {
+    /// Starts a round. With `only` one key, the job's run will miss, and it will be routed afresh.
+    pub(super) fn gather(&mut self, id: JobId, only: Option<&Key>) {
         self.let_go(id);
-        self.enlist(id);
+        self.enlist(id, only);
         let job = &mut self.jobs[id];
         let needs = mem::take(&mut job.needs);
         let is_decided = needs.first().is_some_and(|need| is_decided_id(&self.cache[need.slot]));
@@ -48,10 +48,12 @@ impl Life {
     }
 
     /// Lists the job as a user of each of its keys, once.
-    fn enlist(&mut self, id: JobId) {
+    fn enlist(&mut self, id: JobId, only: Option<&Key>) {
         let Job { task, needs, .. } = &mut self.jobs[id];
         needs.reserve(task.submission.keys.len());
-        for (key, exclusive) in task.wants(&self.placement) {
+        for (key, exclusive) in
+            task.wants(&self.placement).filter(|(key, _)| only.is_none_or(|only| only == *key))
+        {
             let slot = self.cache.find_or_insert(key, self.now_ms);
             let users = &mut self.cache[slot].activity_mut().users;
             match users.back_mut().filter(|user| user.job == id) {

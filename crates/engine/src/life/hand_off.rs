@@ -18,10 +18,19 @@ use crate::message::{Ask, AskReply, Grant, Message, Terms};
 use crate::placement::{Heat, Pull, Reason, Ruling};
 use crate::submission::Priority;
 
+/// A key that this many local jobs need is hot, whatever its past.
+const CROWD_JOBS_MIN: usize = 8;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct QueuedAsk {
     pub(super) ask: Ask,
     pub(super) courtesy: Courtesy,
+}
+
+impl QueuedAsk {
+    pub(crate) fn is_lenders(&self) -> bool {
+        self.ask.terms.is_lender
+    }
 }
 
 /// Jobs that were ready by this turn run before an ask, whatever their age.
@@ -62,6 +71,13 @@ impl Life {
 
     /// Answers the asks for a held key, as far as local jobs allow.
     pub(super) fn serve_asks(&mut self, slot: Slot) {
+        let entry = &self.cache[slot];
+        let Some(activity) = entry.activity().filter(|activity| !activity.asks.is_empty()) else {
+            return;
+        };
+        if activity.users.len() >= CROWD_JOBS_MIN && entry.is_at_home() {
+            self.placement.record_crowd(&entry.key, self.now_ms);
+        }
         let mut asks = mem::take(&mut self.cache[slot].activity_mut().asks).into_iter();
         let mut waiting = Vec::new();
         while let Some(queued @ QueuedAsk { ask, .. }) = asks.next() {
@@ -124,6 +140,12 @@ impl Life {
     /// the other asks with it, so that none loses its place in line.
     fn hand_off(&mut self, slot: Slot, ask: Ask, ruling: Ruling, mut asks: Vec<Ask>) {
         self.stats.count(Counter::Handoffs);
+        let entry = &self.cache[slot];
+        if ruling == Ruling::Move {
+            self.placement.retention.record_departure(&entry.key, self.cache.circumference());
+        } else if entry.credit > 0 && !entry.heat.is_hot(self.now_ms) && !ask.terms.is_lender {
+            self.placement.retention.record_loss(&entry.key, self.now_ms);
+        }
         self.pass(slot, Some(ask.from));
         let entry = &mut self.cache[slot];
         let (mut heat, mut usage) = (0.0, None);
@@ -160,6 +182,7 @@ impl Life {
         let activity = self.cache[slot].activity_mut();
         assert!(!activity.running, "a key does not leave while an executor has it");
         activity.recall = None;
+        self.cache[slot].credit = 0;
         self.journal_change(slot, |record| record.pass_to(holder));
         self.departed.push_back((self.cache[slot].journaled_at, slot));
     }

@@ -10,12 +10,14 @@
 //! needs no purpose.
 
 mod acquire;
+mod claims;
 mod commit;
 mod evict;
 mod gather;
 mod hand_off;
 mod peers;
 mod route;
+mod runaways;
 mod schedule;
 mod share;
 
@@ -30,10 +32,11 @@ use leaseflow_protocol::store::{Layout, Reply, Request, Sequence, Unavailable};
 use slotmap::SlotMap;
 
 pub(crate) use self::acquire::Acquisition;
-use self::acquire::Claims;
+use self::claims::Claims;
 use self::commit::Waiter;
 pub(crate) use self::hand_off::QueuedAsk;
 use self::peers::Peers;
+use self::runaways::Runaways;
 pub(crate) use self::share::Recall;
 use crate::action::{OwnPurpose, Purpose};
 use crate::cache::{Cache, Lease, Slot};
@@ -66,6 +69,7 @@ pub(crate) struct Life {
     turns: u64,
     graph: Graph,
     parts_running: usize,
+    runaways: Runaways,
 
     cache: Cache,
     stirred: VecDeque<Slot>,
@@ -105,6 +109,7 @@ impl Life {
             turns: 0,
             graph: Graph::default(),
             parts_running: 0,
+            runaways: Runaways::default(),
             cache: Cache::new(tenure),
             stirred: VecDeque::new(),
             timers: BinaryHeap::new(),
@@ -204,7 +209,9 @@ impl Life {
         self.review_placement();
         self.ping();
         self.evict_idle(self.now_ms - self.ticked_ms);
-        // A reservation may have run out.
+        self.evict_orphans();
+        self.runaways.forgive(self.now_ms);
+        // A rest or a reservation may have run out.
         self.queue_changed = true;
         self.ticked_ms = self.now_ms;
     }

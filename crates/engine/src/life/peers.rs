@@ -139,7 +139,7 @@ impl Life {
 
     pub(super) fn review_placement(&mut self) {
         let deepest = &mut self.placement.strain().shard_backlog;
-        *deepest = self.claims.deepest_backlog().max(*deepest);
+        *deepest = self.claims.backlogs().fold(*deepest, usize::max);
         for (worker, hints) in self.placement.review(self.now_ms, &self.config, &self.view) {
             self.send(worker, Message::Hints(hints));
         }

@@ -11,7 +11,7 @@ use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use super::Life;
 use crate::job::{Job, JobId, Origin, Phase, Task};
 use crate::message::Message;
-use crate::placement::Pull;
+use crate::placement::{Anchor, Escort, Pull};
 use crate::{Action, Counter, Submission, Ticket};
 
 /// After this many hops a job stays where it is, and the keys come to it.
@@ -50,6 +50,7 @@ impl Life {
             phase: Phase::Gathering { awaited: 0, pins_until_ms: 0 },
             needs: Vec::new(),
             anchor: Pull::COLD,
+            escort: Escort::default(),
             patience_ms: self.config.patience_ms,
             round_began_ms: self.now_ms,
             reserves: false,
@@ -65,7 +66,7 @@ impl Life {
             Some("too many requests are in progress; try again shortly")
         } else if self.queue.len() >= config.backlog_max {
             Some("too many workflows are waiting to run; try again shortly")
-        } else if self.claims.backlog() >= config.backlog_max
+        } else if self.claims.backlogs().sum::<usize>() >= config.backlog_max
             || self.journal.is_congested(config)
             || self.gauges().journal_bytes >= config.journal_bytes_max
         {
@@ -78,16 +79,22 @@ impl Life {
     /// Sends the job to the home of its hottest key, or starts a round of gathering here.
     pub(super) fn route(&mut self, id: JobId) {
         let job = &mut self.jobs[id];
-        let (home, pull) =
-            self.placement.route(job.task.wants(&self.placement).map(|(key, _)| key), &self.view);
-        job.anchor = match job.task.submission.operation {
+        let anchor = self.placement.anchor(job.task.wants(&self.placement).map(|(key, _)| key));
+        job.escort = anchor.map_or_else(Escort::default, |anchor| Escort::of(anchor.key));
+        job.anchor = match (&job.task.submission.operation, anchor) {
             _ if job.task.hops >= HOPS_MAX => Pull::FIXED,
-            Operation::Import { .. } => Pull::FIXED,
-            _ if home != self.tenure => return self.forward(id, home),
-            Operation::Get { .. } | Operation::Outcome { .. } => Pull::NONE,
-            Operation::Run { .. } | Operation::Cancel { .. } => pull,
+            (Operation::Import { .. }, _) => Pull::FIXED,
+            (_, Some(Anchor { key, home, .. })) if self.view.has_ended(home) => {
+                // Its other keys would only have to follow it to the key's next home.
+                let key = key.clone();
+                job.anchor = Pull::COLD;
+                return self.gather(id, Some(&key));
+            }
+            (_, Some(Anchor { home, .. })) if home != self.tenure => return self.forward(id, home),
+            (Operation::Get { .. } | Operation::Outcome { .. }, _) => Pull::NONE,
+            (_, anchor) => anchor.map_or(Pull::COLD, |anchor| anchor.pull),
         };
-        self.gather(id);
+        self.gather(id, None);
     }
 
     pub(super) fn forward(&mut self, id: JobId, to: Tenure) {

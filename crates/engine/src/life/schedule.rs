@@ -21,21 +21,33 @@ impl Life {
     pub(super) fn schedule(&mut self) {
         while self.queue_changed && self.parts_running < self.config.executors {
             self.queue_changed = false;
-            let (batch, bereft) = self.choose_batch();
-            for part in self.graph.split(self.config.executors - self.parts_running) {
-                self.dispatch(part.into_iter().map(|node| batch[node]));
+            if self.runaways.have_turn(self.now_ms) {
+                self.start_batch(true, 1);
             }
-            self.queue_changed |= batch.len() == self.config.batch_jobs_max;
-            bereft.into_iter().for_each(|job| self.set_back(job));
+            if self.parts_running < self.config.executors {
+                self.start_batch(false, self.config.executors - self.parts_running);
+            }
         }
     }
 
+    fn start_batch(&mut self, of_suspects: bool, parts_max: usize) {
+        let (batch, bereft) = self.choose_batch(of_suspects);
+        for part in self.graph.split(parts_max) {
+            self.dispatch(part.into_iter().map(|node| batch[node]), of_suspects);
+        }
+        self.queue_changed |= batch.len() == self.config.batch_jobs_max;
+        bereft.into_iter().for_each(|job| self.set_back(job));
+    }
+
     /// Fills the graph. Gives the jobs in it, and those that turned out to have lost a key.
-    fn choose_batch(&mut self) -> (Vec<JobId>, Vec<JobId>) {
+    fn choose_batch(&mut self, of_suspects: bool) -> (Vec<JobId>, Vec<JobId>) {
         let (mut batch, mut bereft) = (Vec::new(), Vec::new());
         let mut promised = Set::<Slot>::default();
         for (_, id) in self.queue.iter().take(self.config.batch_jobs_max * LOOKAHEAD_BATCHES) {
             let job = &self.jobs[*id];
+            if self.runaways.is_suspect(&job.task.submission) != of_suspects {
+                continue;
+            }
             let slots = job.needs.iter().map(|need| need.slot);
             let writable = slots.filter(|slot| self.cache[*slot].is_writable());
             let is_taken = |slot| {
@@ -61,10 +73,12 @@ impl Life {
     }
 
     /// This is the moment at which the jobs take effect, if their append turns out to be durable.
-    fn dispatch(&mut self, jobs: impl ExactSizeIterator<Item = JobId>) {
+    fn dispatch(&mut self, jobs: impl ExactSizeIterator<Item = JobId>, has_suspects: bool) {
         let cells_expected = jobs.len() * 8;
         let mut part = Part {
             tenure: self.tenure,
+            began_ms: self.now_ms,
+            has_suspects,
             owner: self.placement.owner(),
             runs: Vec::with_capacity(jobs.len()),
             cells: Vec::with_capacity(cells_expected),
@@ -101,6 +115,7 @@ impl Life {
             });
         }
         self.parts_running += 1;
+        self.runaways.is_running |= has_suspects;
         self.stats.count(Counter::Parts);
         self.actions.push(Action::Execute(part));
     }

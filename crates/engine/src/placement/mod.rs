@@ -7,15 +7,17 @@
 //! All of this is advice, learned from traffic alone and kept in bounded
 //! memory. Wrong advice costs a hop or a handoff, never a right answer.
 
+mod retention;
 mod review;
 mod usage;
 
 use std::collections::BTreeSet;
 
-use leaseflow_protocol::roster::View;
 use leaseflow_protocol::{Key, Tenure};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::retention::Escort;
+use self::retention::Retention;
 use self::review::{Load, Strain};
 pub(crate) use self::usage::{Heat, Pull, Usage};
 use crate::execute::Owner;
@@ -49,6 +51,7 @@ pub(crate) enum Reason {
     Affinity,
     Shed,
     Demand,
+    Inherited,
 }
 
 impl Reason {
@@ -57,9 +60,18 @@ impl Reason {
             Self::BecameHot => "it became hot here",
             Self::Affinity => "most of its workflows enter here",
             Self::Shed => "its last holder was overloaded",
+            Self::Inherited => "its last holder failed",
             Self::Demand => "it is used with a hotter key here",
         }
     }
+}
+
+/// The hot key that decides where a workflow runs.
+#[derive(Clone, Copy)]
+pub(crate) struct Anchor<'a> {
+    pub key: &'a Key,
+    pub home: Tenure,
+    pub pull: Pull,
 }
 
 /// What to do about another worker's ask.
@@ -96,6 +108,7 @@ struct Portion {
 }
 
 pub(crate) struct Placement {
+    pub retention: Retention,
     tenure: Tenure,
     hot_keys_max: usize,
     /// The hot keys whose home is here, even while they are on loan.
@@ -116,6 +129,7 @@ impl Placement {
         let (residents, hints, portions, load, busy) = Default::default();
         let (hot_keys_max, owner) = (config.hot_keys_max, Owner::named(&config.profile.name));
         Self {
+            retention: Retention::default(),
             tenure,
             hot_keys_max,
             residents,
@@ -144,22 +158,38 @@ impl Placement {
         })
     }
 
-    /// The home of the key that pulls hardest, and its pull. With no hot key, that is here.
-    pub(crate) fn route<'a>(
-        &self,
-        keys: impl Iterator<Item = &'a Key>,
-        view: &View,
-    ) -> (Tenure, Pull) {
-        let homes = keys.filter_map(|key| match self.residents.get(key) {
+    /// The hot key that pulls hardest, if there is one.
+    pub(crate) fn anchor<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Option<Anchor<'a>> {
+        let anchors = keys.filter_map(|key| match self.residents.get(key) {
             Some(Resident { usage, invited, is_shed, .. }) => {
-                Some((invited.filter(|_| *is_shed).unwrap_or(self.tenure), usage.pull()))
+                let home = invited.filter(|_| *is_shed).unwrap_or(self.tenure);
+                Some(Anchor { key, home, pull: usage.pull() })
             }
             None => {
-                let hint = self.hints.get(key).filter(|hint| !view.has_ended(hint.holder))?;
-                Some((hint.holder, hint.pull))
+                self.hints.get(key).map(|hint| Anchor { key, home: hint.holder, pull: hint.pull })
             }
         });
-        homes.max_by_key(|(_, pull)| *pull).unwrap_or((self.tenure, Pull::COLD))
+        anchors.filter(|anchor| anchor.pull > Pull::COLD).max_by_key(|anchor| anchor.pull)
+    }
+
+    /// Notes that a crowd of workflows waits for a held key, which may not have been used yet.
+    pub(crate) fn record_crowd(&mut self, key: &Key, now_ms: u64) {
+        if !self.residents.contains_key(key) {
+            self.settle_in(key, Usage::new(self.tenure), Reason::BecameHot, now_ms);
+        }
+    }
+
+    /// Notes that a key has come from the store. If it was hot at a worker that has
+    /// died, it pulls as hard here at once, or it would bounce just when most wait for it.
+    pub(crate) fn handle_claim(&mut self, key: &Key, now_ms: u64) {
+        if let Some(hint) = self.hints.remove(key) {
+            self.settle_in(
+                key,
+                Usage::new(self.tenure).inheriting(hint.pull),
+                Reason::Inherited,
+                now_ms,
+            );
+        }
     }
 
     /// Notes that a workflow from `entry` ran here on a held key. `anchor` is
@@ -227,6 +257,7 @@ impl Placement {
     ) {
         self.hints.remove(key);
         if let Some((usage, reason)) = usage {
+            self.retention.record_arrival(key);
             self.settle_in(key, usage, reason, now_ms);
         }
     }
@@ -277,7 +308,7 @@ impl Placement {
             Ruling::Move
         } else if usage.pull() > ask.terms.anchor {
             Ruling::Stay(usage.pull())
-        } else if usage.is_worth_returning() && !usage.is_split() {
+        } else if usage.is_worth_returning(self.tenure) && !usage.is_split() {
             Ruling::Lend
         } else {
             Ruling::Give

@@ -15,6 +15,8 @@ const HOT_USES: f32 = 8.0;
 const COOLED_USES: f32 = 2.0;
 /// A worker's share is forgotten below this count.
 const FORGOTTEN_USES: f32 = 0.05;
+/// From this count, a key that all workers use alike still has a home worth keeping.
+const SETTLED_USES: f32 = 128.0;
 /// A key is worth sharing when it has this many uses for each write.
 const USES_PER_WRITE_MIN: f32 = 32.0;
 
@@ -23,7 +25,7 @@ fn decay_factor(elapsed_ms: u64) -> f32 {
 }
 
 /// How much a key has been used lately.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Heat {
     uses: f32,
     /// Wraps, which is harmless: a key is idle, and gone, long before.
@@ -80,6 +82,8 @@ pub(crate) struct Usage {
     as_anchor: f32,
     writes: f32,
     loans: f32,
+    /// Its pull at a holder that failed, which stands in until the counts have caught up.
+    inherited: f32,
     /// It is a split counter, which is needed only to get a portion or to merge them.
     is_split: bool,
 }
@@ -95,8 +99,13 @@ impl Usage {
             as_anchor: 0.0,
             writes: 0.0,
             loans: 0.0,
+            inherited: 0.0,
             is_split: false,
         }
+    }
+
+    pub(super) fn inheriting(self, pull: Pull) -> Self {
+        Self { inherited: pull.0 as f32, ..self }
     }
 
     pub(super) fn record_use(&mut self, entry: Tenure, anchor: Pull) {
@@ -135,7 +144,7 @@ impl Usage {
         });
         self.uses = self.by_entry.iter().map(|(_, count)| count).sum();
         self.squares = self.by_entry.iter().map(|(_, count)| count * count).sum();
-        for count in [&mut self.as_anchor, &mut self.writes, &mut self.loans] {
+        for count in [&mut self.as_anchor, &mut self.writes, &mut self.loans, &mut self.inherited] {
             *count *= factor;
         }
         self.uses >= COOLED_USES
@@ -160,11 +169,13 @@ impl Usage {
         if self.is_read_mostly() || self.is_split {
             return Pull::COLD;
         }
-        Pull(((self.uses * self.spread().powi(2)) as u64).clamp(2, u64::MAX / 2))
+        Pull(
+            ((self.uses * self.spread().powi(2)).max(self.inherited) as u64).clamp(2, u64::MAX / 2),
+        )
     }
 
     pub(super) fn is_read_mostly(&self) -> bool {
-        self.uses >= USES_PER_WRITE_MIN * (self.writes + 1.0) && !self.is_split
+        self.uses >= USES_PER_WRITE_MIN * self.writes + 1.5 * HOT_USES && !self.is_split
     }
 
     /// Whether it decides where its workflows run, rather than following a hotter key.
@@ -172,9 +183,15 @@ impl Usage {
         self.as_anchor * 2.0 > self.uses && self.pull() > Pull::COLD
     }
 
-    /// Whether it is used at home more often than it is borrowed.
-    pub(super) fn is_worth_returning(&self) -> bool {
-        self.uses > 2.0 * self.loans + HOT_USES
+    fn uses_at(&self, worker: Tenure) -> f32 {
+        let share = self.by_entry.iter().find(|(tenure, _)| *tenure == worker);
+        share.map_or(0.0, |(_, count)| *count)
+    }
+
+    /// Whether it belongs at `holder`, and is used there more often than it is borrowed.
+    pub(super) fn is_worth_returning(&self, holder: Tenure) -> bool {
+        let belongs = self.uses >= SETTLED_USES || 2.0 * self.uses_at(holder) > self.uses;
+        belongs && self.uses > 2.0 * self.loans + HOT_USES
     }
 
     /// The one of `workers` that sends most of its workflows, if any sends some.
@@ -186,8 +203,7 @@ impl Usage {
 
     /// The worker that sends most of its workflows, if that is clearly not `holder`.
     pub(super) fn favourite(&self, holder: Tenure) -> Option<Tenure> {
-        let own = self.by_entry.iter().find(|(tenure, _)| *tenure == holder);
-        let own = own.map_or(0.0, |(_, count)| *count);
+        let own = self.uses_at(holder);
         let (best, count) = self.by_entry.iter().max_by(|one, other| one.1.total_cmp(&other.1))?;
         // The gain must stand out from chance, and be a real share of the key's traffic.
         let gain = count - own;

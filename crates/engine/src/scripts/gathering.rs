@@ -164,3 +164,18 @@ fn a_long_queue_of_appends_stops_admission_however_few_bytes_it_has() {
     }
     assert!(world.count(Counter::Overloaded) > 0);
 }
+
+#[test]
+fn a_workflow_that_runs_away_lets_the_others_go_first() {
+    let mut world = World::with(|config| config.executors = 1);
+    world.place(A, "x");
+    world.hold(A, Kind::Results);
+    let runaways = [(); 3].map(|()| world.submit(A, "sprawl", &[], None));
+    let add = world.start(A, "add", &["x"]);
+    world.wait(100);
+    world.release(A, Kind::Results);
+    assert_eq!(world.result(add), [2]);
+    assert_eq!(runaways.map(|runaway| world.answer(runaway).is_some()), [true, false, false]);
+    world.wait(100);
+    assert!(runaways.iter().all(|runaway| world.answer(*runaway).is_some()));
+}

@@ -72,9 +72,12 @@ fn of_two_hot_keys_the_one_that_fewer_want_is_lent_and_comes_back() {
 }
 
 #[test]
-fn a_new_key_goes_to_nobody_at_once_and_an_idle_one_in_time() {
+fn keys_made_in_bulk_go_to_nobody_at_once_and_idle_ones_in_time() {
     let mut world = World::with(|config| config.idle_timeout_ms = 1000);
     world.place(A, "old");
+    for number in 0..400 {
+        world.run(A, "add", &[&number.to_string()]);
+    }
     world.run(A, "add", &["new"]);
     world.wait(100);
     assert_eq!(["old", "new"].map(|key| world.holder(key)), [Some(A), None]);
@@ -96,4 +99,43 @@ fn a_forward_that_is_repeated_to_a_slow_worker_makes_no_more_work() {
     assert_eq!(world.result(slow), [101]);
     assert!(world.count(Counter::ForwardsRepeated) > 0);
     assert_eq!(world.count(Counter::Finished), finished + 1);
+}
+
+#[test]
+fn cold_keys_are_let_go_when_their_hot_key_moves_away() {
+    let mut world = World::new();
+    drive(&mut world, 3, &[(A, &["hot"])]);
+    ["companion", "stranger"].into_iter().for_each(|key| world.place(A, key));
+    world.run(A, "add", &["hot", "companion"]);
+    drive(&mut world, 6, &[(B, &["hot"])]);
+    assert_eq!(
+        ["hot", "companion", "stranger"].map(|key| world.holder(key)),
+        [Some(B), None, Some(A)]
+    );
+}
+
+#[test]
+fn a_worker_stops_keeping_keys_that_are_always_wanted_elsewhere_next() {
+    let mut world = World::new();
+    let mut handoffs = 0;
+    for worker in [A, B, C, A, B, C, A, B] {
+        handoffs = world.count(Counter::Handoffs);
+        (0..3000).for_each(|number| drop(world.run(worker, "add", &[&number.to_string()])));
+        handoffs = world.count(Counter::Handoffs) - handoffs;
+        world.wait(100);
+    }
+    assert!(handoffs < 300, "{handoffs} of the last 3,000 uses needed a handoff");
+}
+
+#[test]
+fn a_dead_workers_hot_key_does_not_bounce_among_those_who_wait_for_it() {
+    let mut world = World::new();
+    drive(&mut world, 2, &[(A, &["hot"]), (B, &["hot"]), (C, &["hot"])]);
+    world.pause(A);
+    let handoffs = world.count(Counter::Handoffs);
+    let waiting =
+        [B, C].map(|worker| world.submit(worker, "add", &["hot"], Some(&worker.to_string())));
+    world.wait(3000);
+    assert!(waiting.iter().all(|add| world.result(*add)[0] > 600));
+    assert_eq!(world.count(Counter::Handoffs), handoffs);
 }

@@ -23,6 +23,9 @@ impl Runner for Workflows {
             "take" => {
                 keys.iter().map(|key| transaction.take(key, 100).map(Result::unwrap)).collect()
             }
+            "sprawl" => {
+                (0..).map(|number| transaction.set(&number.to_string(), None).map(|()| 0)).collect()
+            }
             _ => return Ending::UnknownWorkflow,
         };
         counts.map_or(Ending::Stopped, |counts| {

@@ -7,11 +7,12 @@ use leaseflow_protocol::store::{MetaRequest, Reply};
 struct Cluster {
     meta: Meta,
     wall_ms: u64,
+    stalled: Vec<u32>,
 }
 
 impl Cluster {
     fn of(workers: u32) -> Self {
-        let mut cluster = Self { meta: Meta::default(), wall_ms: 1 << 40 };
+        let mut cluster = Self { meta: Meta::default(), wall_ms: 1 << 40, stalled: Vec::new() };
         for worker in 1..=workers {
             cluster.begin(worker, 0);
         }
@@ -39,6 +40,7 @@ impl Cluster {
             serving: DeploymentId::default(),
             silent: silent.iter().copied().map(Tenure).collect(),
             gone: gone.iter().copied().map(Tenure).collect(),
+            is_stalled: self.stalled.contains(&tenure),
         }))
     }
 
@@ -155,7 +157,8 @@ fn a_tenure_retires_only_after_a_verdict_and_can_still_learn_of_it() {
     cluster.apply(MetaRequest::Resign(tenure));
     cluster.apply(MetaRequest::Retire(tenure));
     let serving = DeploymentId::default();
-    let renewal = Renewal { tenure, revision, serving, silent: vec![], gone: vec![] };
+    let renewal =
+        Renewal { tenure, revision, serving, silent: vec![], gone: vec![], is_stalled: false };
     let reply = cluster.apply(MetaRequest::Renew(renewal));
     assert!(matches!(reply, Reply::View(view) if view.is_retired(tenure)));
 }
@@ -170,4 +173,16 @@ fn a_late_repeat_of_a_deploy_rolls_nothing_back() {
     assert_eq!(cluster.meta.view().deployment, DeploymentId(20));
     assert_eq!(cluster.apply(MetaRequest::Code(DeploymentId(19))), Reply::Code(Some("19".into())));
     assert_eq!(cluster.apply(MetaRequest::Code(DeploymentId(1))), Reply::Code(None));
+}
+
+#[test]
+fn a_stalled_journal_ends_a_tenure_unless_most_are_stalled() {
+    let mut cluster = Cluster::of(3);
+    cluster.stalled = vec![1, 2, 3];
+    cluster.pass(10_000, &[1, 2, 3], &[]);
+    cluster.stalled = vec![2];
+    cluster.pass(1000, &[1, 2, 3], &[]);
+    assert_eq!(cluster.verdicts(), []);
+    cluster.pass(1000, &[1, 2, 3], &[]);
+    assert_eq!(cluster.verdicts(), [(2, Verdict::Stalled)]);
 }
