@@ -174,9 +174,11 @@ impl Runner for History {
         let mut noted = Noted { transaction, run, receipt, padding_bytes };
         let outcome = program.run(&mut noted).ok().map(|commit| {
             let receipt = serde_json::to_string(&noted.receipt).expect("a receipt is plain data");
+            // The engine treats a workflow apart for a while if it is slow and passes a limit.
+            let code = if request % 4 == 0 { "limit_exceeded" } else { "insufficient_funds" };
             match commit {
                 true => Outcome::Committed { result: Value::from(receipt) },
-                false => Outcome::Aborted { code: "insufficient_funds".into(), message: receipt },
+                false => Outcome::Aborted { code: code.into(), message: receipt },
             }
         });
         self.runs.push(Run { outcome: outcome.clone(), ..noted.run });
