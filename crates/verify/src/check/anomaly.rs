@@ -6,7 +6,7 @@ use std::fmt;
 use crate::history::Number;
 
 /// One fault often causes thousands of anomalies, and the first few tell the story.
-const EXAMPLES_PER_ANOMALY_MAX: usize = 3;
+const EXAMPLES_PER_ANOMALY_MAX: usize = 2;
 
 /// What Leaseflow promises. `docs/promises.md` has the full wording.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
-use super::{CALM, Injury, Nemesis, TAKEOVER_TIMEOUT, disk};
+use super::{CALM, Injury, Nemesis, TAKEOVER_TIMEOUT};
 use crate::workload::HOT_KEYS;
 
 /// A second crash comes within this long of the first, or of a start, to land in a recovery.
@@ -115,22 +115,25 @@ impl<'a> Nemesis<'a> {
         Ok(Injury::to(vec![victim], format!("pause {}", victim.name)))
     }
 
-    /// A holder that simply wakes usually hears from the roster before it can do harm, and the
-    /// fence goes untested. This one can reach its journal, unless that has the roster's leader.
+    /// A holder that simply wakes hears from the roster before it can do harm, and the fence goes
+    /// untested. This one wakes in silence, runs the requests that have piled up, and appends them.
+    /// It then hears first from its journal, unless one node leads both that and the roster.
     async fn stale_holder(&mut self) -> Result<Injury<'a>> {
         let holder = self.aim(Role::Worker).await?;
+        let (network, stores) = (&self.testbed.network, self.testbed.nodes(Role::Store));
         holder.pause()?;
         let workers = self.testbed.nodes(Role::Worker);
         let other = workers.iter().position(|worker| worker.name != holder.name).unwrap_or(0);
         self.load.probe(other, TAKEOVER_TIMEOUT).await;
-        let mut informers = self.others(Role::Worker, &[holder]);
-        for store in self.testbed.nodes(Role::Store) {
-            if self.testbed.groups_led_by(store).await?.iter().any(|group| group == ROSTER_GROUP) {
-                informers.push(store);
+
+        workers.iter().chain(&stores).for_each(|node| network.cut(&node.name, &holder.name));
+        holder.resume()?;
+        sleep(CALM).await;
+        for store in stores {
+            if self.testbed.groups_led_by(store).await?.iter().all(|group| group != ROSTER_GROUP) {
+                network.mend(&store.name, &holder.name);
             }
         }
-        informers.iter().for_each(|node| self.testbed.network.cut(&node.name, &holder.name));
-        holder.resume()?;
         let description = format!("pause {}, and wake it deaf to the roster", holder.name);
         Ok(Injury::to(vec![holder], description))
     }
@@ -202,76 +205,8 @@ impl<'a> Nemesis<'a> {
         Ok(Injury::to(vec![holder, leader], description))
     }
 
-    async fn damage_disk(&mut self, damage: Fault) -> Result<Injury<'a>> {
-        self.replace_corrupted_disk().await?;
-        let victim = self.aim(Role::Store).await?;
-        if damage == Fault::OldDisk {
-            self.keep_copy(victim).await?;
-        }
-        let description =
-            format!("{}, {}", self.kill(&[victim]).await?, self.damage(victim, damage)?);
-        self.testbed.revive(&[victim]).await?;
-        Ok(Injury::to(vec![victim], description))
-    }
-
-    async fn fill_disk(&mut self) -> Result<Injury<'a>> {
-        let victim = self.aim(Role::Store).await?;
-        disk::fill(victim.pid().with_context(|| format!("{} is not running", victim.name))?)?;
-        let injury = Injury::to(vec![victim], format!("fill the disk of {}", victim.name));
-        Ok(Injury { beyond_repair: vec![victim], ..injury })
-    }
-
-    /// A bare majority acknowledges writes, and dies. Then the nodes that missed them start
-    /// beside one that has lost them. Plain Raft would elect a leader, and forget the writes.
-    async fn stale_beside(&mut self, damage: Fault) -> Result<Injury<'a>> {
-        self.replace_corrupted_disk().await?;
-        let damaged = self.aim(Role::Store).await?;
-        let others = self.others(Role::Store, &[damaged]);
-        let (stale, witnesses) = others.split_at(others.len() / 2);
-        if damage == Fault::OldDisk {
-            self.keep_copy(damaged).await?;
-        }
-        let first = self.kill(stale).await?;
-        self.await_service().await?;
-        sleep(CALM).await;
-        let second = self.kill(&[&[damaged], witnesses].concat()).await?;
-        let damage = self.damage(damaged, damage)?;
-        let starting = [&[damaged], stale].concat();
-        self.testbed.revive(&starting).await?;
-        let description = format!("{first}, write, {second}, {damage}, start {}", names(&starting));
-        Ok(Injury { description, is_outage: true, ..Injury::default() })
-    }
-
-    /// Returns once the node has acknowledged writes that the copy lacks.
-    async fn keep_copy(&self, store: &Node) -> Result<()> {
-        self.testbed.kill(&[store]).await?;
-        disk::keep_copy(&store.dir)?;
-        self.testbed.heal().await?;
-        self.await_service().await
-    }
-
-    /// Damage can lie unnoticed for long, and two damaged disks are more than is promised for.
-    async fn replace_corrupted_disk(&mut self) -> Result<()> {
-        let Some(store) = self.corrupted.take() else { return Ok(()) };
-        self.testbed.kill(&[store]).await?;
-        disk::wipe(&store.dir)?;
-        self.testbed.heal().await
-    }
-
-    fn damage(&mut self, store: &'a Node, damage: Fault) -> Result<String> {
-        let Node { name, dir, .. } = store;
-        match damage {
-            Fault::EmptyDisk => disk::wipe(dir).map(|()| format!("wipe {name}")),
-            Fault::OldDisk => disk::roll_back(dir).map(|()| format!("roll {name} back")),
-            _ => {
-                self.corrupted = Some(store);
-                disk::corrupt(dir, &mut self.random).map(|place| format!("corrupt {place}"))
-            }
-        }
-    }
-
     /// Says what it did.
-    async fn kill(&mut self, nodes: &[&Node]) -> Result<String> {
+    pub(super) async fn kill(&mut self, nodes: &[&Node]) -> Result<String> {
         self.testbed.kill(nodes).await?;
         let stores: Vec<_> = nodes.iter().filter(|node| node.role == Role::Store).collect();
         if stores.is_empty() || !self.should_reboot() {
@@ -282,7 +217,7 @@ impl<'a> Nemesis<'a> {
     }
 
     /// A worker that holds a hot key, or a store node that leads.
-    async fn aim(&mut self, role: Role) -> Result<&'a Node> {
+    pub(super) async fn aim(&mut self, role: Role) -> Result<&'a Node> {
         for _ in 0..AIM_ATTEMPTS_MAX {
             let mut targets = Vec::new();
             if role == Role::Worker {
@@ -304,7 +239,7 @@ impl<'a> Nemesis<'a> {
         bail!("no {role} says that it holds a hot key, or leads a group")
     }
 
-    fn others(&self, role: Role, victims: &[&Node]) -> Vec<&'a Node> {
+    pub(super) fn others(&self, role: Role, victims: &[&Node]) -> Vec<&'a Node> {
         let mut nodes = self.testbed.nodes(role);
         nodes.retain(|node| victims.iter().all(|victim| victim.name != node.name));
         nodes
@@ -312,11 +247,11 @@ impl<'a> Nemesis<'a> {
 }
 
 impl<'a> Injury<'a> {
-    fn to(victims: Vec<&'a Node>, description: String) -> Self {
+    pub(super) fn to(victims: Vec<&'a Node>, description: String) -> Self {
         Self { description, victims, ..Self::default() }
     }
 }
 
-fn names(nodes: &[&Node]) -> String {
+pub(super) fn names(nodes: &[&Node]) -> String {
     nodes.iter().map(|node| node.name.as_str()).collect::<Vec<_>>().join(" and ")
 }

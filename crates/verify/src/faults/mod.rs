@@ -7,6 +7,7 @@
 
 mod catalogue;
 mod disk;
+mod disk_faults;
 mod network;
 mod testbed;
 

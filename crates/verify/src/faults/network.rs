@@ -58,6 +58,10 @@ impl Network {
         self.0.send_modify(|state| _ = state.cuts.insert((sender.into(), receiver.into())));
     }
 
+    pub(super) fn mend(&self, sender: &str, receiver: &str) {
+        self.0.send_modify(|state| _ = state.cuts.remove(&(sender.into(), receiver.into())));
+    }
+
     pub(super) fn heal(&self) {
         self.0.send_modify(|state| state.cuts.clear());
     }

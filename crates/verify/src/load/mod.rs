@@ -25,7 +25,7 @@ use caller::{Caller, Envelope};
 /// Errands under way. At the bound the load waits, and so stops being an open loop.
 const ERRANDS_MAX: u32 = 8192;
 /// Longer than a short pause, so that a holder which wakes still has requests to answer.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this, a request with an id is also sent to another worker.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const COPIES_MAX: usize = 3;

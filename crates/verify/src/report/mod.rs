@@ -168,14 +168,25 @@ fn gather_evidence(path: &Path, findings: &Findings) -> Result<BTreeMap<Number, 
         let mut jobs = [Some(call.number), call.request.id()].into_iter().flatten();
         let job = jobs.find(|job| evidence.contains_key(job));
         if let Some(calls) = job.and_then(|job| evidence.get_mut(&job)) {
-            // A run of retries says no more than its first.
-            let is_news = call.reply.is_final() || calls.iter().all(|call| call.reply.is_final());
-            if is_news && calls.len() < CALLS_PER_JOB_MAX {
-                calls.push(call);
-            }
+            add_if_news(calls, call);
         }
     }
     Ok(evidence)
+}
+
+/// Retries and replays mostly say what has been said already.
+fn add_if_news(calls: &mut Vec<Call>, call: Call) {
+    let repeats = |earlier: &Call| match (&earlier.reply, &call.reply) {
+        (Reply::Decided { outcome, .. }, Reply::Decided { outcome: again, replayed }) => {
+            *replayed && outcome == again
+        }
+        (_, Reply::Unknown(_)) => earlier.number == call.number && earlier.sent_us <= call.sent_us,
+        (Reply::IdReused(_), Reply::IdReused(_)) => true,
+        _ => false,
+    };
+    if calls.len() < CALLS_PER_JOB_MAX && !calls.iter().any(repeats) {
+        calls.push(call);
+    }
 }
 
 fn write_call(out: &mut Formatter<'_>, call: &Call) -> fmt::Result {

@@ -1,0 +1,80 @@
+//! The faults in which a store node's disk comes back wrong.
+//!
+//! One good copy of every acknowledged write always survives, though it may be down for a time.
+
+use anyhow::{Context, Result};
+use leaseflow_cluster::{Node, Role};
+use tokio::time::sleep;
+
+use super::catalogue::names;
+use super::{CALM, Fault, Injury, Nemesis, disk};
+
+impl<'a> Nemesis<'a> {
+    pub(super) async fn damage_disk(&mut self, damage: Fault) -> Result<Injury<'a>> {
+        self.replace_corrupted_disk().await?;
+        let victim = self.aim(Role::Store).await?;
+        if damage == Fault::OldDisk {
+            self.keep_copy(victim).await?;
+        }
+        let description =
+            format!("{}, {}", self.kill(&[victim]).await?, self.damage(victim, damage)?);
+        self.testbed.revive(&[victim]).await?;
+        Ok(Injury::to(vec![victim], description))
+    }
+
+    pub(super) async fn fill_disk(&mut self) -> Result<Injury<'a>> {
+        let victim = self.aim(Role::Store).await?;
+        disk::fill(victim.pid().with_context(|| format!("{} is not running", victim.name))?)?;
+        let injury = Injury::to(vec![victim], format!("fill the disk of {}", victim.name));
+        Ok(Injury { beyond_repair: vec![victim], ..injury })
+    }
+
+    /// A bare majority acknowledges writes, and dies. Then the nodes that missed them start
+    /// beside one that has lost them. Plain Raft would elect a leader, and forget the writes.
+    pub(super) async fn stale_beside(&mut self, damage: Fault) -> Result<Injury<'a>> {
+        self.replace_corrupted_disk().await?;
+        let damaged = self.aim(Role::Store).await?;
+        let others = self.others(Role::Store, &[damaged]);
+        let (stale, witnesses) = others.split_at(others.len() / 2);
+        if damage == Fault::OldDisk {
+            self.keep_copy(damaged).await?;
+        }
+        let first = self.kill(stale).await?;
+        self.await_service().await?;
+        sleep(CALM).await;
+        let second = self.kill(&[&[damaged], witnesses].concat()).await?;
+        let damage = self.damage(damaged, damage)?;
+        let starting = [&[damaged], stale].concat();
+        self.testbed.revive(&starting).await?;
+        let description = format!("{first}, write, {second}, {damage}, start {}", names(&starting));
+        Ok(Injury { description, is_outage: true, ..Injury::default() })
+    }
+
+    /// Returns once the node has acknowledged writes that the copy lacks.
+    async fn keep_copy(&self, store: &Node) -> Result<()> {
+        self.testbed.kill(&[store]).await?;
+        disk::keep_copy(&store.dir)?;
+        self.testbed.heal().await?;
+        self.await_service().await
+    }
+
+    /// Damage can lie unnoticed for long, and two damaged disks are more than is promised for.
+    async fn replace_corrupted_disk(&mut self) -> Result<()> {
+        let Some(store) = self.corrupted.take() else { return Ok(()) };
+        self.testbed.kill(&[store]).await?;
+        disk::wipe(&store.dir)?;
+        self.testbed.heal().await
+    }
+
+    fn damage(&mut self, store: &'a Node, damage: Fault) -> Result<String> {
+        let Node { name, dir, .. } = store;
+        match damage {
+            Fault::EmptyDisk => disk::wipe(dir).map(|()| format!("wipe {name}")),
+            Fault::OldDisk => disk::roll_back(dir).map(|()| format!("roll {name} back")),
+            _ => {
+                self.corrupted = Some(store);
+                disk::corrupt(dir, &mut self.random).map(|place| format!("corrupt {place}"))
+            }
+        }
+    }
+}
