@@ -16,6 +16,7 @@ use crate::workload::HOT_KEYS;
 
 /// A second crash comes within this long of the first, or of a start, to land in a recovery.
 const RECOVERY_WINDOW: Duration = Duration::from_millis(800);
+const HANDOFFS_DRAIN: Duration = Duration::from_millis(200);
 const ROSTER_GROUP: &str = "meta";
 /// A key or a group may be between holders, or between leaders, for a moment.
 const AIM_ATTEMPTS_MAX: usize = 100;
@@ -121,12 +122,15 @@ impl<'a> Nemesis<'a> {
     async fn stale_holder(&mut self) -> Result<Injury<'a>> {
         let holder = self.aim(Role::Worker).await?;
         let (network, stores) = (&self.testbed.network, self.testbed.nodes(Role::Store));
-        holder.pause()?;
         let workers = self.testbed.nodes(Role::Worker);
+        // Otherwise it would wake to others' requests for its keys, and append only handoffs.
+        workers.iter().for_each(|worker| network.cut(&worker.name, &holder.name));
+        sleep(HANDOFFS_DRAIN).await;
+        holder.pause()?;
         let other = workers.iter().position(|worker| worker.name != holder.name).unwrap_or(0);
         self.load.probe(other, TAKEOVER_TIMEOUT).await;
 
-        workers.iter().chain(&stores).for_each(|node| network.cut(&node.name, &holder.name));
+        stores.iter().for_each(|store| network.cut(&store.name, &holder.name));
         holder.resume()?;
         sleep(CALM).await;
         for store in stores {
