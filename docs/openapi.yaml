@@ -19,10 +19,7 @@ paths:
           in: header
           description: With an id, it takes effect at most once, and a repeat gets the first outcome.
           schema: { $ref: "#/components/schemas/Id" }
-        - name: Leaseflow-First-Sent
-          in: header
-          description: When the id was first sent, in Unix milliseconds. The same on each retry.
-          schema: { type: integer }
+        - $ref: "#/components/parameters/FirstSent"
         - $ref: "#/components/parameters/Timeout"
       requestBody:
         description: The workflow's arguments, at most 1 MiB.
@@ -39,6 +36,7 @@ paths:
       summary: An id's outcome, as running it gave it
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/FirstSent"
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200": { $ref: "#/components/responses/Committed" }
@@ -52,6 +50,7 @@ paths:
       summary: Abort an id for good unless it has an outcome, and give the outcome either way
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/FirstSent"
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200": { $ref: "#/components/responses/Committed" }
@@ -168,7 +167,7 @@ paths:
       operationId: batch
       summary: Switch this connection to the batched protocol
       parameters:
-        - { name: Upgrade, in: header, required: true, schema: { const: leaseflow-batch/1 } }
+        - { name: Upgrade, in: header, required: true, schema: { const: leaseflow-batch/2 } }
       responses:
         "101": { description: Frames follow. }
         default: { $ref: "#/components/responses/NoOutcome" }
@@ -206,6 +205,13 @@ components:
       required: true
       description: At most 512 bytes of UTF-8.
       schema: { type: string }
+    FirstSent:
+      name: Leaseflow-First-Sent
+      in: header
+      description: >
+        When the id was first sent, in Unix milliseconds. The same on each retry.
+        With an id window, it is required to run or to cancel.
+      schema: { type: integer }
     Timeout:
       name: Leaseflow-Timeout-Ms
       in: header
@@ -272,6 +278,7 @@ components:
         code:
           enum:
             - bad_request
+            - id_expired
             - id_reused
             - method_not_allowed
             - not_found
@@ -352,13 +359,24 @@ components:
         hot_keys: { type: array, items: { $ref: "#/components/schemas/HotKey" } }
     View:
       type: object
-      required: [revision, members, tenures_begun, suspects, deployment]
+      required:
+        [revision, members, tenures_begun, suspects, deployment, cut, is_cut_open, id_window, forget_ids_before_ms]
       properties:
         revision: { type: integer }
         members: { type: array, items: { $ref: "#/components/schemas/Member" } }
         tenures_begun: { type: integer }
         suspects: { type: array, items: { type: integer } }
         deployment: { type: integer, description: The one that every worker should serve. }
+        cut: { type: integer, description: How many backups and exports have begun. }
+        is_cut_open: { type: boolean }
+        id_window: { $ref: "#/components/schemas/IdWindow" }
+        forget_ids_before_ms: { type: integer }
+    IdWindow:
+      type: object
+      required: [length_ms, horizon_ms]
+      properties:
+        length_ms: { type: [integer, "null"], description: With null the horizon stands still. }
+        horizon_ms: { type: integer, description: No request first sent before this runs. }
     Member:
       type: object
       required: [tenure, profile, verdict, serving]

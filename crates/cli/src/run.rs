@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
-use leaseflow_client::{Error, Outcome, new_id};
+use leaseflow_client::{Error, Id, Outcome, new_id};
 use serde::Serialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
@@ -26,6 +26,9 @@ pub(crate) struct Args {
     /// Run at most once for this id. A repeat prints the first outcome.
     #[arg(long)]
     id: Option<String>,
+    /// When the id was first sent, the same on each repeat. Needed if there is an id window.
+    #[arg(long, value_name = "UNIX_MS", requires = "id")]
+    first_sent: Option<u64>,
     #[command(flatten)]
     remote: Remote,
 }
@@ -41,13 +44,15 @@ enum Printed<'a> {
 pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     serde_json::from_str::<IgnoredAny>(&args.arguments)
         .context(r#"the arguments are not JSON, such as '{"cents": 5}'"#)?;
-    let id = args.id.unwrap_or_else(new_id);
+    let id = args.id.map_or_else(new_id, |name| Id { name, first_sent_ms: args.first_sent });
     let client = args.remote.connect().await?;
-    let outcome = match client.run_with_id(&args.name, args.arguments, &id).await {
+    let outcome = match client.run_with_id(&args.name, args.arguments, id.clone()).await {
         Ok(outcome) => outcome,
         Err(Error::Unknown(problem)) => {
             eprintln!("error: {}", problem.message);
-            eprintln!("It may have taken effect, or may yet. To find out, repeat with --id {id}");
+            let time = id.first_sent_ms.map(|unix_ms| format!(" --first-sent {unix_ms}"));
+            let flags = format!("--id {}{}", id.name, time.unwrap_or_default());
+            eprintln!("It may have taken effect, or may yet. To find out, repeat with {flags}");
             return Ok(ExitCode::from(EXIT_UNKNOWN));
         }
         Err(ref error @ Error::IdReused { ref original }) => {

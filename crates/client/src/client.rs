@@ -6,23 +6,28 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use leaseflow_protocol::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, TIMEOUT_MS_DEFAULT};
 
 use crate::table::TIMEOUT_MAX;
-use crate::{Answer, Code, Connection, Error, Operation, Outcome, Problem, Value};
+use crate::{Answer, Code, Connection, Error, Id, Operation, Outcome, Problem, Value};
 
 /// How long the first worker gets. It doubles, so that slow work still finishes.
 const ATTEMPT_TIMEOUT_FIRST: Duration = Duration::from_secs(1);
 const PAUSE_FIRST: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
-/// A new id that no other client will make.
-pub fn new_id() -> String {
-    format!("{:032x}", rand::random::<u128>())
+/// A new id that no other client will make, first sent now. Keep all of it for retries.
+pub fn new_id() -> Id {
+    Id { name: format!("{:032x}", rand::random::<u128>()), first_sent_ms: Some(unix_ms()) }
+}
+
+/// The time, as [`Id::first_sent_ms`] counts it.
+pub fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
 
 /// A client that makes ids, and retries under them on other workers. Cheap to clone.
@@ -55,15 +60,16 @@ impl Client {
     /// Runs a workflow on JSON `arguments`, under a new id. To learn its fate
     /// even after [`Error::Unknown`], use [`Client::run_with_id`].
     pub async fn run(&self, workflow: &str, arguments: impl Into<Value>) -> Result<Outcome, Error> {
-        self.run_with_id(workflow, arguments, &new_id()).await
+        self.run_with_id(workflow, arguments, new_id()).await
     }
 
     /// Runs a workflow at most once for `id`, and gives that run's outcome.
+    /// A bare name will do, unless the cluster has an id window.
     pub async fn run_with_id(
         &self,
         workflow: &str,
         arguments: impl Into<Value>,
-        id: &str,
+        id: impl Into<Id>,
     ) -> Result<Outcome, Error> {
         let (workflow, arguments, id) = (workflow.into(), arguments.into(), Some(id.into()));
         decided(self.submit(Operation::Run { workflow, arguments, id }).await)
@@ -78,7 +84,7 @@ impl Client {
     }
 
     /// The outcome of `id`, if it has one yet.
-    pub async fn outcome(&self, id: &str) -> Result<Option<Outcome>, Error> {
+    pub async fn outcome(&self, id: impl Into<Id>) -> Result<Option<Outcome>, Error> {
         match self.submit(Operation::Outcome { id: id.into() }).await {
             Answer::Undecided => Ok(None),
             other => decided(other).map(Some),
@@ -86,7 +92,7 @@ impl Client {
     }
 
     /// Aborts `id` for good unless it has an outcome, and gives the outcome either way.
-    pub async fn cancel(&self, id: &str) -> Result<Outcome, Error> {
+    pub async fn cancel(&self, id: impl Into<Id>) -> Result<Outcome, Error> {
         decided(self.submit(Operation::Cancel { id: id.into() }).await)
     }
 

@@ -18,11 +18,11 @@ mod connection;
 mod endpoint;
 mod table;
 
-pub use client::{Client, new_id};
+pub use client::{Client, new_id, unix_ms};
 pub use connection::Connection;
-pub use leaseflow_protocol::Value;
 pub use leaseflow_protocol::admin::{Deployed, Deployments, KeyPage, Lease, Status};
 pub use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
+pub use leaseflow_protocol::{Id, IdWindow, Value};
 
 /// Why a call gave no result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

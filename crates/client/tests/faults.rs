@@ -66,7 +66,7 @@ impl Line {
 }
 
 fn run(id: Option<&str>) -> Operation {
-    Operation::Run { workflow: "pay".into(), arguments: "{}".into(), id: id.map(String::from) }
+    Operation::Run { workflow: "pay".into(), arguments: "{}".into(), id: id.map(Into::into) }
 }
 
 fn committed(result: &str) -> Answer {

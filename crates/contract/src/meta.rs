@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use leaseflow_protocol::Cut;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::roster::{DeploymentId, Profile, Renewal, Verdict, View};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
@@ -42,6 +43,7 @@ async fn renew(store: &dyn Store, tenure: Tenure) {
             tenure,
             revision: 0,
             serving,
+            cut: Cut(0),
             silent,
             gone,
             is_stalled: false,

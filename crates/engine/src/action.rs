@@ -38,6 +38,7 @@ pub(crate) enum Purpose {
         nonce: u64,
     },
     Renew,
+    Forget(Errand),
     Recover(Tenure, Errand),
     /// Made under this tenure of our own, and meaningless to any later one.
     Own(Tenure, OwnPurpose),

@@ -82,7 +82,7 @@ impl Cached {
     }
 
     pub(crate) fn is_writable(&self) -> bool {
-        self.lease == Lease::Held && self.record.sharers.is_empty()
+        self.lease == Lease::Held && self.record.sharers().is_empty()
     }
 
     pub(crate) fn is_usable(&self, exclusive: bool) -> bool {
@@ -122,8 +122,7 @@ impl Cached {
         if self.lease == Lease::None {
             return 0;
         }
-        let value_bytes = self.record.value.as_ref().map_or(0, |value| value.len());
-        OVERHEAD_BYTES + self.key.encoded().len() + value_bytes
+        OVERHEAD_BYTES + self.key.encoded().len() + self.record.value_bytes()
     }
 }
 

@@ -8,6 +8,7 @@ use leaseflow_protocol::roster::{DeploymentId, View};
 use leaseflow_protocol::store::{Layout, Reply, Request, Unavailable};
 
 use crate::action::Purpose;
+use crate::forgetting::Forgetting;
 use crate::life::Life;
 use crate::membership::{Membership, Recoveries};
 use crate::{
@@ -27,6 +28,7 @@ pub struct Engine {
     now_ms: u64,
     membership: Membership,
     recoveries: Recoveries,
+    forgetting: Forgetting,
     life: Option<Life>,
     actions: Vec<Action>,
     /// All but the current life's.
@@ -42,6 +44,7 @@ impl Engine {
             now_ms: 0,
             membership: Membership::new(seed),
             recoveries: Recoveries::default(),
+            forgetting: Forgetting::default(),
             life: None,
             actions: Vec::new(),
             stats: Stats::default(),
@@ -70,9 +73,9 @@ impl Engine {
 
     /// Another worker's message has arrived.
     pub fn handle_peer(&mut self, now_ms: u64, envelope: Envelope) {
-        let Envelope { from, to, is_busy, message } = envelope;
+        let Envelope { from, to, .. } = envelope;
         if let Some(life) = self.life_at(now_ms).filter(|life| life.tenure() == to && from != to) {
-            life.handle_peer(from, is_busy, message);
+            life.handle_peer(envelope);
         }
     }
 
@@ -115,6 +118,9 @@ impl Engine {
                     self.membership.hurry();
                 }
             }
+            (Purpose::Forget(errand), reply) => {
+                self.forgetting.handle_store(self.now_ms, errand, reply);
+            }
             (Purpose::Begin { nonce }, Ok(Reply::Begun(tenure, view))) => {
                 self.membership.learn(view);
                 if self.life.is_none() && nonce == self.membership.nonce {
@@ -143,6 +149,7 @@ impl Engine {
     fn spread_view(&mut self) {
         let view = &self.membership.view;
         self.recoveries.handle_view(self.now_ms, view, self.tenure());
+        self.forgetting.handle_view(view, self.tenure(), &self.layout);
         if let Some(life) = &mut self.life {
             life.handle_view(Arc::clone(view));
         }
@@ -168,6 +175,7 @@ impl Engine {
             self.actions.push(Action::Store(Call(purpose), Request::Meta(request)));
         }
         self.recoveries.poll(self.now_ms, &self.layout, &mut self.actions);
+        self.forgetting.poll(self.now_ms, &mut self.actions);
         let calls = self.actions.iter().filter(|action| matches!(action, Action::Store(..)));
         self.stats.add(Counter::StoreCalls, calls.count());
         self.actions.drain(..)

@@ -22,7 +22,7 @@ const WRITE_BACK_BYTES_MAX: usize = 1 << 20;
 /// Names one call to the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Errand {
-    lane: Option<Shard>,
+    pub(crate) lane: Option<Shard>,
     number: u64,
 }
 

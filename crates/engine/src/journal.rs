@@ -41,7 +41,7 @@ impl Entry {
 
 /// Roughly what a fact takes, in a journal or on its way to a record.
 pub(crate) fn fact_bytes(fact: &Fact) -> usize {
-    16 + fact.key.encoded().len() + fact.record.value.as_ref().map_or(0, |value| value.len())
+    16 + fact.key.encoded().len() + fact.record.value_bytes()
 }
 
 /// One sending of one entry.

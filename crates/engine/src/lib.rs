@@ -17,6 +17,7 @@ mod config;
 mod engine;
 mod errands;
 mod execute;
+mod forgetting;
 mod graph;
 mod job;
 mod journal;

@@ -3,11 +3,12 @@
 //! This outlives any one tenure: a worker that has been fenced begins another.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::sync::Arc;
 
-use leaseflow_protocol::Tenure;
 use leaseflow_protocol::roster::{DeploymentId, Renewal, View};
 use leaseflow_protocol::store::{Layout, MetaRequest, Reply, Unavailable};
+use leaseflow_protocol::{Cut, Tenure};
 
 use crate::action::Purpose;
 use crate::life::Life;
@@ -25,6 +26,8 @@ pub(crate) struct Membership {
     pub nonce: u64,
     called_ms: Option<u64>,
     is_hurried: bool,
+    /// The cut that was last reported.
+    cut: Cut,
     /// Whether the roster has replied since the last call.
     is_answered: bool,
 }
@@ -37,6 +40,7 @@ impl Membership {
             nonce: seed,
             called_ms: None,
             is_hurried: false,
+            cut: Cut::default(),
             is_answered: true,
         }
     }
@@ -74,6 +78,8 @@ impl Membership {
         config: &Config,
         life: Option<&Life>,
     ) -> Option<(Purpose, MetaRequest)> {
+        let cut = life.map_or(self.cut, Life::durable_cut);
+        self.is_hurried |= mem::replace(&mut self.cut, cut) < cut;
         let is_amiss = life.is_none_or(Life::awaits_view)
             || !self.view.suspects.is_empty()
             || self.view.members.len() > self.view.live().count();
@@ -98,6 +104,7 @@ impl Membership {
                 tenure,
                 revision,
                 serving,
+                cut,
                 silent,
                 gone,
                 is_stalled: life.is_stalled(),

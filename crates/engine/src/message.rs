@@ -1,7 +1,7 @@
 //! What workers say to each other. Any of it may be lost, repeated or overtaken.
 
 use leaseflow_protocol::request::Answer;
-use leaseflow_protocol::{Key, Record, Stamp, Tenure, Token};
+use leaseflow_protocol::{Cut, Key, Record, Stamp, Tenure, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::job::{JobId, Task};
@@ -17,6 +17,8 @@ pub struct Envelope {
     pub to: Tenure,
     /// The sender has no room for more hot keys.
     pub(crate) is_busy: bool,
+    /// The latest cut that the sender has entered.
+    pub(crate) cut: Cut,
     pub(crate) message: Message,
 }
 

@@ -9,6 +9,9 @@ use leaseflow_protocol::workflow::{Invocation, Runner};
 use leaseflow_protocol::{Fingerprint, Key, Value};
 use serde::{Deserialize, Serialize};
 
+/// An id dated further ahead than this is surely a mistake, and would outstay the window.
+const FIRST_SENT_LEAD_MS_MAX: u64 = 24 * 3600 * 1000;
+
 /// Decides who gets a contested key: the lowest, which is the oldest. A wrong
 /// clock makes this unfair, never unsafe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,6 +68,12 @@ impl Submission {
                 fingerprint = Some(Fingerprint::of_pairs(pairs));
                 keys.extend(pairs.iter().map(|(name, _)| Key::user(name)));
             }
+            Operation::Restore { pairs, .. } => {
+                check_batch(pairs)?;
+                pairs.iter().try_for_each(|(name, _)| check_id(name))?;
+                fingerprint = Some(Fingerprint::of_pairs(pairs));
+                keys.extend(pairs.iter().map(|(name, _)| Key::id(name)));
+            }
             Operation::Outcome { .. } | Operation::Cancel { .. } => {}
         }
         let priority = Priority { unix_ms: now_unix_ms, seed };
@@ -74,6 +83,22 @@ impl Submission {
     /// What the client asked for.
     pub fn operation(&self) -> &Operation {
         &self.operation
+    }
+
+    /// For a cluster with an id window. Only a lookup may leave the time out.
+    pub(crate) fn check_first_sent(&self) -> Result<(), Problem> {
+        let latest_ms = self.priority.unix_ms.saturating_add(FIRST_SENT_LEAD_MS_MAX);
+        let message = match self.operation.dated_id().map(|id| id.first_sent_ms) {
+            Some(None) if !matches!(self.operation, Operation::Outcome { .. }) => {
+                "this cluster has an id window; with each id, send the time that it was \
+                 first sent (Leaseflow-First-Sent, or --first-sent)"
+            }
+            Some(Some(first_sent_ms)) if first_sent_ms > latest_ms => {
+                "Leaseflow-First-Sent is over a day ahead; it must be in Unix milliseconds"
+            }
+            _ => return Ok(()),
+        };
+        Err(Problem::new(Code::BadRequest, message))
     }
 
     /// The answer when this copy certainly has not run. With an id, another may have.
@@ -90,7 +115,9 @@ impl Submission {
     pub(crate) fn bytes(&self) -> usize {
         let payload = match &self.operation {
             Operation::Run { arguments, .. } => arguments.len(),
-            Operation::Import { pairs, .. } => import_bytes(pairs),
+            Operation::Import { pairs, .. } | Operation::Restore { pairs, .. } => {
+                import_bytes(pairs)
+            }
             _ => 0,
         };
         payload + self.keys.iter().map(|key| key.encoded().len() + 256).sum::<usize>()
@@ -117,12 +144,16 @@ fn import_bytes(pairs: &[(String, Value)]) -> usize {
     pairs.iter().map(|(name, value)| name.len() + value.len()).sum()
 }
 
-fn check_import(pairs: &[(String, Value)]) -> Result<(), Problem> {
+fn check_batch(pairs: &[(String, Value)]) -> Result<(), Problem> {
     if pairs.len() > IMPORT_KEYS_MAX {
         let message = format!("a batch may import at most {IMPORT_KEYS_MAX} keys; split it");
         return Err(Problem::new(Code::TooLarge, message));
     }
-    check_size("the batch", import_bytes(pairs), IMPORT_BYTES_MAX)?;
+    check_size("the batch", import_bytes(pairs), IMPORT_BYTES_MAX)
+}
+
+fn check_import(pairs: &[(String, Value)]) -> Result<(), Problem> {
+    check_batch(pairs)?;
     for (name, value) in pairs {
         check_size("a key", name.len(), KEY_BYTES_MAX)?;
         check_size("a value", value.len(), VALUE_BYTES_MAX)?;

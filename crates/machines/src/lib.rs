@@ -8,6 +8,8 @@
 //! Each machine has an `apply` for any request, and a `query` that answers
 //! those that change nothing through a shared reference.
 
+mod cuts;
+mod horizon;
 mod journals;
 mod memory;
 mod meta;

@@ -64,6 +64,15 @@ impl Meta {
             }
             MetaRequest::Code(id) => self.code(id),
             MetaRequest::Deployments => self.deployments(),
+            MetaRequest::HoldCut { nonce } => Reply::Cut(self.roster.hold_cut(nonce)),
+            MetaRequest::EndCut { nonce } => {
+                self.roster.end_cut(nonce);
+                Reply::Done
+            }
+            MetaRequest::SetIdWindow { window, revision } => {
+                self.roster.set_id_window(window, revision);
+                Reply::View(self.view())
+            }
         }
     }
 

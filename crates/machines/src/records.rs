@@ -2,8 +2,12 @@
 //!
 //! A key's stamp never falls, even across the removal of its record, because
 //! only a claim makes a record and it starts above every token ever removed.
+//!
+//! Forgetting ids touches no row. From then on their records read as absent, so
+//! each replica can drop them whenever it likes, and all still give one answer.
 
 use leaseflow_protocol::admin::KeyPage;
+use leaseflow_protocol::id::forgettable_date_ms;
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply};
 use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Token, Value};
@@ -21,6 +25,9 @@ pub struct Records {
     retired: RoaringBitmap,
     /// The highest token of any record that was removed.
     token_floor: Token,
+    /// The highest token of any id that could be forgotten.
+    id_token_max: Token,
+    ids_forgotten_before_ms: u64,
 }
 
 impl Records {
@@ -46,7 +53,27 @@ impl Records {
             RecordRequest::Read(keys) => self.read(table, keys),
             RecordRequest::Scan { space, cursor } => self.scan(table, *space, cursor.as_ref()),
             RecordRequest::List(listing) => list(table, listing),
+            RecordRequest::ForgetIds { before_ms, .. } => {
+                self.ids_forgotten_before_ms = self.ids_forgotten_before_ms.max(*before_ms);
+                self.token_floor = self.token_floor.max(self.id_token_max);
+                Ok(Reply::Page { facts: Vec::new(), cursor: None })
+            }
         }
+    }
+
+    /// Once this state is saved, the table may drop [idle ids](forgettable_date_ms) dated before this.
+    pub fn ids_forgotten_before_ms(&self) -> u64 {
+        self.ids_forgotten_before_ms
+    }
+
+    /// Whether a record counts as absent, though the table may still have it.
+    pub(crate) fn is_forgotten(&self, key: &Key, record: &Record) -> bool {
+        forgettable_date_ms(key, record)
+            .is_some_and(|date_ms| date_ms < self.ids_forgotten_before_ms)
+    }
+
+    fn get<T: Table>(&self, table: &T, key: &Key) -> Result<Option<Record>, T::Error> {
+        Ok(table.get(key)?.filter(|record| !self.is_forgotten(key, record)))
     }
 
     /// Answers a request that changes nothing. `None` if it must be applied.
@@ -74,7 +101,7 @@ impl Records {
     }
 
     fn claim<T: Table>(&self, table: &mut T, taker: Tenure, key: &Key) -> Result<Record, T::Error> {
-        let stored = table.get(key)?.map(|record| self.without_retired_holder(record));
+        let stored = self.get(table, key)?.map(|record| self.without_retired_holder(record));
         if self.is_retired(taker) {
             return Ok(stored.unwrap_or_default());
         }
@@ -89,13 +116,16 @@ impl Records {
 
     fn write_back<T: Table>(&mut self, table: &mut T, facts: &[Fact]) -> Result<(), T::Error> {
         for Fact { key, record } in facts {
-            if table.get(key)?.is_none_or(|stored| stored.stamp() >= record.stamp()) {
+            if self.get(table, key)?.is_none_or(|stored| stored.stamp() >= record.stamp()) {
                 continue;
             }
-            if record.is_vacant() {
+            if record.is_vacant() || self.is_forgotten(key, record) {
                 self.token_floor = self.token_floor.max(record.token);
                 table.delete(key);
             } else {
+                if forgettable_date_ms(key, record).is_some() {
+                    self.id_token_max = self.id_token_max.max(record.token);
+                }
                 table.put(key, record);
             }
         }
@@ -103,7 +133,7 @@ impl Records {
     }
 
     fn read<T: Table>(&self, table: &T, keys: &[Key]) -> Result<Reply, T::Error> {
-        let read = |key| Ok(self.without_retired_holder(table.get(key)?.unwrap_or_default()));
+        let read = |key| Ok(self.without_retired_holder(self.get(table, key)?.unwrap_or_default()));
         keys.iter().map(read).collect::<Result<_, _>>().map(Reply::Records)
     }
 
@@ -122,8 +152,8 @@ impl Records {
         let mut bytes = 0;
         for (index, fact) in table.scan(space, after.as_ref()).enumerate() {
             let Fact { key, record } = fact?;
-            if let Some(value) = &record.value {
-                bytes += key.encoded().len() + value.len();
+            if record.has_any_value() && !self.is_forgotten(&key, &record) {
+                bytes += key.encoded().len() + record.value_bytes();
                 facts.push(Fact { key: key.clone(), record: self.without_retired_holder(record) });
             }
             if bytes >= PAGE_BYTES || index + 1 >= SCAN_RECORDS_MAX {

@@ -7,9 +7,14 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use leaseflow_protocol::Tenure;
-use leaseflow_protocol::roster::{DeploymentId, Member, Profile, Renewal, Verdict, View};
+use leaseflow_protocol::roster::{
+    CutStanding, DeploymentId, Member, Profile, Renewal, Verdict, View,
+};
+use leaseflow_protocol::{Cut, IdWindow, Tenure};
 use serde::{Deserialize, Serialize};
+
+use crate::cuts::Cuts;
+use crate::horizon::Horizon;
 
 /// The most that one request moves the clock: a little more than the time between renewals.
 const CLOCK_STEP_MS_MAX: u64 = 250;
@@ -27,6 +32,8 @@ pub(crate) struct Roster {
     clock_ms: u64,
     last_wall_ms: u64,
     next_unreachable_ms: u64,
+    cuts: Cuts,
+    horizon: Horizon,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +43,10 @@ struct Seat {
     renewed_ms: u64,
     /// Since when it has been unable to commit, not counting outages that stalled most others too.
     stalled_ms: Option<u64>,
+    /// It runs nothing more on a view older than this.
+    revision: u64,
+    /// All that it will ever commit from before this cut is in its journal.
+    cut: Cut,
     /// Those that it cannot reach, in order. All were live when it said so.
     silent: Vec<Tenure>,
     /// How many seats have this one in `silent`.
@@ -55,18 +66,47 @@ impl Roster {
 
     pub(crate) fn view(&self) -> View {
         let suspects = self.live().filter(|seat| seat.accusers > 0);
+        let (cut, is_cut_open) = self.cuts.latest();
         View {
             revision: self.revision,
             members: self.seats.values().map(|seat| seat.member.clone()).collect(),
             tenures_begun: self.tenures_begun,
             suspects: suspects.map(|seat| seat.member.tenure).collect(),
             deployment: self.deployment,
+            cut,
+            is_cut_open,
+            id_window: self.horizon.window,
+            forget_ids_before_ms: self.horizon.forget_before_ms,
         }
     }
 
     pub(crate) fn advance_clock(&mut self, wall_ms: u64) {
         self.clock_ms += wall_ms.saturating_sub(self.last_wall_ms).min(CLOCK_STEP_MS_MAX);
         self.last_wall_ms = wall_ms;
+        self.change_cuts(Cuts::expire);
+        // A member that was given up on still counts: it can commit until it is sealed.
+        let has_seen = |revision| self.seats.values().all(|seat| seat.revision >= revision);
+        self.horizon.advance((wall_ms, self.clock_ms), has_seen, &mut self.revision);
+    }
+
+    pub(crate) fn set_id_window(&mut self, window: IdWindow, seen: u64) {
+        self.horizon.set(window, seen, self.clock_ms, &mut self.revision);
+    }
+
+    pub(crate) fn hold_cut(&mut self, nonce: u64) -> CutStanding {
+        let entered = self.seats.values().map(|seat| seat.cut).min();
+        self.change_cuts(|cuts, clock_ms| cuts.hold(nonce, entered, clock_ms))
+    }
+
+    pub(crate) fn end_cut(&mut self, nonce: u64) {
+        self.change_cuts(|cuts, _| cuts.end(nonce));
+    }
+
+    fn change_cuts<T>(&mut self, change: impl FnOnce(&mut Cuts, u64) -> T) -> T {
+        let before = self.cuts.latest();
+        let result = change(&mut self.cuts, self.clock_ms);
+        self.revision += u64::from(self.cuts.latest() != before);
+        result
     }
 
     /// Makes a new deployment current, and returns its id.
@@ -89,19 +129,28 @@ impl Roster {
         }
         let tenure = Tenure(self.tenures_begun);
         let member = Member { tenure, profile, verdict: None, serving: DeploymentId::default() };
-        let renewed_ms = self.clock_ms;
-        self.seats.insert(
-            tenure,
-            Seat { member, nonce, renewed_ms, stalled_ms: None, silent: vec![], accusers: 0 },
-        );
         self.revision += 1;
+        // It starts from a view that is at least this new.
+        let (renewed_ms, revision, (cut, _)) = (self.clock_ms, self.revision, self.cuts.latest());
+        let seat = Seat {
+            member,
+            nonce,
+            renewed_ms,
+            stalled_ms: None,
+            revision,
+            cut,
+            silent: vec![],
+            accusers: 0,
+        };
+        self.seats.insert(tenure, seat);
         Some(tenure)
     }
 
     pub(crate) fn renew(&mut self, renewal: Renewal) {
-        let Renewal { tenure, serving, mut silent, gone, is_stalled, .. } = renewal;
+        let Renewal { tenure, revision, serving, cut, mut silent, gone, is_stalled } = renewal;
         let Some(seat) = self.seats.get_mut(&tenure).filter(|seat| seat.is_live()) else { return };
         seat.renewed_ms = self.clock_ms;
+        (seat.revision, seat.cut) = (seat.revision.max(revision), seat.cut.max(cut));
         seat.stalled_ms = is_stalled.then(|| seat.stalled_ms.unwrap_or(self.clock_ms));
         if mem::replace(&mut seat.member.serving, serving) != serving {
             self.revision += 1;

@@ -10,7 +10,7 @@ use crate::request::{Answer, Operation};
 /// Where a worker offers the upgrade.
 pub const PATH: &str = "/v1/batch";
 /// The `Upgrade` header. Its version rises with any change to the frames.
-pub const UPGRADE: &str = "leaseflow-batch/1";
+pub const UPGRADE: &str = "leaseflow-batch/2";
 /// The longest frame, in either direction.
 pub const FRAME_BYTES_MAX: usize = 2 << 20;
 

@@ -6,6 +6,7 @@
 
 pub mod admin;
 pub mod batch;
+pub mod id;
 mod json;
 mod key;
 pub mod limits;
@@ -16,7 +17,8 @@ pub mod store;
 mod value;
 pub mod workflow;
 
+pub use id::{Id, IdWindow};
 pub use json::Fingerprint;
 pub use key::{Key, SLOT_COUNT, Space};
-pub use record::{Fact, Record, Stamp, Tenure, Token, Version};
+pub use record::{Cut, Extras, Fact, Past, Record, Stamp, Tenure, Token, Version};
 pub use value::Value;

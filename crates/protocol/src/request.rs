@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Value;
+use crate::{Id, Value};
 
 /// One strictly serializable transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub enum Operation {
         /// JSON text.
         arguments: Value,
         /// With an id, it takes effect at most once however often it is sent.
-        id: Option<String>,
+        id: Option<Id>,
     },
     /// Reads one key. Answered by [`Answer::Found`].
     Get {
@@ -26,18 +26,25 @@ pub enum Operation {
     /// Reads an id's outcome. Answered by [`Answer::Decided`] or [`Answer::Undecided`].
     Outcome {
         /// The client's id.
-        id: String,
+        id: Id,
     },
     /// Aborts an id for good, unless it already has an outcome.
     Cancel {
         /// The client's id.
-        id: String,
+        id: Id,
     },
     /// Writes a batch of keys, and commits with the result `null`.
     Import {
         /// Keeps a late copy of the batch from overwriting newer writes.
-        id: String,
+        id: Id,
         /// Names and JSON values. Of two with one name, the last wins.
+        pairs: Vec<(String, Value)>,
+    },
+    /// Does for ids what [`Operation::Import`] does for keys.
+    Restore {
+        /// The batch's own id.
+        id: Id,
+        /// Ids and their values, from a backup.
         pairs: Vec<(String, Value)>,
     },
 }
@@ -45,10 +52,18 @@ pub enum Operation {
 impl Operation {
     /// The client's id, if the operation has one.
     pub fn id(&self) -> Option<&str> {
+        self.dated_id().map(|id| id.name.as_str())
+    }
+
+    /// The client's id, with when it was first sent.
+    pub fn dated_id(&self) -> Option<&Id> {
         match self {
-            Self::Run { id, .. } => id.as_deref(),
+            Self::Run { id, .. } => id.as_ref(),
             Self::Get { .. } => None,
-            Self::Outcome { id } | Self::Cancel { id } | Self::Import { id, .. } => Some(id),
+            Self::Outcome { id }
+            | Self::Cancel { id }
+            | Self::Import { id, .. }
+            | Self::Restore { id, .. } => Some(id),
         }
     }
 
@@ -64,7 +79,7 @@ impl Operation {
             Self::Run { workflow, arguments, .. } => workflow.len() + arguments.len(),
             Self::Get { key } => key.len(),
             Self::Outcome { .. } | Self::Cancel { .. } => 0,
-            Self::Import { pairs, .. } => {
+            Self::Import { pairs, .. } | Self::Restore { pairs, .. } => {
                 pairs.iter().map(|(key, value)| OVERHEAD_BYTES + key.len() + value.len()).sum()
             }
         };
@@ -154,4 +169,6 @@ pub enum Code {
     Unavailable,
     /// The request's time ran out.
     Timeout,
+    /// The id was first sent before the id window. Whether it once took effect is no longer known.
+    IdExpired,
 }

@@ -1,11 +1,12 @@
 //! Who is in the cluster: the part of the store contract about tenures.
 //!
-//! Nothing here affects what is correct. The roster only decides when to give
-//! up on a tenure, and sealing its journal is what makes that safe.
+//! The roster decides when to give up on a tenure, and sealing its journal is
+//! what makes that safe. It also carries what every tenure must hear of before
+//! something may happen: a cut, and the horizon of the id window.
 
 use serde::{Deserialize, Serialize};
 
-use crate::Tenure;
+use crate::{Cut, IdWindow, Tenure};
 
 /// Numbers deployments from 1. Zero means that nothing is deployed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,9 +81,35 @@ pub struct View {
     pub suspects: Vec<Tenure>,
     /// The code that every worker should serve.
     pub deployment: DeploymentId,
+    /// The latest cut. Every earlier one has ended.
+    pub cut: Cut,
+    /// Whether somebody is still reading it.
+    pub is_cut_open: bool,
+    /// How long ids are kept.
+    pub id_window: IdWindow,
+    /// A horizon that every member has heard of. Ids dated before it may be forgotten.
+    pub forget_ids_before_ms: u64,
+}
+
+/// How a reader stands with the cut that it asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutStanding {
+    /// Another reader's cut is open.
+    Queued,
+    /// Some member has yet to enter it.
+    Entering(Cut),
+    /// Every workflow that is before it is in a journal, or never will be.
+    Entered(Cut),
+    /// It was ended, or not held in time.
+    Ended,
 }
 
 impl View {
+    /// Whether `cut` is known to have ended. Once true, it stays true.
+    pub fn has_cut_ended(&self, cut: Cut) -> bool {
+        cut < self.cut || cut == self.cut && !self.is_cut_open
+    }
+
     /// The member for `tenure`, unless it is retired or newer than this view.
     pub fn member(&self, tenure: Tenure) -> Option<&Member> {
         let index = self.members.binary_search_by_key(&tenure, |member| member.tenure).ok()?;
@@ -114,6 +141,8 @@ pub struct Renewal {
     pub revision: u64,
     /// The deployment that it serves.
     pub serving: DeploymentId,
+    /// The latest cut that it has entered, with all that it ran before that durable.
+    pub cut: Cut,
     /// Tenures that do not answer it. Replaces the list in its last renewal.
     pub silent: Vec<Tenure>,
     /// Tenures whose address refuses its connections.

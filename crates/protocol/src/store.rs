@@ -13,8 +13,8 @@ use std::pin::Pin;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::KeyPage;
-use crate::roster::{Deployment, DeploymentId, Profile, Renewal, View};
-use crate::{Fact, Key, Record, SLOT_COUNT, Space, Tenure, Value};
+use crate::roster::{CutStanding, Deployment, DeploymentId, Profile, Renewal, View};
+use crate::{Fact, IdWindow, Key, Record, SLOT_COUNT, Space, Tenure, Value};
 
 /// A connection to a store.
 pub trait Store: Send + Sync + 'static {
@@ -105,6 +105,23 @@ pub enum MetaRequest {
     Code(DeploymentId),
     /// → [`Reply::Deployments`]
     Deployments,
+    /// Opens a cut unless one is open, and keeps it so for a few seconds. → [`Reply::Cut`]
+    HoldCut {
+        /// Drawn at random, to name the reader.
+        nonce: u64,
+    },
+    /// Ends the reader's cut, if that is open. → [`Reply::Done`]
+    EndCut {
+        /// The one that it was held with.
+        nonce: u64,
+    },
+    /// Sets the window's length, and raises its horizon to the one given. → [`Reply::View`]
+    SetIdWindow {
+        /// The new setting.
+        window: IdWindow,
+        /// Of a view that the caller has seen. If the window was set since, nothing changes.
+        revision: u64,
+    },
 }
 
 /// A position in a journal. The first entry is number 1.
@@ -169,8 +186,8 @@ pub enum RecordRequest {
     Retire(Tenure),
     /// Changes nothing. A holder that is retired shows as none. → [`Reply::Records`]
     Read(Vec<Key>),
-    /// Reads a page of the records that have values, in the shard's own order.
-    /// → [`Reply::Page`]
+    /// Reads a page of the records that [have any value](Record::has_any_value), in the
+    /// shard's own order. → [`Reply::Page`]
     Scan {
         /// Which keys.
         space: Space,
@@ -180,6 +197,14 @@ pub enum RecordRequest {
     /// Names the users' keys that have values, in the order of their bytes. The cost
     /// does not grow with the number of keys that are passed over. → [`Reply::Keys`]
     List(Listing),
+    /// Removes [idle ids](crate::id::forgettable_date_ms) as if they had become vacant. A store
+    /// may go a page at a time. → [`Reply::Page`], with no facts
+    ForgetIds {
+        /// Only those dated before this.
+        before_ms: u64,
+        /// From the page before, if any.
+        cursor: Option<Value>,
+    },
 }
 
 /// One page's worth of users' keys.
@@ -213,6 +238,8 @@ pub enum Reply {
     Deployed(DeploymentId),
     /// A deployment's code, if the store has it.
     Code(Option<Value>),
+    /// How a cut stands.
+    Cut(CutStanding),
     /// How a journal stands.
     Journal {
         /// The last entry that it has taken.

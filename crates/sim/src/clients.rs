@@ -85,10 +85,10 @@ impl World {
         let (request, mischief) = (self.history.requests.len(), self.clients.mischief);
         let recent = request.checked_sub(1 + self.dice.below(8));
         let reused_id = recent.filter(|_| self.dice.chance(mischief / 2.0));
-        let reused_id = reused_id.and_then(|recent| self.history.requests[recent].id());
+        let reused_id = reused_id.and_then(|recent| self.history.requests[recent].dated_id());
         let operation =
-            self.clients.workload.operation(&mut self.dice, request, reused_id.map(String::from));
-        let id = operation.id().map(String::from);
+            self.clients.workload.operation(&mut self.dice, request, reused_id.cloned());
+        let id = operation.dated_id().cloned();
         self.history.add_request(operation);
         let Some(id) = id else { return self.plan_send(request, 0) };
         self.insist_on(request, 0);

@@ -90,7 +90,7 @@ impl Ledger {
         };
         let is_in_order = record.stamp() > latest.stamp() && record.token.0 <= latest.token.0 + 1;
         require!(is_in_order, Fencing, "{writer} took {key:?} from {latest:?} to {record:?}");
-        let is_unshared = latest.sharers.is_empty() || record.value == latest.value;
+        let is_unshared = latest.sharers().is_empty() || record.value == latest.value;
         require!(is_unshared, Invariant, "{writer} wrote {key:?} while it was shared: {latest:?}");
         self.states.entry(key).or_default().push(record);
         Ok(())
@@ -102,7 +102,7 @@ impl Ledger {
             let is_free = latest.holder.is_none_or(|holder| self.sealed.contains(&holder));
             require!(is_free, Fencing, "{}", change());
             require!(record.value == latest.value, Durability, "{}", change());
-            let is_in_order = record.token > latest.token && record.sharers == latest.sharers;
+            let is_in_order = record.token > latest.token && record.extras == latest.extras;
             require!(is_in_order, Invariant, "{}", change());
             tally.add("claims_from_the_retired", latest.holder.is_some().into());
             tally.add("claims_after_removal", latest.is_vacant().into());

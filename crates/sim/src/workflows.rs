@@ -4,9 +4,9 @@
 //! No choice that a workflow makes depends on which run it is, so a serial
 //! script has one right result.
 
-use leaseflow_protocol::Value;
 use leaseflow_protocol::request::{Operation, Outcome};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
+use leaseflow_protocol::{Id, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::counting::Step;
@@ -50,7 +50,7 @@ impl Arguments {
         serde_json::from_slice(arguments).expect("the engine passes arguments on unchanged")
     }
 
-    pub(crate) fn to_operation(&self, id: Option<String>) -> Operation {
+    pub(crate) fn to_operation(&self, id: Option<Id>) -> Operation {
         let arguments = serde_json::to_vec(self).expect("arguments are plain data").into();
         Operation::Run { workflow: WORKFLOW.into(), arguments, id }
     }

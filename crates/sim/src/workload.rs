@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 
+use leaseflow_protocol::Id;
 use leaseflow_protocol::request::Operation;
 
 use crate::counting::{COUNTERS, Step};
@@ -74,9 +75,9 @@ impl Workload {
         &mut self,
         dice: &mut Dice,
         request: usize,
-        reused_id: Option<String>,
+        reused_id: Option<Id>,
     ) -> Operation {
-        let own_id = format!("request-{request}");
+        let own_id = Id::from(format!("request-{request}"));
         let program = match dice.pick(&self.kinds) {
             Kind::Get => return Operation::Get { key: self.any_key(dice) },
             Kind::Import => return self.import(dice, request, own_id),
@@ -184,7 +185,7 @@ impl Workload {
     }
 
     /// Reads the counter instead, if it has been imported before.
-    fn import_counter(&mut self, dice: &mut Dice, id: String) -> Operation {
+    fn import_counter(&mut self, dice: &mut Dice, id: Id) -> Operation {
         let key = dice.pick(&COUNTERS).to_owned();
         if !self.imported.insert(key.clone()) {
             return Operation::Get { key };
@@ -192,7 +193,7 @@ impl Workload {
         Operation::Import { id, pairs: vec![(key, dice.magnitude(1..=1 << 22).to_string().into())] }
     }
 
-    fn import(&mut self, dice: &mut Dice, request: usize, id: String) -> Operation {
+    fn import(&mut self, dice: &mut Dice, request: usize, id: Id) -> Operation {
         let mut keys = self.keys(dice, "list");
         keys.retain(|key| self.imported.insert(key.clone()));
         keys.push(format!("imported/{request}"));

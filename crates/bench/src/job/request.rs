@@ -18,6 +18,7 @@ pub(crate) fn fee_percent(tariff_version: Option<u64>) -> u32 {
 #[derive(Clone, Debug)]
 pub(crate) struct Call {
     pub(crate) ticket: Option<Ticket>,
+    pub(crate) first_sent_ms: u64,
     pub(crate) request: Request,
 }
 

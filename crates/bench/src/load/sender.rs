@@ -91,7 +91,8 @@ impl<'a> Sender<'a> {
         }
         let ticket = (!request.is_read_only()).then(|| self.page.issue_ticket());
         let bounds = self.load.referee.bounds(&request);
-        Sent { call: Call { ticket, request }, bounds, class, due, entry }
+        let call = Call { ticket, first_sent_ms: leaseflow_client::unix_ms(), request };
+        Sent { call, bounds, class, due, entry }
     }
 
     fn finish(&mut self, sent: Sent, original: Exchange, copy: Option<Exchange>) {

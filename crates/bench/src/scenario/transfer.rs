@@ -124,7 +124,7 @@ async fn pay_each(
     let mut done = Vec::new();
     for key in keys {
         let request = Request::Transfer(Transfer { from: anchor, to: key, cents: 1 });
-        let (call, sent) = (Call { ticket: None, request }, Instant::now());
+        let (call, sent) = (Call { ticket: None, first_sent_ms: 0, request }, Instant::now());
         match clients.send(worker as usize, &call).await {
             Attempt::Decided { reply: Reply::Done, .. } => done.push((call, sent.elapsed())),
             other => bail!("{call:?} ended as {other:?}, and with no id it cannot be sent again"),

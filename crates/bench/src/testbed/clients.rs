@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use arrayvec::{ArrayString, ArrayVec};
-use leaseflow_client::{Answer, Code, Connection, Operation, Outcome, Problem};
+use leaseflow_client::{Answer, Code, Connection, Id, Operation, Outcome, Problem};
 use serde::Serialize;
 use serde_json::json;
 use uuid::Uuid;
@@ -67,7 +67,12 @@ impl Clients {
         Ok(Self { names, transport })
     }
 
-    fn operation(&self, Call { ticket, request }: &Call) -> Operation {
+    fn id(&self, call: &Call) -> Option<Id> {
+        let name = self.names.id(call.ticket?).into();
+        Some(Id { name, first_sent_ms: Some(call.first_sent_ms) })
+    }
+
+    fn operation(&self, call @ Call { ticket, request, .. }: &Call) -> Operation {
         let names = self.names;
         let id = ticket.map(|ticket| names.id(ticket));
         let mut text = Vec::with_capacity(256);
@@ -95,11 +100,7 @@ impl Clients {
             }
         };
         written.expect("plain data can be written to memory");
-        Operation::Run {
-            workflow: workflow.into(),
-            arguments: text.into(),
-            id: id.map(String::from),
-        }
+        Operation::Run { workflow: workflow.into(), arguments: text.into(), id: self.id(call) }
     }
 }
 
@@ -118,7 +119,7 @@ impl Gateway for Clients {
     }
 
     async fn cancel(&self, entry: usize, call: &Call) -> Attempt {
-        let id = self.names.id(call.ticket.expect("only a call with an id is cancelled")).into();
+        let id = self.id(call).expect("only a call with an id is cancelled");
         let cancel = Operation::Cancel { id };
         let answer = match &self.transport {
             Transport::Batched(workers) => workers[entry].call(cancel, ATTEMPT_TIMEOUT).await,

@@ -43,16 +43,23 @@ impl Http {
         timeout: Duration,
     ) -> Answer {
         let url = &self.urls[entry];
+        let first_sent_ms = operation.dated_id().and_then(|id| id.first_sent_ms);
         let request = match operation {
             Operation::Run { workflow, arguments, id } => {
                 let request = self.client.post(format!("{url}/v1/workflows/{workflow}"));
                 let request = request.header("content-type", "application/json");
                 let request = request.body(arguments.to_vec());
-                id.into_iter().fold(request, |request, id| request.header("idempotency-key", id))
+                id.into_iter()
+                    .fold(request, |request, id| request.header("idempotency-key", id.name))
             }
-            Operation::Cancel { id } => self.client.post(format!("{url}/v1/outcomes/{id}/cancel")),
+            Operation::Cancel { id } => {
+                self.client.post(format!("{url}/v1/outcomes/{}/cancel", id.name))
+            }
             _ => unreachable!("the benchmark only runs and cancels"),
         };
+        let request = first_sent_ms
+            .into_iter()
+            .fold(request, |request, time| request.header("leaseflow-first-sent", time));
         let exchange = async {
             let _connection = self.connections[entry].acquire().await;
             let request = request.header("leaseflow-timeout-ms", timeout.as_millis() as u64);

@@ -51,6 +51,7 @@ fn load(file: &Path) -> Result<Sandbox> {
 fn ask(solo: &mut Solo, question: Question) -> Answer {
     match question {
         Question::Run { workflow, arguments, id, now } => {
+            let id = id.map(Into::into);
             solo.perform(Operation::Run { workflow, arguments: arguments.into(), id }, now)
         }
         Question::Get { key } => solo.perform(Operation::Get { key }, 0),

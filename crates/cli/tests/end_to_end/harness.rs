@@ -134,7 +134,7 @@ impl Api {
     }
 
     pub(crate) async fn run(&self, workflow: &str, arguments: Value) -> Reply {
-        self.run_as(&leaseflow_client::new_id(), workflow, &arguments.to_string()).await
+        self.run_as(&leaseflow_client::new_id().name, workflow, &arguments.to_string()).await
     }
 
     pub(crate) async fn put(&self, key: &str, value: Value) {

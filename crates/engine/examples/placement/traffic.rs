@@ -108,7 +108,7 @@ impl Traffic {
             entry = self.random.random_range(0..self.workers);
         }
         let (arguments, id) =
-            (serde_json::to_vec(&keys).unwrap().into(), Some(self.sent.to_string()));
+            (serde_json::to_vec(&keys).unwrap().into(), Some(self.sent.to_string().into()));
         Some((entry, Operation::Run { workflow: String::new(), arguments, id }, is_extra))
     }
 

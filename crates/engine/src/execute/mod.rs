@@ -15,9 +15,10 @@ mod transaction;
 use std::ops::Range;
 use std::sync::Arc;
 
+use leaseflow_protocol::id::{encode_date, split_date};
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
-use leaseflow_protocol::{Fingerprint, Key, Space, Tenure, Value};
+use leaseflow_protocol::{Cut, Fingerprint, Id, IdWindow, Key, Space, Tenure, Value};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::counter::Owner;
@@ -38,6 +39,9 @@ pub struct Part {
     pub(crate) began_ms: u64,
     /// Its workflows have lately run into their limits.
     pub(crate) has_suspects: bool,
+    /// The latest cut that its workflows are after.
+    pub(crate) cut: Cut,
+    pub(crate) id_window: IdWindow,
     pub(crate) runs: Vec<Run>,
     pub(crate) cells: Vec<Cell>,
     /// Indexes into `cells`. Each run owns a range of them.
@@ -87,7 +91,7 @@ impl Part {
         for run in &mut self.runs {
             let indexes = &self.cell_indexes[run.cells.clone()];
             let mut transaction = Transaction::new(&mut self.cells, indexes, self.owner);
-            let answer = perform(&run.submission, &mut transaction, runner);
+            let answer = perform(&run.submission, self.id_window, &mut transaction, runner);
             run.end = match answer {
                 Ok(answer) if !transaction.has_missed() => {
                     written_bytes += transaction.commit();
@@ -113,7 +117,7 @@ pub(crate) fn passed_a_limit(answer: &Answer) -> bool {
     matches!(outcome, Outcome::Aborted { code, .. } if code == LIMIT_EXCEEDED)
 }
 
-/// The value of an id's key.
+/// The value of an id's key, after its date.
 #[derive(Serialize, Deserialize)]
 struct Decision {
     /// `None` if the id was cancelled before any request with it ran.
@@ -123,7 +127,8 @@ struct Decision {
 
 impl Decision {
     fn replay(stored: &[u8], fingerprint: Option<Fingerprint>) -> Answer {
-        let Ok(Self { fingerprint: first, outcome }) = postcard::from_bytes(stored) else {
+        let decoded = split_date(stored).and_then(|(_, rest)| postcard::from_bytes(rest).ok());
+        let Some(Self { fingerprint: first, outcome }) = decoded else {
             let message = "this id's outcome is in a newer format; upgrade this worker";
             return Answer::Unknown(Problem::new(Code::Unavailable, message));
         };
@@ -134,8 +139,26 @@ impl Decision {
     }
 }
 
+/// An id is kept for a window after it was first sent, and after it was decided
+/// by this worker's reckoning and the store's. Only the first matters to safety.
+fn date_ms(id: &Id, submission: &Submission, window: IdWindow) -> u64 {
+    let store_ms = window.horizon_ms.saturating_add(window.length_ms.unwrap_or(0));
+    id.first_sent_ms.unwrap_or(0).max(submission.priority.unix_ms).max(store_ms)
+}
+
+/// The answer for an id with no outcome, if it may have had one that is forgotten (rule 14).
+fn refuse_if_expired(operation: &Operation, window: IdWindow) -> Option<Answer> {
+    let id = operation.dated_id().filter(|id| window.has_expired(id))?;
+    let is_plain_lookup =
+        matches!(operation, Operation::Outcome { .. }) && id.first_sent_ms.is_none();
+    let message = "this id was first sent before the id window, so its outcome is no longer \
+                   known; if it is new, check the sender's clock";
+    (!is_plain_lookup).then(|| Answer::Refused(Problem::new(Code::IdExpired, message)))
+}
+
 fn perform(
     submission: &Submission,
+    id_window: IdWindow,
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
@@ -144,6 +167,9 @@ fn perform(
         && let Some(stored) = transaction.read(Space::Id, id)?
     {
         return Ok(Decision::replay(&stored, *fingerprint));
+    }
+    if let Some(refusal) = refuse_if_expired(operation, id_window) {
+        return Ok(refusal);
     }
     let outcome = match operation {
         Operation::Get { key } => return Ok(Answer::Found(transaction.merge(key)?)),
@@ -154,6 +180,12 @@ fn perform(
         Operation::Import { pairs, .. } => {
             for (name, value) in pairs {
                 transaction.replace(name, Some(value.clone()));
+            }
+            Outcome::Committed { result: "null".into() }
+        }
+        Operation::Restore { pairs, .. } => {
+            for (name, value) in pairs {
+                transaction.write(Space::Id, name, Some(value.clone()));
             }
             Outcome::Committed { result: "null".into() }
         }
@@ -174,9 +206,10 @@ fn perform(
         transaction.discard_writes();
     }
     let decision = Decision { fingerprint: *fingerprint, outcome };
-    if let Some(id) = operation.id() {
-        let stored = postcard::to_stdvec(&decision).expect("an outcome can be encoded");
-        transaction.write(Space::Id, id, Some(stored.into()));
+    if let Some(id) = operation.dated_id() {
+        let date = encode_date(date_ms(id, submission, id_window)).to_vec();
+        let stored = postcard::to_extend(&decision, date).expect("an outcome can be encoded");
+        transaction.write(Space::Id, &id.name, Some(stored.into()));
     }
     Ok(Answer::Decided { outcome: decision.outcome, replayed: false })
 }

@@ -278,6 +278,7 @@ impl Life {
     }
 
     fn adopt(&mut self, slot: Slot, record: Record, crossed_workers: bool) {
+        self.enter_cut_of(&record);
         self.cache.update(slot, |cached| *cached = record);
         self.cache[slot].activity_mut().acquisition = None;
         self.announce(slot, crossed_workers);

@@ -6,7 +6,7 @@
 //! depend on a write that is later lost.
 
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
-use leaseflow_protocol::{Fact, Record, Space, Tenure, Version};
+use leaseflow_protocol::{Cut, Fact, Record, Space, Tenure, Version};
 
 use super::Life;
 use super::runaways::RUNAWAY_MS_MIN;
@@ -26,6 +26,7 @@ pub(super) enum Waiter {
     Answer(JobId),
     Send(Tenure, Box<Message>),
     Stir(Slot),
+    Cut(Cut),
 }
 
 impl Life {
@@ -51,7 +52,9 @@ impl Life {
                 }
             }
         }
-        part.cells.into_iter().filter(|cell| cell.writable).for_each(|cell| self.apply(cell));
+        let written = part.cells.into_iter().filter(|cell| cell.writable);
+        written.for_each(|cell| self.apply(cell, part.cut));
+        self.handle_part_journaled(part.cut);
         self.journal.boundary(&self.config);
         missed.into_iter().for_each(|(job, wants)| self.rerun(job, wants));
     }
@@ -79,7 +82,7 @@ impl Life {
         }
     }
 
-    fn apply(&mut self, cell: Cell) {
+    fn apply(&mut self, cell: Cell, cut: Cut) {
         let Cell { slot, key, value, writes, .. } = cell;
         self.stir(slot);
         let entry = &mut self.cache[slot];
@@ -103,6 +106,7 @@ impl Life {
             {
                 self.stats.count(event);
             }
+            self.keep_past(slot, cut);
             self.write(slot, |record| record.value = value);
         }
         if is_done_with {
@@ -144,6 +148,7 @@ impl Life {
 
     pub(super) fn journal_change(&mut self, slot: Slot, change: impl FnOnce(&mut Record)) {
         assert_eq!(self.cache[slot].lease(), Lease::Held, "only a held key is journaled");
+        self.drop_ended_past(slot);
         self.cache.update(slot, change);
         let entry = &mut self.cache[slot];
         entry.journaled_at =
@@ -186,6 +191,7 @@ impl Life {
             }
             Waiter::Send(to, message) => self.send(to, *message),
             Waiter::Stir(slot) => self.stir_if_present(slot),
+            Waiter::Cut(cut) => self.cuts.durable = cut,
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The modules follow a workflow's path: [`route`], [`gather`], [`schedule`]
 //! and [`commit`]. Beside it runs a key's: [`acquire`], [`hand_off`], [`share`]
-//! and [`evict`].
+//! and [`evict`]. A [`cut`] divides the workflows into those before a backup and those after.
 //!
 //! An event never moves a key by itself. It changes some state and *stirs* the
 //! key, and each poll *tends* the stirred keys: it looks at how things stand,
@@ -12,6 +12,7 @@
 mod acquire;
 mod claims;
 mod commit;
+mod cut;
 mod evict;
 mod gather;
 mod hand_off;
@@ -34,6 +35,7 @@ use slotmap::SlotMap;
 pub(crate) use self::acquire::Acquisition;
 use self::claims::Claims;
 use self::commit::Waiter;
+use self::cut::Cuts;
 pub(crate) use self::hand_off::QueuedAsk;
 use self::peers::Peers;
 use self::runaways::Runaways;
@@ -70,6 +72,7 @@ pub(crate) struct Life {
     graph: Graph,
     parts_running: usize,
     runaways: Runaways,
+    cuts: Cuts,
 
     cache: Cache,
     stirred: VecDeque<Slot>,
@@ -110,6 +113,7 @@ impl Life {
             graph: Graph::default(),
             parts_running: 0,
             runaways: Runaways::default(),
+            cuts: Cuts::default(),
             cache: Cache::new(tenure),
             stirred: VecDeque::new(),
             timers: BinaryHeap::new(),
@@ -162,6 +166,7 @@ impl Life {
 
     pub(crate) fn handle_view(&mut self, view: Arc<View>) {
         self.view = view;
+        self.review_cut();
         self.review_peers();
         // Every key that waits for another worker has a timer, and that worker may have ended.
         let waiting: Vec<Slot> = self.timers.iter().map(|Reverse((_, slot))| *slot).collect();

@@ -62,13 +62,16 @@ impl Life {
             }
             self.stats.count(Counter::PeerMessages);
             let (from, is_busy) = (self.tenure, self.placement.is_busy(self.now_ms));
-            self.actions.push(Action::Send(Envelope { from, to, is_busy, message }));
+            let cut = self.cuts.entered;
+            self.actions.push(Action::Send(Envelope { from, to, is_busy, cut, message }));
         } else if !self.view.is_retired(to) && self.peers.parked.len() < PARKED_MAX {
             self.peers.parked.push((to, message));
         }
     }
 
-    pub(crate) fn handle_peer(&mut self, from: Tenure, is_busy: bool, message: Message) {
+    pub(crate) fn handle_peer(&mut self, envelope: Envelope) {
+        let Envelope { from, is_busy, cut, message, .. } = envelope;
+        self.enter_cut(cut);
         self.placement.handle_load(from, is_busy);
         if message.is_response() {
             self.peers.reach.handle_response(from);
@@ -117,7 +120,7 @@ impl Life {
         }
     }
 
-    fn others(&self) -> impl Iterator<Item = Tenure> {
+    pub(super) fn others(&self) -> impl Iterator<Item = Tenure> {
         self.view.live().map(|member| member.tenure).filter(|tenure| *tenure != self.tenure)
     }
 

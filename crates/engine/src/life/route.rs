@@ -23,6 +23,11 @@ const REVIEW_INTERVAL_MS: u64 = 40;
 
 impl Life {
     pub(crate) fn handle_request(&mut self, ticket: Ticket, submission: Submission) {
+        if self.view.id_window.is_in_force()
+            && let Err(problem) = submission.check_first_sent()
+        {
+            return self.reply(Origin::Client(ticket), Answer::Refused(problem));
+        }
         let timeout_ms = submission.timeout_ms;
         let submission = Arc::new(submission);
         let task = Task { submission, discovered: Vec::new(), entry: self.tenure, hops: 0 };
@@ -83,7 +88,7 @@ impl Life {
         job.escort = anchor.map_or_else(Escort::default, |anchor| Escort::of(anchor.key));
         job.anchor = match (&job.task.submission.operation, anchor) {
             _ if job.task.hops >= HOPS_MAX => Pull::FIXED,
-            (Operation::Import { .. }, _) => Pull::FIXED,
+            (Operation::Import { .. } | Operation::Restore { .. }, _) => Pull::FIXED,
             (_, Some(Anchor { key, home, .. })) if self.view.has_ended(home) => {
                 // Its other keys would only have to follow it to the key's next home.
                 let key = key.clone();

@@ -80,6 +80,8 @@ impl Life {
             began_ms: self.now_ms,
             has_suspects,
             owner: self.placement.owner(),
+            cut: self.cuts.entered,
+            id_window: self.view.id_window,
             runs: Vec::with_capacity(jobs.len()),
             cells: Vec::with_capacity(cells_expected),
             cell_indexes: Vec::with_capacity(cells_expected),

@@ -24,10 +24,10 @@ pub(crate) struct Recall {
 impl Life {
     pub(super) fn share(&mut self, slot: Slot, ask: Ask) {
         self.stats.count(Counter::Shares);
-        let sharers = self.cache[slot].record().sharers.iter().copied();
+        let sharers = self.cache[slot].record().sharers().iter().copied();
         let others = sharers.filter(|other| *other != ask.from && !self.view.is_retired(*other));
         let sharers = others.chain([ask.from]).collect();
-        self.journal_write(slot, |record| record.sharers = sharers);
+        self.journal_write(slot, |record| record.set_sharers(sharers));
         let share = self.reply_to(slot, ask, AskReply::Share(self.cache[slot].record().clone()));
         self.journal.hold(Waiter::Send(ask.from, Box::new(share)));
         self.journal.boundary(&self.config);
@@ -40,6 +40,7 @@ impl Life {
             self.stats.count(Counter::StaleGrants);
             return self.ask_again(slot);
         }
+        self.enter_cut_of(&record);
         self.cache.share(slot, record);
         let entry = &mut self.cache[slot];
         entry.activity_mut().acquisition = None;
@@ -67,7 +68,7 @@ impl Life {
         let entry = &mut self.cache[slot];
         if entry.activity_mut().recall.is_none() {
             self.stats.count(Counter::Recalls);
-            let pending = entry.record().sharers.to_vec();
+            let pending = entry.record().sharers().to_vec();
             entry.activity_mut().recall = Some(Recall { pending, send_at_ms: 0 });
         }
         self.stir(slot);
@@ -86,7 +87,7 @@ impl Life {
         let Some(mut recall) = self.cache[slot].activity_mut().recall.take() else { return };
         recall.pending.retain(|sharer| *sharer != self.tenure && !self.view.is_retired(*sharer));
         if recall.pending.is_empty() {
-            self.journal_write(slot, |record| record.sharers = Box::default());
+            self.journal_write(slot, |record| record.set_sharers(Box::default()));
             return self.announce(slot, true);
         }
         if self.now_ms >= recall.send_at_ms {

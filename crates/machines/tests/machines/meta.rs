@@ -1,7 +1,7 @@
 use leaseflow_machines::Meta;
-use leaseflow_protocol::Tenure;
 use leaseflow_protocol::roster::{DeploymentId, Profile, Renewal, Verdict};
 use leaseflow_protocol::store::{MetaRequest, Reply};
+use leaseflow_protocol::{Cut, Tenure};
 
 /// Tenures are named by their numbers.
 struct Cluster {
@@ -35,6 +35,7 @@ impl Cluster {
 
     fn report(&mut self, tenure: u32, silent: &[u32], gone: &[u32]) -> Reply {
         self.apply(MetaRequest::Renew(Renewal {
+            cut: Cut(0),
             tenure: Tenure(tenure),
             revision: self.meta.view().revision,
             serving: DeploymentId::default(),
@@ -157,8 +158,15 @@ fn a_tenure_retires_only_after_a_verdict_and_can_still_learn_of_it() {
     cluster.apply(MetaRequest::Resign(tenure));
     cluster.apply(MetaRequest::Retire(tenure));
     let serving = DeploymentId::default();
-    let renewal =
-        Renewal { tenure, revision, serving, silent: vec![], gone: vec![], is_stalled: false };
+    let renewal = Renewal {
+        tenure,
+        revision,
+        serving,
+        cut: Cut(0),
+        silent: vec![],
+        gone: vec![],
+        is_stalled: false,
+    };
     let reply = cluster.apply(MetaRequest::Renew(renewal));
     assert!(matches!(reply, Reply::View(view) if view.is_retired(tenure)));
 }

@@ -56,7 +56,7 @@ fn passed(mut record: Record, holder: Option<Tenure>) -> Record {
 fn a_claim_waits_for_retirement_and_keeps_all_but_the_lease() {
     let (mut shard, key) = (OneShard::new(), Key::user("k"));
     let mut held = written(shard.claim(FIRST, &key), Some("1".into()));
-    held.sharers = [Tenure(3)].into();
+    held.set_sharers([Tenure(3)].into());
     shard.write_back(&key, &held);
     assert_eq!(shard.claim(FIRST, &key), held);
     assert_eq!(shard.claim(SECOND, &key), held);

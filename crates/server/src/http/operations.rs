@@ -6,6 +6,7 @@ use std::time::Instant;
 use axum::extract::{Request as HttpRequest, State};
 use axum::http::{HeaderMap, Uri};
 use axum::response::Response;
+use leaseflow_protocol::Id;
 use leaseflow_protocol::limits::ARGUMENTS_BYTES_MAX;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use tokio::sync::oneshot;
@@ -51,7 +52,9 @@ pub(super) async fn outcome(
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<Response, Failure> {
-    ask(&shell, path_tail(&uri), &headers, |id| Operation::Outcome { id }).await
+    let first_sent_ms = reading::first_sent_ms(&headers)?;
+    let lookup = |name| Operation::Outcome { id: Id { name, first_sent_ms } };
+    ask(&shell, path_tail(&uri), &headers, lookup).await
 }
 
 pub(super) async fn cancel(
@@ -62,7 +65,8 @@ pub(super) async fn cancel(
     let Some(id) = path_tail(&uri).strip_suffix("/cancel") else {
         return Err(reading::malformed("to cancel an id, POST to /v1/outcomes/ID/cancel").into());
     };
-    ask(&shell, id, &headers, |id| Operation::Cancel { id }).await
+    let first_sent_ms = reading::first_sent_ms(&headers)?;
+    ask(&shell, id, &headers, |name| Operation::Cancel { id: Id { name, first_sent_ms } }).await
 }
 
 /// Performs an operation on the key or id that the path names.
@@ -70,7 +74,7 @@ async fn ask(
     shell: &Shell,
     encoded_subject: &str,
     headers: &HeaderMap,
-    operation: fn(String) -> Operation,
+    operation: impl FnOnce(String) -> Operation,
 ) -> Result<Response, Failure> {
     let subject = decode(encoded_subject)?;
     let timeout_ms = reading::timeout_ms(headers)?;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::http::{HeaderMap, Uri};
 use futures::StreamExt;
+use leaseflow_protocol::Id;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::{Code, Problem};
 use percent_encoding::percent_decode_str;
@@ -27,8 +28,15 @@ pub(super) fn decode(encoded: &str) -> Result<String, Problem> {
 }
 
 /// The id as it was sent. The engine checks its length and its characters.
-pub(super) fn id(headers: &HeaderMap) -> Result<Option<String>, Problem> {
-    Ok(only(headers, "idempotency-key")?.map(String::from))
+pub(super) fn id(headers: &HeaderMap) -> Result<Option<Id>, Problem> {
+    let first_sent_ms = first_sent_ms(headers)?;
+    Ok(only(headers, "idempotency-key")?.map(|name| Id { name: name.into(), first_sent_ms }))
+}
+
+pub(super) fn first_sent_ms(headers: &HeaderMap) -> Result<Option<u64>, Problem> {
+    let parsed = only(headers, "leaseflow-first-sent")?.map(str::parse).transpose();
+    parsed
+        .map_err(|_| malformed("Leaseflow-First-Sent must be a whole number of Unix milliseconds"))
 }
 
 pub(super) fn timeout_ms(headers: &HeaderMap) -> Result<u32, Problem> {

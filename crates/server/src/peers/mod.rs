@@ -17,7 +17,7 @@ pub(crate) use inbound::serve;
 pub(crate) use outbound::Peers;
 
 /// Rises with any change to the frames here, or to the engine's messages.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const FRAME_BYTES_MAX: usize = 256 << 20;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the other side has for a greeting or for the echo of a probe.

@@ -79,7 +79,8 @@ async fn a_deploy_returns_once_every_worker_serves_it() {
         let header = r#"import { workflow } from "leaseflow";"#;
         bundle(&format!("{header} export const version = workflow({{ run: () => {body} }});"))
     };
-    let version = async |node: &Node| node.run("version", &leaseflow_client::new_id(), "0").await;
+    let version =
+        async |node: &Node| node.run("version", &leaseflow_client::new_id().name, "0").await;
     let original = first.run("echo", "kept", "1").await;
     for number in 1..=3 {
         let deployed = first.client.deploy(module(&number.to_string())).await.unwrap();

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use leaseflow_client::{Answer, Connection, Operation};
+use leaseflow_protocol::Id;
 use leaseflow_protocol::batch::Call;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -55,15 +56,20 @@ fn damaged(whole: impl Strategy<Value = Vec<u8>>) -> impl Strategy<Value = Vec<u
 fn operation() -> impl Strategy<Value = Operation> {
     let name = || prop_oneof!["[a-c]{0,2}", ".{0,8}", "x{250,520}"];
     let json = || prop_oneof![r#"\[("[a-c]",){0,3}"[a-c]"\]"#, r#"[\[\]{}":,0-9e.-]{0,8}"#];
+    let id = || {
+        (name(), any::<Option<u64>>()).prop_map(|(name, first_sent_ms)| Id { name, first_sent_ms })
+    };
     prop_oneof![
-        (select(&["add", "echo", "nope", ""][..]), json(), proptest::option::of(name())).prop_map(
+        (select(&["add", "echo", "nope", ""][..]), json(), proptest::option::of(id())).prop_map(
             |(name, json, id)| Operation::Run { workflow: name.into(), arguments: json.into(), id }
         ),
         name().prop_map(|key| Operation::Get { key }),
-        name().prop_map(|id| Operation::Outcome { id }),
-        name().prop_map(|id| Operation::Cancel { id }),
-        (name(), vec((name(), json().prop_map_into()), 0..4))
+        id().prop_map(|id| Operation::Outcome { id }),
+        id().prop_map(|id| Operation::Cancel { id }),
+        (id(), vec((name(), json().prop_map_into()), 0..4))
             .prop_map(|(id, pairs)| Operation::Import { id, pairs }),
+        (id(), vec((name(), json().prop_map_into()), 0..4))
+            .prop_map(|(id, pairs)| Operation::Restore { id, pairs }),
     ]
 }
 

@@ -71,7 +71,7 @@ pub(super) fn transactions<'a>(
                 search.found.push(Transaction { reads: vec![(key, value.as_ref())], ..lookup });
             }
             (Operation::Outcome { id }, Answer::Undecided) => {
-                let precedes = Some(decisions[id.as_str()].request);
+                let precedes = Some(decisions[id.name.as_str()].request);
                 search.found.push(Transaction { precedes, ..lookup });
             }
             (_, Answer::Refused(_) | Answer::Unknown(_)) => {}

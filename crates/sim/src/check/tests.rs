@@ -31,7 +31,7 @@ impl History {
     fn send(&mut self, program: Program, id: Option<&str>) -> usize {
         let request = self.requests.len();
         let arguments = Arguments { request, program, declared: vec![], padding_bytes: 0 };
-        self.add_request(arguments.to_operation(id.map(String::from)));
+        self.add_request(arguments.to_operation(id.map(Into::into)));
         self.add_call(request)
     }
 

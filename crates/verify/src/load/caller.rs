@@ -91,11 +91,11 @@ impl Caller {
             Request::Run { id, job } => Operation::Run {
                 workflow: job.workflow().into(),
                 arguments: job.arguments(&self.prefix, number).into(),
-                id: id.map(|id| self.id(id)),
+                id: id.map(|id| self.id(id).into()),
             },
             Request::Get { key } => Operation::Get { key: format!("{}{key}", self.prefix) },
-            Request::Outcome { id } => Operation::Outcome { id: self.id(*id) },
-            Request::Cancel { id } => Operation::Cancel { id: self.id(*id) },
+            Request::Outcome { id } => Operation::Outcome { id: self.id(*id).into() },
+            Request::Cancel { id } => Operation::Cancel { id: self.id(*id).into() },
         }
     }
 

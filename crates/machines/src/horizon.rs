@@ -1,0 +1,62 @@
+//! Moving the id window's horizon.
+//!
+//! The horizon trails the wall clock, but never runs much faster than the
+//! roster's own. So a wall clock that leaps ahead, and is put right, costs only
+//! a little of the window. Ids are forgotten up to a horizon only once every
+//! member has heard of it, and so refuses the requests that they belonged to.
+
+use leaseflow_protocol::IdWindow;
+use serde::{Deserialize, Serialize};
+
+/// Each step is a new view for every worker, so there are few.
+const STEPS_PER_WINDOW: u64 = 32;
+const STEP_MS_MIN: u64 = 250;
+/// A horizon that has fallen behind, as in an outage, gains one part in this many.
+const CATCH_UP_DIVISOR: u64 = 8;
+/// Each time, the store goes over all of its ids.
+const FORGETTINGS_PER_WINDOW: u64 = 2;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Horizon {
+    pub(crate) window: IdWindow,
+    pub(crate) forget_before_ms: u64,
+    /// The first revision of the view with the operator's latest setting.
+    set_in: u64,
+    /// The first with this horizon.
+    moved_in: u64,
+    /// By the roster's clock.
+    moved_ms: u64,
+}
+
+impl Horizon {
+    /// Takes a setting from somebody who had `seen` a view, unless they missed a later one.
+    pub(crate) fn set(&mut self, window: IdWindow, seen: u64, clock_ms: u64, revision: &mut u64) {
+        if seen >= self.set_in {
+            *revision += 1;
+            let horizon_ms = window.horizon_ms.max(self.window.horizon_ms);
+            self.window = IdWindow { horizon_ms, ..window };
+            (self.set_in, self.moved_in, self.moved_ms) = (*revision, *revision, clock_ms);
+        }
+    }
+
+    /// Takes a step, if one is due and every member `has_seen` the revision with the last.
+    pub(crate) fn advance(
+        &mut self,
+        (wall_ms, clock_ms): (u64, u64),
+        has_seen: impl FnOnce(u64) -> bool,
+        revision: &mut u64,
+    ) {
+        let IdWindow { length_ms: Some(length_ms), horizon_ms } = self.window else { return };
+        let elapsed_ms = clock_ms - self.moved_ms;
+        if elapsed_ms < STEP_MS_MIN.max(length_ms / STEPS_PER_WINDOW) || !has_seen(self.moved_in) {
+            return;
+        }
+        if horizon_ms - self.forget_before_ms >= length_ms / FORGETTINGS_PER_WINDOW {
+            self.forget_before_ms = horizon_ms;
+        }
+        let reach_ms = horizon_ms.saturating_add(elapsed_ms + elapsed_ms / CATCH_UP_DIVISOR);
+        self.window.horizon_ms = wall_ms.saturating_sub(length_ms).clamp(horizon_ms, reach_ms);
+        *revision += 1;
+        (self.moved_in, self.moved_ms) = (*revision, clock_ms);
+    }
+}

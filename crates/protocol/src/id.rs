@@ -1,0 +1,70 @@
+//! Clients' ids, and the window after which they are forgotten.
+//!
+//! An id's value starts with a *date*, which is no earlier than the time that
+//! its request was first sent. The store forgets only ids that are dated before
+//! the horizon, and a request first sent before the horizon never runs. Both
+//! compare the client's own number with the same rising one, so a wrong clock
+//! can get a request refused, but never run twice.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, Record, Space};
+
+/// A client's name for one request, the same on every retry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Id {
+    /// Global to the cluster.
+    pub name: String,
+    /// In Unix milliseconds, by the client's clock. Required once there is an [`IdWindow`].
+    pub first_sent_ms: Option<u64>,
+}
+
+impl From<String> for Id {
+    fn from(name: String) -> Self {
+        Self { name, first_sent_ms: None }
+    }
+}
+
+impl From<&str> for Id {
+    fn from(name: &str) -> Self {
+        name.to_owned().into()
+    }
+}
+
+/// How long ids are kept. The default is for ever.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdWindow {
+    /// How far the horizon trails the store's clock. With `None` it stands still.
+    pub length_ms: Option<u64>,
+    /// No request that was first sent before this runs. It never falls.
+    pub horizon_ms: u64,
+}
+
+impl IdWindow {
+    /// Whether a request must say when it was first sent.
+    pub fn is_in_force(&self) -> bool {
+        *self != Self::default()
+    }
+
+    /// Whether it is too late to run under `id`, which may have been forgotten.
+    pub fn has_expired(&self, id: &Id) -> bool {
+        id.first_sent_ms.unwrap_or(0) < self.horizon_ms
+    }
+}
+
+/// The start of the value of an id that is dated `date_ms`. Bytes sort as dates do.
+pub fn encode_date(date_ms: u64) -> [u8; 8] {
+    date_ms.to_be_bytes()
+}
+
+/// The date that an id's value starts with, and the rest.
+pub fn split_date(value: &[u8]) -> Option<(u64, &[u8])> {
+    value.split_first_chunk().map(|(date, rest)| (u64::from_be_bytes(*date), rest))
+}
+
+/// The date of a record that the store may one day forget: an id that nobody holds or shares.
+pub fn forgettable_date_ms(key: &Key, record: &Record) -> Option<u64> {
+    let is_idle_id =
+        key.space() == Space::Id && record.holder.is_none() && record.sharers().is_empty();
+    split_date(record.value.as_ref().filter(|_| is_idle_id)?).map(|(date_ms, _)| date_ms)
+}
