@@ -13,7 +13,7 @@ use leaseflow_protocol::store::{Reply, Request, Store};
 const ATTEMPTS_MAX: usize = 60;
 
 /// Defines a `#[tokio::test]` for each part of the contract. Takes an async
-/// function that returns a new store, and whatever must live as long as it does.
+/// function that returns a new store, and whatever must outlive it.
 #[macro_export]
 macro_rules! tests {
     ($open:path) => {
@@ -40,6 +40,7 @@ macro_rules! tests {
         async fn $test() {
             let (store, _guard) = $open().await;
             $crate::$module::$test(&store).await;
+            drop(store);
         }
     )*};
 }

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator, ErrorKind,
-    Options, ReadOptions, WriteBatch, WriteOptions,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator, Env,
+    ErrorKind, Options, ReadOptions, WriteBatch, WriteOptions,
 };
 
 use super::{Damage, sync_directory};
@@ -33,7 +33,11 @@ impl Tables {
     pub(super) fn open(data: &Path, node: &NodeConfig) -> io::Result<Self> {
         let root = data.join("tables");
         fs::create_dir_all(&root)?;
-        Ok(Self { root, options: options(node), damage: Damage::in_folder(data) })
+        Ok(Self {
+            root,
+            options: options(node).map_err(io::Error::other)?,
+            damage: Damage::in_folder(data),
+        })
     }
 
     pub(super) fn current(&self, group: Group) -> io::Result<Arc<dyn Table>> {
@@ -65,7 +69,7 @@ impl Tables {
     }
 }
 
-fn options(node: &NodeConfig) -> Options {
+fn options(node: &NodeConfig) -> Result<Options, rocksdb::Error> {
     let mut blocks = BlockBasedOptions::default();
     blocks.set_block_cache(&Cache::new_lru_cache(node.cache_mib << 20));
     // Most claims are of keys that are new, and should read nothing.
@@ -83,11 +87,16 @@ fn options(node: &NodeConfig) -> Options {
     options.set_max_write_buffer_number(3);
     options.set_memtable_whole_key_filtering(true);
     options.set_memtable_prefix_bloom_ratio(0.05);
-    options.increase_parallelism(node.threads.max(2) as i32 * 2);
+    // With RocksDB's one thread for flushes, each table's would wait for all the others'.
+    let (mut environment, threads) = (Env::new()?, node.threads.max(2) as i32 * 2);
+    environment.set_low_priority_background_threads(threads);
+    environment.set_high_priority_background_threads(threads);
+    options.set_env(&environment);
+    options.set_max_background_jobs(threads);
     // Many small syncs, rather than a large one for the log to wait behind.
     options.set_bytes_per_sync(1 << 20);
     options.set_keep_log_file_num(4);
-    options
+    Ok(options)
 }
 
 fn generations(home: &Path) -> io::Result<Vec<u64>> {
