@@ -77,7 +77,7 @@ pub(crate) struct LoadArgs {
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct ClusterArgs {
     /// Use the running cluster that this worker is in, instead of starting one
-    #[arg(long, conflicts_with_all = ["workers", "stores", "worker_flags", "store_flags"])]
+    #[arg(long, conflicts_with_all = ["workers", "stores", "postgres", "worker_flags", "store_flags"])]
     pub(crate) url: Option<String>,
     /// With --url: the store nodes, so that their CPU and memory are counted
     #[arg(long, value_name = "URLS", value_delimiter = ',', requires = "url")]
@@ -88,6 +88,9 @@ pub(crate) struct ClusterArgs {
     /// Store nodes to start
     #[arg(long, default_value_t = 3)]
     pub(crate) stores: usize,
+    /// Start PostgreSQL as the store: this many shards, each a primary and two standbys
+    #[arg(long, value_name = "SHARDS", conflicts_with = "stores")]
+    pub(crate) postgres: Option<u8>,
     /// Where to make the cluster's temporary folder [default: the system's place for them]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,

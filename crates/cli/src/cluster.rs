@@ -36,6 +36,9 @@ pub(crate) struct UpArgs {
     /// How many store nodes. [default: 3]
     #[arg(long, value_name = "N")]
     stores: Option<usize>,
+    /// Use PostgreSQL as the store: this many shards, each a primary and two standbys.
+    #[arg(long, value_name = "SHARDS", conflicts_with = "stores")]
+    postgres: Option<u8>,
     /// The first of two ports for each node, and that of worker-0's URL. [default: 7400]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
@@ -76,6 +79,7 @@ async fn up(args: UpArgs) -> Result<()> {
             args.stores.unwrap_or(STORES_DEFAULT),
             args.base_port.unwrap_or(BASE_PORT_DEFAULT),
         )
+        .on_postgres(args.postgres)
     };
     let stop = stop_requested()?;
     let cluster = tokio::select! {
@@ -98,6 +102,9 @@ fn fits(args: &UpArgs, cluster: &Cluster) -> bool {
     let base_port = cluster.nodes().first().map(|node| node.http_address.port());
     args.workers.is_none_or(|count| has_count(Role::Worker, count))
         && args.stores.is_none_or(|count| has_count(Role::Store, count))
+        && args
+            .postgres
+            .is_none_or(|shards| cluster.postgres_shards().count() == usize::from(shards))
         && args.base_port.is_none_or(|port| base_port == Some(port))
         && has_flags(Role::Worker, &args.worker_flags)
         && has_flags(Role::Store, &args.store_flags)

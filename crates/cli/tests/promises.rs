@@ -28,9 +28,9 @@ impl Drop for Evidence {
 }
 
 /// Injects each of `faults` once, for 3 s at least, under the default lease of 2 s.
-async fn promises_hold_across(faults: &str, reboots: &str) -> (Report, Evidence) {
+async fn promises_hold_across(faults: &str, flags: &str) -> (Report, Evidence) {
     let _turn = CLUSTERS.acquire().await.unwrap();
-    let flags = format!("verify --seconds 0 --rate 400 --faults {faults} --reboots {reboots}");
+    let flags = format!("verify --seconds 0 --rate 400 --faults {faults} {flags}");
     let evidence = Evidence(tempfile::tempdir().unwrap());
     let dir = evidence.0.path().to_str().unwrap();
     let paths = ["--binary", env!("CARGO_BIN_EXE_leaseflow"), "--dir", dir];
@@ -54,8 +54,8 @@ async fn promises_hold_across(faults: &str, reboots: &str) -> (Report, Evidence)
 }
 
 /// The other nodes must also write the hot keys while the fault lasts.
-async fn others_take_over_in(faults: &str, reboots: &str) {
-    let (report, _evidence) = promises_hold_across(faults, reboots).await;
+async fn others_take_over_in(faults: &str, flags: &str) {
+    let (report, _evidence) = promises_hold_across(faults, flags).await;
     for impact in report.impacts {
         assert_eq!(impact.episode.served_meanwhile, Some(true), "{impact:?}");
     }
@@ -63,12 +63,12 @@ async fn others_take_over_in(faults: &str, reboots: &str) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_killed_worker() {
-    others_take_over_in("kill-worker", "never").await;
+    others_take_over_in("kill-worker", "--reboots never").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_worker_stopped_for_longer_than_its_lease() {
-    others_take_over_in("pause-worker", "never").await;
+    others_take_over_in("pause-worker", "--reboots never").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -78,48 +78,59 @@ async fn a_stale_holder_that_is_not_told() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_store_leader_killed_or_stopped() {
-    others_take_over_in("kill-store-leader,pause-store-leader", "never").await;
+    others_take_over_in("kill-store-leader,pause-store-leader", "--reboots never").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restart_of_everything() {
-    promises_hold_across("restart-all,crash-in-restart", "never").await;
+    promises_hold_across("restart-all,crash-in-restart", "--reboots never").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_reboot_of_everything() {
-    promises_hold_across("restart-all", "always").await;
+    promises_hold_across("restart-all", "--reboots always").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_crash_or_a_deploy_during_a_recovery() {
-    others_take_over_in("crash-in-recovery,deploy-in-fault", "never").await;
+    others_take_over_in("crash-in-recovery,deploy-in-fault", "--reboots never").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_worker_cut_off() {
     let faults = "isolate-worker,deaf-worker,mute-worker,worker-from-store,worker-from-workers";
-    others_take_over_in(faults, "never").await;
+    others_take_over_in(faults, "--reboots never").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_store_leader_cut_off() {
     let faults =
         "isolate-store-leader,deaf-store-leader,mute-store-leader,store-from-stores,split-cluster";
-    others_take_over_in(faults, "never").await;
+    others_take_over_in(faults, "--reboots never").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_disk_empty_old_corrupt_or_full() {
-    others_take_over_in("empty-disk,old-disk,corrupt-disk,full-disk", "sometimes").await;
+    others_take_over_in("empty-disk,old-disk,corrupt-disk,full-disk", "--reboots sometimes").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stale_replica_beside_an_empty_or_old_disk() {
-    promises_hold_across("stale-beside-empty,stale-beside-old", "never").await;
+    promises_hold_across("stale-beside-empty,stale-beside-old", "--reboots never").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stale_replica_beside_an_empty_or_old_disk_after_reboots() {
-    promises_hold_across("stale-beside-empty,stale-beside-old", "always").await;
+    promises_hold_across("stale-beside-empty,stale-beside-old", "--reboots always").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn on_postgresql_a_worker_killed_stopped_or_cut_off_or_a_standby_killed() {
+    let faults = "kill-worker,pause-worker,worker-from-store,kill-standby";
+    others_take_over_in(faults, "--postgres 1").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn on_postgresql_a_primary_restarted_replaced_or_deposed() {
+    others_take_over_in("restart-primary,promote-standby,depose-primary", "--postgres 2").await;
 }

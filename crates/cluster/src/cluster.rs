@@ -11,12 +11,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use tokio::process::Child;
 
 use crate::node::POLL_INTERVAL;
-use crate::{Node, Role, Spec, ports};
+use crate::{Node, Role, Shard, Spec, ports, postgres};
 
 const MANIFEST: &str = "cluster.json";
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -89,6 +88,12 @@ impl Cluster {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
+    /// The shards of a store that is PostgreSQL. Any other store has none.
+    pub fn postgres_shards(&self) -> impl Iterator<Item = Shard<'_>> {
+        let first = self.nodes.iter().position(Node::is_postgres).unwrap_or(self.nodes.len());
+        self.nodes[first..].chunks(postgres::SERVERS_PER_SHARD).map(|servers| Shard { servers })
+    }
+
     /// Where clients reach each worker.
     pub fn worker_urls(&self) -> Vec<String> {
         self.with_role(Role::Worker).map(|node| node.url.clone()).collect()
@@ -131,7 +136,7 @@ impl Cluster {
 
     fn stop(&self, role: Role) -> Result<()> {
         for node in self.with_role(role) {
-            node.signal(Signal::TERM)?;
+            node.signal(node.stop_signal())?;
             node.resume()?;
         }
         let deadline = Instant::now() + STOP_TIMEOUT;
@@ -159,8 +164,11 @@ impl Cluster {
         for node in &cluster.nodes {
             wait_for_ports(node).await?;
         }
-        for node in &cluster.nodes {
+        for node in cluster.nodes.iter().filter(|node| !node.is_postgres()) {
             node.create().await?;
+        }
+        for shard in cluster.postgres_shards() {
+            shard.create().await?;
         }
         cluster.save()?;
         Ok(cluster)
@@ -196,6 +204,9 @@ async fn wait_for_ports(node: &Node) -> Result<()> {
 }
 
 async fn probe(http: &reqwest::Client, node: &Node) -> Result<()> {
+    if node.is_postgres() {
+        return postgres::probe(node).await;
+    }
     let response = http.get(format!("{}/readyz", node.url)).send().await?;
     ensure!(response.status().is_success(), response.text().await?.trim().to_owned());
     Ok(())
@@ -240,7 +251,7 @@ impl Drop for Guard {
     fn drop(&mut self) {
         // Signalled all at once, and then awaited. `kill` reports what goes wrong.
         for node in &self.0.nodes {
-            let _ = node.signal(Signal::KILL);
+            let _ = node.signal(node.crash_signal());
         }
         let end = |node: &Node| node.kill().and_then(|()| node.forget_marker());
         for error in self.0.nodes.iter().filter_map(|node| end(node).err()) {

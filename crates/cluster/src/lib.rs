@@ -29,12 +29,14 @@ mod cluster;
 mod lock;
 mod node;
 mod ports;
+mod postgres;
 mod sizing;
 mod spec;
 
 pub use cluster::{Cluster, Guard};
 pub use lock::ProcessLock;
-pub use node::{Node, Role};
+pub use node::{Node, Role, StoreKind};
 pub use ports::Ports;
+pub use postgres::{Shard, Usage, UsageWatch};
 pub use sizing::{Machine, Share};
 pub use spec::{Link, Router, Spec};

@@ -18,7 +18,7 @@ use rustix::process::{PidfdFlags, Signal, kill_process, pidfd_open, setsid};
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 
-use crate::lock;
+use crate::{lock, postgres};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A killed process may first have to finish a write to a busy disk.
@@ -44,6 +44,17 @@ impl fmt::Display for Role {
     }
 }
 
+/// What a cluster's store nodes are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StoreKind {
+    /// `leaseflow store`.
+    #[default]
+    BuiltIn,
+    /// PostgreSQL servers, three to a shard.
+    Postgres,
+}
+
 /// A node's entry in `cluster.json`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Node {
@@ -51,9 +62,13 @@ pub struct Node {
     pub name: String,
     /// What it does.
     pub role: Role,
+    /// What its cluster's store nodes are.
+    #[serde(default)]
+    pub store_kind: StoreKind,
     /// As of the last `up`. [`Node::pid`] finds the present one.
     pub(crate) pid: u32,
     /// Serves `/healthz`, `/readyz` and `/metrics`, and on a worker the whole API.
+    /// For a PostgreSQL server, it is the URL to connect to.
     pub url: String,
     /// Its data. A worker has none.
     pub dir: PathBuf,
@@ -76,6 +91,11 @@ impl Node {
         Some(pid.as_raw_pid().unsigned_abs())
     }
 
+    /// Whether it is a PostgreSQL server.
+    pub fn is_postgres(&self) -> bool {
+        self.role == Role::Store && self.store_kind == StoreKind::Postgres
+    }
+
     /// Starts it unless it has a process. It may not be ready yet when this returns.
     pub async fn start(&self) -> Result<()> {
         if self.pid().is_none() {
@@ -88,7 +108,7 @@ impl Node {
     pub fn kill(&self) -> Result<()> {
         let holder = lock::holder(&self.lock).ok().flatten();
         let process = holder.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
-        self.signal(Signal::KILL)?;
+        self.signal(self.crash_signal())?;
         ensure!(self.wait_until_gone(Instant::now() + KILL_TIMEOUT), "{} will not die", self.name);
         // A dying process gives up its lock before its ports and its folder, which a restart needs.
         if let Some(process) = process {
@@ -136,6 +156,16 @@ impl Node {
         [self.http_address.port(), self.peer_address.port()]
     }
 
+    /// PostgreSQL has many processes. At `QUIT` they all end at once, and save nothing.
+    pub(crate) fn crash_signal(&self) -> Signal {
+        if self.is_postgres() { Signal::QUIT } else { Signal::KILL }
+    }
+
+    /// At `TERM`, PostgreSQL would wait for its clients to leave.
+    pub(crate) fn stop_signal(&self) -> Signal {
+        if self.is_postgres() { Signal::INT } else { Signal::TERM }
+    }
+
     /// Returns whether there was a process to signal.
     pub(crate) fn signal(&self, signal: Signal) -> Result<bool> {
         let context = || format!("cannot signal {}", self.name);
@@ -170,6 +200,9 @@ impl Node {
 
     pub(crate) fn spawn(&self, detached: bool) -> Result<Child> {
         let mut process = self.process()?;
+        if self.is_postgres() {
+            postgres::prepare_server(self, &mut process)?;
+        }
         if detached {
             // SAFETY: `setsid` is one system call, which is safe between fork and exec.
             unsafe { process.pre_exec(|| Ok(setsid().map(drop)?)) };

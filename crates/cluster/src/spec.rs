@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 
-use crate::{Machine, Node, Role};
+use crate::{Machine, Node, Role, StoreKind, postgres};
 
 /// No cluster uses more ports than this.
 const PORTS_MAX: usize = 2000;
@@ -41,6 +41,8 @@ pub struct Spec {
     pub workers: usize,
     /// How many store nodes.
     pub stores: usize,
+    /// What they are.
+    pub store_kind: StoreKind,
     /// The first of [`Spec::port_count`] ports.
     pub base_port: u16,
     /// Added to each worker's command. They override the flags chosen here.
@@ -75,12 +77,20 @@ impl Spec {
             dir: dir.into(),
             workers,
             stores,
+            store_kind: StoreKind::BuiltIn,
             base_port,
             worker_flags: Vec::new(),
             store_flags: Vec::new(),
             router: Arc::new(|link| link.address),
             detached: false,
         }
+    }
+
+    /// The same cluster, on so many shards of PostgreSQL if any are asked for.
+    pub fn on_postgres(self, shards: Option<u8>) -> Self {
+        let Some(shards) = shards else { return self };
+        let stores = usize::from(shards) * postgres::SERVERS_PER_SHARD;
+        Self { stores, store_kind: StoreKind::Postgres, ..self }
     }
 
     /// How many ports a cluster of this size listens on.
@@ -91,7 +101,12 @@ impl Spec {
     /// Every node, none of them started.
     pub(crate) fn plan(&self) -> Result<Vec<Node>> {
         let port_count = Self::port_count(self.workers, self.stores);
-        ensure!(self.workers > 0 && self.stores > 0, "a cluster needs a worker and a store node");
+        ensure!(self.stores > 0, "a cluster needs a store node");
+        // PostgreSQL is of use by itself, to test or to compare against.
+        ensure!(
+            self.workers > 0 || self.store_kind == StoreKind::Postgres,
+            "a cluster needs a worker"
+        );
         ensure!(port_count <= PORTS_MAX, "one machine takes at most {} nodes", PORTS_MAX / 2);
         ensure!(
             self.base_port > 0 && usize::from(self.base_port) + port_count <= 1 << 16,
@@ -107,68 +122,95 @@ impl Spec {
         let workers = (0..self.workers).map(|index| (Role::Worker, index));
         let stores = (0..self.stores).map(|index| (Role::Store, index));
         let plan_node = |(role, index)| self.plan_node(role, index, &site);
-        Ok(workers.chain(stores).map(plan_node).collect())
+        workers.chain(stores).map(plan_node).collect()
     }
 
-    fn plan_node(&self, role: Role, index: usize, site: &Site) -> Node {
-        let Site { binary, root, machine, cluster_id } = site;
+    fn plan_node(&self, role: Role, index: usize, site: &Site) -> Result<Node> {
         let name = format!("{role}-{index}");
-        let dir = root.join(&name);
-        let lock = root.join("locks").join(format!("{name}.lock"));
-        let marker_dir = (role == Role::Store && Path::new(SHARED_MEMORY).is_dir())
-            .then(|| Path::new(SHARED_MEMORY).join(format!("leaseflow-{cluster_id}-{name}")));
-        let (http, peer) = self.addresses(role, index);
-        let (share, extra_flags) = match role {
-            Role::Worker => (machine.worker_share(self.workers), &self.worker_flags),
-            Role::Store => (machine.store_share(self.stores), &self.store_flags),
+        let (http_address, peer_address) = self.addresses(role, index);
+        let mut node = Node {
+            role,
+            store_kind: self.store_kind,
+            pid: 0,
+            url: format!("http://{http_address}"),
+            dir: site.root.join(&name),
+            command: Vec::new(),
+            http_address,
+            peer_address,
+            log: site.root.join("logs").join(format!("{name}.log")),
+            lock: site.root.join("locks").join(format!("{name}.lock")),
+            marker_dir: None,
+            name,
         };
+        if node.is_postgres() {
+            node.url = postgres::url([peer_address]);
+            node.command = self.postgres_command(&node, site)?;
+        } else {
+            let marker_dir = format!("leaseflow-{}-{}", site.cluster_id, node.name);
+            node.marker_dir = (role == Role::Store && Path::new(SHARED_MEMORY).is_dir())
+                .then(|| Path::new(SHARED_MEMORY).join(marker_dir));
+            node.command = self.leaseflow_command(&node, index, site);
+        }
+        let extra_flags = if role == Role::Worker { &self.worker_flags } else { &self.store_flags };
+        node.command.extend_from_slice(extra_flags);
+        Ok(node)
+    }
 
-        let mut command = vec![binary.display().to_string(), role.to_string()];
+    fn leaseflow_command(&self, node: &Node, index: usize, site: &Site) -> Vec<String> {
+        let Node { name, role, peer_address, .. } = node;
+        let mut command = vec![site.binary.display().to_string(), role.to_string()];
         let mut flag = |name: &str, value: &dyn ToString| {
             command.extend([name.to_owned(), value.to_string()]);
         };
-        flag("--name", &name);
-        flag("--cluster-id", cluster_id);
-        flag("--listen", &http);
-        flag("--peer-listen", &peer);
-        flag("--stores", &self.store_addresses(&name));
-        match role {
+        flag("--name", name);
+        flag("--listen", &node.http_address);
+        flag("--peer-listen", peer_address);
+        let stores = self.store_addresses(name);
+        match self.store_kind {
+            StoreKind::BuiltIn => {
+                let stores: Vec<_> = stores.iter().map(SocketAddr::to_string).collect();
+                flag("--cluster-id", &site.cluster_id);
+                flag("--stores", &stores.join(","));
+            }
+            StoreKind::Postgres => {
+                for servers in stores.chunks(postgres::SERVERS_PER_SHARD) {
+                    flag("--store", &postgres::url(servers.iter().copied()));
+                }
+            }
+        }
+        let share = match role {
             Role::Worker => {
-                let link = Link { from: None, to: &name, address: peer };
+                let link = Link { from: None, to: name, address: *peer_address };
                 flag("--peer-advertise", &(self.router)(link));
+                site.machine.worker_share(self.workers)
             }
             Role::Store => {
                 flag("--index", &index);
-                flag("--dir", &dir.display());
+                flag("--dir", &node.dir.display());
                 // Whoever asks for five nodes expects to be able to lose two.
                 if self.stores == 5 {
                     flag("--replicas", &5);
                 }
-                if let Some(marker_dir) = &marker_dir {
+                if let Some(marker_dir) = &node.marker_dir {
                     flag("--marker-dir", &marker_dir.display());
                 }
+                site.machine.store_share(self.stores)
             }
-        }
+        };
         flag("--threads", &share.threads);
         flag("--cache-mib", &share.cache_mib);
-        flag("--lock-file", &lock.display());
-        command.extend_from_slice(extra_flags);
+        flag("--lock-file", &node.lock.display());
+        command
+    }
 
-        let log = root.join("logs").join(format!("{name}.log"));
-        let url = format!("http://{http}");
-        Node {
-            name,
-            role,
-            pid: 0,
-            url,
-            dir,
-            command,
-            http_address: http,
-            peer_address: peer,
-            log,
-            lock,
-            marker_dir,
-        }
+    fn postgres_command(&self, node: &Node, site: &Site) -> Result<Vec<String>> {
+        Ok(vec![
+            postgres::find_program("postgres")?.display().to_string(),
+            format!("-D{}", node.dir.display()),
+            format!("--port={}", node.peer_address.port()),
+            format!("--cluster_name={}", node.name),
+            format!("--shared_buffers={}MB", site.machine.store_share(self.stores).cache_mib),
+        ])
     }
 
     /// Where a node listens for HTTP, and for its peers.
@@ -179,14 +221,14 @@ impl Spec {
     }
 
     /// The store nodes as the node `from` dials them.
-    fn store_addresses(&self, from: &str) -> String {
+    fn store_addresses(&self, from: &str) -> Vec<SocketAddr> {
         let dial = |index| {
             let to = format!("{}-{index}", Role::Store);
             let (_, address) = self.addresses(Role::Store, index);
             let link = Link { from: Some(from), to: &to, address };
-            if from == to { address } else { (self.router)(link) }.to_string()
+            if from == to { address } else { (self.router)(link) }
         };
-        (0..self.stores).map(dial).collect::<Vec<_>>().join(",")
+        (0..self.stores).map(dial).collect()
     }
 }
 

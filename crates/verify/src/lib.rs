@@ -22,6 +22,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{ValueEnum, value_parser};
+use leaseflow_cluster::StoreKind;
 
 pub use check::Promise;
 pub use faults::Fault;
@@ -35,7 +36,8 @@ pub struct Args {
     /// How long to go on. Each fault happens once at least, however long that takes
     #[arg(long, default_value_t = 60)]
     seconds: u64,
-    /// The faults to inject, in shuffled rounds. With no value, none [default: all]
+    /// The faults to inject, in shuffled rounds. With no value, none [default: all that
+    /// suit the store]
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     faults: Option<Vec<Fault>>,
     /// How long a fault lasts. Each draws one of these, as from 3,3,3,60
@@ -56,6 +58,9 @@ pub struct Args {
     /// How many store nodes to start
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u8).range(3..=5))]
     stores: u8,
+    /// Start PostgreSQL as the store: this many shards, each a primary and two standbys
+    #[arg(long, value_name = "SHARDS", conflicts_with = "stores")]
+    postgres: Option<u8>,
     /// Added to each worker's command, such as "--lease-timeout-ms 200 --cache-mib 1"
     #[arg(long, value_delimiter = ' ', allow_hyphen_values = true, value_name = "FLAGS")]
     worker_flags: Vec<String>,
@@ -70,7 +75,7 @@ pub struct Args {
     #[arg(long)]
     binary: Option<PathBuf>,
     /// Load these workers instead of starting any, and leave the faults to you
-    #[arg(long, value_delimiter = ',', conflicts_with_all = ["faults", "workers", "stores"])]
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["faults", "workers", "stores", "postgres"])]
     url: Vec<String>,
     /// Only check this saved history
     #[arg(long, exclusive = true, value_name = "HISTORY")]
@@ -86,7 +91,12 @@ enum Reboots {
 
 impl Args {
     fn faults(&self) -> Vec<Fault> {
-        self.faults.clone().unwrap_or_else(|| Fault::value_variants().to_vec())
+        let all = Fault::value_variants().iter().copied();
+        self.faults.clone().unwrap_or_else(|| all.filter(|fault| self.allows(*fault)).collect())
+    }
+
+    fn allows(&self, fault: Fault) -> bool {
+        fault.suits(if self.postgres.is_some() { StoreKind::Postgres } else { StoreKind::BuiltIn })
     }
 }
 

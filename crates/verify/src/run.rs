@@ -21,6 +21,9 @@ use crate::{Args, Report};
 
 /// Loads a cluster, harms it if it is our own, and checks what it answered.
 pub async fn examine(args: &Args) -> Result<Report> {
+    if let Some(fault) = args.faults().into_iter().find(|fault| !args.allows(*fault)) {
+        bail!("{fault:?} is a fault of the other kind of store; drop it, or change --postgres");
+    }
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let dir = match &args.dir {
         Some(dir) => dir.clone(),
@@ -52,6 +55,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         let (workers, stores) = (args.workers.into(), args.stores.into());
         let base_port = args.base_port.unwrap_or(0);
         let spec = Spec::new(&binary, dir.join("cluster"), workers, stores, base_port);
+        let spec = spec.on_postgres(args.postgres);
         Some(Testbed::start(Spec { worker_flags: args.worker_flags.clone(), ..spec }).await?)
     } else {
         None

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
-use leaseflow_cluster::Role;
+use leaseflow_cluster::{Role, UsageWatch};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Short enough for a reading each second while a node is paused.
@@ -111,6 +111,7 @@ impl Sub for Reading {
 pub(crate) struct Meter {
     http: reqwest::Client,
     nodes: Vec<Watched>,
+    postgres: Option<UsageWatch>,
 }
 
 struct Watched {
@@ -120,18 +121,27 @@ struct Watched {
 }
 
 impl Meter {
-    pub(super) fn new(worker_urls: &[String], store_urls: &[String]) -> Result<Self> {
+    pub(super) fn new(
+        worker_urls: &[String],
+        store_urls: &[String],
+        postgres: Option<UsageWatch>,
+    ) -> Result<Self> {
         let http = reqwest::Client::builder().no_proxy().timeout(SCRAPE_TIMEOUT).build()?;
         let watch =
             |role| move |url| Watched { url: format!("{url}/metrics"), role, last: Reading::NONE };
         let workers = worker_urls.iter().map(watch(Role::Worker));
-        Ok(Self { http, nodes: workers.chain(store_urls.iter().map(watch(Role::Store))).collect() })
+        let nodes = workers.chain(store_urls.iter().map(watch(Role::Store))).collect();
+        Ok(Self { http, nodes, postgres })
     }
 
     pub(crate) async fn read(&mut self) -> Reading {
         let mut own = Reading::NONE;
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
         own.0[Metric::GeneratorCpuSeconds as usize] = cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9;
+        if let Some(usage) = self.postgres.as_mut().map(UsageWatch::read) {
+            own.0[Metric::StoreCpuSeconds as usize] = usage.cpu_seconds;
+            own.0[Metric::ResidentBytes as usize] = usage.resident_bytes as f64;
+        }
         let http = &self.http;
         let scrapes = self.nodes.iter_mut().map(|node| async move {
             let scrape =

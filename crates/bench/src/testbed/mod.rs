@@ -17,7 +17,7 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 pub(crate) use clients::Clients;
 pub(crate) use floors::{Floor, Floors};
 use leaseflow_client::{Client, Lease};
-use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec};
+use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec, UsageWatch};
 pub(crate) use meter::{Meter, Metric, Reading};
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -78,7 +78,13 @@ impl Testbed {
     }
 
     pub(crate) fn meter(&self) -> Result<Meter> {
-        Meter::new(&self.worker_urls, &self.store_urls)
+        let own_nodes = self.own.iter().flat_map(|(cluster, _)| cluster.nodes());
+        let servers: Vec<_> = own_nodes.filter(|node| node.is_postgres()).cloned().collect();
+        if servers.is_empty() {
+            Meter::new(&self.worker_urls, &self.store_urls, None)
+        } else {
+            Meter::new(&self.worker_urls, &[], Some(UsageWatch::new(servers)))
+        }
     }
 
     pub(crate) async fn floors(&self) -> Result<Floors> {
@@ -120,13 +126,15 @@ impl Testbed {
 }
 
 async fn start(args: &ClusterArgs, folder: &Path) -> Result<(Guard, Ports)> {
-    let (workers, stores) = (args.worker_count(), args.stores);
+    let spec = Spec::new(env::current_exe()?, folder, args.worker_count(), args.stores, 0);
+    let spec @ Spec { workers, stores, .. } = spec.on_postgres(args.postgres);
     eprintln!("starting {workers} workers and {stores} store nodes in {}", folder.display());
     let ports = Ports::reserve(Spec::port_count(workers, stores))?;
     let spec = Spec {
         worker_flags: args.worker_flags.clone(),
         store_flags: args.store_flags.clone(),
-        ..Spec::new(env::current_exe()?, folder, workers, stores, ports.base())
+        base_port: ports.base(),
+        ..spec
     };
     Ok((Cluster::up(&spec).await?.down_on_drop(), ports))
 }

@@ -1,14 +1,14 @@
 //! `leaseflow worker`: one worker, in the foreground. It keeps nothing on disk.
 
+mod store;
 mod waiting;
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::pin::pin;
-use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use leaseflow_cluster::ProcessLock;
 use leaseflow_server::{Config, Worker};
 use leaseflow_store::ClusterId;
@@ -21,12 +21,8 @@ pub(crate) struct Args {
     /// For people, such as worker-0.
     #[arg(long)]
     name: String,
-    /// The store nodes' peer addresses, separated by commas, in the order of their indexes.
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
-    stores: Vec<String>,
-    /// Refuse to join any other cluster.
-    #[arg(long, value_name = "HEX")]
-    cluster_id: Option<ClusterId>,
+    #[command(flatten)]
+    store: store::Args,
     /// Where to serve clients.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
     listen: SocketAddr,
@@ -81,7 +77,7 @@ impl Args {
         config.cache_bytes = self.cache_mib.saturating_mul(1 << 20);
         config.lease_timeout_ms = self.lease_timeout_ms;
         config.log_console = self.log_console;
-        config.store_addresses = self.stores;
+        config.store_addresses = self.store.stores;
         config
     }
 }
@@ -89,17 +85,12 @@ impl Args {
 pub(crate) async fn run(args: Args) -> Result<()> {
     let mut stop = pin!(stop_requested()?);
     let _lock = args.lock_file.as_deref().map(ProcessLock::acquire).transpose()?;
-    let store = tokio::select! {
-        store = waiting::connect(&args.stores, args.listen) => store?,
+    let (store, cluster) = tokio::select! {
+        opened = waiting::connect(&args.store, args.listen) => opened?,
         () = &mut stop => return Ok(()),
     };
-    let cluster = store.cluster();
-    ensure!(
-        args.cluster_id.is_none_or(|expected| expected == cluster),
-        "that store belongs to another cluster, {cluster}; check --stores and --cluster-id"
-    );
     let name = args.name.clone();
-    let worker = Worker::start(args.into_config(cluster), Arc::new(store)).await?;
+    let worker = Worker::start(args.into_config(cluster), store).await?;
     tracing::info!("{name} is listening at {}", worker.url());
     stop.await;
     tracing::info!("stopping");

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use leaseflow_cluster::{Node, Role};
+use leaseflow_cluster::{Node, Role, StoreKind};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
@@ -75,6 +75,29 @@ pub enum Fault {
     StaleBesideEmpty,
     /// Start a replica that missed writes beside one whose disk is old, and no other
     StaleBesideOld,
+    /// Kill a PostgreSQL standby
+    KillStandby,
+    /// Kill a PostgreSQL primary, and start it again
+    RestartPrimary,
+    /// Kill a PostgreSQL primary, and promote the more advanced of its standbys
+    PromoteStandby,
+    /// Cut a PostgreSQL primary off from its standbys, cancel its waits, and promote one
+    DeposePrimary,
+}
+
+impl Fault {
+    /// Whether it can happen to a cluster with this kind of store.
+    pub(crate) fn suits(self, store: StoreKind) -> bool {
+        use Fault::*;
+        match self {
+            KillWorker | PauseWorker | IsolateWorker | DeafWorker | MuteWorker => true,
+            WorkerFromStore | WorkerFromWorkers | RestartAll | CrashInRestart => true,
+            KillStandby | RestartPrimary | PromoteStandby | DeposePrimary => {
+                store == StoreKind::Postgres
+            }
+            _ => store == StoreKind::BuiltIn,
+        }
+    }
 }
 
 impl<'a> Nemesis<'a> {
@@ -102,6 +125,10 @@ impl<'a> Nemesis<'a> {
             Fault::FullDisk => self.fill_disk().await,
             Fault::StaleBesideEmpty => self.stale_beside(Fault::EmptyDisk).await,
             Fault::StaleBesideOld => self.stale_beside(Fault::OldDisk).await,
+            Fault::KillStandby => self.kill_standby().await,
+            Fault::RestartPrimary => self.restart_primary().await,
+            Fault::PromoteStandby => self.promote_standby().await,
+            Fault::DeposePrimary => self.depose_primary().await,
         }
     }
 
@@ -212,7 +239,8 @@ impl<'a> Nemesis<'a> {
     /// Says what it did.
     pub(super) async fn kill(&mut self, nodes: &[&Node]) -> Result<String> {
         self.testbed.kill(nodes).await?;
-        let stores: Vec<_> = nodes.iter().filter(|node| node.role == Role::Store).collect();
+        let stores: Vec<_> =
+            nodes.iter().filter(|node| node.role == Role::Store && !node.is_postgres()).collect();
         if stores.is_empty() || !self.should_reboot() {
             return Ok(format!("kill {}", names(nodes)));
         }

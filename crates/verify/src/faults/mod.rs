@@ -9,13 +9,14 @@ mod catalogue;
 mod disk;
 mod disk_faults;
 mod network;
+mod postgres;
 mod testbed;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use leaseflow_cluster::{Node, Role};
+use leaseflow_cluster::{Node, Role, Shard};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -54,6 +55,8 @@ struct Injury<'a> {
     is_outage: bool,
     /// Running nodes that must be killed before they can be healed.
     beyond_repair: Vec<&'a Node>,
+    /// A PostgreSQL primary that must be rebuilt, and the one that took its place.
+    succession: Option<(&'a Node, &'a Node)>,
 }
 
 impl Nemesis<'_> {
@@ -90,7 +93,8 @@ impl Nemesis<'_> {
         let hold =
             Duration::from_secs(*self.args.hold_seconds.choose(&mut self.random).unwrap_or(&0));
         let began_us = self.recorder.now_us();
-        let Injury { description, victims, is_outage, beyond_repair } = self.inject(fault).await?;
+        let Injury { description, victims, is_outage, beyond_repair, succession } =
+            self.inject(fault).await?;
         let held_until = Instant::now() + hold;
         eprintln!("{:7.1} s  {description}", began_us as f64 / 1e6);
 
@@ -108,6 +112,10 @@ impl Nemesis<'_> {
         let episode = Episode { description, workers, began_us, healed_us, served_meanwhile };
         self.recorder.record(Event::Fault(episode)).await;
         self.testbed.kill(&beyond_repair).await?;
+        if let Some((deposed, heir)) = succession {
+            self.testbed.kill(&[deposed]).await?;
+            Shard::rebuild(deposed, heir).await?;
+        }
         self.testbed.heal().await?;
         self.await_service().await
     }

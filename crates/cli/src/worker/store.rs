@@ -1,0 +1,80 @@
+//! Which store a worker uses: Leaseflow's own, or PostgreSQL.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use leaseflow_postgres::{Durability, Error, PostgresStore};
+use leaseflow_protocol::store::{Store, Unavailable};
+use leaseflow_store::{Client, ClusterId};
+
+/// Keeps a password out of the command line, which other users can read.
+const PASSWORD_VARIABLE: &str = "PGPASSWORD";
+
+/// A store that has answered, and whose it is.
+pub(super) type Opened = (Arc<dyn Store>, ClusterId);
+
+#[derive(Debug, clap::Args)]
+#[group(skip)]
+pub(super) struct Args {
+    /// The store nodes' peer addresses, separated by commas, in the order of their indexes.
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required_unless_present = "urls")]
+    pub stores: Vec<String>,
+    /// Use PostgreSQL instead: postgres://user@host,host,host/database. Give it once
+    /// for each shard, always in the same order. A password may be in PGPASSWORD.
+    #[arg(long = "store", value_name = "URL", conflicts_with = "stores")]
+    urls: Vec<String>,
+    /// Use a PostgreSQL that lacks fsync or synchronous standbys. Its crash or
+    /// failover may then lose acknowledged commits, and break every other promise.
+    #[arg(long, conflicts_with = "stores")]
+    accept_weaker_durability: bool,
+    /// Refuse to join any other cluster.
+    #[arg(long, value_name = "HEX")]
+    cluster_id: Option<ClusterId>,
+}
+
+impl Args {
+    /// Tries once. Only the inner error may pass by itself.
+    pub(super) async fn open(&self) -> Result<Result<Opened, Unavailable>> {
+        if self.urls.is_empty() { self.open_built_in().await } else { self.open_postgres().await }
+    }
+
+    /// What a worker that cannot reach the store tells its clients.
+    pub(super) fn awaited(&self) -> String {
+        if self.urls.is_empty() {
+            format!("waiting for a store node at {}; start one", self.stores.join(" or "))
+        } else {
+            "waiting for PostgreSQL; the worker's log says why".to_owned()
+        }
+    }
+
+    async fn open_built_in(&self) -> Result<Result<Opened, Unavailable>> {
+        let store = match Client::connect(&self.stores).await {
+            Ok(store) => store,
+            Err(unavailable) => return Ok(Err(unavailable)),
+        };
+        let cluster = store.cluster();
+        ensure!(
+            self.cluster_id.is_none_or(|expected| expected == cluster),
+            "that store belongs to another cluster, {cluster}; check --stores and --cluster-id"
+        );
+        Ok(Ok((Arc::new(store), cluster)))
+    }
+
+    async fn open_postgres(&self) -> Result<Result<Opened, Unavailable>> {
+        let mut config = leaseflow_postgres::Config::new(self.urls.clone());
+        config.password = std::env::var(PASSWORD_VARIABLE).ok();
+        config.cluster_id = self.cluster_id.map(|cluster| cluster.0);
+        if self.accept_weaker_durability {
+            config.durability = Durability::AsConfigured;
+        }
+        match PostgresStore::connect(&config).await {
+            Ok(store) => {
+                let cluster = ClusterId(store.cluster_id());
+                tracing::info!("PostgreSQL has cluster {cluster}");
+                Ok(Ok((Arc::new(store), cluster)))
+            }
+            Err(Error::Unavailable(reason)) => Ok(Err(Unavailable(reason))),
+            Err(Error::Refused(reason)) => bail!(reason),
+        }
+    }
+}

@@ -1,0 +1,164 @@
+-- Records: claims, write-backs and retirement.
+--
+-- Batches cannot deadlock. Each transaction locks records in one pass, in the order
+-- of their keys, in which callers must give them, and the token floor after them all.
+
+-- A claim makes a small row that a write-back soon enlarges. The spare room lets
+-- most of those updates stay on their page, and leave the index alone.
+create table leaseflow.records (
+    token bigint not null,
+    version bigint not null,
+    holder bigint,
+    key bytea primary key,
+    value bytea,
+    sharers bigint[],
+    past_cut bigint,
+    past_value bytea
+) with (fillfactor = 50, vacuum_truncate = false);
+
+create table leaseflow.retired (tenure bigint primary key);
+
+-- One row: the highest token of any record that was removed.
+create table leaseflow.token_floor (token bigint not null);
+insert into leaseflow.token_floor values (0);
+
+-- The records as a read gives them: a holder that is retired shows as none.
+create view leaseflow.standing_records as
+select token, version,
+    nullif(holder, (select tenure from leaseflow.retired where tenure = holder)) as holder,
+    key, value, sharers, past_cut, past_value
+from leaseflow.records;
+
+-- The caller must have locked these records already.
+create function leaseflow.remove(keys bytea[], highest_token bigint) returns void
+language plpgsql strict as $$
+begin
+    delete from leaseflow.records where key = any (keys);
+    update leaseflow.token_floor set token = highest_token where token < highest_token;
+end $$;
+
+-- Commits a slice at a time, so that no claim waits long for one of its rows.
+create procedure leaseflow.write_back(facts leaseflow.records[]) language plpgsql as $$
+declare
+    slice_facts constant integer := 256;
+    vacant bytea[];
+    vacant_token bigint;
+begin
+    for place in 1 .. cardinality(facts) by slice_facts loop
+        -- Planned afresh each time: a plan kept from when the table was empty would read it all.
+        execute $update$
+            with written as (
+                update leaseflow.records stored
+                set token = fact.token, version = fact.version, holder = fact.holder,
+                    value = fact.value, sharers = fact.sharers,
+                    past_cut = fact.past_cut, past_value = fact.past_value
+                from unnest($1) fact
+                where stored.key = fact.key
+                    and (stored.token, stored.version) < (fact.token, fact.version)
+                returning fact.key, fact.token,
+                    num_nonnulls(fact.value, fact.holder, fact.sharers, fact.past_cut) = 0 as is_vacant
+            )
+            select array_agg(key), max(token) from written where is_vacant
+        $update$ into vacant, vacant_token using facts[place : place + slice_facts - 1];
+        perform leaseflow.remove(vacant, vacant_token);
+        commit;
+    end loop;
+end $$;
+
+-- Gives the records in any order, and leaves out keys that have none.
+create procedure leaseflow.claim(
+    taker bigint, keys bytea[], known leaseflow.records[], out result leaseflow.records[]
+) language plpgsql as $$
+declare
+    floor_before bigint;
+    floor_after bigint;
+begin
+    call leaseflow.write_back(known);
+    if exists (select from leaseflow.retired where tenure = taker) then
+        result := array(select row(r.*) from leaseflow.standing_records r where key = any (keys));
+        return;
+    end if;
+
+    select token into floor_before from leaseflow.token_floor;
+    with taken as (
+        insert into leaseflow.records as stored (token, version, holder, key)
+        select floor_before + 1, 0, taker, unnest(keys)
+        on conflict (key) do update set holder = taker, token = stored.token + 1
+        where stored.holder is null or exists (select from leaseflow.retired where tenure = stored.holder)
+        returning stored
+    )
+    select array(select stored from taken) into result;
+
+    -- One of these keys may have been removed since the floor was read. Now that they
+    -- are all locked, any such removal has committed, and the floor accounts for it.
+    select token into floor_after from leaseflow.token_floor;
+    if floor_after > floor_before then
+        update leaseflow.records set token = floor_after + 1
+        where key = any (array(select key from unnest(result) where token = floor_before + 1));
+        result := '{}';
+    end if;
+
+    if cardinality(result) < cardinality(keys) then
+        keys := array(select unnest(keys) except select key from unnest(result));
+        result := result || array(select r from leaseflow.records r where key = any (keys));
+    end if;
+    commit;
+end $$;
+
+create procedure leaseflow.retire(ended bigint) language plpgsql as $$
+begin
+    insert into leaseflow.retired values (ended) on conflict do nothing;
+    commit;
+end $$;
+
+-- Looks at a page of ids, and gives its last key. An id's value starts with its date.
+create procedure leaseflow.forget_ids(
+    first bytea, beyond bytea, before bytea, out last_key bytea
+) language plpgsql as $$
+declare
+    expired bytea[];
+    expired_token bigint;
+begin
+    select key into last_key from (
+        select key from leaseflow.records where key >= first and key < beyond order by key limit 2048
+    ) page order by key desc limit 1;
+    select array_agg(key), max(token) into expired, expired_token from (
+        select key, token from leaseflow.records
+        where key between first and last_key and holder is null and sharers is null
+            and length(value) >= length(before) and substr(value, 1, length(before)) < before
+        order by key for update
+    ) idle;
+    perform leaseflow.remove(expired, expired_token);
+    commit;
+end $$;
+
+-- Includes records without values, so that a long run of them cannot make a page slow.
+create function leaseflow.scan(first bytea, beyond bytea, page_bytes bigint)
+returns setof leaseflow.records language sql stable as $$
+    select token, version, holder, key, value, sharers, past_cut, past_value
+    from (
+        select stored.*, sum(bytes) over (order by key) - bytes as bytes_before
+        from leaseflow.standing_records stored,
+            lateral (select coalesce(length(value), 0) + coalesce(length(past_value), 0)) size (bytes)
+        where key >= first and key < beyond
+        order by key limit 4096
+    ) page
+    where bytes_before < page_bytes
+    order by key
+$$;
+
+create view leaseflow.lagging_values as
+select
+    -- Text cannot hold a zero byte.
+    case when position('\x00'::bytea in key) = 0 then convert_from(substr(key, 2), 'UTF8')
+        else encode(substr(key, 2), 'escape') end as key,
+    -- A counter that is split among workers is marked by a zero byte, and has no one value.
+    case when substr(value, 1, 1) <> '\x00' then convert_from(value, 'UTF8')::json end as value,
+    key as stored_key
+from leaseflow.records
+where key >= 'u' and key < 'v' and value is not null;
+
+comment on view leaseflow.lagging_values is
+    'Keys and their values. It lags behind commits, and is not transactional: it may show '
+    'some of a workflow''s writes without the others. Filter on stored_key, which is the '
+    'letter u and then the key, to use the index.';

@@ -1,0 +1,99 @@
+//! Requests that are made as one call, and so share a round trip and a commit.
+
+use leaseflow_protocol::store::{
+    JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence,
+};
+use leaseflow_protocol::{Fact, Key, Tenure, Value};
+
+use crate::meta::Replay;
+use crate::session::Session;
+use crate::{Error, journals, records};
+
+const META_REQUESTS_MAX: usize = 16;
+const ENTRIES_MAX: usize = 16;
+/// A claim takes no more requests once it has this many keys.
+const CLAIM_KEYS_MAX: usize = 512;
+
+pub(crate) enum Batch {
+    Meta(Vec<MetaRequest>),
+    /// Consecutive entries of one journal.
+    Appends {
+        tenure: Tenure,
+        first: Sequence,
+        entries: Vec<Value>,
+    },
+    /// One tenure's claims. `key_counts` says how many of `keys` each one named.
+    Claims {
+        tenure: Tenure,
+        keys: Vec<Key>,
+        key_counts: Vec<usize>,
+        known: Vec<Fact>,
+    },
+    Journal(Tenure, JournalRequest),
+    Records(RecordRequest),
+}
+
+impl Batch {
+    pub(crate) fn new(request: Request) -> Self {
+        match request {
+            Request::Meta(request) => Self::Meta(vec![request]),
+            Request::Journal(tenure, JournalRequest::Append { sequence, entry }) => {
+                Self::Appends { tenure, first: sequence, entries: vec![entry] }
+            }
+            Request::Journal(tenure, request) => Self::Journal(tenure, request),
+            Request::Records(_, RecordRequest::Claim { tenure, keys, known }) => {
+                Self::Claims { tenure, key_counts: vec![keys.len()], keys, known }
+            }
+            Request::Records(_, request) => Self::Records(request),
+        }
+    }
+
+    /// Takes the requests of `next`, or gives it back if they do not belong here.
+    pub(crate) fn absorb(&mut self, next: Self) -> Option<Self> {
+        match (self, next) {
+            (Self::Meta(requests), Self::Meta(more)) if requests.len() < META_REQUESTS_MAX => {
+                requests.extend(more);
+            }
+            (
+                Self::Appends { tenure, first, entries },
+                Self::Appends { tenure: owner, first: sequence, entries: more },
+            ) if *tenure == owner
+                && sequence.0.checked_sub(first.0) == Some(entries.len() as u64)
+                && entries.len() < ENTRIES_MAX =>
+            {
+                entries.extend(more);
+            }
+            (
+                Self::Claims { tenure, keys, key_counts, known },
+                Self::Claims { tenure: taker, keys: more, key_counts: counts, known: facts },
+            ) if *tenure == taker && keys.len() < CLAIM_KEYS_MAX => {
+                keys.extend(more);
+                key_counts.extend(counts);
+                known.extend(facts);
+            }
+            (_, next) => return Some(next),
+        }
+        None
+    }
+
+    /// Gives a reply to each request, in order.
+    pub(crate) async fn run(
+        self,
+        session: &mut Session,
+        replay: &mut Replay,
+    ) -> Result<Vec<Reply>, Error> {
+        Ok(match self {
+            Self::Meta(requests) => replay.call(session, &requests).await?,
+            Self::Appends { tenure, first, entries } => {
+                vec![journals::append(session, tenure, first, &entries).await?; entries.len()]
+            }
+            Self::Claims { tenure, keys, key_counts, known } => {
+                let mut records = records::claim(session, tenure, &keys, known).await?.into_iter();
+                let reply = |count| Reply::Records(records.by_ref().take(count).collect());
+                key_counts.into_iter().map(reply).collect()
+            }
+            Self::Journal(tenure, request) => vec![journals::call(session, tenure, request).await?],
+            Self::Records(request) => vec![records::call(session, request).await?],
+        })
+    }
+}

@@ -1,0 +1,121 @@
+//! Creating the tables, and making sure that a database is the shard it is taken for.
+//!
+//! Tables are created only for a cluster that has never had a worker, so a shard
+//! that has lost its data is refused rather than started afresh.
+
+use crate::Error;
+use crate::error::unsigned;
+use crate::session::{Database, Session};
+
+/// Rises with any change to `sql/`, or to how the meta log is encoded or replayed.
+const SCHEMA_VERSION: i32 = 1;
+const SCHEMA: &str = concat!(
+    include_str!("../sql/shard.sql"),
+    include_str!("../sql/meta.sql"),
+    include_str!("../sql/journals.sql"),
+    include_str!("../sql/records.sql"),
+);
+const FIND_TABLES: &str =
+    "select from pg_tables where schemaname = 'leaseflow' and tablename = 'shard'";
+
+/// Which shard of which cluster a database is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Identity {
+    pub cluster_id: u64,
+    pub index: u16,
+    pub count: u16,
+}
+
+impl Identity {
+    /// Fails unless `session` is to this very shard.
+    pub(crate) async fn confirm(self, session: &mut Session) -> Result<(), Error> {
+        let Self { cluster_id, index, count } = read(session).await?.ok_or_else(no_tables)?;
+        if cluster_id != self.cluster_id {
+            return Err(Error::Refused(format!(
+                "it belongs to another cluster, {cluster_id:016x}; check the URLs"
+            )));
+        }
+        if (index, count) != (self.index, self.count) {
+            return Err(Error::Refused(format!(
+                "it is shard {index} of {count}; give every shard's URL, in their first order"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Workers may race to do this. The identity that counts is the one read back.
+    async fn create(self, session: &mut Session) -> Result<Self, Error> {
+        let (cluster_id, Self { index, count, .. }) = (self.cluster_id.cast_signed(), self);
+        let script = format!(
+            "select pg_advisory_xact_lock(hashtext('leaseflow'));
+            do $once$ begin if not exists ({FIND_TABLES}) then
+                execute $schema$ {SCHEMA} $schema$;
+                insert into leaseflow.shard values ({SCHEMA_VERSION}, {cluster_id}, {index}, {count});
+            end if; end $once$"
+        );
+        session.run_script(&script).await?;
+        read(session).await?.ok_or_else(no_tables)
+    }
+}
+
+/// Returns the id of the cluster in `databases`, which is created if they are all
+/// new and no id is `expected`.
+pub(crate) async fn establish(databases: &[Database], expected: Option<u64>) -> Result<u64, Error> {
+    let count = u16::try_from(databases.len()).ok().filter(|count| *count > 0);
+    let count = count.ok_or_else(|| Error::Refused("give one URL for each shard".to_owned()))?;
+    let mut sessions = Vec::new();
+    let mut is_new = expected.is_none();
+    // The first shard is created first and read last, so a rival's work is never taken for a loss.
+    for (index, database) in (0..count).zip(databases).rev() {
+        let mut session = database.connect().await.map_err(in_shard(index))?;
+        is_new &= read(&mut session).await.map_err(in_shard(index))?.is_none();
+        sessions.insert(0, session);
+    }
+
+    let proposed = Identity { cluster_id: rand::random(), index: 0, count };
+    let first = read_or_create(&mut sessions[0], is_new.then_some(proposed));
+    let cluster_id = expected.unwrap_or(first.await.map_err(in_shard(0))?.cluster_id);
+    let is_unused = sessions[0].call_for_row("select last = 0 from leaseflow.meta_end", &[]);
+    let is_unused: bool = is_unused.await?.try_get(0)?;
+    for (index, session) in (0..).zip(&mut sessions) {
+        let identity = Identity { cluster_id, index, count };
+        read_or_create(session, is_unused.then_some(identity)).await.map_err(in_shard(index))?;
+        identity.confirm(session).await.map_err(in_shard(index))?;
+    }
+    Ok(cluster_id)
+}
+
+pub(crate) fn in_shard(index: u16) -> impl Fn(Error) -> Error {
+    move |error| error.at(&format!("PostgreSQL shard {index}"))
+}
+
+async fn read_or_create(session: &mut Session, new: Option<Identity>) -> Result<Identity, Error> {
+    match read(session).await? {
+        Some(identity) => Ok(identity),
+        None => new.ok_or_else(no_tables)?.create(session).await,
+    }
+}
+
+async fn read(session: &mut Session) -> Result<Option<Identity>, Error> {
+    if session.call(FIND_TABLES, &[]).await?.is_empty() {
+        return Ok(None);
+    }
+    let sql = "select schema_version, cluster_id, shard_index, shard_count from leaseflow.shard";
+    let row = session.call_for_row(sql, &[]).await?;
+    let version: i32 = row.try_get(0)?;
+    if version != SCHEMA_VERSION {
+        return Err(Error::Refused(format!(
+            "its tables are of version {version}, and this program's of version \
+             {SCHEMA_VERSION}; run the Leaseflow that matches them"
+        )));
+    }
+    let small = |column| unsigned(row.try_get::<_, i32>(column)?.into());
+    let cluster_id = row.try_get::<_, i64>(1)?.cast_unsigned();
+    Ok(Some(Identity { cluster_id, index: small(2)?, count: small(3)? }))
+}
+
+fn no_tables() -> Error {
+    let reason = "it has no Leaseflow tables, though the cluster is not new; check the URLs, \
+                  or restore its data";
+    Error::Refused(reason.to_owned())
+}

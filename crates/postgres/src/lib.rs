@@ -1,0 +1,26 @@
+//! The [store contract](leaseflow_protocol::store), kept by replicated PostgreSQL.
+//!
+//! Each shard is one database, with some of the journals and some of the
+//! records. The first also has the roster. The rules are the procedures in
+//! `sql/`, so it is the database that fences a stale worker. These always hold:
+//!
+//! - No lock waits on a worker: a call is one statement, which commits before it replies.
+//! - No reply rests on what the standbys may lack. `session` sees to that, for every call.
+//!
+//! Choosing a new primary is left to a failover tool. `docs/postgresql.md` says
+//! what that must guarantee.
+
+mod batch;
+mod durability;
+mod error;
+mod identity;
+mod journals;
+mod lane;
+mod meta;
+mod records;
+mod session;
+mod store;
+
+pub use durability::Durability;
+pub use error::Error;
+pub use store::{Config, PostgresStore};

@@ -1,0 +1,72 @@
+//! The roster and the deployments, by replaying the log in `sql/meta.sql`.
+//!
+//! The rules are [`Meta`]'s, and the database only puts requests in order. A worker
+//! that ran them under a lock could be paused with it, and workers that raced to
+//! swap the whole state would starve one another's renewals.
+
+use leaseflow_machines::Meta;
+use leaseflow_protocol::store::{MetaRequest, Reply};
+
+use crate::Error;
+use crate::error::unsigned;
+use crate::session::Session;
+
+/// Whoever logs a request whose number is a multiple of this saves a checkpoint.
+const CHECKPOINT_INTERVAL: i64 = 1024;
+
+/// One connection's copy of the state. After an error it must be dropped.
+#[derive(Default)]
+pub(crate) struct Replay {
+    meta: Meta,
+    /// The number of the last request in `meta`.
+    applied: i64,
+}
+
+impl Replay {
+    /// Gives a reply to each request.
+    pub(crate) async fn call(
+        &mut self,
+        session: &mut Session,
+        requests: &[MetaRequest],
+    ) -> Result<Vec<Reply>, Error> {
+        let changes = requests.iter().filter(|request| self.meta.query(request).is_none());
+        let encode = |request| postcard::to_stdvec(request).expect("a request can be encoded");
+        let changes: Vec<_> = changes.map(encode).collect();
+        let mut replies = self.log(session, &changes).await?.into_iter();
+
+        if self.applied % CHECKPOINT_INTERVAL < changes.len() as i64 {
+            let state = postcard::to_stdvec(&self.meta).expect("the state can be encoded");
+            session.call("call leaseflow.save_meta($1, $2)", &[&self.applied, &state]).await?;
+        }
+        let reply = |request| self.meta.query(request).or_else(|| replies.next());
+        requests.iter().map(reply).collect::<Option<_>>().ok_or_else(malformed)
+    }
+
+    /// Catches up with the log, which then ends with `changes`, and gives their replies.
+    async fn log(
+        &mut self,
+        session: &mut Session,
+        changes: &[Vec<u8>],
+    ) -> Result<Vec<Reply>, Error> {
+        let sql = "call leaseflow.log_meta($1, $2, null, null, null, null)";
+        let row = session.call_for_row(sql, &[&changes, &self.applied]).await?;
+        if let Some(state) = row.try_get("checkpoint")? {
+            self.meta = postcard::from_bytes(state).map_err(|_| malformed())?;
+        }
+        let times_ms: Vec<i64> = row.try_get("times_ms")?;
+        let logged: Vec<&[u8]> = row.try_get("logged")?;
+        let others = logged.len().checked_sub(changes.len()).ok_or_else(malformed)?;
+        let mut replies = Vec::new();
+        for (index, (request, wall_ms)) in logged.into_iter().zip(times_ms).enumerate() {
+            let request = postcard::from_bytes(request).map_err(|_| malformed())?;
+            let reply = self.meta.apply(request, unsigned(wall_ms)?);
+            replies.extend((index >= others).then_some(reply));
+        }
+        self.applied = row.try_get("ends_at")?;
+        Ok(replies)
+    }
+}
+
+fn malformed() -> Error {
+    Error::malformed("the roster's log")
+}

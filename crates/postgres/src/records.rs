@@ -1,0 +1,174 @@
+//! Record requests, as calls to `sql/records.sql`.
+//!
+//! Keys are sent in order and once each, which is what keeps batches from deadlocking.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use leaseflow_machines::PAGE_BYTES;
+use leaseflow_protocol::admin::KeyPage;
+use leaseflow_protocol::id::encode_date;
+use leaseflow_protocol::limits::LISTING_KEYS_MAX;
+use leaseflow_protocol::store::{Listing, RecordRequest, Reply};
+use leaseflow_protocol::{
+    Cut, Extras, Fact, Key, Past, Record, Space, Tenure, Token, Value, Version,
+};
+use postgres_types::{FromSql, ToSql};
+
+use crate::Error;
+use crate::error::{bigint, unsigned};
+use crate::session::Session;
+
+/// A row of `leaseflow.records`.
+#[derive(Debug, FromSql, ToSql)]
+#[postgres(name = "records")]
+struct Stored {
+    token: i64,
+    version: i64,
+    holder: Option<i64>,
+    key: Vec<u8>,
+    value: Option<Vec<u8>>,
+    /// Never empty.
+    sharers: Option<Vec<i64>>,
+    past_cut: Option<i64>,
+    past_value: Option<Vec<u8>>,
+}
+
+impl Stored {
+    fn new(Fact { key, record }: &Fact) -> Result<Self, Error> {
+        let sharers = record.sharers().iter().map(|sharer| sharer.0.into());
+        Ok(Self {
+            token: bigint(record.token.0)?,
+            version: bigint(record.version.0)?,
+            holder: record.holder.map(|holder| holder.0.into()),
+            key: key.encoded().to_vec(),
+            value: record.value.as_deref().map(Vec::from),
+            sharers: (!record.sharers().is_empty()).then(|| sharers.collect()),
+            past_cut: record.past().map(|past| bigint(past.cut.0)).transpose()?,
+            past_value: record.past().and_then(|past| past.value.as_deref()).map(Vec::from),
+        })
+    }
+
+    fn into_fact(self) -> Result<Fact, Error> {
+        let tenure = |id| unsigned(id).map(Tenure);
+        let mut record = Record {
+            value: self.value.map(Value::from),
+            holder: self.holder.map(tenure).transpose()?,
+            token: Token(unsigned(self.token)?),
+            version: Version(unsigned(self.version)?),
+            extras: Extras::default(),
+        };
+        if let Some(sharers) = self.sharers {
+            record.set_sharers(sharers.into_iter().map(tenure).collect::<Result<_, _>>()?);
+        }
+        if let Some(cut) = self.past_cut {
+            let value = self.past_value.map(Value::from);
+            record.set_past(Some(Past { cut: Cut(unsigned(cut)?), value }));
+        }
+        Ok(Fact { key: decode_key(self.key)?, record })
+    }
+}
+
+pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Result<Reply, Error> {
+    match request {
+        RecordRequest::Claim { tenure, keys, known } => {
+            claim(session, tenure, &keys, known).await.map(Reply::Records)
+        }
+        RecordRequest::WriteBack(facts) => {
+            session.call("call leaseflow.write_back($1)", &[&newest_by_key(facts)?]).await?;
+            Ok(Reply::Done)
+        }
+        RecordRequest::Retire(tenure) => {
+            session.call("call leaseflow.retire($1)", &[&i64::from(tenure.0)]).await?;
+            Ok(Reply::Done)
+        }
+        RecordRequest::Read(keys) => {
+            let sql = "select array(select row(r.*)::leaseflow.records \
+                       from leaseflow.standing_records r where key = any ($1))";
+            let row = session.call_for_row(sql, &[&sorted(&keys)]).await?;
+            in_order_of(&keys, row.try_get(0)?).map(Reply::Records)
+        }
+        RecordRequest::Scan { space, cursor } => scan(session, space, cursor).await,
+        RecordRequest::List(listing) => list(session, &listing).await.map(Reply::Keys),
+        RecordRequest::ForgetIds { before_ms, cursor } => {
+            let (first, beyond) = rest_of(Space::Id, cursor);
+            let sql = "call leaseflow.forget_ids($1, $2, $3, null)";
+            let before = encode_date(before_ms);
+            let row = session.call_for_row(sql, &[&first, &beyond, &before.as_slice()]).await?;
+            let last: Option<&[u8]> = row.try_get(0)?;
+            Ok(Reply::Page { facts: Vec::new(), cursor: last.map(Value::from) })
+        }
+    }
+}
+
+pub(crate) async fn claim(
+    session: &mut Session,
+    tenure: Tenure,
+    keys: &[Key],
+    known: Vec<Fact>,
+) -> Result<Vec<Record>, Error> {
+    let (taker, known) = (i64::from(tenure.0), newest_by_key(known)?);
+    let sql = "call leaseflow.claim($1, $2, $3, null)";
+    let row = session.call_for_row(sql, &[&taker, &sorted(keys), &known]).await?;
+    in_order_of(keys, row.try_get(0)?)
+}
+
+/// The first key to look at, and the first not to. A cursor is the last key looked at.
+fn rest_of(space: Space, cursor: Option<Value>) -> (Vec<u8>, Vec<u8>) {
+    let next = cursor.map(|last| [&last[..], &[0]].concat()).unwrap_or_default();
+    (next.max(vec![space as u8]), vec![space as u8 + 1])
+}
+
+async fn scan(session: &mut Session, space: Space, cursor: Option<Value>) -> Result<Reply, Error> {
+    let (first, beyond) = rest_of(space, cursor);
+    let sql = "select page from leaseflow.scan($1, $2, $3) page";
+    let rows = session.call(sql, &[&first, &beyond, &(PAGE_BYTES as i64)]).await?;
+    let facts = rows.iter().map(|row| row.try_get::<_, Stored>(0)?.into_fact());
+    let mut facts = facts.collect::<Result<Vec<_>, _>>()?;
+    let cursor = facts.last().map(|last| last.key.encoded().into());
+    facts.retain(|fact| fact.record.has_any_value());
+    Ok(Reply::Page { facts, cursor })
+}
+
+async fn list(session: &mut Session, listing: &Listing) -> Result<KeyPage, Error> {
+    // No UTF-8 has this byte, so it comes after every name with the prefix.
+    let beyond = [Key::user(&listing.prefix).encoded(), &[0xff]].concat();
+    let (first, limit) = (listing.first(), listing.limit.min(LISTING_KEYS_MAX));
+    let sql = "select key, value is not null from leaseflow.records \
+               where key >= $1 and key < $2 order by key limit $3";
+    let rows = session.call(sql, &[&first.encoded(), &beyond, &(i64::from(limit) + 1)]).await?;
+    let mut page = KeyPage::default();
+    for (index, row) in rows.iter().enumerate() {
+        let name = decode_key(row.try_get(0)?)?.name().to_owned();
+        if index == usize::from(limit) {
+            page.next = Some(name);
+        } else if row.try_get(1)? {
+            page.keys.push(name);
+        }
+    }
+    Ok(page)
+}
+
+fn decode_key(stored: Vec<u8>) -> Result<Key, Error> {
+    Key::decode(stored.into()).ok_or_else(|| Error::malformed("a stored key"))
+}
+
+fn sorted(keys: &[Key]) -> Vec<&[u8]> {
+    let mut keys: Vec<_> = keys.iter().map(Key::encoded).collect();
+    keys.sort_unstable();
+    keys.dedup();
+    keys
+}
+
+fn newest_by_key(mut facts: Vec<Fact>) -> Result<Vec<Stored>, Error> {
+    let newest_first = |fact: &Fact| Reverse(fact.record.stamp());
+    facts.sort_unstable_by(|a, b| (&a.key, newest_first(a)).cmp(&(&b.key, newest_first(b))));
+    facts.dedup_by(|older, newer| older.key == newer.key);
+    facts.iter().map(Stored::new).collect()
+}
+
+fn in_order_of(keys: &[Key], found: Vec<Stored>) -> Result<Vec<Record>, Error> {
+    let pair = |stored: Stored| stored.into_fact().map(|fact| (fact.key, fact.record));
+    let found = found.into_iter().map(pair).collect::<Result<HashMap<_, _>, _>>()?;
+    Ok(keys.iter().map(|key| found.get(key).cloned().unwrap_or_default()).collect())
+}

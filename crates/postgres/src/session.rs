@@ -1,0 +1,202 @@
+//! One connection to a primary, whose every reply is known to be replicated.
+//!
+//! PostgreSQL shows other sessions a commit that no standby has, if its wait was
+//! cancelled or its server restarted, and a deposed primary answers reads for
+//! ever. So nothing that a statement returns is trusted by itself. Each is
+//! followed, in the same round trip, by:
+//!
+//! 1. A *barrier*: a commit that waits for the standbys. The log is replicated in
+//!    order, so they then have all that the statement wrote or saw (rule 11).
+//! 2. A look at the settings, since turning replication off ends a wait silently.
+//!
+//! A cancelled wait reports success, with only a warning, so any warning fails the
+//! call. The statements' own commits wait for nothing, which keeps locks brief.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, FuturesUnordered};
+use futures::{StreamExt, TryFutureExt};
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_postgres::config::Host;
+use tokio_postgres::error::Severity;
+use tokio_postgres::types::ToSql;
+use tokio_postgres::{AsyncMessage, Client, NoTls, Row, Statement};
+
+use crate::{Durability, Error, durability};
+
+const PORT_DEFAULT: u16 = 5432;
+/// A little longer than `statement_timeout`, so that a server that is up gives the reason.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The timeouts end the backends of workers that have given up or vanished. The
+/// planner's settings keep every plan on an index, and so its locks in key order.
+const SET_UP: &str = "
+    set synchronous_commit = off;
+    set client_min_messages = warning;
+    set default_transaction_isolation = 'read committed';
+    set statement_timeout = '3s';
+    set tcp_keepalives_idle = 10; set tcp_keepalives_interval = 5; set tcp_user_timeout = '30s';
+    set enable_seqscan = off; set enable_bitmapscan = off;
+    set enable_hashjoin = off; set enable_mergejoin = off;
+    set plan_cache_mode = force_generic_plan; set jit = off;
+    set max_parallel_workers_per_gather = 0";
+
+/// A commit waits only if its transaction has logged something. A message takes no lock.
+const BARRIER: &str = "select set_config('synchronous_commit', 'on', true), \
+    pg_logical_emit_message(true, 'leaseflow', '')";
+
+/// One shard's database, on whichever of its servers is the primary.
+#[derive(Clone)]
+pub(crate) struct Database {
+    login: tokio_postgres::Config,
+    servers: Vec<(String, u16)>,
+    durability: Durability,
+}
+
+impl Database {
+    pub(crate) fn new(
+        url: &str,
+        password: Option<&str>,
+        durability: Durability,
+    ) -> Result<Self, Error> {
+        let expected = "give one like postgres://user@host:port,host:port/database";
+        let mut login: tokio_postgres::Config = url
+            .parse()
+            .map_err(|error| Error::Refused(format!("{}; {expected}", Error::from(error))))?;
+        login.application_name("leaseflow");
+        if let (None, Some(password)) = (login.get_password(), password) {
+            login.password(password);
+        }
+        let ports = login.get_ports();
+        let port = |index| ports.get(index).or(ports.first()).copied().unwrap_or(PORT_DEFAULT);
+        let server = |(index, host): (usize, &Host)| match host {
+            Host::Tcp(name) => Some((name.clone(), port(index))),
+            Host::Unix(_) => None,
+        };
+        let servers: Option<Vec<_>> = login.get_hosts().iter().enumerate().map(server).collect();
+        match servers.filter(|servers| !servers.is_empty()) {
+            Some(servers) => Ok(Self { login, servers, durability }),
+            None => Err(Error::Refused(format!("the URL must name TCP hosts; {expected}"))),
+        }
+    }
+
+    /// Tries every server at once, and takes the first that can pass a barrier. Asking
+    /// each in turn whether it is the primary would stop at a deposed one.
+    pub(crate) async fn connect(&self) -> Result<Session, Error> {
+        let attempt = |(host, port): &(String, u16)| {
+            let place = format!("{host}:{port}");
+            in_time(Session::open(self, host.clone(), *port)).map_err(move |error| error.at(&place))
+        };
+        let mut attempts: FuturesUnordered<_> = self.servers.iter().map(attempt).collect();
+        let (mut reasons, mut refusal) = (Vec::new(), None);
+        while let Some(opened) = attempts.next().await {
+            match opened {
+                Ok(session) => return Ok(session),
+                Err(Error::Unavailable(reason)) => reasons.push(reason),
+                Err(refused) => refusal = Some(refused),
+            }
+        }
+        reasons.sort();
+        Err(refusal.unwrap_or_else(|| Error::Unavailable(reasons.join("; "))))
+    }
+}
+
+/// After an error it may be in any state, and should be dropped.
+pub(crate) struct Session {
+    client: Client,
+    durability: Durability,
+    prepared: HashMap<&'static str, Statement>,
+    /// Set before the reply that the warning came with is delivered.
+    warning: Arc<Mutex<Option<String>>>,
+    /// Dropping this closes the socket, even in the middle of a call.
+    _connection: JoinSet<()>,
+}
+
+impl Session {
+    async fn open(database: &Database, host: String, port: u16) -> Result<Self, Error> {
+        let socket = TcpStream::connect((host, port))
+            .await
+            .and_then(|socket| socket.set_nodelay(true).map(|()| socket))
+            .map_err(|error| Error::Unavailable(error.to_string()))?;
+        let (client, mut connection) = database.login.connect_raw(socket, NoTls).await?;
+        let warning = Arc::new(Mutex::new(None));
+        let (mut task, last_warning) = (JoinSet::new(), warning.clone());
+        task.spawn(async move {
+            let mut messages = stream::poll_fn(|context| connection.poll_message(context));
+            while let Some(Ok(message)) = messages.next().await {
+                if let AsyncMessage::Notice(notice) = message
+                    && notice.parsed_severity() == Some(Severity::Warning)
+                {
+                    *last_warning.lock() = Some(notice.message().to_owned());
+                }
+            }
+        });
+        if client.query_typed_one("select pg_is_in_recovery()", &[]).await?.try_get(0)? {
+            return Err(Error::Unavailable("it is a standby".to_owned()));
+        }
+        client.batch_execute(SET_UP).await?;
+        let (durability, prepared) = (database.durability, HashMap::new());
+        let mut session = Self { client, durability, prepared, warning, _connection: task };
+        session.call("select", &[]).await?;
+        Ok(session)
+    }
+
+    /// Runs one statement, and returns its rows once all that they rest on is replicated.
+    pub(crate) async fn call(
+        &mut self,
+        sql: &'static str,
+        arguments: &[&(dyn ToSql + Sync)],
+    ) -> Result<Vec<Row>, Error> {
+        let statement = self.prepare(sql).await?;
+        let barrier = self.prepare(BARRIER).await?;
+        let settings = self.prepare(durability::SETTINGS).await?;
+        self.warning.lock().take();
+        // A prepared statement is sent when first polled, and this macro polls in order.
+        let (rows, _, settings) = in_time(async {
+            Ok(futures::try_join!(
+                self.client.query(&statement, arguments),
+                self.client.execute(&barrier, &[]),
+                self.client.query_one(&settings, &[]),
+            )?)
+        })
+        .await?;
+        if let Some(warning) = self.warning.lock().take() {
+            return Err(Error::Unavailable(format!("{warning}; check the standbys")));
+        }
+        self.durability.check(settings.try_get(0)?, settings.try_get(1)?, settings.try_get(2)?)?;
+        Ok(rows)
+    }
+
+    /// Like [`Session::call`], for a statement that returns one row.
+    pub(crate) async fn call_for_row(
+        &mut self,
+        sql: &'static str,
+        arguments: &[&(dyn ToSql + Sync)],
+    ) -> Result<Row, Error> {
+        self.call(sql, arguments).await?.pop().ok_or_else(|| Error::malformed("a reply"))
+    }
+
+    /// Runs statements as one transaction. Only a later call shows whether it lasted.
+    pub(crate) async fn run_script(&mut self, script: &str) -> Result<(), Error> {
+        in_time(self.client.batch_execute(script).err_into()).await
+    }
+
+    async fn prepare(&mut self, sql: &'static str) -> Result<Statement, Error> {
+        if let Some(statement) = self.prepared.get(sql) {
+            return Ok(statement.clone());
+        }
+        let statement = in_time(self.client.prepare(sql).err_into()).await?;
+        self.prepared.insert(sql, statement.clone());
+        Ok(statement)
+    }
+}
+
+async fn in_time<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    let late = |_| Error::Unavailable(format!("no reply in {REPLY_TIMEOUT:?}"));
+    timeout(REPLY_TIMEOUT, work).await.map_err(late)?
+}

@@ -1,0 +1,113 @@
+//! Opening the store, and choosing a lane for each request.
+//!
+//! Renewals, appends and claims each have lanes of their own, so that none of them
+//! waits behind another, or behind a write-back.
+
+use std::future::ready;
+
+use leaseflow_protocol::store::{
+    JournalRequest, Layout, PendingReply, RecordRequest, Request, Store, Unavailable,
+};
+
+use crate::identity::{self, Identity, in_shard};
+use crate::lane::Lane;
+use crate::session::Database;
+use crate::{Durability, Error};
+
+/// With two, a claim need not wait for the one before it to be replicated.
+const CLAIM_CONNECTIONS: usize = 2;
+/// With two, a recovery or a scan need not wait for a write-back.
+const BACKGROUND_CONNECTIONS: usize = 2;
+
+/// Where the store is, and what is asked of it.
+#[derive(Clone)]
+pub struct Config {
+    /// One for each shard, always in the same order. Each names all the shard's servers.
+    pub urls: Vec<String>,
+    /// For the URLs that have none.
+    pub password: Option<String>,
+    /// The cluster that must be there already, if it is known.
+    pub cluster_id: Option<u64>,
+    /// What a commit must mean.
+    pub durability: Durability,
+}
+
+impl Config {
+    /// Takes any cluster, and demands that commits reach a majority.
+    pub fn new(urls: Vec<String>) -> Self {
+        Self { urls, password: None, cluster_id: None, durability: Durability::Majority }
+    }
+}
+
+/// A worker's connections to every shard.
+pub struct PostgresStore {
+    cluster_id: u64,
+    layout: Layout,
+    meta: Lane,
+    shards: Vec<Lanes>,
+}
+
+struct Lanes {
+    appends: Lane,
+    claims: Lane,
+    background: Lane,
+}
+
+impl PostgresStore {
+    /// Checks every shard, and creates the tables if the cluster is new.
+    pub async fn connect(config: &Config) -> Result<Self, Error> {
+        let database = |(index, url): (u16, &String)| {
+            Database::new(url, config.password.as_deref(), config.durability)
+                .map_err(in_shard(index))
+        };
+        let databases = (0..=u16::MAX).zip(&config.urls).map(database);
+        let databases = databases.collect::<Result<Vec<_>, _>>()?;
+        let cluster_id = identity::establish(&databases, config.cluster_id).await?;
+        let count = databases.len() as u16;
+        let lane = |index: u16, connections| {
+            let identity = Identity { cluster_id, index, count };
+            Lane::start(&databases[usize::from(index)], identity, connections)
+        };
+        let lanes = |index| Lanes {
+            appends: lane(index, 1),
+            claims: lane(index, CLAIM_CONNECTIONS),
+            background: lane(index, BACKGROUND_CONNECTIONS),
+        };
+        let shards = (0..count).map(lanes).collect();
+        Ok(Self { cluster_id, layout: Layout::even(count), meta: lane(0, 1), shards })
+    }
+
+    /// Drawn at random when the tables were created.
+    pub fn cluster_id(&self) -> u64 {
+        self.cluster_id
+    }
+
+    fn lane_for(&self, request: &Request) -> Option<&Lane> {
+        Some(match request {
+            Request::Meta(_) => &self.meta,
+            Request::Journal(tenure, request) => {
+                let lanes = &self.shards[tenure.0 as usize % self.shards.len()];
+                let is_append = matches!(request, JournalRequest::Append { .. });
+                if is_append { &lanes.appends } else { &lanes.background }
+            }
+            Request::Records(shard, request) => {
+                let lanes = self.shards.get(usize::from(shard.0))?;
+                let is_claim = matches!(request, RecordRequest::Claim { .. });
+                if is_claim { &lanes.claims } else { &lanes.background }
+            }
+        })
+    }
+}
+
+impl Store for PostgresStore {
+    fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    fn call(&self, request: Request) -> PendingReply {
+        match self.lane_for(&request) {
+            Some(lane) => lane.call(request),
+            None => Box::pin(ready(Err(Unavailable("there is no such shard".to_owned())))),
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! What one state machine gets for free, and concurrent SQL has to earn.
+
+use futures::future::join_all;
+use leaseflow_contract::insist;
+use leaseflow_contract::records::put;
+use leaseflow_machines::MemoryStore;
+use leaseflow_protocol::id::encode_date;
+use leaseflow_protocol::roster::Profile;
+use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Store};
+use leaseflow_protocol::{Cut, Fact, Key, Past, Record, Tenure, Token, Version};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use tokio_postgres::NoTls;
+
+use crate::servers::{Servers, claim, records, until};
+
+fn keys(count: usize) -> Vec<Key> {
+    (0..count).map(|number| Key::user(&number.to_string())).collect()
+}
+
+fn in_reply(reply: Reply) -> Vec<Record> {
+    let Reply::Records(records) = reply else { panic!("{reply:?}") };
+    records
+}
+
+/// What a holder may journal next: a write, a deletion, a share or a past, and perhaps a release.
+fn next_fact(key: &Key, mut record: Record, random: &mut StdRng) -> Fact {
+    record.version = Version(record.version.0 + 1);
+    record.value = random.random_bool(0.5).then(|| random.random::<u8>().to_string().into());
+    record.set_sharers(if random.random_bool(0.1) { [Tenure(9)].into() } else { [].into() });
+    let past = Past { cut: Cut(1), value: random.random_bool(0.5).then(|| "past".into()) };
+    record.set_past(random.random_bool(0.1).then_some(past));
+    if random.random_bool(0.7) {
+        record.pass_to(None);
+    }
+    Fact { key: key.clone(), record }
+}
+
+#[tokio::test]
+async fn records_behave_just_as_the_state_machine_does() {
+    let servers = Servers::start().await;
+    let store = servers.open().await;
+    let mut reference = MemoryStore::new(store.layout().clone());
+    let (all_keys, mut random) = (keys(12), StdRng::seed_from_u64(1));
+    let mut facts: Vec<Fact> = Vec::new();
+    for step in 0..600 {
+        let tenure = Tenure(1 + step / 50 + random.random_range(0..3));
+        let keys: Vec<_> = (0..4).filter_map(|_| all_keys.choose(&mut random).cloned()).collect();
+        // Old facts come again and again, as late ones would.
+        let recent = &facts[facts.len().saturating_sub(12)..];
+        let mut known: Vec<_> = recent.choose_multiple(&mut random, 4).cloned().collect();
+        known.sort_by_key(|fact| std::cmp::Reverse(fact.record.stamp()));
+        let request = records(match random.random_range(0..40) {
+            0 => RecordRequest::Retire(tenure),
+            1..10 => RecordRequest::Read(keys.clone()),
+            10..20 => RecordRequest::WriteBack(known),
+            _ => RecordRequest::Claim { tenure, keys: keys.clone(), known },
+        });
+        let reply = insist(&store, request.clone()).await;
+        assert_eq!(reply, reference.apply(request.clone(), 0).unwrap(), "{request:?}");
+        if let Reply::Records(records) = reply {
+            let held = keys.iter().zip(records).filter(|(_, record)| record.holder.is_some());
+            facts.extend(held.map(|(key, record)| next_fact(key, record, &mut random)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_write_back_of_many_slices_is_applied_whole() {
+    let servers = Servers::start().await;
+    let (store, keys) = (servers.open().await, keys(1000));
+    let mut held = in_reply(insist(&store, claim(1, &keys)).await);
+    held.iter_mut().for_each(|record| record.version = Version(1));
+    let facts = keys.iter().cloned().zip(held.clone()).map(|(key, record)| Fact { key, record });
+    insist(&store, records(RecordRequest::WriteBack(facts.collect()))).await;
+    assert_eq!(in_reply(insist(&store, records(RecordRequest::Read(keys))).await), held);
+}
+
+#[tokio::test]
+async fn forgetting_goes_through_every_page_and_spares_ids_that_are_recent_or_held() {
+    let servers = Servers::start().await;
+    let store = servers.open().await;
+    let ids: Vec<_> = (0..5000).map(|number| Key::id(&number.to_string())).collect();
+    let mut facts = Vec::new();
+    let claimed = in_reply(insist(&store, claim(1, &ids)).await);
+    for (number, (key, mut record)) in (0..).zip(ids.iter().cloned().zip(claimed)) {
+        record.value = Some(encode_date(number % 3).as_slice().into());
+        record.pass_to((number % 5 == 0).then_some(Tenure(2)));
+        facts.push(Fact { key, record });
+    }
+    insist(&store, records(RecordRequest::WriteBack(facts))).await;
+
+    let mut next = Some(None);
+    while let Some(cursor) = next {
+        let reply =
+            insist(&store, records(RecordRequest::ForgetIds { before_ms: 2, cursor })).await;
+        let Reply::Page { cursor, .. } = reply else { panic!("{reply:?}") };
+        next = cursor.map(Some);
+    }
+    for (number, record) in in_reply(insist(&store, claim(3, &ids)).await).iter().enumerate() {
+        assert_eq!(record.value.is_some(), number % 3 == 2 || number % 5 == 0, "{number}");
+        assert!(record.holder == Some(Tenure(2)) || record.token == Token(3), "{record:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn overlapping_batches_neither_deadlock_nor_lower_a_token() {
+    let servers = Servers::start().await;
+    let contend = async |tenure: u32| {
+        let (store, mut random) = (servers.open().await, StdRng::seed_from_u64(tenure.into()));
+        let (mut keys, mut grants) = (keys(60), Vec::new());
+        for _ in 0..60 {
+            keys.shuffle(&mut random);
+            let told = in_reply(insist(&store, claim(tenure, &keys[..40])).await);
+            let mut facts = Vec::new();
+            for (key, mut record) in keys.iter().zip(told) {
+                if record.holder == Some(Tenure(tenure)) {
+                    grants.push((key.clone(), record.token));
+                    record.pass_to(None);
+                    facts.push(Fact { key: key.clone(), record });
+                }
+            }
+            insist(&store, records(RecordRequest::WriteBack(facts))).await;
+        }
+        grants
+    };
+    let mut grants = join_all((1..=6).map(contend)).await.concat();
+    grants.sort();
+    assert!(grants.len() > 60);
+    assert_eq!(grants.windows(2).find(|pair| pair[0] == pair[1]), None, "a token was used twice");
+    let log = std::fs::read_to_string(&servers.primary().log).unwrap();
+    assert!(!log.contains("deadlock detected"), "{log}");
+}
+
+#[tokio::test]
+async fn a_claim_that_waits_for_a_removal_starts_above_its_token() {
+    let servers = Servers::start().await;
+    let (store, key) = (servers.open().await, Key::user("doomed"));
+    put(&store, &key, "1".into()).await;
+    let (remover, connection) =
+        tokio_postgres::connect(&servers.primary().url, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    let removal =
+        "begin; delete from leaseflow.records; update leaseflow.token_floor set token = 7";
+    remover.batch_execute(removal).await.unwrap();
+
+    let commit = async {
+        until(servers.primary(), "select 1 from pg_locks where not granted").await;
+        remover.batch_execute("commit").await.unwrap();
+    };
+    let (reply, ()) = tokio::join!(insist(&store, claim(2, &[key])), commit);
+    assert_eq!(in_reply(reply)[0].token, Token(8));
+}
+
+#[tokio::test]
+async fn a_caller_that_never_reads_its_reply_keeps_no_lock() {
+    let servers = Servers::start().await;
+    let (store, keys) = (servers.open().await, keys(500));
+    insist(&store, claim(1, &keys)).await;
+    // Far more than the sockets between a server and a paused worker can hold.
+    let enlarge = "update leaseflow.records set value = convert_to(repeat('x', 64000), 'UTF8')";
+    servers.primary().sql(enlarge).await.unwrap();
+    let (paused, mut connection) =
+        tokio_postgres::connect(&servers.primary().url, NoTls).await.unwrap();
+    let release = "update leaseflow.records set holder = null";
+    servers.primary().sql(release).await.unwrap();
+    let names: Vec<_> = keys.iter().map(|key| format!("'u{}'", key.name())).collect();
+    let call =
+        format!("call leaseflow.claim(2, array[{}]::bytea[], '{{}}', null)", names.join(","));
+    let mut call = Box::pin(paused.simple_query(&call));
+    assert!(futures::poll!(&mut call).is_pending());
+    let is_stuck = "select 1 from pg_stat_activity where wait_event = 'ClientWrite'";
+    assert!(futures::poll!(&mut connection).is_pending());
+    until(servers.primary(), is_stuck).await;
+
+    assert_eq!(in_reply(insist(&store, claim(3, &keys[..1])).await)[0].holder, Some(Tenure(2)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn workers_agree_on_the_roster_across_checkpoints() {
+    let servers = Servers::start().await;
+    let begin = |number: u32| {
+        let (name, url, peer_address) = (String::new(), String::new(), number.to_string());
+        let profile = Profile { name, url, peer_address, lease_timeout_ms: u32::MAX };
+        Request::Meta(MetaRequest::Begin { profile, nonce: 0 })
+    };
+    let view = || Request::Meta(MetaRequest::View);
+    let idle = servers.open().await;
+    insist(&idle, view()).await;
+    let work = async |worker: u32| {
+        let store = servers.open().await;
+        for round in 0..10 {
+            insist(&store, begin(10 * worker + round)).await;
+            let filler = || insist(&store, Request::Meta(MetaRequest::Resign(Tenure(0))));
+            join_all((0..100).map(|_| filler())).await;
+        }
+        store
+    };
+    let busy = join_all((0..3).map(work)).await;
+
+    let agreed = insist(&servers.open().await, view()).await;
+    assert!(matches!(&agreed, Reply::View(view) if view.live().count() == 30), "{agreed:?}");
+    for store in busy.iter().chain([&idle]) {
+        assert_eq!(insist(store, view()).await, agreed);
+    }
+    let is_trimmed = "select 1 from leaseflow.meta_log having min(number) > 1";
+    assert!(servers.primary().sql(is_trimmed).await.unwrap().is_some());
+}

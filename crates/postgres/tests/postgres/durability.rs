@@ -1,0 +1,121 @@
+//! No answer rests on a commit that the standbys may lack (rule 11).
+
+use futures::future::join_all;
+use leaseflow_cluster::Node;
+use leaseflow_contract::insist;
+use leaseflow_postgres::PostgresStore;
+use leaseflow_protocol::store::{
+    JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence, Store,
+};
+use leaseflow_protocol::{Key, Space, Tenure};
+
+use crate::servers::{Servers, append, claim, records, until};
+
+const WAITING: &str = "from pg_stat_activity where wait_event = 'SyncRep'";
+
+fn ends_at(end: u64) -> Reply {
+    Reply::Journal { end: Sequence(end), sealed: false }
+}
+
+/// Once made, none of these changes anything when it is made again.
+fn requests() -> Vec<Request> {
+    vec![
+        append(1),
+        claim(1, &[Key::user("held")]),
+        Request::Journal(Tenure(1), JournalRequest::Read { after: Sequence(0) }),
+        Request::Journal(Tenure(2), JournalRequest::Seal),
+        records(RecordRequest::Read(vec![Key::user("held")])),
+        records(RecordRequest::Scan { space: Space::User, cursor: None }),
+        records(RecordRequest::Retire(Tenure(2))),
+        Request::Meta(MetaRequest::View),
+    ]
+}
+
+async fn cancel_waits(primary: &Node) -> ! {
+    loop {
+        until(primary, &format!("select pg_cancel_backend(pid) {WAITING}")).await;
+    }
+}
+
+/// A store whose connections are open, so that what is tested is a call and not a login.
+async fn connected(servers: &Servers, request: &Request) -> PostgresStore {
+    let store = servers.open().await;
+    // Lanes have up to two connections, which take turns.
+    for _ in 0..2 {
+        insist(&store, request.clone()).await;
+    }
+    store
+}
+
+#[tokio::test]
+async fn rule_11_a_cancelled_wait_answers_nothing_not_even_a_repeat_or_a_read() {
+    let servers = Servers::start().await;
+    let mut calls = vec![(connected(&servers, &append(1)).await, append(2))];
+    for request in requests() {
+        calls.push((connected(&servers, &request).await, request));
+    }
+    servers.shard().detach_standbys().await.unwrap();
+
+    let replies = tokio::select! {
+        replies = join_all(calls.iter().map(|(store, request)| store.call(request.clone()))) => replies,
+        never = cancel_waits(servers.primary()) => never,
+    };
+    assert!(replies.iter().all(Result::is_err), "{replies:?}");
+    let visible = servers.primary().sql("select last from leaseflow.journals where tenure = 1");
+    assert_eq!(visible.await.unwrap().unwrap(), "2");
+}
+
+#[tokio::test]
+async fn rule_11_a_deposed_primary_answers_nothing_and_its_heir_is_found() {
+    let servers = Servers::start().await;
+    let store = connected(&servers, &append(1)).await;
+    servers.shard().fail_over().await.unwrap();
+
+    assert!(store.call(append(2)).await.is_err());
+    assert_eq!(insist(&store, append(1)).await, ends_at(1));
+}
+
+#[tokio::test]
+async fn rule_11_a_restarted_primary_does_not_vouch_for_what_only_it_has() {
+    let servers = Servers::start().await;
+    let (store, primary) = (connected(&servers, &append(1)).await, servers.primary());
+    servers.shard().detach_standbys().await.unwrap();
+    let unconfirmed = store.call(append(2));
+    until(primary, &format!("select pid {WAITING}")).await;
+    primary.kill().unwrap();
+    assert!(unconfirmed.await.is_err());
+
+    primary.start().await.unwrap();
+    while primary.sql("select").await.is_err() {}
+    until(primary, "select 1 from leaseflow.journals where last = 2").await;
+    assert!(store.call(append(2)).await.is_err());
+}
+
+#[tokio::test]
+async fn turning_replication_off_does_not_confirm_a_waiting_commit() {
+    let servers = Servers::start().await;
+    let store = connected(&servers, &append(1)).await;
+    servers.shard().detach_standbys().await.unwrap();
+    let unconfirmed = store.call(append(2));
+    until(servers.primary(), &format!("select pid {WAITING}")).await;
+    servers.set("synchronous_standby_names", "").await;
+
+    assert!(unconfirmed.await.is_err());
+    let refusal = store.call(append(2)).await.unwrap_err();
+    assert!(refusal.0.contains("synchronous_standby_names"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_commit_outlives_its_primary_though_one_standby_missed_it() {
+    let servers = Servers::start().await;
+    let (store, shard) = (servers.open().await, servers.shard());
+    let (primary, laggard) = (servers.primary(), shard.standbys().last().unwrap());
+    laggard.kill().unwrap();
+    assert_eq!(insist(&store, append(1)).await, ends_at(1));
+    primary.kill().unwrap();
+    laggard.start().await.unwrap();
+    while laggard.sql("select").await.is_err() {}
+
+    assert_ne!(shard.fail_over().await.unwrap().name, laggard.name);
+    assert_eq!(insist(&store, append(2)).await, ends_at(2));
+}

@@ -1,0 +1,10 @@
+//! The PostgreSQL store, against real servers: a primary and two standbys for each test.
+
+mod concurrency;
+mod durability;
+mod opening;
+mod servers;
+
+mod contract {
+    leaseflow_contract::tests!(crate::servers::open_two_shards);
+}

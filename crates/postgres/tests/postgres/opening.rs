@@ -1,0 +1,86 @@
+//! What a worker checks before it uses a database, and what SQL readers see.
+
+use futures::future::join_all;
+use leaseflow_contract::insist;
+use leaseflow_contract::records::put;
+use leaseflow_postgres::{Config, Durability};
+use leaseflow_protocol::Key;
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::store::{MetaRequest, Request};
+
+use crate::servers::{Servers, append, claim, open};
+
+async fn assert_refused(config: &Config, reason: &str) {
+    let refusal = open(config).await.err().expect("it should have been refused");
+    assert!(refusal.contains(reason), "{refusal}");
+}
+
+#[tokio::test]
+async fn weak_settings_are_refused_unless_accepted() {
+    let servers = Servers::start().await;
+    servers.set("fsync", "off").await;
+    assert_refused(&servers.config(), "fsync").await;
+    servers.set("fsync", "on").await;
+    servers.set("synchronous_standby_names", "").await;
+    assert_refused(&servers.config(), "synchronous_standby_names").await;
+
+    let accepting = Config { durability: Durability::AsConfigured, ..servers.config() };
+    insist(&open(&accepting).await.unwrap(), append(1)).await;
+}
+
+#[tokio::test]
+async fn owning_the_database_is_the_only_right_needed() {
+    let servers = Servers::start().await;
+    let url = servers.database("owned").await.replacen("postgres@", "modest@", 1);
+    assert_refused(&Config::new(vec![url.clone()]), "modest").await;
+    let grant = "create user modest; alter database owned owner to modest";
+    servers.primary().sql(grant).await.unwrap();
+    insist(&open(&Config::new(vec![url])).await.unwrap(), append(1)).await;
+}
+
+#[tokio::test]
+async fn workers_that_start_together_make_one_cluster() {
+    let servers = Servers::start().await;
+    let config = Config::new(vec![servers.shard().url(), servers.database("second").await]);
+    let stores = join_all((0..8).map(|_| open(&config))).await;
+    let ids: Vec<_> = stores.into_iter().map(|store| store.unwrap().cluster_id()).collect();
+    assert!(ids.iter().all(|id| *id == ids[0]), "{ids:?}");
+}
+
+#[tokio::test]
+async fn urls_that_are_swapped_missing_foreign_or_empty_are_refused() {
+    let servers = Servers::start().await;
+    let (first, second) = (servers.shard().url(), servers.database("second").await);
+    let (foreign, empty) = (servers.database("other").await, servers.database("empty").await);
+    let of = |urls: &[&String]| Config::new(urls.iter().map(|url| url.to_string()).collect());
+    let store = open(&of(&[&first, &second])).await.unwrap();
+    insist(&store, Request::Meta(MetaRequest::Resign(Tenure(1)))).await;
+    open(&of(&[&foreign])).await.unwrap();
+
+    assert_refused(&of(&[&second, &first]), "it is shard 1 of 2").await;
+    assert_refused(&of(&[&first]), "it is shard 0 of 2").await;
+    assert_refused(&of(&[&first, &foreign]), "another cluster").await;
+    assert_refused(&of(&[&first, &empty]), "no Leaseflow tables").await;
+    assert_refused(&of(&[&empty, &second]), "no Leaseflow tables").await;
+    let cluster_id = Some(store.cluster_id());
+    assert_refused(&Config { cluster_id, ..of(&[&foreign]) }, "another cluster").await;
+    assert_refused(&Config { cluster_id, ..of(&[&empty]) }, "no Leaseflow tables").await;
+
+    servers.primary().sql("update leaseflow.shard set schema_version = 999").await.unwrap();
+    assert_refused(&of(&[&first, &second]), "version 999").await;
+}
+
+#[tokio::test]
+async fn sql_readers_see_users_values_and_nothing_else() {
+    let servers = Servers::start().await;
+    let store = servers.open().await;
+    put(&store, &Key::user("wallet/é"), r#"{"cents":5}"#.into()).await;
+    put(&store, &Key::user("zero\0"), r#""\u0000""#.into()).await;
+    put(&store, &Key::user("split"), "\0counter".into()).await;
+    put(&store, &Key::id("ride"), "not JSON".into()).await;
+    insist(&store, claim(1, &[Key::user("unwritten")])).await;
+
+    let all = "select string_agg(concat(key, '=', value), ' ' order by key) from leaseflow.lagging_values";
+    let expected = r#"split= wallet/é={"cents":5} zero\000="\u0000""#;
+    assert_eq!(servers.primary().sql(all).await.unwrap().unwrap(), expected);
+}

@@ -1,0 +1,106 @@
+//! Servers that last as long as a test, and the requests that most tests make.
+
+use std::sync::LazyLock;
+use std::thread::available_parallelism;
+use std::time::Duration;
+
+use leaseflow_cluster::{Cluster, Guard, Node, Ports, Shard, Spec};
+use leaseflow_postgres::{Config, Error, PostgresStore};
+use leaseflow_protocol::store::{self, JournalRequest, RecordRequest, Request, Sequence};
+use leaseflow_protocol::{Key, Tenure};
+use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+static TURNS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, usize::from).div_ceil(4)));
+
+pub(crate) struct Servers {
+    pub cluster: Guard,
+    _rest: (TempDir, Ports, SemaphorePermit<'static>),
+}
+
+impl Servers {
+    pub(crate) async fn start() -> Self {
+        let turn = TURNS.acquire().await.unwrap();
+        let (dir, ports) = (TempDir::new().unwrap(), Ports::reserve(6).unwrap());
+        let mut spec = Spec::new("unused", dir.path(), 0, 0, ports.base()).on_postgres(Some(1));
+        spec.store_flags = vec!["--shared_buffers=32MB".to_owned()];
+        let cluster = Cluster::up(&spec).await.unwrap().down_on_drop();
+        Self { cluster, _rest: (dir, ports, turn) }
+    }
+
+    pub(crate) fn shard(&self) -> Shard<'_> {
+        self.cluster.postgres_shards().next().unwrap()
+    }
+
+    pub(crate) fn primary(&self) -> &Node {
+        self.shard().primary().unwrap()
+    }
+
+    pub(crate) fn config(&self) -> Config {
+        Config::new(vec![self.shard().url()])
+    }
+
+    pub(crate) async fn open(&self) -> PostgresStore {
+        open(&self.config()).await.unwrap()
+    }
+
+    /// Makes a database, and gives its URL.
+    pub(crate) async fn database(&self, name: &str) -> String {
+        self.primary().sql(&format!("create database {name}")).await.unwrap();
+        format!("{}/{name}", self.shard().url().rsplit_once('/').unwrap().0)
+    }
+
+    /// Returns once new sessions have the setting.
+    pub(crate) async fn set(&self, name: &str, value: &str) {
+        let primary = self.primary();
+        primary.sql(&format!("alter system set {name} = '{value}'")).await.unwrap();
+        primary.sql("select pg_reload_conf()").await.unwrap();
+        until(primary, &format!("select 1 where current_setting('{name}') = '{value}'")).await;
+    }
+}
+
+/// Tries as a worker would, and gives the reason if it is refused.
+pub(crate) async fn open(config: &Config) -> Result<PostgresStore, String> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match PostgresStore::connect(config).await {
+            Ok(store) => return Ok(store),
+            Err(Error::Refused(reason)) => return Err(reason),
+            Err(Error::Unavailable(reason)) => assert!(Instant::now() < deadline, "{reason}"),
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+pub(crate) async fn open_two_shards() -> (PostgresStore, Servers) {
+    let servers = Servers::start().await;
+    let urls = vec![servers.shard().url(), servers.database("second").await];
+    (open(&Config::new(urls)).await.unwrap(), servers)
+}
+
+/// Repeats `query` until it returns a value.
+pub(crate) async fn until(server: &Node, query: &str) {
+    let deadline = Instant::now() + PATIENCE;
+    while server.sql(query).await.unwrap().is_none() {
+        assert!(Instant::now() < deadline, "nothing came of: {query}");
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+pub(crate) fn append(sequence: u64) -> Request {
+    let (sequence, entry) = (Sequence(sequence), "entry".into());
+    Request::Journal(Tenure(1), JournalRequest::Append { sequence, entry })
+}
+
+pub(crate) fn claim(tenure: u32, keys: &[Key]) -> Request {
+    records(RecordRequest::Claim { tenure: Tenure(tenure), keys: keys.into(), known: Vec::new() })
+}
+
+pub(crate) fn records(request: RecordRequest) -> Request {
+    Request::Records(store::Shard(0), request)
+}

@@ -1,0 +1,59 @@
+# PostgreSQL as the store
+
+Many teams will not put money in a new store. The contract never spans shards, so it can sit
+on one database or several. Three things that one Raft state machine gives for free had to
+be earned: replies that are durable, locks that no worker can hold, and one order of events.
+
+## No answer rests on an unreplicated commit
+
+PostgreSQL commits locally, and then waits for standbys. If that wait is cancelled, or the
+server restarts, the commit is visible anyway. A repeated append would then find its entry
+and acknowledge it. A read on a deposed primary would succeed for ever.
+
+| Option | Why not |
+|---|---|
+| Let each write's own commit wait | Covers no read, and no repeat that writes nothing. Row locks are held through the wait. |
+| Take a transaction id in every call | A commit that has logged nothing else does not wait. It is the planted bug `postgres-unlogged-barrier`. |
+| Update a row in every call | A lock, and a dead row, for each read |
+| Compare `pg_stat_replication` with the commit's position | Needs `pg_monitor`, and SQL cannot ask where its own commit ended |
+| **Commit without waiting, then send a barrier** | Chosen |
+
+The barrier is a second commit, of an empty logical message, pipelined behind every
+statement. The log is replicated in order, so it covers all that the statement wrote or saw.
+It is in one function, `Session::call`, so no request can forget it. A wait can still end
+unmet in three ways. A cancellation gives a warning, and any warning fails the call. A
+termination closes the connection. A reload that empties `synchronous_standby_names` gives
+no sign at all, so a third statement reads the settings afterwards.
+
+Asking each host whether it is writable, as multi-host URLs usually do, would stop at a
+deposed primary. So every host is tried at once, and the first to pass a barrier is used.
+
+## No lock waits on a worker
+
+One statement in autocommit is not enough. The server sends the rows *before* it commits, so
+a paused worker with a large reply holds its locks, and so does one whose last message was
+cut off. Each call is therefore a procedure that commits inside itself, and replies after.
+
+That rules out running the roster's state machine in the worker under a row lock. Swapping
+the whole state if unchanged would have 300 workers racing 1,500 times a second, and writing
+the roster again in SQL would give it two definitions. Instead the database keeps a log of
+meta requests, which each worker replays through the same `Meta`, with a checkpoint every
+1,024. The cost is that every worker reads every renewal, which is untested beyond eight
+workers, and that workers must agree on `Meta`'s rules, which the schema's version stands for.
+
+## Concurrent claims
+
+Rows are locked in key order, so batches cannot deadlock. The one real race is a claim that
+reads the token floor, waits for a removal of the same key, and then inserts below the
+removed token. A lock shared by all claims would have stalled them at each removal. Instead a
+claim reads the floor again once it holds its rows, and lifts their tokens if it has risen.
+
+## What went wrong
+
+- A scan's page was first cut by a window that excluded the current row, which PostgreSQL
+  sums afresh for every row. A 13 s benchmark with its audit took about 107 s, and then 24 s.
+- Write-back fell 3 s behind at 15,000 rides a second: a worker sends one call of 256 keys
+  at a time to each shard, and there was one shard. A setting for larger calls was written,
+  and removed when the engine learned to grow its calls with the backlog.
+- Workers that raced to create the tables each left the whole schema in the server's log, as
+  a failed statement. They now take turns under an advisory lock.
