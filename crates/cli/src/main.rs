@@ -88,11 +88,12 @@ impl Command {
     fn runtime(&self) -> io::Result<Runtime> {
         let mut builder = runtime::Builder::new_multi_thread();
         match self {
-            Self::Worker(args) => builder.worker_threads(args.network_threads()),
+            // This is the engine's thread. The worker starts its others itself.
+            Self::Worker(_) => builder = runtime::Builder::new_current_thread(),
             // These put load on a cluster, and may need every core for it.
-            Self::Bench(_) | Self::Verify(_) => &mut builder,
-            _ => builder.worker_threads(2),
-        };
+            Self::Bench(_) | Self::Verify(_) => {}
+            _ => _ = builder.worker_threads(2),
+        }
         builder.enable_all().build()
     }
 }

@@ -201,6 +201,11 @@ impl Engine {
         self.life.as_ref().is_some_and(|life| life.is_serving() && !life.is_stalled())
     }
 
+    /// Whether a request would be turned away for overload.
+    pub fn is_overloaded(&self) -> bool {
+        self.life.as_ref().is_some_and(|life| life.overload().is_some())
+    }
+
     /// What has happened since the engine was made.
     pub fn stats(&self) -> Stats {
         let mut stats = self.stats.clone();

@@ -19,7 +19,7 @@ pub struct Config {
     pub advertised_url: Option<String>,
     /// Where other workers reach this one, if not at `peer_listen`.
     pub advertised_peer_address: Option<String>,
-    /// Threads that check requests and call workflows' `keys`.
+    /// Threads that serve clients' connections, and call workflows' `keys`.
     pub intake_threads: usize,
     /// Threads that run workflows.
     pub executors: usize,
@@ -43,7 +43,7 @@ impl Config {
             peer_listen,
             advertised_url: None,
             advertised_peer_address: None,
-            intake_threads: 2,
+            intake_threads: 1,
             executors: 2,
             lease_timeout_ms: 2000,
             cache_bytes: 1 << 30,

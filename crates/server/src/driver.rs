@@ -1,4 +1,4 @@
-//! The thread that owns the engine.
+//! The task that owns the engine.
 //!
 //! It hands the engine everything that has arrived, and only then polls it. So
 //! the busier the worker is, the more each batch, append and write carries. It
@@ -86,7 +86,7 @@ impl Driver {
         }
     }
 
-    /// Runs until [`Input::Stop`]. The thread is its own, so it yields to nobody.
+    /// Runs until [`Input::Stop`]. It yields between polls, and never in the middle of draining.
     pub(crate) async fn run(self, inbox: mpsc::UnboundedReceiver<Input>) {
         unconstrained(self.drive(inbox)).await;
     }
@@ -120,6 +120,8 @@ impl Driver {
             if timer.deadline() != due {
                 timer.as_mut().reset(due);
             }
+            // The connections share this thread. They now write what it gave them, and read more.
+            tokio::task::yield_now().await;
         }
     }
 
@@ -176,6 +178,7 @@ impl Driver {
                 Action::Execute(part) => self.parts.push(part),
             }
         }
+        shell.intake.set_overloaded(self.engine.is_overloaded());
         if self.has_code() && !self.parts.is_empty() {
             shell.parts.put(self.parts.drain(..));
         }

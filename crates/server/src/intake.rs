@@ -1,60 +1,76 @@
-//! The threads that turn requests into submissions for the engine.
+//! Turning requests into submissions for the engine, on the threads that read them.
 //!
 //! This means parsing the arguments and calling the workflow's `keys`, which is
-//! user code and may take as long as its limits allow.
+//! user code and may take as long as its limits allow. It is never the engine's
+//! thread that waits for that, nor the connections to peers and the store.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashMap;
 use leaseflow_engine::Submission;
-use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_protocol::request::{Answer, Code, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::driver::Input;
 use crate::request::Request;
 use crate::sandboxes::Slot;
 use crate::shell::Shell;
 
-/// Requests that one thread takes at once. They reach the engine together.
-const GROUP_REQUESTS_MAX: usize = 64;
-/// A request that has queued this long shows that these threads cannot keep up.
-const QUEUE_TIME_MAX: Duration = Duration::from_millis(500);
 /// A `keys` that takes this long and gives nothing has run into a limit.
 const RUNAWAY_TIME: Duration = Duration::from_millis(50);
 /// How long such a workflow then goes without its hint.
 const RUNAWAY_BAN: Duration = Duration::from_secs(2);
 
-pub(crate) fn run(shell: &Shell, slot: Slot) {
-    let mut hints = Hints { slot, banned_until: HashMap::default() };
-    let mut group = Vec::new();
-    while shell.intake.take(GROUP_REQUESTS_MAX, &mut group) {
-        let mut submissions = Vec::with_capacity(group.len());
-        let now = Instant::now();
-        for Request { operation, timeout_ms, asker } in group.drain(..) {
-            let queued = now.saturating_duration_since(asker.admitted);
-            match prepare(operation, timeout_ms, queued, &mut hints) {
-                Ok(submission) => submissions.push((submission, asker)),
-                Err(answer) => asker.answer(answer, now, &shell.metrics),
-            }
+pub(crate) struct Intake {
+    /// One for each thread that reads requests.
+    hints: Vec<Mutex<Hints>>,
+    /// What the engine last said. Turning a request away here costs no user code.
+    is_overloaded: AtomicBool,
+}
+
+impl Intake {
+    pub(crate) fn new(slots: &[Slot]) -> Self {
+        let hints = |slot: &Slot| Hints { slot: slot.clone(), banned_until: HashMap::default() };
+        Self {
+            hints: slots.iter().map(hints).map(Mutex::new).collect(),
+            is_overloaded: false.into(),
         }
-        shell.tell_engine(Input::Submissions(submissions));
+    }
+
+    pub(crate) fn set_overloaded(&self, is_overloaded: bool) {
+        if self.is_overloaded.load(Ordering::Relaxed) != is_overloaded {
+            self.is_overloaded.store(is_overloaded, Ordering::Relaxed);
+        }
+    }
+
+    fn hints(&self) -> MutexGuard<'_, Hints> {
+        self.hints.iter().find_map(Mutex::try_lock).unwrap_or_else(|| self.hints[0].lock())
     }
 }
 
-fn prepare(
-    operation: Operation,
-    timeout_ms: u32,
-    queued: Duration,
-    hints: &mut Hints,
-) -> Result<Submission, Answer> {
-    if queued > QUEUE_TIME_MAX {
-        let problem = Problem::new(Code::Overloaded, "this worker cannot keep up; slow down");
-        return Err(Answer::turned_away(operation.id().is_some(), problem));
-    }
-    let timeout_ms = timeout_ms.saturating_sub(queued.as_millis() as u32);
+/// The requests reach the engine together.
+pub(crate) fn submit(shell: &Shell, requests: impl ExactSizeIterator<Item = Request>) {
+    let mut hints = shell.intake.hints();
+    let mut submissions = Vec::with_capacity(requests.len());
     let now_unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    Submission::new(operation, timeout_ms, now_unix_ms, rand::random(), hints)
-        .map_err(Answer::Refused)
+    for Request { operation, timeout_ms, asker } in requests {
+        let submission = if shell.intake.is_overloaded.load(Ordering::Relaxed) {
+            let problem = Problem::new(Code::Overloaded, "this worker cannot keep up; slow down");
+            Err(Answer::turned_away(operation.id().is_some(), problem))
+        } else {
+            Submission::new(operation, timeout_ms, now_unix_ms, rand::random(), &mut *hints)
+                .map_err(Answer::Refused)
+        };
+        match submission {
+            Ok(submission) => submissions.push((submission, asker)),
+            Err(answer) => asker.answer(answer, Instant::now(), &shell.metrics),
+        }
+    }
+    if !submissions.is_empty() {
+        shell.tell_engine(Input::Submissions(submissions));
+    }
 }
 
 /// Calls `keys`, except that of a workflow where it has just run away. It is

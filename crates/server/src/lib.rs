@@ -4,16 +4,15 @@
 //! bounded queue that is emptied in one go, so batches grow with the load.
 //!
 //! ```text
-//!  tokio tasks              threads
-//!  http ──────────────────▶ intake     checks a request, and calls its `keys`
-//!    ▲                        ▼
-//!    ╰────── answers ────── driver ◀──▶ executors   run workflows
-//!  peers ◀────────────────▶   ╎         (the driver owns the engine)
-//!  the store ◀────────────▶   ╎
+//!  intake threads           the caller's runtime        executor threads
+//!  clients' connections ◀─▶ driver, with the engine ◀─▶ workflows' `run`
+//!  workflows' `keys`        peers' connections
+//!                           the store's connections
 //! ```
 //!
-//! User code runs only on intake and executor threads, so no workflow can hold
-//! up a socket or a renewal. The tasks run on the caller's tokio runtime.
+//! Waking a thread costs more than a workflow does, so all that the engine talks
+//! to shares its thread. User code never does, so no workflow can hold up a
+//! renewal or another worker.
 
 mod admission;
 mod config;

@@ -1,7 +1,6 @@
-//! Work for a pool of threads, put in and taken out many at a time.
+//! Work for a pool of threads, which sleep rather than spin while there is none.
 //!
-//! A channel would take its lock and wake a thread for each item. The bound is
-//! the owner's to keep.
+//! The bound is the owner's to keep.
 
 use std::collections::VecDeque;
 
@@ -26,16 +25,15 @@ impl<T> Queue<T> {
         self.filled.notify_one();
     }
 
-    /// Waits for items, and moves up to `count_max` to `taken`. False once it is closed.
-    pub(crate) fn take(&self, count_max: usize, taken: &mut Vec<T>) -> bool {
+    /// Waits for an item. `None` once it is closed.
+    pub(crate) fn take(&self) -> Option<T> {
         let mut guard = self.items.lock();
         self.filled.wait_while(&mut guard, |items| items.as_ref().is_some_and(VecDeque::is_empty));
-        let Some(items) = &mut *guard else { return false };
-        taken.extend(items.drain(..count_max.min(items.len())));
-        if !items.is_empty() {
+        let items = guard.as_mut()?;
+        if items.len() > 1 {
             self.filled.notify_one();
         }
-        true
+        items.pop_front()
     }
 
     pub(crate) fn close(&self) {

@@ -15,9 +15,9 @@ use crate::admission::Admission;
 use crate::deployments::Deployment;
 use crate::driver::{Input, Report};
 use crate::http::Turns;
+use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::queue::Queue;
-use crate::request::Request;
 use crate::tasks::Tasks;
 
 const STORE_RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -31,8 +31,7 @@ pub(crate) struct Shell {
     pub(crate) metrics: Metrics,
     pub(crate) standing: watch::Sender<Standing>,
     pub(crate) deployment: watch::Sender<Deployment>,
-    /// Bounded by `admission`.
-    pub(crate) intake: Queue<Request>,
+    pub(crate) intake: Intake,
     /// Bounded by the engine, which knows how many executors there are.
     pub(crate) parts: Queue<Part>,
     /// Each kind of [`Input`] has a bound of its own.

@@ -9,18 +9,19 @@ use std::time::Duration;
 use leaseflow_protocol::roster::Profile;
 use leaseflow_protocol::store::{MetaRequest, Request, Store};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::runtime::Handle;
+use tokio::runtime::{self, Runtime};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use crate::admission::Admission;
 use crate::driver::{Driver, Input};
+use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::queue::Queue;
 use crate::sandboxes::Slot;
 use crate::shell::Shell;
 use crate::tasks::{Tasks, spawn_thread};
-use crate::{Config, deployments, http, intake, peers};
+use crate::{Config, deployments, http, peers};
 
 const BACKLOG_CONNECTIONS_MAX: u32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -55,18 +56,41 @@ pub enum StartError {
 pub struct Worker {
     shell: Arc<Shell>,
     profile: Profile,
-    threads: Vec<JoinHandle<()>>,
+    executors: Vec<JoinHandle<()>>,
+    _intake: IntakeThreads,
+}
+
+/// Can be dropped from a task, which a bare runtime cannot.
+struct IntakeThreads(Option<Runtime>);
+
+impl Drop for IntakeThreads {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 impl Worker {
     /// Listens, and returns. The worker joins the cluster in the background,
     /// and answers `/healthz` and `/v1/status` even while the store is down.
+    ///
+    /// The engine and its peers' connections run on the caller's runtime. That is
+    /// fastest with a single thread, which `store`'s own tasks share.
     pub async fn start(config: Config, store: Arc<dyn Store>) -> Result<Self, StartError> {
         config.check().map_err(StartError::Config)?;
-        let (http_listener, http_address) = listen(config.listen)?;
+        let mut builder = runtime::Builder::new_multi_thread();
+        builder.worker_threads(config.intake_threads).thread_name("intake").enable_all();
+        let intake = builder.build().map_err(StartError::Thread)?;
+        let (on_intake, _intake) = (intake.handle().clone(), IntakeThreads(Some(intake)));
+        let (http_listener, http_address) = {
+            let _entered = on_intake.enter();
+            listen(config.listen)?
+        };
         let (peer_listener, peer_address) = listen(config.peer_listen)?;
         let profile = config.profile(http_address, peer_address);
         let (inputs, inbox) = mpsc::unbounded_channel();
+        let slots: Arc<[Slot]> =
+            (0..config.intake_threads + config.executors).map(|_| Slot::default()).collect();
+        let (intake_slots, executor_slots) = slots.split_at(config.intake_threads);
         let shell = Arc::new(Shell {
             config,
             store,
@@ -76,20 +100,20 @@ impl Worker {
             metrics: Metrics::new(),
             standing: watch::Sender::default(),
             deployment: watch::Sender::default(),
-            intake: Queue::new(),
+            intake: Intake::new(intake_slots),
             parts: Queue::new(),
             inputs,
         });
-        let mut worker = Self { shell: shell.clone(), profile, threads: Vec::new() };
-
-        let mut slots = worker.spawn_pool("intake", shell.config.intake_threads, intake::run)?;
-        slots.extend(worker.spawn_pool("executor", shell.config.executors, execute)?);
-        let (driver, runtime) =
-            (Driver::new(shell.clone(), worker.profile.clone()), Handle::current());
-        worker.spawn("driver", move || runtime.block_on(driver.run(inbox)))?;
-
-        shell.tasks.spawn(deployments::follow(shell.clone(), slots.into()));
+        let mut worker = Self { shell: shell.clone(), profile, executors: Vec::new(), _intake };
+        for slot in executor_slots.iter().cloned() {
+            let shell = shell.clone();
+            let executor = spawn_thread("executor", move || execute(&shell, slot));
+            worker.executors.push(executor.map_err(StartError::Thread)?);
+        }
+        shell.tasks.spawn(Driver::new(shell.clone(), worker.profile.clone()).run(inbox));
+        shell.tasks.spawn(deployments::follow(shell.clone(), slots));
         shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
+        let _entered = on_intake.enter();
         shell.tasks.spawn(http::serve(shell.clone(), http_listener));
         Ok(worker)
     }
@@ -106,13 +130,14 @@ impl Worker {
 
     /// Finishes the requests that it has, and resigns, so that its keys are free
     /// without waiting for its lease to run out. Takes a few seconds at most.
-    pub async fn shutdown(mut self) {
+    pub async fn shutdown(self) {
         let shell = self.shell.clone();
         if timeout(DRAIN_TIMEOUT, shell.admission.drain()).await.is_err() {
             tracing::warn!("stopping with requests unanswered; their clients will retry");
         }
         // An engine that outlived its tenure would begin another.
-        self.stop_threads();
+        shell.tell_engine(Input::Stop);
+        shell.inputs.closed().await;
         let tenure = shell.standing.borrow().tenure;
         if let Some(tenure) = tenure {
             let resigning = shell.ask_store(Request::Meta(MetaRequest::Resign(tenure)));
@@ -123,55 +148,23 @@ impl Worker {
         shell.tasks.stop();
         shell.tasks.stopped().await;
     }
-
-    fn spawn(
-        &mut self,
-        name: &str,
-        body: impl FnOnce() + Send + 'static,
-    ) -> Result<(), StartError> {
-        self.threads.push(spawn_thread(name, body).map_err(StartError::Thread)?);
-        Ok(())
-    }
-
-    fn spawn_pool(
-        &mut self,
-        name: &str,
-        count: usize,
-        body: fn(&Shell, Slot),
-    ) -> Result<Vec<Slot>, StartError> {
-        let slots: Vec<Slot> = (0..count).map(|_| Slot::default()).collect();
-        for slot in slots.iter().cloned() {
-            let shell = self.shell.clone();
-            self.spawn(name, move || body(&shell, slot))?;
-        }
-        Ok(slots)
-    }
-
-    /// Blocks for as long as the user code that is running takes to finish.
-    fn stop_threads(&mut self) {
-        self.shell.tell_engine(Input::Stop);
-        self.shell.intake.close();
-        self.shell.parts.close();
-        for thread in self.threads.drain(..) {
-            thread.join().expect("a thread that panics stops the process");
-        }
-    }
 }
 
 impl Drop for Worker {
+    /// Blocks for as long as the user code that is running takes to finish.
     fn drop(&mut self) {
         self.shell.tasks.stop();
-        self.stop_threads();
+        self.shell.parts.close();
+        for executor in self.executors.drain(..) {
+            executor.join().expect("a thread that panics stops the process");
+        }
     }
 }
 
 fn execute(shell: &Shell, slot: Slot) {
-    let mut parts = Vec::new();
-    while shell.parts.take(1, &mut parts) {
-        for part in parts.drain(..) {
-            let executed = part.execute(&mut *slot.lock());
-            shell.tell_engine(Input::Executed(executed));
-        }
+    while let Some(part) = shell.parts.take() {
+        let executed = part.execute(&mut *slot.lock());
+        shell.tell_engine(Input::Executed(executed));
     }
 }
 

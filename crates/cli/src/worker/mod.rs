@@ -38,12 +38,9 @@ pub(crate) struct Args {
     /// Threads that run workflows.
     #[arg(long, value_name = "N", default_value = "2")]
     threads: NonZeroUsize,
-    /// Threads that check requests. [default: half of --threads]
+    /// Threads that serve clients' connections. [default: half of --threads]
     #[arg(long, value_name = "N")]
     intake_threads: Option<NonZeroUsize>,
-    /// Threads for sockets. [default: half of --threads]
-    #[arg(long, value_name = "N")]
-    network_threads: Option<NonZeroUsize>,
     /// Memory for caching keys.
     #[arg(long, value_name = "MIB", default_value_t = 1024)]
     cache_mib: usize,
@@ -59,18 +56,11 @@ pub(crate) struct Args {
 }
 
 impl Args {
-    pub(crate) fn network_threads(&self) -> usize {
-        self.or_half_of_threads(self.network_threads)
-    }
-
-    fn or_half_of_threads(&self, chosen: Option<NonZeroUsize>) -> usize {
-        chosen.map_or(self.threads.get().div_ceil(2), usize::from)
-    }
-
     fn into_config(self, cluster: ClusterId) -> Config {
         let mut config =
             Config::new(&self.name, &cluster.to_string(), self.listen, self.peer_listen);
-        config.intake_threads = self.or_half_of_threads(self.intake_threads);
+        config.intake_threads =
+            self.intake_threads.map_or(self.threads.get().div_ceil(2), usize::from);
         config.executors = self.threads.get();
         config.advertised_url = self.advertise;
         config.advertised_peer_address = self.peer_advertise;

@@ -65,7 +65,7 @@ impl Life {
 
     /// Jobs that wait for an unreachable worker count only against the widest
     /// bounds, so that they do not shut out those that could run.
-    fn overload(&self) -> Option<&'static str> {
+    pub(crate) fn overload(&self) -> Option<&'static str> {
         let config = &self.config;
         if self.jobs.len() >= config.jobs_max || self.job_bytes >= config.job_bytes_max {
             Some("too many requests are in progress; try again shortly")

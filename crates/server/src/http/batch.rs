@@ -17,9 +17,13 @@ use leaseflow_wire::Reader;
 use tokio::io::AsyncRead;
 
 use super::{Place, spelling};
+use crate::intake;
 use crate::outbox::Outbox;
 use crate::request::{Asker, Request, Route};
 use crate::shell::Shell;
+
+/// Requests that reach the engine together. It need not wait for more than these.
+const GROUP_REQUESTS_MAX: usize = 64;
 
 pub(super) async fn upgrade(State(shell): State<Arc<Shell>>, request: HttpRequest) -> Response {
     let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE)];
@@ -68,8 +72,13 @@ async fn read(
                     route.send(answer, &shell.metrics);
                 }
             }
-            next = reader.buffered()?;
+            next = if group.len() < GROUP_REQUESTS_MAX { reader.buffered()? } else { None };
         }
-        shell.intake.put(group.drain(..));
+        let is_cut_short = group.len() == GROUP_REQUESTS_MAX;
+        intake::submit(shell, group.drain(..));
+        // Otherwise a client that never pauses would keep its own answers from being written.
+        if is_cut_short {
+            tokio::task::yield_now().await;
+        }
     }
 }

@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use super::reading::{self, decode, path_tail};
 use super::spelling::{self, Failure};
 use crate::admission::Pass;
+use crate::intake;
 use crate::request::{Asker, Request, Route};
 use crate::shell::Shell;
 
@@ -89,7 +90,7 @@ async fn ask(
 async fn perform(shell: &Shell, operation: Operation, timeout_ms: u32, pass: Pass) -> Answer {
     let (sender, receiver) = oneshot::channel();
     let asker = Asker { route: Route::Http(sender), admitted: Instant::now(), pass };
-    shell.intake.put([Request { operation, timeout_ms, asker }]);
+    intake::submit(shell, [Request { operation, timeout_ms, asker }].into_iter());
     let stopped = |_| Problem::new(Code::Unavailable, "this worker stopped; ask another");
     receiver.await.map_err(stopped).unwrap_or_else(Answer::Unknown)
 }
