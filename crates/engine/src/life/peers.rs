@@ -75,6 +75,8 @@ impl Life {
         self.placement.handle_load(from, is_busy);
         if message.is_response() {
             self.peers.reach.handle_response(from);
+            // Any response ends the pings, so a pong may never come.
+            self.review_probation();
         }
         match message {
             Message::Ask(key, ask) => self.handle_ask(&key, ask),
@@ -98,7 +100,7 @@ impl Life {
                 }
             }
             Message::Ping => self.send(from, Message::Pong),
-            Message::Pong => self.review_probation(),
+            Message::Pong => {}
         }
     }
 

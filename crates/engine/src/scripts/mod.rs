@@ -4,6 +4,7 @@
 mod counters;
 mod gathering;
 mod placement;
+mod rejoining;
 mod rules;
 mod sharing;
 mod workflows;

@@ -26,6 +26,7 @@ pub(super) enum Kind {
     Roster,
     Grant,
     Share,
+    Pong,
     Results,
     Other,
 }
@@ -36,6 +37,14 @@ pub(super) struct Packet {
     worker: usize,
     kind: Kind,
     body: Body,
+}
+
+impl Packet {
+    /// The same envelope, with another message in it.
+    pub(super) fn carrying(self, message: Message) -> Self {
+        let Body::Peer(envelope) = self.body else { panic!("this packet is not from a peer") };
+        Self { body: Body::Peer(Envelope { message, ..envelope }), ..self }
+    }
 }
 
 #[derive(Clone)]
@@ -282,6 +291,7 @@ fn message_kind(envelope: &Envelope) -> Kind {
     match &envelope.message {
         Message::Reply(.., reply) if matches!(**reply, AskReply::Grant(_)) => Kind::Grant,
         Message::Reply(.., reply) if matches!(**reply, AskReply::Share(_)) => Kind::Share,
+        Message::Pong => Kind::Pong,
         _ => Kind::Other,
     }
 }
