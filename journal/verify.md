@@ -1,0 +1,104 @@
+# Checking the promises from outside
+
+The simulator runs the engine and the state machines. It does not run the sockets, the
+threads, the disks or the HTTP layer, and a user cannot take its word for anything.
+`leaseflow verify` checks the real processes, using only what a client can see.
+`docs/promises.md` says how to use it. This is why it is built as it is.
+
+All figures are from one 32-core machine that was very busy with other work (load
+average 60 to 180). They show what happened, not how fast Leaseflow is.
+
+## Choices
+
+**Lists that keep only their tail.** Elle's list-append reads whole lists, so it must
+retire a key after a few dozen appends. That would never let a key get hot, and hot keys
+are where placement, loans and read leases act. Here a value is a length and the last 8
+elements, and an append reports what it read. Each acknowledged append then pins its own
+position, and the checker rebuilds a list of any length. The price is a blind spot when
+more than 8 appends in a row to one key go unanswered.
+
+**Outcomes that name their job.** A result, or an abort's message, holds the job's number
+and all that it read. So a replay, a lookup and an `id_reused` answer can be checked
+alike, and the id workload is just the other workloads sent in harder ways.
+
+**One pass, in any order.** Each call is cut down to a few words as it is read, and real
+time is a chain of moments rather than an edge for each pair of jobs. A history of 513,447
+lines (200 MB) was checked in 3.8 s and 148 MB. By extrapolation, an hour at the default
+rate is 3.6 GB, a little over a minute, and 2.7 GB of memory. No hour has been run yet.
+
+**Proxies, not firewall rules or namespaces**, which need root. A cut holds bytes and
+delivers them on healing, which also gives very late messages for free.
+
+**A fault lasts until the others have taken over**, and then until its time is up. With a
+fixed 3 s, a slow machine would heal before anything had happened, and pass.
+
+## Does it catch anything?
+
+Bugs were planted in a scratch build, at 400 jobs a second.
+
+| Planted bug | Fault | Caught |
+|---|---|---|
+| A starting replica votes at once | `stale-beside-empty`, `stale-beside-old` | 2 runs of 2, with 42 and 128 lost writes |
+| One id in a hundred is not stored | `kill-worker` | 1 of 1 |
+| Answers do not wait for the append | `worker-from-store` | 1 of 1 |
+| The same | `kill-worker` | **0 of 1** |
+| Reads do not wait for an append | `worker-from-store` | 1 of 1 |
+| The same | `pause-worker` | **0 of 1** |
+| A sealed journal takes appends, but still says it is sealed | `pause-worker`, `worker-from-store` | **0 of 3** |
+| The same | `stale-holder`, three times a run | 4 of 6 |
+
+The wrong guess was that pausing a holder past its lease tests the fence. It does not:
+the worker wakes, hears from the roster that its tenure is over, and stops before it
+appends anything. The obvious test of promise 3 passed with the fence removed. So
+`stale-holder` was built, in steps:
+
+| The holder... | Caught |
+|---|---|
+| wakes deaf to the roster's leader and to other workers | 1 of 3 single faults |
+| and has appends held back from before the pause | 2 of 6 |
+| and hears nothing at all for 1.5 s | 0 of 5 |
+| the same, with no appends held back | 1 of 6 |
+| and requests wait 10 s rather than 5 | 2 of 4 runs of three faults |
+| and stops hearing other workers before the pause | 4 of 6 runs of three faults |
+
+These samples are too small to rank the steps. The last one's reasoning is that a worker
+stops at its first `sealed` reply, so only its first appends matter, and those were likely
+spent on handoffs. The fault still misses when one store node leads both the roster and the
+holder's journal. The simulator and the scripted tests remain the sure guard of the fence.
+
+## What it found
+
+No broken promise so far, in runs of every fault on 3 store nodes and on 5, with pauses
+of 60 s, and with a 250 ms lease and no cache. The longest run was 270 s.
+
+- **`Node::kill` returned too early.** It waited for the node's lock, which a dying process
+  gives up before its ports and its folder. On a starved machine the restart then failed
+  with "in use". It now waits for the process itself.
+- **A contended backlog drains slowly.** After a full restart of 3 s at 1,000 jobs a second,
+  the first 1.5 s of service decided about 100 jobs, against 800 a second before, and the
+  last job ended 9 s after the workers were back. Not yet explained.
+- **A long store outage can end every tenure.** All four workers were fenced as the store came
+  back from `stale-beside-old`. The likely cause is that a worker whose journal is stalled
+  stops renewing, and the roster was back before the journals. Safe, but it costs every cache.
+- **In the checker**: a job that lost the race for its id was given the winner's time of
+  answer, and so seemed to end before it began. A hand-made history caught it.
+
+Two false alarms. At a load average of 350, three tests failed their demand for proof (no
+commit before the fault, or no takeover in 30 s), with every promise kept. Those demands
+were left as they were. And a paused node "died by itself" when the shell that had put
+`verify` in the background ended. A stopped `sleep` died the same way.
+
+## Waits
+
+The longest wait at the workers that a fault spared, in one run of 200 s at 1,000 jobs a
+second. Most jobs fight over about 50 keys, so this is a hard case.
+
+| Fault | Any keys | Only that worker's own keys |
+|---|---|---|
+| Worker killed | 0.44 s | 0.05 s |
+| Store leader killed | 0.65 s | 0.58 s |
+| Worker paused | 2.34 s | 0.09 s |
+| Worker cut off, in any of five ways | 1.02 to 4.42 s | 0.05 to 0.30 s |
+
+Other runs, on a busier machine, were several times worse. The goals of 1 s and 3 s have
+not been measured on a quiet one.
