@@ -167,7 +167,7 @@ paths:
       operationId: batch
       summary: Switch this connection to the batched protocol
       parameters:
-        - { name: Upgrade, in: header, required: true, schema: { const: leaseflow-batch/2 } }
+        - { name: Upgrade, in: header, required: true, schema: { const: leaseflow-batch/3 } }
       responses:
         "101": { description: Frames follow. }
         default: { $ref: "#/components/responses/NoOutcome" }

@@ -3,6 +3,8 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use crate::testbed::Protocol;
+
 use clap::value_parser;
 
 use crate::scenario::Scenario;
@@ -54,7 +56,10 @@ pub(crate) struct LoadArgs {
     pub(crate) seed: Option<u64>,
     /// Send plain HTTP instead of the batched protocol
     #[arg(long)]
-    pub(crate) http: bool,
+    http: bool,
+    /// Let the client library learn where requests run, and send them straight there
+    #[arg(long, conflicts_with = "http")]
+    learn_routes: bool,
     /// The share of the cities' rides that draw on one global promo, such as 0.2
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = within(0.0, 1.0))]
     pub(crate) global_promo: f64,
@@ -105,6 +110,14 @@ pub(crate) struct ClusterArgs {
 impl LoadArgs {
     pub(crate) fn scale(&self) -> f64 {
         self.scale.unwrap_or(core_count() as f64 / 1000.0)
+    }
+
+    pub(crate) fn protocol(&self) -> Protocol {
+        match (self.http, self.learn_routes) {
+            (true, _) => Protocol::Http,
+            (false, true) => Protocol::Routed,
+            (false, false) => Protocol::Batched,
+        }
     }
 
     /// As few as will do, since a thread's wake-ups cost more than its requests.

@@ -61,8 +61,9 @@ impl<'a> Workload<'a> {
 
     /// Makes connections, on whichever thread it is called.
     pub(crate) fn connector(&self) -> impl Fn() -> Result<Clients> + Clone + Send + use<> {
-        let (urls, names, http) = (self.testbed.worker_urls(), self.names, self.args.http);
-        move || Clients::new(&urls, names, http)
+        let (urls, names, protocol) =
+            (self.testbed.worker_urls(), self.names, self.args.protocol());
+        move || Clients::new(&urls, names, protocol)
     }
 
     pub(crate) async fn run(&mut self, plan: Plan) -> Result<Stretch> {

@@ -1,7 +1,7 @@
 //! A client of a whole cluster.
 //!
 //! It stays with one worker while that one answers, which keeps the keys that
-//! it uses together. A request is sent again only if that cannot make it take
+//! it uses together, and goes straight to the holders of hot keys. A request is sent again only if that cannot make it take
 //! effect twice.
 
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use leaseflow_protocol::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, TIMEOUT_MS_DEFAULT};
 
 use crate::table::TIMEOUT_MAX;
-use crate::{Answer, Code, Connection, Error, Id, Operation, Outcome, Problem, Value};
+use crate::{Answer, Code, Connection, Error, Id, Operation, Outcome, Pool, Problem, Value};
 
 /// How long the first worker gets. It doubles, so that slow work still finishes.
 const ATTEMPT_TIMEOUT_FIRST: Duration = Duration::from_secs(1);
@@ -33,7 +33,7 @@ pub fn unix_ms() -> u64 {
 /// A client that makes ids, and retries under them on other workers. Cheap to clone.
 #[derive(Clone)]
 pub struct Client {
-    connections: Arc<[Connection]>,
+    pool: Arc<Pool>,
     preferred: Arc<AtomicUsize>,
     pub(crate) timeout: Duration,
 }
@@ -46,7 +46,7 @@ impl Client {
         let (index, open) = open_any(&connections).await?;
         connections[index] = open;
         Ok(Self {
-            connections: connections.into(),
+            pool: Arc::new(Pool::new(connections)),
             preferred: Arc::new(AtomicUsize::new(index)),
             timeout: Duration::from_millis(TIMEOUT_MS_DEFAULT.into()),
         })
@@ -139,7 +139,7 @@ impl Client {
         loop {
             let index = self.preferred.load(Ordering::Relaxed);
             let timeout = patience.min(deadline.saturating_duration_since(Instant::now()));
-            let answer = self.connections[index].call(operation.clone(), timeout).await;
+            let answer = self.pool.call(index, operation.clone(), timeout).await;
             let code = match &answer {
                 Answer::Unknown(problem) if operation.is_repeatable() => {
                     may_have_run = true;
@@ -169,13 +169,14 @@ impl Client {
 
     /// Requests that fail together move the preference only once.
     fn move_on_from(&self, index: usize) {
-        let next = (index + 1) % self.connections.len();
+        let next = (index + 1) % self.pool.connections().len();
         let _ = self.preferred.compare_exchange(index, next, Ordering::Relaxed, Ordering::Relaxed);
     }
 
     /// Every connection once, the preferred one first.
     pub(crate) fn connections(&self) -> impl Iterator<Item = &Connection> {
-        let (before, after) = self.connections.split_at(self.preferred.load(Ordering::Relaxed));
+        let (before, after) =
+            self.pool.connections().split_at(self.preferred.load(Ordering::Relaxed));
         after.iter().chain(before)
     }
 }

@@ -5,7 +5,7 @@
 //! [`Client`](crate::Client)'s job.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use leaseflow_protocol::batch::{FRAME_BYTES_MAX, Return};
@@ -17,6 +17,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
 use crate::endpoint::Endpoint;
+use crate::pool::Routes;
 use crate::table::{TIMEOUT_MAX, Table, Waiting};
 use crate::{Answer, Code, Error, Operation, Problem};
 
@@ -39,6 +40,7 @@ struct Shared {
     endpoint: Endpoint,
     table: Mutex<Table>,
     has_unsent: Notify,
+    routes: OnceLock<Arc<Routes>>,
     /// When the first request expired, of those since the worker last spoke.
     overdue_since: Mutex<Option<Instant>>,
 }
@@ -61,6 +63,7 @@ impl Connection {
             endpoint,
             table: Mutex::default(),
             has_unsent: Notify::new(),
+            routes: OnceLock::new(),
             overdue_since: Mutex::default(),
         });
         let connection = Self { shared: shared.clone() };
@@ -76,6 +79,10 @@ impl Connection {
     /// The worker's URL.
     pub fn url(&self) -> &str {
         self.shared.endpoint.url()
+    }
+
+    pub(crate) fn report_advice_to(&self, routes: &Arc<Routes>) {
+        self.shared.routes.get_or_init(|| routes.clone());
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {
@@ -169,7 +176,10 @@ impl Shared {
         loop {
             let mut next = Some(reader.next().await?);
             *self.overdue_since.lock() = None;
-            while let Some(Return { number, answer }) = next {
+            while let Some(Return { number, answer, advice }) = next {
+                if let Some((advice, routes)) = advice.zip(self.routes.get()) {
+                    routes.learn(advice);
+                }
                 let waiting = self.table.lock().answered(number);
                 if let Some(waiting) = waiting {
                     (waiting.on_answer)(answer);

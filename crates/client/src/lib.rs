@@ -16,6 +16,7 @@ mod admin;
 mod client;
 mod connection;
 mod endpoint;
+mod pool;
 mod table;
 
 pub use client::{Client, new_id, unix_ms};
@@ -23,6 +24,7 @@ pub use connection::Connection;
 pub use leaseflow_protocol::admin::{Deployed, Deployments, KeyPage, Lease, Status};
 pub use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 pub use leaseflow_protocol::{Id, IdWindow, Value};
+pub use pool::Pool;
 
 /// Why a call gave no result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

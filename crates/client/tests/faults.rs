@@ -60,7 +60,7 @@ impl Line {
     }
 
     async fn answer(&mut self, call: &Call, answer: Answer) {
-        self.writer.push(&Return { number: call.number, answer });
+        self.writer.push(&Return { number: call.number, answer, advice: None });
         self.writer.flush().await.unwrap();
     }
 }

@@ -1,6 +1,7 @@
 //! What the engine asks its shell to do.
 
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::store::{Request, Shard};
 
@@ -18,6 +19,8 @@ pub struct Ticket(pub u64);
 pub enum Action {
     /// Answer a client. Every request is answered exactly once.
     Answer(Ticket, Answer),
+    /// Pass this on with the answer that follows, if the client can use it.
+    Advise(Ticket, Advice),
     /// Call the store, and give [`Engine::handle_store`](crate::Engine::handle_store)
     /// the reply or the failure. One of the two must come.
     Store(Call, Request),

@@ -5,12 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::advice::Advice;
 use crate::request::{Answer, Operation};
 
 /// Where a worker offers the upgrade.
 pub const PATH: &str = "/v1/batch";
 /// The `Upgrade` header. Its version rises with any change to the frames.
-pub const UPGRADE: &str = "leaseflow-batch/2";
+pub const UPGRADE: &str = "leaseflow-batch/3";
 /// The longest frame, in either direction.
 pub const FRAME_BYTES_MAX: usize = 2 << 20;
 
@@ -32,4 +33,6 @@ pub struct Return {
     pub number: u64,
     /// What came of it.
     pub answer: Answer,
+    /// Where it would better have been sent.
+    pub advice: Option<Advice>,
 }

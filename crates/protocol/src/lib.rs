@@ -5,6 +5,7 @@
 //! store ([`store`]) and what it expects of user code ([`workflow`]).
 
 pub mod admin;
+pub mod advice;
 pub mod batch;
 pub mod id;
 mod json;

@@ -173,6 +173,9 @@ impl Driver {
                 Action::Answer(Ticket(index), answer) => {
                     self.askers.remove(index as usize).answer(answer, now, &shell.metrics);
                 }
+                Action::Advise(Ticket(index), advice) => {
+                    self.askers[index as usize].advice = Some(advice)
+                }
                 Action::Store(call, request) => await_reply(call, shell.store.call(request)),
                 Action::Send(envelope) => self.peers.send(envelope, &view),
                 Action::Execute(part) => self.parts.push(part),

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::batch::Return;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use tokio::sync::oneshot;
@@ -25,6 +26,7 @@ pub(crate) struct Asker {
     pub(crate) route: Route,
     pub(crate) admitted: Instant,
     pub(crate) pass: Pass,
+    pub(crate) advice: Option<Advice>,
 }
 
 pub(crate) enum Route {
@@ -35,14 +37,14 @@ pub(crate) enum Route {
 impl Asker {
     pub(crate) fn answer(self, answer: Answer, now: Instant, metrics: &Metrics) {
         metrics.waited(now.saturating_duration_since(self.admitted));
-        self.route.send(answer, metrics);
+        self.route.send(answer, self.advice, metrics);
         // Only now, so that a worker that has drained has no answer left to give.
         drop(self.pass);
     }
 }
 
 impl Route {
-    pub(crate) fn send(self, mut answer: Answer, metrics: &Metrics) {
+    pub(crate) fn send(self, mut answer: Answer, advice: Option<Advice>, metrics: &Metrics) {
         // A full outbox stops the reading, so these short frames are bounded in number.
         if matches!(&self, Self::Batch { outbox, .. } if outbox.is_full()) {
             let message = "answers are not being read; read them faster";
@@ -52,7 +54,7 @@ impl Route {
         match self {
             Self::Http(sender) => drop(sender.send(answer)),
             Self::Batch { outbox, number } => {
-                outbox.push(&Return { number, answer });
+                outbox.push(&Return { number, answer, advice });
             }
         }
     }

@@ -247,6 +247,7 @@ impl World {
                     self.agenda.at(arrival_us, Event::Input(to, Input::Peer(envelope.clone())));
                 }
             }
+            Action::Advise(..) => {}
             Action::Execute(part) => {
                 // A part shares nothing, so all that matters is when its result comes back.
                 let executed = Input::Executed(part.execute(&mut self.history));

@@ -103,7 +103,7 @@ impl Scenario {
             workers: testbed.workers(),
             stores: testbed.stores(),
             accounts: plans.population().account_count(),
-            protocol: if args.http { "http" } else { "batched" },
+            protocol: args.protocol().name(),
         };
         Ok(Report { scenario: self, seed, setting, floors, measured, books })
     }

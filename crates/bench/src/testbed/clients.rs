@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use arrayvec::{ArrayString, ArrayVec};
-use leaseflow_client::{Answer, Code, Connection, Id, Operation, Outcome, Problem};
+use leaseflow_client::{Answer, Code, Connection, Id, Operation, Outcome, Pool, Problem};
 use serde::Serialize;
 use serde_json::json;
 use uuid::Uuid;
@@ -22,8 +22,28 @@ pub(crate) struct Clients {
     transport: Transport,
 }
 
+/// How requests reach the workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Protocol {
+    Batched,
+    /// Batched, through a client that learns where requests run.
+    Routed,
+    Http,
+}
+
+impl Protocol {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Batched => "batched",
+            Self::Routed => "routed batched",
+            Self::Http => "http",
+        }
+    }
+}
+
 enum Transport {
     Batched(Vec<Connection>),
+    Routed(Pool),
     Http(Http),
 }
 
@@ -56,13 +76,12 @@ struct TransferArguments {
 
 impl Clients {
     /// Must be called within the runtime that will use them.
-    pub(crate) fn new(urls: &[String], names: Names, http: bool) -> Result<Self> {
-        let transport = if http {
-            Transport::Http(Http::new(urls)?)
-        } else {
-            Transport::Batched(
-                urls.iter().map(|url| Connection::new(url)).collect::<Result<_, _>>()?,
-            )
+    pub(crate) fn new(urls: &[String], names: Names, protocol: Protocol) -> Result<Self> {
+        let connect = || urls.iter().map(|url| Connection::new(url)).collect::<Result<_, _>>();
+        let transport = match protocol {
+            Protocol::Batched => Transport::Batched(connect()?),
+            Protocol::Routed => Transport::Routed(Pool::new(connect()?)),
+            Protocol::Http => Transport::Http(Http::new(urls)?),
         };
         Ok(Self { names, transport })
     }
@@ -110,6 +129,9 @@ impl Gateway for Clients {
             Transport::Batched(workers) => {
                 workers[entry].call(self.operation(call), ATTEMPT_TIMEOUT).await
             }
+            Transport::Routed(pool) => {
+                pool.call(entry, self.operation(call), ATTEMPT_TIMEOUT).await
+            }
             // Boxed, so that the batched protocol's many requests do not carry room for it.
             Transport::Http(http) => {
                 Box::pin(http.call(entry, self.operation(call), ATTEMPT_TIMEOUT)).await
@@ -122,6 +144,7 @@ impl Gateway for Clients {
         let id = self.id(call).expect("only a call with an id is cancelled");
         let cancel = Operation::Cancel { id };
         let answer = match &self.transport {
+            Transport::Routed(pool) => pool.call(entry, cancel, ATTEMPT_TIMEOUT).await,
             Transport::Batched(workers) => workers[entry].call(cancel, ATTEMPT_TIMEOUT).await,
             Transport::Http(http) => http.call(entry, cancel, ATTEMPT_TIMEOUT).await,
         };

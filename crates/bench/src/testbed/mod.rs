@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
-pub(crate) use clients::Clients;
+pub(crate) use clients::{Clients, Protocol};
 pub(crate) use floors::{Floor, Floors};
 use leaseflow_client::{Client, Lease};
 use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec, UsageWatch};

@@ -126,6 +126,7 @@ impl Cluster {
                 let member = self.engines[worker].view().member(envelope.to).unwrap();
                 self.after(HOP_US, member.profile.name.parse().unwrap(), Event::Peer(envelope));
             }
+            Action::Advise(..) => {}
             Action::Execute(part) => {
                 let mut workflows = Workflows(0);
                 let executed = part.execute(&mut workflows);

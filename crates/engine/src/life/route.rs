@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::advice::{Advice, Clue};
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 
 use super::Life;
@@ -116,8 +117,23 @@ impl Life {
     pub(super) fn handle_answer(&mut self, id: JobId, answer: Answer) {
         if self.jobs.get(id).is_some_and(|job| matches!(job.phase, Phase::Forwarded { .. })) {
             let job = self.remove(id);
+            if let (Origin::Client(ticket), Answer::Decided { .. }) = (job.origin, &answer) {
+                self.actions.extend(self.advice(&job).map(|advice| Action::Advise(ticket, advice)));
+            }
             self.reply(job.origin, answer);
         }
+    }
+
+    /// Where a forwarded job's client could have sent it.
+    fn advice(&self, job: &Job) -> Option<Advice> {
+        let Submission { operation: Operation::Run { workflow, arguments, .. }, keys, .. } =
+            &*job.task.submission
+        else {
+            return None;
+        };
+        let Anchor { key, home, pull } = self.placement.anchor(keys.iter())?;
+        let clue = Clue::to(key.name(), workflow, arguments)?;
+        Some(Advice { clue, url: self.view.member(home)?.profile.url.clone(), strength: pull.0 })
     }
 
     /// Deals with jobs whose time or reservation has run out, or whose forward has come to nothing.

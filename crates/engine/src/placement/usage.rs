@@ -59,7 +59,7 @@ impl Heat {
 
 /// How strongly a key draws work to its holder, rather than going to the work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Pull(u64);
+pub(crate) struct Pull(pub u64);
 
 impl Pull {
     /// Less than any key's: the anchor of work that should never move a key.

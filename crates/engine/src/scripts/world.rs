@@ -232,6 +232,7 @@ impl World {
                 Action::Answer(ticket, answer) => {
                     assert_eq!(self.answers.insert(ticket, answer), None)
                 }
+                Action::Advise(..) => {}
                 Action::Execute(part) => {
                     let body = Body::Results(Rc::new(Some(part.execute(&mut Workflows)).into()));
                     self.packets.push(Packet { worker, kind: Kind::Results, body });

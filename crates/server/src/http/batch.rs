@@ -64,12 +64,12 @@ async fn read(
             let route = Route::Batch { outbox: outbox.clone(), number };
             match shell.admission.admit(operation.size_bytes()) {
                 Ok(pass) => {
-                    let asker = Asker { route, admitted, pass };
+                    let asker = Asker { route, admitted, pass, advice: None };
                     group.push(Request { operation, timeout_ms, asker });
                 }
                 Err(problem) => {
                     let answer = Answer::turned_away(operation.id().is_some(), problem);
-                    route.send(answer, &shell.metrics);
+                    route.send(answer, None, &shell.metrics);
                 }
             }
             next = if group.len() < GROUP_REQUESTS_MAX { reader.buffered()? } else { None };

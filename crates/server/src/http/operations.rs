@@ -89,7 +89,7 @@ async fn ask(
 
 async fn perform(shell: &Shell, operation: Operation, timeout_ms: u32, pass: Pass) -> Answer {
     let (sender, receiver) = oneshot::channel();
-    let asker = Asker { route: Route::Http(sender), admitted: Instant::now(), pass };
+    let asker = Asker { route: Route::Http(sender), admitted: Instant::now(), pass, advice: None };
     intake::submit(shell, [Request { operation, timeout_ms, asker }].into_iter());
     let stopped = |_| Problem::new(Code::Unavailable, "this worker stopped; ask another");
     receiver.await.map_err(stopped).unwrap_or_else(Answer::Unknown)

@@ -68,7 +68,7 @@ async fn a_client_that_does_not_read_holds_bounded_memory() {
     let mut reader = Reader::new(source, FRAME_BYTES_MAX);
     let mut numbers = Vec::new();
     for _ in 0..CALLS {
-        let Return { number, answer } = reader.next().await.unwrap();
+        let Return { number, answer, .. } = reader.next().await.unwrap();
         assert!(
             matches!(answer, Answer::Unknown(_)) || answer == Answer::Found(Some(value.clone()))
         );

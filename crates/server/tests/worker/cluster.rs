@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
-use leaseflow_client::{Answer, Code, Connection, Error, Operation, Outcome, Problem, Value};
+use leaseflow_client::{Answer, Code, Connection, Error, Operation, Outcome, Pool, Problem, Value};
 use leaseflow_protocol::store::{Layout, PendingReply, RecordRequest, Request, Store};
 use leaseflow_server::{Config, StartError, Worker};
 use serde_json::{Value as Json, json};
@@ -27,6 +27,20 @@ async fn workers_share_keys_and_lose_no_update() {
         assert_eq!(nodes[0].value(key).await, Some("100".into()));
     }
     assert!(nodes[1].metric("leaseflow_peer_bytes_total").await > 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_learns_to_skip_the_hop_to_a_hot_key() {
+    let (_store, [holder, entry]) = cluster().await;
+    join_all((0..500).map(|_| holder.add(&["hot"]))).await;
+    let connect = |node: &Node| Connection::new(node.worker.url()).unwrap();
+    let pool = Pool::new(vec![connect(&entry), connect(&holder)]);
+    for _ in 0..20 {
+        let add =
+            Operation::Run { workflow: "add".into(), arguments: r#"["hot"]"#.into(), id: None };
+        assert!(matches!(pool.call(0, add, PATIENCE).await, Answer::Decided { .. }));
+    }
+    assert_eq!(entry.metric("leaseflow_requests_total").await, 1.0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
