@@ -9,6 +9,8 @@ use leaseflow_protocol::workflow::{Invocation, Runner};
 use leaseflow_protocol::{Fingerprint, Key, Value};
 use serde::{Deserialize, Serialize};
 
+use crate::execute::Decision;
+
 /// An id dated further ahead than this is surely a mistake, and would outstay the window.
 const FIRST_SENT_LEAD_MS_MAX: u64 = 24 * 3600 * 1000;
 
@@ -70,7 +72,7 @@ impl Submission {
             }
             Operation::Restore { pairs, .. } => {
                 check_batch(pairs)?;
-                pairs.iter().try_for_each(|(name, _)| check_id(name))?;
+                pairs.iter().try_for_each(|(id, outcome)| check_outcome(id, outcome))?;
                 fingerprint = Some(Fingerprint::of_pairs(pairs));
                 keys.extend(pairs.iter().map(|(name, _)| Key::id(name)));
             }
@@ -122,6 +124,17 @@ impl Submission {
         };
         payload + self.keys.iter().map(|key| key.encoded().len() + 256).sum::<usize>()
     }
+}
+
+fn check_outcome(id: &str, stored: &[u8]) -> Result<(), Problem> {
+    check_id(id)?;
+    let unreadable = || {
+        Problem::new(
+            Code::BadRequest,
+            format!("the outcome of {id:?} is damaged, or in a newer format"),
+        )
+    };
+    Decision::decode(stored).map(drop).ok_or_else(unreadable)
 }
 
 fn check_id(id: &str) -> Result<(), Problem> {

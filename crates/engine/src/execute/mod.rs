@@ -119,16 +119,19 @@ pub(crate) fn passed_a_limit(answer: &Answer) -> bool {
 
 /// The value of an id's key, after its date.
 #[derive(Serialize, Deserialize)]
-struct Decision {
+pub(crate) struct Decision {
     /// `None` if the id was cancelled before any request with it ran.
     fingerprint: Option<Fingerprint>,
     outcome: Outcome,
 }
 
 impl Decision {
+    pub(crate) fn decode(stored: &[u8]) -> Option<Self> {
+        postcard::from_bytes(split_date(stored)?.1).ok()
+    }
+
     fn replay(stored: &[u8], fingerprint: Option<Fingerprint>) -> Answer {
-        let decoded = split_date(stored).and_then(|(_, rest)| postcard::from_bytes(rest).ok());
-        let Some(Self { fingerprint: first, outcome }) = decoded else {
+        let Some(Self { fingerprint: first, outcome }) = Self::decode(stored) else {
             let message = "this id's outcome is in a newer format; upgrade this worker";
             return Answer::Unknown(Problem::new(Code::Unavailable, message));
         };
@@ -185,7 +188,10 @@ fn perform(
         }
         Operation::Restore { pairs, .. } => {
             for (name, value) in pairs {
-                transaction.write(Space::Id, name, Some(value.clone()));
+                // An outcome is final, whatever a backup says.
+                if transaction.read(Space::Id, name)?.is_none() {
+                    transaction.write(Space::Id, name, Some(value.clone()));
+                }
             }
             Outcome::Committed { result: "null".into() }
         }

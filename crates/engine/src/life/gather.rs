@@ -14,7 +14,7 @@ use leaseflow_protocol::{Key, Space};
 
 use super::Life;
 use crate::Counter;
-use crate::cache::{Cached, Lease, Slot, User};
+use crate::cache::{Cache, Cached, Lease, Slot, User};
 use crate::job::{Job, JobId, Need, Phase};
 use crate::message::Terms;
 
@@ -27,8 +27,8 @@ impl Life {
         self.let_go(id);
         self.enlist(id, only);
         let job = &mut self.jobs[id];
+        let is_decided = is_replay(job, &self.cache);
         let needs = mem::take(&mut job.needs);
-        let is_decided = needs.first().is_some_and(|need| is_decided_id(&self.cache[need.slot]));
         let mut awaited = 0;
         for need in needs.iter().filter(|_| !is_decided) {
             if !self.cache[need.slot].is_usable(need.exclusive) {
@@ -105,7 +105,7 @@ impl Life {
                     unreachable!("only a gathering job awaits a key");
                 };
                 *awaited -= 1;
-                if *awaited == 0 || is_decided {
+                if *awaited == 0 || is_decided && job.needs[0].slot == slot {
                     complete.push(user.job);
                 }
             }
@@ -119,8 +119,8 @@ impl Life {
 
     /// Ends a round. Whether the keys are all still here is checked when the job's turn comes.
     pub(super) fn make_ready(&mut self, id: JobId) {
-        let needs = &mut self.jobs[id].needs;
-        if needs.first().is_some_and(|need| is_decided_id(&self.cache[need.slot])) {
+        if is_replay(&self.jobs[id], &self.cache) {
+            let needs = &mut self.jobs[id].needs;
             // A replay needs nothing else, and should not wait for anything else.
             needs[0].exclusive = false;
             needs.split_off(1).into_iter().for_each(|need| self.delist(id, need.slot));
@@ -160,6 +160,11 @@ impl Life {
 
 fn terms_of(job: &Job, exclusive: bool) -> Terms {
     Terms { priority: job.priority(), anchor: job.anchor, exclusive, is_lender: false }
+}
+
+/// A job's own id is the first of its keys. A restore has others, which decide nothing for it.
+fn is_replay(job: &Job, cache: &Cache) -> bool {
+    job.needs.first().is_some_and(|need| is_decided_id(&cache[need.slot]))
 }
 
 fn is_decided_id(entry: &Cached) -> bool {
