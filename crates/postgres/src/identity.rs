@@ -4,8 +4,9 @@
 //! that has lost its data is refused rather than started afresh.
 
 use crate::Error;
+use crate::database::Database;
 use crate::error::unsigned;
-use crate::session::{Database, Session};
+use crate::session::Session;
 
 /// Rises with any change to `sql/`, or to how the meta log is encoded or replayed.
 const SCHEMA_VERSION: i32 = 1;

@@ -14,9 +14,10 @@ use tokio::time::sleep;
 
 use crate::Error;
 use crate::batch::Batch;
+use crate::database::Database;
 use crate::identity::{Identity, in_shard};
 use crate::meta::Replay;
-use crate::session::{Database, Session};
+use crate::session::Session;
 
 const QUEUED_CALLS_MAX: usize = 8192;
 /// Each attempt to connect starts a process on every server.

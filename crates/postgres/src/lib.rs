@@ -11,6 +11,7 @@
 //! what that must guarantee.
 
 mod batch;
+mod database;
 mod durability;
 mod error;
 mod identity;

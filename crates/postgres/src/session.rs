@@ -16,20 +16,18 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::{self, FuturesUnordered};
-use futures::{StreamExt, TryFutureExt};
+use futures::{StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use tokio_postgres::config::Host;
 use tokio_postgres::error::Severity;
 use tokio_postgres::types::ToSql;
-use tokio_postgres::{AsyncMessage, Client, NoTls, Row, Statement};
+use tokio_postgres::{AsyncMessage, Client, Connection, Row, Statement};
 
 use crate::{Durability, Error, durability};
 
-const PORT_DEFAULT: u16 = 5432;
 /// A little longer than `statement_timeout`, so that a server that is up gives the reason.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -50,62 +48,6 @@ const SET_UP: &str = "
 const BARRIER: &str = "select set_config('synchronous_commit', 'on', true), \
     pg_logical_emit_message(true, 'leaseflow', '')";
 
-/// One shard's database, on whichever of its servers is the primary.
-#[derive(Clone)]
-pub(crate) struct Database {
-    login: tokio_postgres::Config,
-    servers: Vec<(String, u16)>,
-    durability: Durability,
-}
-
-impl Database {
-    pub(crate) fn new(
-        url: &str,
-        password: Option<&str>,
-        durability: Durability,
-    ) -> Result<Self, Error> {
-        let expected = "give one like postgres://user@host:port,host:port/database";
-        let mut login: tokio_postgres::Config = url
-            .parse()
-            .map_err(|error| Error::Refused(format!("{}; {expected}", Error::from(error))))?;
-        login.application_name("leaseflow");
-        if let (None, Some(password)) = (login.get_password(), password) {
-            login.password(password);
-        }
-        let ports = login.get_ports();
-        let port = |index| ports.get(index).or(ports.first()).copied().unwrap_or(PORT_DEFAULT);
-        let server = |(index, host): (usize, &Host)| match host {
-            Host::Tcp(name) => Some((name.clone(), port(index))),
-            Host::Unix(_) => None,
-        };
-        let servers: Option<Vec<_>> = login.get_hosts().iter().enumerate().map(server).collect();
-        match servers.filter(|servers| !servers.is_empty()) {
-            Some(servers) => Ok(Self { login, servers, durability }),
-            None => Err(Error::Refused(format!("the URL must name TCP hosts; {expected}"))),
-        }
-    }
-
-    /// Tries every server at once, and takes the first that can pass a barrier. Asking
-    /// each in turn whether it is the primary would stop at a deposed one.
-    pub(crate) async fn connect(&self) -> Result<Session, Error> {
-        let attempt = |(host, port): &(String, u16)| {
-            let place = format!("{host}:{port}");
-            in_time(Session::open(self, host.clone(), *port)).map_err(move |error| error.at(&place))
-        };
-        let mut attempts: FuturesUnordered<_> = self.servers.iter().map(attempt).collect();
-        let (mut reasons, mut refusal) = (Vec::new(), None);
-        while let Some(opened) = attempts.next().await {
-            match opened {
-                Ok(session) => return Ok(session),
-                Err(Error::Unavailable(reason)) => reasons.push(reason),
-                Err(refused) => refusal = Some(refused),
-            }
-        }
-        reasons.sort();
-        Err(refusal.unwrap_or_else(|| Error::Unavailable(reasons.join("; "))))
-    }
-}
-
 /// After an error it may be in any state, and should be dropped.
 pub(crate) struct Session {
     client: Client,
@@ -118,12 +60,12 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    async fn open(database: &Database, host: String, port: u16) -> Result<Self, Error> {
-        let socket = TcpStream::connect((host, port))
-            .await
-            .and_then(|socket| socket.set_nodelay(true).map(|()| socket))
-            .map_err(|error| Error::Unavailable(error.to_string()))?;
-        let (client, mut connection) = database.login.connect_raw(socket, NoTls).await?;
+    /// Fails unless the server is a primary that can get a commit confirmed.
+    pub(crate) async fn begin(
+        client: Client,
+        mut connection: Connection<TcpStream, impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
+        durability: Durability,
+    ) -> Result<Self, Error> {
         let warning = Arc::new(Mutex::new(None));
         let (mut task, last_warning) = (JoinSet::new(), warning.clone());
         task.spawn(async move {
@@ -140,7 +82,7 @@ impl Session {
             return Err(Error::Unavailable("it is a standby".to_owned()));
         }
         client.batch_execute(SET_UP).await?;
-        let (durability, prepared) = (database.durability, HashMap::new());
+        let prepared = HashMap::new();
         let mut session = Self { client, durability, prepared, warning, _connection: task };
         session.call("select", &[]).await?;
         Ok(session)
@@ -196,7 +138,7 @@ impl Session {
     }
 }
 
-async fn in_time<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+pub(crate) async fn in_time<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     let late = |_| Error::Unavailable(format!("no reply in {REPLY_TIMEOUT:?}"));
     timeout(REPLY_TIMEOUT, work).await.map_err(late)?
 }

@@ -4,14 +4,15 @@
 //! waits behind another, or behind a write-back.
 
 use std::future::ready;
+use std::path::PathBuf;
 
 use leaseflow_protocol::store::{
     JournalRequest, Layout, PendingReply, RecordRequest, Request, Store, Unavailable,
 };
 
+use crate::database::Database;
 use crate::identity::{self, Identity, in_shard};
 use crate::lane::Lane;
-use crate::session::Database;
 use crate::{Durability, Error};
 
 /// With two, a claim need not wait for the one before it to be replicated.
@@ -26,6 +27,8 @@ pub struct Config {
     pub urls: Vec<String>,
     /// For the URLs that have none.
     pub password: Option<String>,
+    /// A PEM file. With it, every server must use TLS, and have a certificate that these vouch for.
+    pub root_certificates: Option<PathBuf>,
     /// The cluster that must be there already, if it is known.
     pub cluster_id: Option<u64>,
     /// What a commit must mean.
@@ -35,7 +38,13 @@ pub struct Config {
 impl Config {
     /// Takes any cluster, and demands that commits reach a majority.
     pub fn new(urls: Vec<String>) -> Self {
-        Self { urls, password: None, cluster_id: None, durability: Durability::Majority }
+        Self {
+            urls,
+            password: None,
+            root_certificates: None,
+            cluster_id: None,
+            durability: Durability::Majority,
+        }
     }
 }
 
@@ -56,10 +65,8 @@ struct Lanes {
 impl PostgresStore {
     /// Checks every shard, and creates the tables if the cluster is new.
     pub async fn connect(config: &Config) -> Result<Self, Error> {
-        let database = |(index, url): (u16, &String)| {
-            Database::new(url, config.password.as_deref(), config.durability)
-                .map_err(in_shard(index))
-        };
+        let database =
+            |(index, url): (u16, &String)| Database::new(url, config).map_err(in_shard(index));
         let databases = (0..=u16::MAX).zip(&config.urls).map(database);
         let databases = databases.collect::<Result<Vec<_>, _>>()?;
         let cluster_id = identity::establish(&databases, config.cluster_id).await?;

@@ -9,6 +9,7 @@ use leaseflow_store::{Client, ClusterId};
 
 /// Keeps a password out of the command line, which other users can read.
 const PASSWORD_VARIABLE: &str = "PGPASSWORD";
+const ROOT_CERTIFICATES_VARIABLE: &str = "PGSSLROOTCERT";
 
 /// A store that has answered, and whose it is.
 pub(super) type Opened = (Arc<dyn Store>, ClusterId);
@@ -20,7 +21,8 @@ pub(super) struct Args {
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required_unless_present = "urls")]
     pub stores: Vec<String>,
     /// Use PostgreSQL instead: postgres://user@host,host,host/database. Give it once
-    /// for each shard, always in the same order. A password may be in PGPASSWORD.
+    /// for each shard, always in the same order. PGPASSWORD gives a password, and
+    /// PGSSLROOTCERT turns TLS on.
     #[arg(long = "store", value_name = "URL", conflicts_with = "stores")]
     urls: Vec<String>,
     /// Use a PostgreSQL that lacks fsync or synchronous standbys. Its crash or
@@ -63,6 +65,7 @@ impl Args {
     async fn open_postgres(&self) -> Result<Result<Opened, Unavailable>> {
         let mut config = leaseflow_postgres::Config::new(self.urls.clone());
         config.password = std::env::var(PASSWORD_VARIABLE).ok();
+        config.root_certificates = std::env::var_os(ROOT_CERTIFICATES_VARIABLE).map(Into::into);
         config.cluster_id = self.cluster_id.map(|cluster| cluster.0);
         if self.accept_weaker_durability {
             config.durability = Durability::AsConfigured;

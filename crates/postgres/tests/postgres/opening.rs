@@ -1,9 +1,12 @@
 //! What a worker checks before it uses a database, and what SQL readers see.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+
 use futures::future::join_all;
 use leaseflow_contract::insist;
 use leaseflow_contract::records::put;
-use leaseflow_postgres::{Config, Durability};
+use leaseflow_postgres::{Config, Durability, PostgresStore};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{MetaRequest, Request};
@@ -36,6 +39,30 @@ async fn owning_the_database_is_the_only_right_needed() {
     let grant = "create user modest; alter database owned owner to modest";
     servers.primary().sql(grant).await.unwrap();
     insist(&open(&Config::new(vec![url])).await.unwrap(), append(1)).await;
+}
+
+#[tokio::test]
+async fn with_root_certificates_only_a_server_that_they_vouch_for_is_used() {
+    let servers = Servers::start().await;
+    let primary = servers.primary();
+    let trusting = |name: &str, pem: String| {
+        fs::write(primary.dir.join(name), pem).unwrap();
+        Config { root_certificates: Some(primary.dir.join(name)), ..servers.config() }
+    };
+    let certify = || rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let (own, other) = (certify(), certify());
+    let (right, wrong) =
+        (trusting("server.crt", own.cert.pem()), trusting("other.crt", other.cert.pem()));
+    assert!(PostgresStore::connect(&right).await.is_err(), "it fell back to plain text");
+
+    // A server takes only a key that is its own, and private.
+    let key = primary.dir.join("server.key");
+    fs::write(&key, own.signing_key.serialize_pem()).unwrap();
+    fs::set_permissions(&key, Permissions::from_mode(0o600)).unwrap();
+    chown(&key, Some(primary.dir.metadata().unwrap().uid()), None).unwrap();
+    servers.set("ssl", "on").await;
+    insist(&open(&right).await.unwrap(), append(1)).await;
+    assert!(PostgresStore::connect(&wrong).await.is_err());
 }
 
 #[tokio::test]
