@@ -143,13 +143,41 @@ paths:
   /v1/export:
     get:
       operationId: export
-      summary: Every user key, with its value
+      summary: Every user key, with its value at one consistent cut
       parameters:
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
           description: The schema is that of each line. A failure breaks the stream off.
           content: { application/jsonl: { schema: { $ref: "#/components/schemas/Pair" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/backup:
+    get:
+      operationId: backup
+      summary: Every key and id, and the deployment, at one consistent cut
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: What `leaseflow restore` reads. A failure breaks the stream off.
+          content: { application/octet-stream: { schema: {} } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/id-window:
+    put:
+      operationId: setIdWindow
+      summary: Set how long ids are kept
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        description: Give the time now, less the length, as the horizon. It can never be lowered.
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/IdWindow" } } }
+      responses:
+        "200":
+          description: The window as it now stands. Each worker follows within a renewal.
+          content: { application/json: { schema: { $ref: "#/components/schemas/IdWindow" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/status:

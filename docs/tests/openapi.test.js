@@ -116,6 +116,9 @@ test("answers fit their descriptions", async () => {
   await expect(400, "POST /v1/deployments", { body: "not a bundle" });
   await expect(200, "POST /v1/deployments/1/rollback");
   await expect(400, "POST /v1/deployments/99/rollback");
+  await expect(200, "GET /v1/backup");
+  await expect(200, "PUT /v1/id-window", { body: '{"length_ms": null, "horizon_ms": 0}' });
+  await expect(400, "PUT /v1/id-window", { body: '{"length_ms": 1, "horizon_ms": 0}' });
   await expect(426, "GET /v1/batch");
   for (const path of ["/v1/export", "/v1/status", "/healthz", "/readyz", "/metrics"]) {
     await expect(200, `GET ${path}`);

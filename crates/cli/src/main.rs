@@ -3,6 +3,7 @@
 //! Each command is a module with its flags and a `run`. Results go to standard
 //! output, and everything else to standard error. A failure exits non-zero.
 
+mod backup;
 mod cluster;
 mod deploy;
 mod deployments;
@@ -10,11 +11,13 @@ mod dev;
 mod export;
 mod get;
 mod go_on_without;
+mod id_window;
 mod import;
 mod init;
 mod keys;
 mod process;
 mod remote;
+mod restore;
 mod run;
 mod status;
 mod store;
@@ -64,6 +67,12 @@ enum Command {
     Import(import::Args),
     /// Print every key as JSON lines.
     Export(export::Args),
+    /// Save every key and id, and the deployment, at one consistent cut.
+    Backup(backup::Args),
+    /// Load a backup into an empty cluster of any size.
+    Restore(restore::Args),
+    /// Show or set how long ids are kept.
+    IdWindow(id_window::Args),
     /// Give up on the data of a store node that is awaited and will never return.
     GoOnWithout(go_on_without::Args),
     /// Measure a ride-settling job on a real cluster, and check its books.
@@ -128,6 +137,9 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Keys(args) => keys::run(args).await?,
             Command::Import(args) => import::run(args).await?,
             Command::Export(args) => export::run(args).await?,
+            Command::Backup(args) => backup::run(args).await?,
+            Command::Restore(args) => restore::run(args).await?,
+            Command::IdWindow(args) => id_window::run(args).await?,
             Command::Bench(args) => leaseflow_bench::run(*args).await?,
             Command::Verify(args) => leaseflow_verify::run(args).await?,
         }

@@ -11,9 +11,11 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::client::is_passing;
+use crate::client::{is_passing, unix_ms};
 use crate::endpoint::Endpoint;
-use crate::{Client, Code, Deployed, Deployments, Error, KeyPage, Lease, Problem, Status};
+use crate::{
+    Client, Code, Deployed, Deployments, Error, IdWindow, KeyPage, Lease, Problem, Status,
+};
 
 #[derive(Deserialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
@@ -64,12 +66,37 @@ impl Client {
         parse(self.request(Method::GET, &path, Bytes::new()).await?).await
     }
 
-    /// Every user key, as JSON lines of `{"key", "value"}`, with every write
-    /// acknowledged before the call. Chunks may end in the middle of a line. The
-    /// export is complete only if the stream ends without an error.
+    /// Every user key, as JSON lines of `{"key", "value"}`, at one consistent cut
+    /// that has every write acknowledged before the call. Chunks may end in the middle
+    /// of a line. The export is complete only if the stream ends without an error.
     pub async fn export(&self) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
-        let response = self.request(Method::GET, "/v1/export", Bytes::new()).await?;
-        let cut_short = |_| unknown("the export was cut short; run it again".to_owned());
+        self.download("export").await
+    }
+
+    /// The bytes of a [backup](leaseflow_protocol::backup).
+    pub async fn backup(&self) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
+        self.download("backup").await
+    }
+
+    /// Keeps ids for `length_ms` from now on, or for ever, and refuses those first sent before
+    /// `horizon_ms` whatever the length. Gives the window as it then stands.
+    pub async fn set_id_window(
+        &self,
+        length_ms: Option<u64>,
+        horizon_ms: u64,
+    ) -> Result<IdWindow, Error> {
+        let trailing_ms = length_ms.map_or(0, |length_ms| unix_ms().saturating_sub(length_ms));
+        let window = IdWindow { length_ms, horizon_ms: horizon_ms.max(trailing_ms) };
+        let body = serde_json::to_vec(&window).expect("a window is plain data");
+        parse(self.request(Method::PUT, "/v1/id-window", body.into()).await?).await
+    }
+
+    async fn download(
+        &self,
+        what: &'static str,
+    ) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
+        let response = self.request(Method::GET, &format!("/v1/{what}"), Bytes::new()).await?;
+        let cut_short = move |_| unknown(format!("the {what} was cut short; run it again"));
         Ok(response.bytes_stream().map_err(cut_short).boxed())
     }
 

@@ -120,7 +120,12 @@ impl Client {
         if pairs.is_empty() {
             return Ok(());
         }
-        match decided(self.submit(Operation::Import { id: new_id(), pairs }).await)? {
+        self.load(Operation::Import { id: new_id(), pairs }).await
+    }
+
+    /// Commits one [`Operation::Import`] or [`Operation::Restore`].
+    pub async fn load(&self, batch: Operation) -> Result<(), Error> {
+        match decided(self.submit(batch).await)? {
             Outcome::Committed { .. } => Ok(()),
             Outcome::Aborted { message, .. } => {
                 Err(Error::Refused(Problem::new(Code::BadRequest, message)))

@@ -6,6 +6,7 @@
 
 pub mod admin;
 pub mod advice;
+pub mod backup;
 pub mod batch;
 pub mod id;
 mod json;

@@ -22,3 +22,5 @@ pub const LISTING_KEYS_MAX: u16 = 1000;
 pub const DEPLOYMENT_BYTES_MAX: usize = 4 << 20;
 /// How long a request waits when its client names no timeout.
 pub const TIMEOUT_MS_DEFAULT: u32 = 10_000;
+/// The shortest id window.
+pub const ID_WINDOW_MS_MIN: u64 = 1000;

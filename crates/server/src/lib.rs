@@ -19,6 +19,7 @@ mod config;
 mod deployments;
 mod driver;
 mod http;
+mod id_window;
 mod intake;
 mod listing;
 mod metrics;
@@ -29,6 +30,7 @@ mod records;
 mod request;
 mod sandboxes;
 mod shell;
+mod snapshot;
 mod tasks;
 mod worker;
 

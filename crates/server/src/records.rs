@@ -3,18 +3,15 @@
 //! A record lags its holder's journal by a round of write-back, so both calls
 //! here look at journals first.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
+use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
-use futures::{Stream, StreamExt};
-use leaseflow_engine::{Entry, Settlement, Split};
+use leaseflow_engine::{Entry, Settlement};
 use leaseflow_protocol::admin::Lease;
-use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Sequence, Shard};
-use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Value};
-use tokio::time::timeout;
+use leaseflow_protocol::request::Problem;
+use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Sequence};
+use leaseflow_protocol::{Key, Record, Tenure};
 
 use crate::shell::{Shell, misfit};
 
@@ -22,7 +19,6 @@ use crate::shell::{Shell, misfit};
 const HANDOFFS_FOLLOWED_MAX: usize = 4;
 const SETTLEMENTS_AT_ONCE_MAX: usize = 8;
 const SETTLEMENT_POLL_INTERVAL: Duration = Duration::from_millis(20);
-const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) async fn lease(shell: &Shell, key: Key) -> Result<Lease, Problem> {
     let mut record = read(shell, &key).await?;
@@ -45,7 +41,7 @@ pub(crate) async fn lease(shell: &Shell, key: Key) -> Result<Lease, Problem> {
     Ok(Lease { holder: name, token: record.token })
 }
 
-async fn read(shell: &Shell, key: &Key) -> Result<Record, Problem> {
+pub(crate) async fn read(shell: &Shell, key: &Key) -> Result<Record, Problem> {
     let shard = shell.store.layout().shard_of(key);
     match shell.ask_store(Request::Records(shard, RecordRequest::Read(vec![key.clone()]))).await {
         Reply::Records(mut records) => records.pop().ok_or_else(misfit),
@@ -96,41 +92,4 @@ async fn write_back(shell: &Shell, tenure: Tenure) {
             () = tokio::time::sleep(SETTLEMENT_POLL_INTERVAL) => {}
         }
     }
-}
-
-/// Every user key that has a value. A page is read only when the last has been taken.
-pub(crate) fn scan(shell: Arc<Shell>) -> impl Stream<Item = Result<Vec<Fact>, Problem>> {
-    stream::iter(shell.store.layout().shards()).flat_map(move |shard| {
-        let first: Option<Option<Value>> = Some(None);
-        stream::try_unfold((shell.clone(), first), move |(shell, next)| async move {
-            let Some(cursor) = next else { return Ok(None) };
-            let (facts, cursor) = page(&shell, shard, cursor).await?;
-            Ok(Some((facts, (shell, cursor.map(Some)))))
-        })
-    })
-}
-
-async fn page(
-    shell: &Shell,
-    shard: Shard,
-    cursor: Option<Value>,
-) -> Result<(Vec<Fact>, Option<Value>), Problem> {
-    let request = Request::Records(shard, RecordRequest::Scan { space: Space::User, cursor });
-    match timeout(PAGE_TIMEOUT, shell.ask_store(request)).await {
-        Ok(Reply::Page { facts, cursor }) => Ok((with_totals(shell, facts).await?, cursor)),
-        Ok(_) => Err(misfit()),
-        Err(_) => Err(Problem::new(Code::Timeout, "the store stopped answering during a scan")),
-    }
-}
-
-/// Shows each split counter as the plain number that it stands for.
-async fn with_totals(shell: &Shell, mut facts: Vec<Fact>) -> Result<Vec<Fact>, Problem> {
-    for Fact { key, record } in &mut facts {
-        if let Some(split) = record.value.as_deref().and_then(Split::decode) {
-            let keys = split.portions(key.name());
-            let portions = try_join_all(keys.iter().map(|portion| read(shell, portion))).await?;
-            record.value = Some(split.total(portions.into_iter().map(|portion| portion.value)));
-        }
-    }
-    Ok(facts)
 }

@@ -1,7 +1,7 @@
 //! What all of one worker's tasks and threads share.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use leaseflow_engine::Part;
 use leaseflow_protocol::Tenure;
@@ -96,4 +96,9 @@ impl Shell {
 pub(crate) fn misfit() -> Problem {
     let message = "the store's reply does not fit the request; run one version on every node";
     Problem::new(Code::Unavailable, message)
+}
+
+/// The wall clock, which nothing relies on to be right.
+pub(crate) fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

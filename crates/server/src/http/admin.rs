@@ -3,41 +3,41 @@
 //! They go to the store directly, past the engine's admission control, so each
 //! kind has a small bound of its own on how many run at once.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::Body;
 use axum::extract::{Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
-use axum::response::{IntoResponse, Response};
-use futures::{StreamExt, TryStreamExt};
+use axum::response::IntoResponse;
 use leaseflow_protocol::admin::{Deployed, Deployments, HotKey, KeyPage, Lease, Status};
-use leaseflow_protocol::limits::{DEPLOYMENT_BYTES_MAX, KEY_BYTES_MAX, LISTING_KEYS_MAX};
+use leaseflow_protocol::limits::{
+    DEPLOYMENT_BYTES_MAX, ID_WINDOW_MS_MIN, KEY_BYTES_MAX, LISTING_KEYS_MAX,
+};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::roster::DeploymentId;
 use leaseflow_protocol::store::Listing;
-use leaseflow_protocol::{Fact, Key, Value};
+use leaseflow_protocol::{IdWindow, Key, Value};
 use serde::Deserialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 use super::reading;
-use super::spelling::{self, Failure};
-use crate::shell::Shell;
-use crate::{deployments, listing, records};
+use super::spelling::Failure;
+use crate::shell::{Shell, unix_ms};
+use crate::{deployments, id_window, listing, records};
 
 const TRIAL_LOADS_MAX: usize = 2;
 const EXPORTS_MAX: usize = 4;
 const LEASE_LOOKUPS_MAX: usize = 64;
 const LISTINGS_MAX: usize = 4;
 const LISTING_KEYS_DEFAULT: u16 = 100;
+const SETTING_BYTES_MAX: usize = 1024;
 
 /// Turns at each kind of call.
 pub(crate) struct Turns {
     trial_loads: Arc<Semaphore>,
-    exports: Arc<Semaphore>,
+    pub(super) exports: Arc<Semaphore>,
     lease_lookups: Arc<Semaphore>,
     listings: Arc<Semaphore>,
 }
@@ -136,31 +136,25 @@ pub(super) async fn lease(
     Ok(Json(by(deadline, STORE_IS_LATE, records::lease(&shell, Key::user(&key))).await?))
 }
 
-pub(super) async fn export(
+/// The caller's clock gives the horizon and this worker's checks it, since it can never fall again.
+pub(super) async fn set_id_window(
     State(shell): State<Arc<Shell>>,
-    headers: HeaderMap,
-) -> Result<Response, Failure> {
-    let deadline = deadline(&headers)?;
-    let turn = turn(&shell.turns.exports, deadline).await?;
-    by(deadline, STORE_IS_LATE, records::write_back_every_journal(&shell)).await?;
-    let chunks = records::scan(shell).map_ok(move |page| {
-        let _held_until_the_end = &turn;
-        lines(&page)
-    });
-    let chunks = chunks.map(|chunk| chunk.map_err(|problem| io::Error::other(problem.message)));
-    Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)).into_response())
-}
-
-fn lines(page: &[Fact]) -> Vec<u8> {
-    let mut lines = Vec::new();
-    for Fact { key, record } in page {
-        let Some(value) = &record.value else { continue };
-        // An imported value keeps its spacing. In JSON, a raw line break is never inside a string.
-        let pair = spelling::pair(key.name(), value);
-        lines.extend(pair.into_iter().filter(|byte| !matches!(byte, b'\n' | b'\r')));
-        lines.push(b'\n');
+    request: Request,
+) -> Result<Json<IdWindow>, Failure> {
+    let (head, body) = request.into_parts();
+    let (body, _pass) = reading::body(body, SETTING_BYTES_MAX, &shell.admission).await?;
+    let window: IdWindow = serde_json::from_slice(&body)
+        .map_err(|error| reading::malformed(format!("that is not an id window: {error}")))?;
+    if window.length_ms.is_some_and(|length_ms| length_ms < ID_WINDOW_MS_MIN) {
+        let message = format!("an id window is at least {ID_WINDOW_MS_MIN} ms long");
+        return Err(reading::malformed(message).into());
     }
-    lines
+    if window.horizon_ms > unix_ms() {
+        let message = "that horizon is in this worker's future; check both machines' clocks";
+        return Err(reading::malformed(message).into());
+    }
+    let setting = by(deadline(&head.headers)?, STORE_IS_LATE, id_window::set(&shell, window));
+    Ok(Json(setting.await.map_err(Failure::Unknown)?))
 }
 
 pub(super) async fn status(State(shell): State<Arc<Shell>>) -> Json<Status> {
@@ -197,7 +191,7 @@ pub(super) async fn metrics(State(shell): State<Arc<Shell>>) -> impl IntoRespons
     ([(header::CONTENT_TYPE, content_type)], crate::metrics::render(&shell).await)
 }
 
-const STORE_IS_LATE: &str = "the store did not answer in time; check its status";
+pub(super) const STORE_IS_LATE: &str = "the store did not answer in time; check its status";
 
 fn check_key(key: &str) -> Result<(), Problem> {
     if key.len() > KEY_BYTES_MAX {
@@ -207,11 +201,11 @@ fn check_key(key: &str) -> Result<(), Problem> {
     Ok(())
 }
 
-fn deadline(headers: &HeaderMap) -> Result<Instant, Problem> {
+pub(super) fn deadline(headers: &HeaderMap) -> Result<Instant, Problem> {
     Ok(Instant::now() + Duration::from_millis(reading::timeout_ms(headers)?.into()))
 }
 
-async fn by<T>(
+pub(super) async fn by<T>(
     deadline: Instant,
     if_late: &str,
     work: impl Future<Output = Result<T, Problem>>,
@@ -219,7 +213,10 @@ async fn by<T>(
     timeout_at(deadline, work).await.unwrap_or_else(|_| Err(Problem::new(Code::Timeout, if_late)))
 }
 
-async fn turn(turns: &Arc<Semaphore>, deadline: Instant) -> Result<OwnedSemaphorePermit, Problem> {
+pub(super) async fn turn(
+    turns: &Arc<Semaphore>,
+    deadline: Instant,
+) -> Result<OwnedSemaphorePermit, Problem> {
     let waiting = async { Ok(turns.clone().acquire_owned().await.expect("it is never closed")) };
     by(deadline, "too many calls of this kind are under way; try again later", waiting).await
 }

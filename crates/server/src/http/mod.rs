@@ -4,6 +4,7 @@
 
 mod admin;
 mod batch;
+mod export;
 mod operations;
 mod reading;
 mod spelling;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
 use axum::response::Response;
-use axum::routing::{get, post};
+use axum::routing::{get, post, put};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -71,7 +72,9 @@ fn router(shell: Arc<Shell>) -> Router {
         .route(leaseflow_protocol::batch::PATH, get(batch::upgrade))
         .route("/v1/deployments", get(admin::deployments).post(admin::deploy))
         .route("/v1/deployments/{number}/rollback", post(admin::roll_back))
-        .route("/v1/export", get(admin::export))
+        .route("/v1/export", get(export::export))
+        .route("/v1/backup", get(export::backup))
+        .route("/v1/id-window", put(admin::set_id_window))
         .route("/v1/status", get(admin::status))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(admin::readiness))

@@ -1,0 +1,91 @@
+//! `leaseflow backup`: one consistent cut, in one file.
+//!
+//! The file gets its name only once it is on disk and has been read back, so a
+//! failed backup never takes the place of a good one.
+
+use std::fmt;
+use std::fs::File;
+use std::io::{BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use futures::TryStreamExt;
+use indicatif::{ProgressBar, ProgressStyle};
+use leaseflow_protocol::backup::{Ending, Reader, Section};
+use tempfile::NamedTempFile;
+
+use crate::remote::Remote;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// Where to save it. A file that is there is replaced.
+    file: PathBuf,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub(crate) async fn run(args: Args) -> Result<()> {
+    let unwritable = || format!("cannot write {}", args.file.display());
+    let path = std::path::absolute(&args.file).with_context(unwritable)?;
+    let folder = path.parent().with_context(unwritable)?;
+    let mut partial = NamedTempFile::with_suffix_in(".partial", folder).with_context(unwritable)?;
+    let mut chunks = args.remote.connect().await?.backup().await?;
+    let style = ProgressStyle::with_template("{spinner} {bytes}, {bytes_per_sec}, {elapsed}")?;
+    let progress = ProgressBar::no_length().with_style(style);
+    while let Some(chunk) = chunks.try_next().await? {
+        partial.write_all(&chunk).with_context(unwritable)?;
+        progress.inc(chunk.len() as u64);
+    }
+    partial.as_file().sync_all().with_context(unwritable)?;
+    let contents = Contents::check(partial.path())?;
+    partial.persist(&path).with_context(unwritable)?;
+    File::open(folder).and_then(|folder| folder.sync_all()).with_context(unwritable)?;
+    progress.finish_and_clear();
+    eprintln!("saved {contents}, in {:.1?}", progress.elapsed());
+    Ok(())
+}
+
+/// What is in a backup that is whole.
+pub(crate) struct Contents {
+    pub(crate) keys: usize,
+    pub(crate) ids: usize,
+    pub(crate) ending: Ending,
+}
+
+impl Contents {
+    /// Reads the file from end to end.
+    pub(crate) fn check(path: &Path) -> Result<Self> {
+        let (mut reader, mut keys, mut ids) = (open(path)?, 0, 0);
+        loop {
+            match reader.section().with_context(|| unusable(path))? {
+                Section::Keys(pairs) => keys += pairs.len(),
+                Section::Ids(pairs) => ids += pairs.len(),
+                Section::End(ending) => return Ok(Self { keys, ids, ending }),
+            }
+        }
+    }
+}
+
+impl fmt::Display for Contents {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { keys, ids, ending } = self;
+        write!(formatter, "{keys} keys and {ids} ids as of {}", time(ending.taken_unix_ms))
+    }
+}
+
+/// A time for people. One that no calendar has is shown as the last that does.
+pub(crate) fn time(unix_ms: u64) -> impl fmt::Display {
+    const YEAR_9999_UNIX_MS: u64 = 253_370_764_800_000;
+    let since_epoch = Duration::from_millis(unix_ms.min(YEAR_9999_UNIX_MS));
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + since_epoch)
+}
+
+pub(crate) fn open(path: &Path) -> Result<Reader<BufReader<File>>> {
+    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Reader::new(BufReader::new(file)).with_context(|| unusable(path))
+}
+
+fn unusable(path: &Path) -> String {
+    format!("{} cannot be restored", path.display())
+}

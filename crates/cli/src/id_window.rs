@@ -1,0 +1,42 @@
+//! `leaseflow id-window`: how long the cluster keeps ids.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use humantime::{format_duration, parse_duration};
+
+use crate::backup::time;
+use crate::remote::Remote;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// Forget ids after this long, such as 24h. From then on, every request with an id
+    /// must say when it was first sent. That cannot be undone.
+    #[arg(value_parser = parse_duration)]
+    length: Option<Duration>,
+    /// Forget no more ids.
+    #[arg(long, conflicts_with = "length")]
+    forever: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub(crate) async fn run(args: Args) -> Result<()> {
+    let client = args.remote.connect().await?;
+    let length_ms = args.length.map(|length| length.as_millis().try_into()).transpose()?;
+    let window = if length_ms.is_some() || args.forever {
+        client.set_id_window(length_ms, 0).await?
+    } else {
+        client.status().await?.view.id_window
+    };
+    let mut output = io::stdout();
+    match window.length_ms.map(Duration::from_millis) {
+        Some(length) => writeln!(output, "ids are kept for {}", format_duration(length))?,
+        None => writeln!(output, "ids are kept for ever")?,
+    }
+    if window.horizon_ms > 0 {
+        writeln!(output, "those first sent before {} have expired", time(window.horizon_ms))?;
+    }
+    Ok(())
+}

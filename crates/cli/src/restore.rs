@@ -1,0 +1,109 @@
+//! `leaseflow restore`: a backup into an empty cluster.
+//!
+//! Each section is one transaction, under an id that is made from the backup and
+//! its place there. So running it again goes on where it stopped. Two more ids
+//! mark the start and the end, which tells a restore's own keys from other data.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+use leaseflow_client::{Client, Id, Operation, unix_ms};
+use leaseflow_protocol::backup::{Ending, Section};
+
+use crate::backup::{self, Contents};
+use crate::remote::Remote;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// What `leaseflow backup` saved.
+    file: PathBuf,
+    /// Only check that the file is whole, and say what is in it.
+    #[arg(long)]
+    check: bool,
+    /// How many batches to have in flight.
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
+    parallel: u16,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub(crate) async fn run(args: Args) -> Result<()> {
+    let contents = Contents::check(&args.file)?;
+    if args.check {
+        eprintln!("{} is whole, with {contents}", args.file.display());
+        return Ok(());
+    }
+    let client = args.remote.connect().await?;
+    let has_reached = async |step| {
+        let name = id_of(&contents.ending, step).name;
+        client.outcome(name).await.map(|mark| mark.is_some())
+    };
+    if has_reached("end").await? {
+        eprintln!("this backup has been restored here already; nothing was changed");
+        return Ok(());
+    }
+    if !has_reached("start").await? {
+        ensure!(is_empty(&client).await?, "this cluster has data; restore into a new one");
+        client.cancel(id_of(&contents.ending, "start")).await?;
+    }
+    let style = ProgressStyle::with_template("{bar} {human_pos} of {human_len}, {eta} left")?;
+    let progress = ProgressBar::new((contents.keys + contents.ids) as u64).with_style(style);
+    let restored = restore(&args, &client, &contents.ending, &progress).await;
+    progress.finish_and_clear();
+    restored.context("the restore is incomplete; run it again to go on")?;
+    eprintln!("restored {contents}, in {:.1?}", progress.elapsed());
+    Ok(())
+}
+
+async fn restore(
+    args: &Args,
+    client: &Client,
+    ending: &Ending,
+    progress: &ProgressBar,
+) -> Result<()> {
+    let mut reader = backup::open(&args.file)?;
+    let batches = (0_u64..).map_while(|place| {
+        let id = id_of(ending, &place.to_string());
+        match reader.section() {
+            Ok(Section::Keys(pairs)) => Some(Ok((pairs.len(), Operation::Import { id, pairs }))),
+            Ok(Section::Ids(pairs)) => Some(Ok((pairs.len(), Operation::Restore { id, pairs }))),
+            Ok(Section::End(_)) => None,
+            Err(error) => Some(Err(error)),
+        }
+    });
+    let load = |(count, batch)| async move {
+        client.load(batch).await?;
+        progress.inc(count as u64);
+        anyhow::Ok(())
+    };
+    let batches = stream::iter(batches).map(|batch| Ok(batch?));
+    batches.try_for_each_concurrent(usize::from(args.parallel), load).await?;
+
+    // The code comes last, so that a new cluster runs nothing until all else is there.
+    if ending.id_window.is_in_force() {
+        client.set_id_window(ending.id_window.length_ms, ending.id_window.horizon_ms).await?;
+    }
+    if let Some(code) = &ending.code {
+        client.deploy(code.to_vec()).await?;
+    }
+    client.cancel(id_of(ending, "end")).await?;
+    Ok(())
+}
+
+fn id_of(backup: &Ending, step: &str) -> Id {
+    Id { name: format!("restore-{:016x}-{step}", backup.nonce), first_sent_ms: Some(unix_ms()) }
+}
+
+async fn is_empty(client: &Client) -> Result<bool> {
+    let mut start = Some(String::new());
+    while let Some(from) = start {
+        let page = client.keys("", &from).await?;
+        if !page.keys.is_empty() {
+            return Ok(false);
+        }
+        start = page.next;
+    }
+    Ok(true)
+}

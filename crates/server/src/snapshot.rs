@@ -1,0 +1,152 @@
+//! Reading every key as it was at one consistent cut, while commits go on.
+//!
+//! A task of its own holds the cut open. It lets go when the reader is dropped
+//! or stalls, and the roster does if this worker dies. What was read counts only
+//! if the cut is still open afterwards, so a scan ends by checking that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::{Stream, StreamExt, stream};
+use leaseflow_engine::Split;
+use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::roster::{CutStanding, View};
+use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
+use leaseflow_protocol::{Cut, Fact, Space, Value};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::records;
+use crate::shell::{Shell, misfit};
+
+const ENTRY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Well within the time that the roster holds a cut for.
+const HOLD_INTERVAL: Duration = Duration::from_millis(500);
+/// A reader that wants no page for this long loses its cut, which others may be waiting for.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Names, and the values that they had at the cut.
+pub(crate) type Pairs = Vec<(String, Value)>;
+
+/// An open cut, with every write from before it in the records.
+pub(crate) struct Snapshot {
+    shell: Arc<Shell>,
+    cut: Cut,
+    standing: watch::Receiver<CutStanding>,
+    signs_of_life: mpsc::Sender<()>,
+}
+
+impl Snapshot {
+    /// Waits for any other reader, then for every worker. The caller bounds the wait.
+    pub(crate) async fn take(
+        shell: Arc<Shell>,
+        turn: OwnedSemaphorePermit,
+    ) -> Result<Arc<Self>, Problem> {
+        let (reporter, mut standing) = watch::channel(CutStanding::Queued);
+        let (signs_of_life, watcher) = mpsc::channel(1);
+        shell.tasks.spawn(hold(shell.clone(), reporter, watcher, turn));
+        let cut = loop {
+            signs_of_life.try_send(()).ok();
+            standing.changed().await.map_err(|_| lost())?;
+            if let CutStanding::Entered(cut) = *standing.borrow() {
+                break cut;
+            }
+        };
+        records::write_back_every_journal(&shell).await?;
+        Ok(Arc::new(Self { shell, cut, standing, signs_of_life }))
+    }
+
+    /// Every key in `space` that had a value. A page is read only when the last has been taken.
+    pub(crate) fn scan(
+        self: Arc<Self>,
+        space: Space,
+    ) -> impl Stream<Item = Result<Pairs, Problem>> {
+        stream::iter(self.shell.store.layout().shards()).flat_map(move |shard| {
+            stream::try_unfold((self.clone(), Some(None)), move |(snapshot, next)| async move {
+                let Some(cursor) = next else { return Ok(None) };
+                let (pairs, cursor) = in_time(snapshot.page(shard, space, cursor)).await?;
+                Ok(Some((pairs, (snapshot, cursor.map(Some)))))
+            })
+        })
+    }
+
+    /// Fails unless all that has been read so far was of the cut. Gives the roster as it is now.
+    pub(crate) async fn confirm(&self) -> Result<View, Problem> {
+        let view = in_time(self.shell.current_view()).await?;
+        if view.has_cut_ended(self.cut) { Err(lost()) } else { Ok(view) }
+    }
+
+    async fn page(
+        &self,
+        shard: Shard,
+        space: Space,
+        cursor: Option<Value>,
+    ) -> Result<(Pairs, Option<Value>), Problem> {
+        self.signs_of_life.try_send(()).ok();
+        // Only to fail early: it is `confirm` that decides.
+        self.standing.has_changed().map_err(|_| lost())?;
+        let request = Request::Records(shard, RecordRequest::Scan { space, cursor });
+        let Reply::Page { facts, cursor } = self.shell.ask_store(request).await else {
+            return Err(misfit());
+        };
+        let mut pairs = Pairs::with_capacity(facts.len());
+        for Fact { key, record } in facts {
+            let Some(value) = record.value_at(self.cut) else { continue };
+            let value = match (space == Space::User).then(|| Split::decode(value)).flatten() {
+                Some(split) => self.total(key.name(), &split).await?,
+                None => value.clone(),
+            };
+            pairs.push((key.name().to_owned(), value));
+        }
+        Ok((pairs, cursor))
+    }
+
+    /// The plain number that a split counter stood for.
+    async fn total(&self, counter: &str, split: &Split) -> Result<Value, Problem> {
+        let keys = split.portions(counter);
+        let portions = try_join_all(keys.iter().map(|key| records::read(&self.shell, key))).await?;
+        Ok(split.total(portions.iter().map(|portion| portion.value_at(self.cut).cloned())))
+    }
+}
+
+async fn hold(
+    shell: Arc<Shell>,
+    reporter: watch::Sender<CutStanding>,
+    mut signs_of_life: mpsc::Receiver<()>,
+    _turn: OwnedSemaphorePermit,
+) {
+    let nonce = rand::random();
+    let holding = async {
+        let request = Request::Meta(MetaRequest::HoldCut { nonce });
+        while let Reply::Cut(standing) = shell.ask_store(request.clone()).await {
+            let interval = match (reporter.send_replace(standing), standing) {
+                (_, CutStanding::Ended) => return,
+                // It lapsed, and others have had the turn since.
+                (CutStanding::Entered(cut), _) if standing != CutStanding::Entered(cut) => return,
+                (_, CutStanding::Entered(_)) => HOLD_INTERVAL,
+                _ => ENTRY_POLL_INTERVAL,
+            };
+            sleep(interval).await;
+        }
+    };
+    let reading =
+        async { while timeout(STALL_TIMEOUT, signs_of_life.recv()).await == Ok(Some(())) {} };
+    tokio::select! {
+        () = holding => {}
+        () = reading => {}
+    }
+    drop(reporter);
+    // If this is lost, the next reader only waits a few seconds longer.
+    shell.store.call(Request::Meta(MetaRequest::EndCut { nonce })).await.ok();
+}
+
+async fn in_time<T>(work: impl Future<Output = Result<T, Problem>>) -> Result<T, Problem> {
+    let late = |_| Err(Problem::new(Code::Timeout, "the store stopped answering during a scan"));
+    timeout(PAGE_TIMEOUT, work).await.unwrap_or_else(late)
+}
+
+fn lost() -> Problem {
+    Problem::new(Code::Unavailable, "the cut ended before it had been read; try again")
+}
