@@ -66,6 +66,9 @@ pub(crate) struct LoadArgs {
     /// Keep fees and budgets as counters, with tx.add and tx.take
     #[arg(long)]
     pub(crate) counters: bool,
+    /// Set the cluster's id window to this, which cannot be undone [default: leave it alone]
+    #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
+    pub(crate) id_window: Option<u32>,
     /// Extra rides a second in `hot-promo` and `paused-owner`
     #[arg(long, value_name = "RATE", default_value_t = for_this_machine(5_000))]
     #[arg(value_parser = value_parser!(u32).range(1..=10_000_000))]

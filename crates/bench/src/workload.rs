@@ -53,6 +53,9 @@ impl<'a> Workload<'a> {
         let (names, count, started) = (Names::fresh(), population.account_count(), Instant::now());
         let population = population.with_counters(args.counters);
         testbed.deploy(args.counters).await?;
+        if let Some(seconds) = args.id_window {
+            testbed.set_id_window(u64::from(seconds) * 1000).await?;
+        }
         testbed.open_accounts(names, &population, &progress("opening accounts", count)).await?;
         eprintln!("opened {} accounts in {:.1?}", HumanCount(count), started.elapsed());
         let referee = Arc::new(Referee::new(population.clone()));

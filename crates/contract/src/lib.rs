@@ -33,6 +33,8 @@ macro_rules! tests {
             records::a_late_fact_does_not_bring_a_removed_record_back,
             records::a_scan_gives_each_value_of_its_space_once,
             records::a_listing_gives_the_keys_with_a_prefix_in_order,
+            records::a_record_keeps_its_past,
+            records::old_ids_are_forgotten,
         );
     };
     ($open:path => $($module:ident::$test:ident,)*) => {$(

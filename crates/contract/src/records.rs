@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
+use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request, Store};
-use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Value, Version};
+use leaseflow_protocol::{Cut, Fact, Key, Past, Record, Space, Tenure, Value, Version};
 
 use crate::insist;
 
@@ -149,4 +150,55 @@ pub async fn a_listing_gives_the_keys_with_a_prefix_in_order(store: &dyn Store) 
         let own = wanted.iter().filter(|key| store.layout().shard_of(key) == shard);
         assert_eq!(listed, own.map(Key::name).collect::<Vec<_>>());
     }
+}
+
+/// Even when the key has been deleted since, and nobody holds it.
+pub async fn a_record_keeps_its_past(store: &dyn Store) {
+    let key = Key::user("deleted during a backup");
+    let mut deleted = changed(&put(store, &key, "1".into()).await, None);
+    deleted.set_past(Some(Past { cut: Cut(3), value: Some("1".into()) }));
+    deleted.pass_to(None);
+    write_back(store, &key, &deleted).await;
+    let scan = RecordRequest::Scan { space: Space::User, cursor: None };
+    let Reply::Page { facts, .. } = ask_about(store, &key, scan).await else {
+        panic!("not a page")
+    };
+    assert_eq!(facts, [Fact { key: key.clone(), record: deleted.clone() }]);
+    assert_eq!(claim(store, 2, &key, Vec::new()).await.past(), deleted.past());
+}
+
+/// Only old ids that nobody holds or shares. A late fact does not bring one back.
+pub async fn old_ids_are_forgotten(store: &dyn Store) {
+    let decide = async |key: Key, date_ms, change: fn(&mut Record)| {
+        let mut record = claim(store, 1, &key, Vec::new()).await;
+        record.value = Some(encode_date(date_ms).to_vec().into());
+        record.pass_to(None);
+        change(&mut record);
+        write_back(store, &key, &record).await;
+        Fact { key, record }
+    };
+    let old = decide(Key::id("old"), 999, |_| {}).await;
+    let kept = [
+        decide(Key::id("new"), 1000, |_| {}).await,
+        decide(Key::id("held"), 1, |record| record.holder = Some(Tenure(2))).await,
+        decide(Key::id("shared"), 1, |record| record.set_sharers([Tenure(2)].into())).await,
+        decide(Key::user("not an id"), 1, |_| {}).await,
+    ];
+    for shard in store.layout().shards() {
+        let mut next = Some(None);
+        while let Some(cursor) = next {
+            let forget = RecordRequest::ForgetIds { before_ms: 1000, cursor };
+            let reply = insist(store, Request::Records(shard, forget)).await;
+            let Reply::Page { cursor, .. } = reply else { panic!("forgetting got {reply:?}") };
+            next = cursor.map(Some);
+        }
+    }
+    for Fact { key, record } in &kept {
+        assert_eq!(read(store, key).await, *record);
+    }
+    assert_eq!(scan_all(store, Space::Id).await.len(), 3);
+    write_back(store, &old.key, &old.record).await;
+    assert!(read(store, &old.key).await.is_vacant());
+    let reborn = claim(store, 2, &old.key, vec![old.clone()]).await;
+    assert!(reborn.value.is_none() && reborn.token > old.record.token, "{reborn:?}");
 }

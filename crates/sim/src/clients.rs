@@ -31,6 +31,8 @@ pub(crate) struct Clients {
     /// The chance of each trick with an id.
     pub(crate) mischief: f64,
     impatience: f64,
+    /// The length of the id window, once there is one.
+    pub(crate) id_window_ms: Option<u64>,
     /// The calls that await an answer, with their workers and when they were sent.
     open: BTreeMap<usize, (usize, u64)>,
     /// The requests that are sent until they get a real answer, and how often each has failed.
@@ -47,6 +49,7 @@ impl Clients {
             favouritism: dice.pick(&[0.0, 0.0, 0.8, 0.95]),
             mischief: dice.pick(&[0.0, 0.03, 0.2]),
             impatience: dice.pick(&[0.0, 0.1, 0.5]),
+            id_window_ms: None,
             open: BTreeMap::new(),
             owed: BTreeMap::new(),
             planned: 0,
@@ -69,7 +72,7 @@ impl World {
         self.agenda.after(delay_us, Event::NewRequest);
     }
 
-    fn plan_send(&mut self, request: usize, delay_us: u64) {
+    pub(crate) fn plan_send(&mut self, request: usize, delay_us: u64) {
         self.clients.planned += 1;
         self.agenda.after(delay_us, Event::Send(request));
     }
@@ -85,13 +88,15 @@ impl World {
         let (request, mischief) = (self.history.requests.len(), self.clients.mischief);
         let recent = request.checked_sub(1 + self.dice.below(8));
         let reused_id = recent.filter(|_| self.dice.chance(mischief / 2.0));
-        let reused_id = reused_id.and_then(|recent| self.history.requests[recent].dated_id());
-        let operation =
-            self.clients.workload.operation(&mut self.dice, request, reused_id.cloned());
+        let reused_id =
+            reused_id.and_then(|recent| self.history.requests[recent].dated_id().cloned());
+        let own_id = self.new_id(request);
+        let operation = self.clients.workload.operation(&mut self.dice, request, own_id, reused_id);
         let id = operation.dated_id().cloned();
         self.history.add_request(operation);
         let Some(id) = id else { return self.plan_send(request, 0) };
         self.insist_on(request, 0);
+        self.plan_late_copy(request);
         for trick in
             [None, Some(Operation::Cancel { id: id.clone() }), Some(Operation::Outcome { id })]
         {
@@ -137,7 +142,9 @@ impl World {
             self.tally.add(name_of_wait(self.now_us() - sent_us), 1);
         }
         self.tally.add(name_of(&answer), 1);
-        if let Answer::Refused(problem) | Answer::Unknown(problem) = &answer {
+        if !self.is_outside_window(request, &answer)?
+            && let Answer::Refused(problem) | Answer::Unknown(problem) = &answer
+        {
             let is_excused = !self.clients.expect_service || problem.code == Code::Overloaded;
             require!(is_excused, Progress, "with no fault, request {request} got {answer:?}");
             self.retry(request);

@@ -3,8 +3,10 @@
 //! Every value names the run that wrote it, and every run notes what it read.
 //! So a key is a list that is only appended to, though it stores one element.
 
-use leaseflow_protocol::Value;
+use std::collections::BTreeMap;
+
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
+use leaseflow_protocol::{Key, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::counting::Step;
@@ -79,11 +81,20 @@ pub(crate) struct Call {
     pub(crate) answer: Option<(Moment, Answer)>,
 }
 
+/// The keys and ids that a backup read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Snapshot {
+    /// When its cut was opened.
+    pub(crate) began: Moment,
+    pub(crate) values: BTreeMap<Key, Value>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct History {
     pub(crate) requests: Vec<Operation>,
     pub(crate) calls: Vec<Call>,
     pub(crate) runs: Vec<Run>,
+    pub(crate) snapshots: Vec<Snapshot>,
     /// When every worker was restarted for the last time, before every key was read.
     pub(crate) final_restart: Option<Moment>,
     moment: Moment,

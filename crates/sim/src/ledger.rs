@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use leaseflow_engine::Entry;
 use leaseflow_machines::MemoryStore;
+use leaseflow_protocol::id::forgettable_date_ms;
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Sequence};
-use leaseflow_protocol::{Fact, Key, Record, Tenure};
+use leaseflow_protocol::{Fact, Key, Record, Space, Tenure};
 
 use crate::Tally;
 use crate::history::{Cell, History, Receipt, Writer};
@@ -22,6 +23,7 @@ pub(crate) struct Ledger {
     states: HashMap<Key, Vec<Record>>,
     ends: BTreeMap<Tenure, Sequence>,
     sealed: BTreeSet<Tenure>,
+    ids_forgotten_before_ms: u64,
 }
 
 impl Ledger {
@@ -64,6 +66,9 @@ impl Ledger {
             (Request::Records(_, RecordRequest::Retire(tenure)), _) => {
                 require!(self.sealed.contains(tenure), Fencing, "{tenure} was retired unsealed");
             }
+            (Request::Records(_, RecordRequest::ForgetIds { before_ms, .. }), _) => {
+                self.ids_forgotten_before_ms = self.ids_forgotten_before_ms.max(*before_ms);
+            }
             _ => {}
         }
         Ok(())
@@ -75,6 +80,10 @@ impl Ledger {
 
     fn has_been(&self, key: &Key, record: &Record) -> bool {
         self.states.get(key).is_some_and(|states| states.iter().rev().any(|state| state == record))
+    }
+
+    fn has_had_a_value(&self, key: &Key) -> bool {
+        self.states.get(key).is_some_and(|states| states.iter().any(|state| state.value.is_some()))
     }
 
     fn check_durable(&self, fact: &Fact) -> Checked {
@@ -92,6 +101,12 @@ impl Ledger {
         require!(is_in_order, Fencing, "{writer} took {key:?} from {latest:?} to {record:?}");
         let is_unshared = latest.sharers().is_empty() || record.value == latest.value;
         require!(is_unshared, Invariant, "{writer} wrote {key:?} while it was shared: {latest:?}");
+        let decides = key.space() == Space::Id && record.value != latest.value;
+        require!(
+            !(decides && self.has_had_a_value(&key)),
+            ExactlyOnce,
+            "{key:?} was decided again"
+        );
         self.states.entry(key).or_default().push(record);
         Ok(())
     }
@@ -101,8 +116,13 @@ impl Ledger {
             let change = || format!("a claim took {key:?} from {latest:?} to {record:?}");
             let is_free = latest.holder.is_none_or(|holder| self.sealed.contains(&holder));
             require!(is_free, Fencing, "{}", change());
-            require!(record.value == latest.value, Durability, "{}", change());
-            let is_in_order = record.token > latest.token && record.extras == latest.extras;
+            let is_forgotten = record.value.is_none()
+                && forgettable_date_ms(key, latest)
+                    .is_some_and(|date_ms| date_ms < self.ids_forgotten_before_ms);
+            tally.add("claims_of_forgotten_ids", is_forgotten.into());
+            require!(record.value == latest.value || is_forgotten, Durability, "{}", change());
+            let is_in_order =
+                record.token > latest.token && (record.extras == latest.extras || is_forgotten);
             require!(is_in_order, Invariant, "{}", change());
             tally.add("claims_from_the_retired", latest.holder.is_some().into());
             tally.add("claims_after_removal", latest.is_vacant().into());
@@ -120,7 +140,7 @@ impl Ledger {
     ) -> Checked {
         let value = |key: Key| self.latest(&key).and_then(|latest| latest.value.as_deref());
         if let Some(id) = history.requests[request].id() {
-            let is_durable = value(Key::id(id)).is_some();
+            let is_durable = self.has_had_a_value(&Key::id(id));
             require!(is_durable, Durability, "{id} was answered before its outcome was durable");
         } else if let (Outcome::Committed { .. }, Some(Receipt { run, .. })) =
             (outcome, Receipt::of(outcome))

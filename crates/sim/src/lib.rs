@@ -9,6 +9,7 @@
 //! | `phases` | A simulation from start to end: faults, healing, a full restart |
 //! | `world`, `worker`, `network`, `faults` | The cluster, and all that goes wrong with it |
 //! | `clients`, `workload`, `workflows`, `counting` | Who asks for what |
+//! | `backups`, `id_window` | What operators do meanwhile |
 //! | `history`, `check` | What clients saw, judged against the five promises |
 //! | `ledger` | What the store saw, judged as it happens |
 //!
@@ -16,12 +17,14 @@
 //! and durable, though it may be slow, unreachable or repetitive.
 
 mod agenda;
+mod backups;
 mod check;
 mod clients;
 mod counting;
 mod dice;
 mod faults;
 mod history;
+mod id_window;
 mod ledger;
 mod network;
 mod phases;

@@ -1,11 +1,12 @@
 //! One simulation, from start to end.
 //!
-//! 1. Clients send bursts of requests while faults strike.
+//! 1. Clients send bursts of requests while faults strike and backups are taken.
 //! 2. The faults end, and every id must reach an outcome.
 //! 3. The healed cluster must serve a burst with no excuse but overload, and
 //!    then come to rest with nothing left over.
 //! 4. Every worker dies in the middle of a last burst. Once they are back,
 //!    every key is read and every id is sent again.
+//! 5. Some seeds go on to set an id window, and suffer again.
 
 use std::collections::BTreeSet;
 
@@ -53,12 +54,15 @@ impl World {
         self.await_rest()?;
 
         check(&self.history)?;
+        if self.dice.chance(0.25) {
+            self.run_with_id_window()?;
+        }
         (0..self.workers.len()).for_each(|worker| self.stop(worker));
         Ok((self.history, self.tally))
     }
 
     /// One seed in ten has no faults, and so no excuse for a slow answer.
-    fn suffer(&mut self) -> Checked {
+    pub(crate) fn suffer(&mut self) -> Checked {
         let is_calm = self.dice.chance(0.1);
         let duration_us = self.dice.within(500 * MS..=6000 * MS);
         let fault_chance = if is_calm { 0.0 } else { self.dice.pick(&[0.1, 0.3, 0.8]) };
@@ -75,6 +79,10 @@ impl World {
             if self.dice.chance(fault_chance) {
                 let delay_us = start_us + self.dice.within(0..=burst_us + 10 * MS);
                 self.agenda.after(delay_us, Event::Fault(None));
+            }
+            if self.dice.chance(0.15) {
+                let delay_us = start_us + self.dice.within(0..=burst_us);
+                self.plan_backup(delay_us);
             }
         }
         // Placement takes seconds of unbroken traffic to make up its mind.
@@ -131,7 +139,7 @@ impl World {
     }
 
     /// Runs until `check` passes, and fails as it does if that takes too long.
-    fn wait_until(&mut self, check: impl Fn(&Self) -> Checked) -> Checked {
+    pub(crate) fn wait_until(&mut self, check: impl Fn(&Self) -> Checked) -> Checked {
         let deadline_us = self.now_us() + PATIENCE_US;
         while check(self).is_err() && self.now_us() < deadline_us {
             self.run_for(GLANCE_US)?;
@@ -151,7 +159,7 @@ impl World {
         self.wait_until(Self::check_roster)
     }
 
-    fn await_rest(&mut self) -> Checked {
+    pub(crate) fn await_rest(&mut self) -> Checked {
         self.wait_until(|world| {
             world.check_roster()?;
             world.check_workers_at_rest()?;

@@ -16,8 +16,17 @@ const SEEDS: u64 = 400;
 const THREADS: u64 = 4;
 
 /// What the simulator counts for itself, besides faults and answers.
-const RARE_EVENTS: [&str; 4] =
-    ["ambushes", "appends_after_seal", "claims_after_removal", "claims_from_the_retired"];
+const RARE_EVENTS: [&str; 9] = [
+    "ambushes",
+    "appends_after_seal",
+    "claims_after_removal",
+    "claims_from_the_retired",
+    "claims_of_forgotten_ids",
+    "cuts_read",
+    "ids_expired",
+    "pasts_read",
+    "splits_read",
+];
 
 #[test]
 fn a_few_hundred_seeds_keep_the_promises_and_reach_every_rare_branch() {
@@ -50,8 +59,11 @@ fn a_seed_replays_exactly() {
 fn run_serially(script_seed: u64, cluster_seed: u64) -> Vec<Vec<Option<u64>>> {
     let mut dice = Dice::new(script_seed);
     let mut workload = Workload::draw(&mut dice);
-    let script: Vec<_> =
-        (0..150).map(|request| workload.operation(&mut dice, request, None)).collect();
+    let script: Vec<_> = (0..150)
+        .map(|request| {
+            workload.operation(&mut dice, request, format!("request-{request}").into(), None)
+        })
+        .collect();
     let mut world = World::new(cluster_seed);
     world.history.requests = script.clone();
     world.clients.expect_service = true;

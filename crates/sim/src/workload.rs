@@ -75,9 +75,9 @@ impl Workload {
         &mut self,
         dice: &mut Dice,
         request: usize,
+        own_id: Id,
         reused_id: Option<Id>,
     ) -> Operation {
-        let own_id = Id::from(format!("request-{request}"));
         let program = match dice.pick(&self.kinds) {
             Kind::Get => return Operation::Get { key: self.any_key(dice) },
             Kind::Import => return self.import(dice, request, own_id),

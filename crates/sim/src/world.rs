@@ -7,6 +7,7 @@ use tracing::debug;
 
 use crate::Tally;
 use crate::agenda::{Agenda, MS};
+use crate::backups::Backup;
 use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::faults::Faults;
@@ -39,6 +40,8 @@ pub(crate) enum Event {
     },
     /// One of the seed's faults strikes this worker, or any.
     Fault(Option<usize>),
+    /// A backup takes its next step.
+    Backup(Box<Backup>),
 }
 
 pub(crate) struct World {
@@ -99,6 +102,7 @@ impl World {
                 Event::Start(worker) => self.start(worker),
                 Event::Store { worker, number, request } => self.serve(worker, number, request)?,
                 Event::Fault(victim) => self.strike(victim),
+                Event::Backup(backup) => self.back_up(backup)?,
             }
         }
         Ok(())
@@ -130,18 +134,28 @@ impl World {
         self.agenda.after(timeout_us, Event::Input(worker, failure));
     }
 
-    fn serve(&mut self, worker: usize, number: u64, request: Request) -> Checked {
-        let now_us = self.now_us();
-        let wall_ms =
-            (EPOCH_UNIX_MS + now_us / MS).saturating_add_signed(self.store_clock_error_ms);
-        let mut reply =
+    /// The true time, which few clocks here show.
+    pub(crate) fn unix_ms(&self) -> u64 {
+        EPOCH_UNIX_MS + self.now_us() / MS
+    }
+
+    /// Has the store carry out a request now, while the ledger watches.
+    pub(crate) fn apply(&mut self, request: Request) -> Checked<Reply> {
+        let wall_ms = self.unix_ms().saturating_add_signed(self.store_clock_error_ms);
+        let reply =
             self.store.apply(request.clone(), wall_ms).expect("keys go to their own shards");
+        debug!("{} store serves {request:?} -> {reply:?}", self.now_us());
+        self.ledger.observe(&request, &reply, &mut self.tally)?;
+        Ok(reply)
+    }
+
+    fn serve(&mut self, worker: usize, number: u64, request: Request) -> Checked {
+        debug!("{} store takes call {number} of worker {worker}", self.now_us());
+        let mut reply = self.apply(request.clone())?;
         // No journal here is long enough to fill a page, but any page may be short.
         if let Reply::Entries { entries, .. } = &mut reply {
             entries.truncate(self.dice.magnitude(1..=32) as usize);
         }
-        debug!("{now_us} store serves call {number} of worker {worker}: {request:?} -> {reply:?}");
-        self.ledger.observe(&request, &reply, &mut self.tally)?;
         self.consider_ambush(worker, &request);
         if let Some(arrival_us) =
             self.arrivals_us(Node::serving(&request), Node::Worker(worker)).min()

@@ -106,6 +106,10 @@ impl Testbed {
         Ok(())
     }
 
+    pub(crate) async fn set_id_window(&self, length_ms: u64) -> Result<()> {
+        Ok(self.clients[0].set_id_window(Some(length_ms), 0).await.map(drop)?)
+    }
+
     pub(crate) async fn lease(&self, key: &str) -> Result<Lease> {
         Ok(self.clients[0].lease(key).await?)
     }

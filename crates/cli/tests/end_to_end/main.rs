@@ -3,11 +3,13 @@
 //! Each test has a cluster of its own. The promises under faults are checked in
 //! `promises.rs`.
 
+mod backup;
 mod bad_input;
 mod bench;
 mod commands;
 mod dev;
 mod harness;
+mod id_window;
 mod ids;
 mod lifecycle;
 mod transactions;

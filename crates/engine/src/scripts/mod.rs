@@ -2,7 +2,9 @@
 //! store's real state machines. A script decides what is held up, and for how long.
 
 mod counters;
+mod cuts;
 mod gathering;
+mod id_window;
 mod placement;
 mod rejoining;
 mod rules;

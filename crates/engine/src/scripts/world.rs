@@ -5,10 +5,10 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use leaseflow_machines::MemoryStore;
-use leaseflow_protocol::Key;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use leaseflow_protocol::roster::Profile;
 use leaseflow_protocol::store::{JournalRequest, Layout, RecordRequest, Reply, Request};
+use leaseflow_protocol::{Id, Key, Record};
 
 use super::workflows::Workflows;
 use crate::engine::TICK_MS;
@@ -67,7 +67,7 @@ pub(super) struct World {
     packets: Vec<Packet>,
     answers: HashMap<Ticket, Answer>,
     tickets: u64,
-    now_ms: u64,
+    pub now_ms: u64,
 }
 
 impl World {
@@ -115,10 +115,19 @@ impl World {
         keys: &[&str],
         id: Option<&str>,
     ) -> Ticket {
+        self.submit_dated(worker, workflow, keys, id.map(Into::into))
+    }
+
+    pub(super) fn submit_dated(
+        &mut self,
+        worker: usize,
+        workflow: &str,
+        keys: &[&str],
+        id: Option<Id>,
+    ) -> Ticket {
         self.tickets += 1;
         let arguments = serde_json::to_vec(keys).unwrap().into();
-        let operation =
-            Operation::Run { workflow: workflow.into(), arguments, id: id.map(Into::into) };
+        let operation = Operation::Run { workflow: workflow.into(), arguments, id };
         let seed = if self.ties_priorities { 0 } else { self.tickets };
         let submission = Submission::new(operation, 10_000, self.now_ms, seed, &mut Workflows);
         self.engines[worker].handle_request(self.now_ms, Ticket(self.tickets), submission.unwrap());
@@ -150,6 +159,20 @@ impl World {
                 serde_json::from_slice(result).unwrap()
             }
             other => panic!("expected a commit, not {other:?}"),
+        }
+    }
+
+    /// Makes a request of the store, as an operator's call would.
+    pub(super) fn ask(&mut self, request: Request) -> Reply {
+        self.store.apply(request, self.now_ms).unwrap()
+    }
+
+    /// The key's record, as the store gives it.
+    pub(super) fn record(&mut self, key: Key) -> Record {
+        let shard = self.store.layout().shard_of(&key);
+        match self.ask(Request::Records(shard, RecordRequest::Read(vec![key]))) {
+            Reply::Records(mut records) => records.remove(0),
+            other => panic!("a read got {other:?}"),
         }
     }
 

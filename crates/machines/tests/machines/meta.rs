@@ -1,7 +1,7 @@
 use leaseflow_machines::Meta;
 use leaseflow_protocol::roster::{DeploymentId, Profile, Renewal, Verdict};
 use leaseflow_protocol::store::{MetaRequest, Reply};
-use leaseflow_protocol::{Cut, Tenure};
+use leaseflow_protocol::{Cut, IdWindow, Tenure};
 
 /// Tenures are named by their numbers.
 struct Cluster {
@@ -193,4 +193,36 @@ fn a_stalled_journal_ends_a_tenure_unless_most_are_stalled() {
     assert_eq!(cluster.verdicts(), []);
     cluster.pass(1000, &[1, 2, 3], &[]);
     assert_eq!(cluster.verdicts(), [(2, Verdict::Stalled)]);
+}
+
+#[test]
+fn the_horizon_neither_leaps_nor_falls_with_the_wall_clock() {
+    const DAY_MS: u64 = 86_400_000;
+    let mut cluster = Cluster::of(1);
+    let set_ms = cluster.wall_ms - 10_000;
+    let window = IdWindow { length_ms: Some(10_000), horizon_ms: set_ms };
+    cluster.apply(MetaRequest::SetIdWindow { window, revision: 0 });
+    let moved_ms = |cluster: &Cluster| cluster.meta.view().id_window.horizon_ms - set_ms;
+
+    cluster.wall_ms += DAY_MS;
+    cluster.pass(8000, &[1], &[]);
+    let ahead_ms = moved_ms(&cluster);
+    assert!((8000..10_000).contains(&ahead_ms), "{ahead_ms}");
+    cluster.wall_ms -= 2 * DAY_MS;
+    cluster.pass(8000, &[1], &[]);
+    assert_eq!(moved_ms(&cluster), ahead_ms);
+}
+
+#[test]
+fn a_late_setting_of_the_id_window_does_not_undo_a_newer_one() {
+    let mut cluster = Cluster::of(1);
+    let setting = |cluster: &Cluster, length_ms, horizon_ms| MetaRequest::SetIdWindow {
+        window: IdWindow { length_ms, horizon_ms },
+        revision: cluster.meta.view().revision,
+    };
+    let older = setting(&cluster, Some(1000), 7);
+    cluster.apply(older.clone());
+    cluster.apply(setting(&cluster, None, 0));
+    cluster.apply(older);
+    assert_eq!(cluster.meta.view().id_window, IdWindow { length_ms: None, horizon_ms: 7 });
 }

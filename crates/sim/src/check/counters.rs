@@ -5,6 +5,7 @@
 //! the replay does. That covers overdrafts, lost portions and a false "nothing
 //! left". Gets and imports run no user code, so any moment of their calls will do.
 
+use leaseflow_protocol::Value;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 
 use super::effects::Transaction;
@@ -24,18 +25,42 @@ pub(super) fn check(history: &History, transactions: &[Transaction<'_>]) -> Chec
     runs.sort_by_key(|run| run.at);
     for key in COUNTERS {
         let explain = |import| check_gets(history, key, &replay(key, &runs, import)?);
-        let import = transactions.iter().find_map(|transaction| {
-            let (_, value) = transaction.writes.iter().find(|(written, _)| *written == key)?;
-            Some((transaction.sent..transaction.known?, parse((*value)?)))
-        });
-        match import {
-            None => explain(None)?,
-            Some((moments, count))
-                if moments.clone().any(|at| explain(Some((at, count))).is_ok()) => {}
-            Some((moments, count)) => explain(Some((moments.start, count)))?,
-        }
+        with_any_import_moment(key, transactions, explain)?;
     }
     Ok(())
+}
+
+/// Whether these runs, in order, and these imports leave `key` at `total`.
+pub(super) fn check_total(
+    key: &str,
+    runs: &[&Run],
+    imports: &[&Transaction<'_>],
+    total: Option<&Value>,
+) -> Checked {
+    let runs: Vec<&Run> = runs.iter().copied().filter(|run| !run.counts.is_empty()).collect();
+    with_any_import_moment(key, imports.iter().copied(), |import| {
+        let due = replay(key, &runs, import)?.pop().and_then(|(_, count)| count);
+        require!(total.and_then(|it| parse(it)) == due, Cut, "{key} is {total:?}, not {due:?}");
+        Ok(())
+    })
+}
+
+fn with_any_import_moment<'a>(
+    key: &str,
+    transactions: impl IntoIterator<Item = &'a Transaction<'a>>,
+    explain: impl Fn(Option<(Moment, Option<u64>)>) -> Checked,
+) -> Checked {
+    let import = transactions.into_iter().find_map(|transaction| {
+        let (_, value) = transaction.writes.iter().find(|(written, _)| *written == key)?;
+        Some((transaction.sent..transaction.known?, parse((*value)?)))
+    });
+    match import {
+        None => explain(None),
+        Some((moments, count)) if moments.clone().any(|at| explain(Some((at, count))).is_ok()) => {
+            Ok(())
+        }
+        Some((moments, count)) => explain(Some((moments.start, count))),
+    }
 }
 
 /// The import, if there is one, takes effect just after its moment.

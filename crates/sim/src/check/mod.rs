@@ -2,9 +2,10 @@
 //!
 //! [`ids`] finds each id's one outcome, [`effects`] finds the transactions that
 //! took effect, and [`order`] looks for an order that explains them. [`counters`]
-//! replays those that count.
+//! replays those that count, and [`cuts`] judges what backups read.
 
 mod counters;
+mod cuts;
 mod effects;
 mod ids;
 mod order;
@@ -23,6 +24,9 @@ pub(crate) fn check(history: &History) -> Checked {
     let transactions = effects::transactions(history, &decisions)?;
     order::check(history, &transactions)?;
     counters::check(history, &transactions)?;
+    for snapshot in &history.snapshots {
+        cuts::check(history, &decisions, &transactions, snapshot)?;
+    }
     check_audits(history)
 }
 

@@ -1,0 +1,138 @@
+//! `backup` and `restore`, and `export` under load.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::fs;
+
+use futures::future::join_all;
+use leaseflow_cluster::{Cluster, Guard, Ports, Spec};
+use leaseflow_protocol::backup::{Reader, Section};
+use serde_json::{Value, json};
+
+use crate::harness::{Api, BINARY, Finished, TestCluster, eventually};
+
+const ACCOUNTS: usize = 40;
+const CLIENTS: usize = 16;
+
+/// One worker and one store node, with nothing deployed.
+async fn small_cluster(test: &TestCluster) -> (Api, Guard, Ports) {
+    let ports = Ports::reserve(Spec::port_count(1, 1)).unwrap();
+    let spec = Spec::new(BINARY, test.place.path("small"), 1, 1, ports.base());
+    let cluster = Cluster::up(&spec).await.unwrap().down_on_drop();
+    (Api::new(cluster.worker_urls().remove(0)), cluster, ports)
+}
+
+/// Runs a command while this thread goes on sending.
+async fn beside(worker: &Api, arguments: &[&str]) -> Finished {
+    let worker = Api::new(worker.url.clone());
+    let arguments: Vec<String> = arguments.iter().map(|word| word.to_string()).collect();
+    let run = move || worker.command(&arguments.iter().map(String::as_str).collect::<Vec<_>>());
+    tokio::task::spawn_blocking(run).await.unwrap()
+}
+
+/// Payment `number` adds one to a debit, to a credit and to a receipt of its own.
+fn payment(number: usize) -> String {
+    let (debit, credit) = (number % ACCOUNTS, number * 7 / 3 % ACCOUNTS);
+    let keys = [format!("debit/{debit}"), format!("credit/{credit}"), format!("receipt/{number}")];
+    json!({ "keys": keys }).to_string()
+}
+
+/// Checks that the books are those of the payments that have receipts, and gives their numbers.
+fn audit(export: &str) -> Vec<usize> {
+    let pair = |line| {
+        let pair: Value = serde_json::from_str(line).unwrap();
+        (pair["key"].as_str().unwrap().to_owned(), pair["value"].as_u64().unwrap())
+    };
+    let books: BTreeMap<String, u64> = export.lines().map(pair).collect();
+    let paid: Vec<usize> =
+        books.keys().filter_map(|key| key.strip_prefix("receipt/")?.parse().ok()).collect();
+    let mut due = BTreeMap::new();
+    for number in &paid {
+        let arguments: Value = serde_json::from_str(&payment(*number)).unwrap();
+        for key in arguments["keys"].as_array().unwrap() {
+            *due.entry(key.as_str().unwrap().to_owned()).or_default() += 1;
+        }
+    }
+    assert_eq!(books, due);
+    paid
+}
+
+#[tokio::test]
+async fn a_backup_under_load_restores_into_another_size_with_balanced_books_and_old_ids() {
+    let test = TestCluster::start().await;
+    let file = test.place.path("backup").display().to_string();
+    let (sent, is_over) = (Cell::new(0), Cell::new(false));
+    let answers = RefCell::new(BTreeMap::new());
+    let pay = async |client: usize| {
+        while !is_over.get() {
+            let number = sent.replace(sent.get() + 1);
+            let (id, arguments) = (format!("pay-{number}"), payment(number));
+            let reply = test.worker(client % 3).run_as(&id, "increment", &arguments).await;
+            answers.borrow_mut().insert(number, reply.text);
+        }
+    };
+    let operate = async {
+        eventually("some load", async || (answers.borrow().len() > 200).then_some(())).await;
+        // Two at once take turns.
+        let exports = join_all([1, 2].map(|worker| beside(test.worker(worker), &["export"]))).await;
+        exports.into_iter().for_each(|export| drop(audit(&export.succeeds())));
+        test.cluster.node("worker-3").unwrap().kill().unwrap();
+        let acknowledged: Vec<usize> = answers.borrow().keys().copied().collect();
+        beside(test.worker(0), &["backup", &file]).await.succeeds();
+        is_over.set(true);
+        acknowledged
+    };
+    let (acknowledged, _) = tokio::join!(operate, join_all((0..CLIENTS).map(pay)));
+
+    let (restored, _cluster, _ports) = small_cluster(&test).await;
+    restored.command(&["restore", &file]).succeeds();
+    let paid = audit(&restored.command(&["export"]).succeeds());
+    assert!(acknowledged.iter().all(|number| paid.contains(number)));
+    // Retrying everything replays what the backup has, and runs what it lacks.
+    let retry = async |(number, first): (usize, String)| {
+        let reply = restored.run_as(&format!("pay-{number}"), "increment", &payment(number)).await;
+        assert_eq!(reply.replayed, paid.contains(&number), "{reply:?}");
+        assert!(!reply.replayed || reply.text == first, "{reply:?} was {first}");
+    };
+    for some in Vec::from_iter(answers.into_inner()).chunks(64) {
+        join_all(some.iter().cloned().map(retry)).await;
+    }
+    assert_eq!(audit(&restored.command(&["export"]).succeeds()).len(), sent.get());
+}
+
+#[tokio::test]
+async fn a_restore_harms_no_data_and_goes_on_where_it_stopped() {
+    let test = TestCluster::start().await;
+    let file = test.place.path("backup").display().to_string();
+    let lines: String = (0..5000).map(|n| format!("{{\"key\":\"{n}\",\"value\":{n}}}\n")).collect();
+    test.worker(0).command_with_input(&["import", "-"], &lines).succeeds();
+    test.worker(0).command(&["id-window", "1h"]).succeeds();
+    test.worker(0).command(&["backup", &file]).succeeds();
+    test.worker(0).command(&["restore", &file]).fails_saying("has data");
+
+    let (restored, _cluster, _ports) = small_cluster(&test).await;
+    let (bytes, short) = (fs::read(&file).unwrap(), test.place.path("short"));
+    fs::write(&short, &bytes[..bytes.len() - 1]).unwrap();
+    restored.command(&["restore", short.to_str().unwrap()]).fails_saying("incomplete");
+    assert_eq!(restored.command(&["export"]).succeeds(), "");
+
+    // As a restore leaves things if it is stopped after its first batch.
+    let mut reader = Reader::new(&bytes[..]).unwrap();
+    let Section::Keys(pairs) = reader.section().unwrap() else { panic!("keys come first") };
+    let nonce = loop {
+        if let Section::End(ending) = reader.section().unwrap() {
+            break ending.nonce;
+        }
+    };
+    let client = leaseflow_client::Client::connect([&restored.url]).await.unwrap();
+    client.cancel(format!("restore-{nonce:016x}-start")).await.unwrap();
+    let id = format!("restore-{nonce:016x}-0").into();
+    client.load(leaseflow_client::Operation::Import { id, pairs }).await.unwrap();
+
+    restored.command(&["restore", &file]).succeeds();
+    assert_eq!(restored.command(&["export"]).succeeds().lines().count(), 5000);
+    assert!(restored.command(&["id-window"]).succeeds().contains("kept for 1h"));
+    restored.command(&["run", "increment", r#"{"keys": ["7"]}"#]).succeeds();
+    restored.command(&["restore", &file]).succeeds();
+    assert_eq!(restored.get("7").await, Some(json!(8)));
+}

@@ -1,0 +1,54 @@
+//! Ids that are forgotten once the operator sets a window.
+
+use leaseflow_client::unix_ms;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::harness::{Api, Reply, TestCluster, eventually};
+
+const RUN: &str = "/v1/workflows/increment";
+
+async fn send(worker: &Api, method: Method, path: &str, id: &str, first_sent_ms: u64) -> Reply {
+    let request = worker.request(method, path).body(r#"{"keys": ["count"]}"#);
+    let request = request.header("idempotency-key", id);
+    worker.settle(request.header("leaseflow-first-sent", first_sent_ms)).await
+}
+
+#[tokio::test]
+async fn an_id_replays_until_it_expires_and_never_runs_again() {
+    let test = TestCluster::start().await;
+    let (now_ms, ahead_ms) = (unix_ms(), unix_ms() + 3_600_000);
+    send(test.worker(0), Method::POST, RUN, "old", now_ms).await.result();
+    send(test.worker(0), Method::POST, RUN, "ahead", ahead_ms).await.result();
+    assert!(test.worker(0).command(&["id-window"]).succeeds().contains("for ever"));
+    test.worker(0).command(&["id-window", "10ms"]).fails_saying("at least");
+    test.worker(0).command(&["id-window", "1s"]).succeeds();
+
+    let mut turn = 0;
+    eventually("the id to be forgotten", async || {
+        turn += 1;
+        let reply = send(test.worker(turn), Method::POST, RUN, "old", now_ms).await;
+        assert!(reply.replayed || reply.status == 410, "{reply:?}");
+        (!reply.replayed).then_some(())
+    })
+    .await;
+    for worker in &test.workers {
+        for (method, path) in [
+            (Method::POST, RUN),
+            (Method::GET, "/v1/outcomes/old"),
+            (Method::POST, "/v1/outcomes/old/cancel"),
+        ] {
+            send(worker, method, path, "old", now_ms).await.message(410, "refused", "id_expired");
+        }
+        assert_eq!(worker.call(Method::GET, "/v1/outcomes/old").await.status, 404);
+        assert!(send(worker, Method::POST, RUN, "ahead", ahead_ms).await.replayed);
+        let undated = worker.run_as("old", "increment", r#"{"keys": ["count"]}"#).await;
+        assert!(undated.message(400, "refused", "bad_request").contains("Leaseflow-First-Sent"));
+    }
+    assert_eq!(test.worker(1).get("count").await, Some(json!(2)));
+
+    test.worker(0).command(&["id-window", "--forever"]).succeeds();
+    test.worker(2).command(&["run", "increment", r#"{"keys": ["count"]}"#]).succeeds();
+    let retry = ["run", "increment", "--id", "old", "--first-sent", &now_ms.to_string()];
+    test.worker(3).command(&retry).fails_saying("before the id window");
+}

@@ -1,0 +1,112 @@
+//! A cut has whole workflows, all that they read from, and all that was acknowledged.
+
+use leaseflow_protocol::roster::CutStanding;
+use leaseflow_protocol::store::{MetaRequest, Reply, Request};
+use leaseflow_protocol::{Cut, Key};
+
+use super::world::{Kind, World};
+use super::{A, B, C, FAILOVER_MS};
+
+/// Long enough for every worker to renew, and to write back.
+const RENEWAL_MS: u64 = 400;
+
+impl World {
+    fn hold_cut(&mut self, nonce: u64) -> CutStanding {
+        match self.ask(Request::Meta(MetaRequest::HoldCut { nonce })) {
+            Reply::Cut(standing) => standing,
+            other => panic!("holding a cut got {other:?}"),
+        }
+    }
+
+    #[track_caller]
+    fn read_cut<const N: usize>(&mut self, keys: [&str; N]) -> [u64; N] {
+        self.wait(RENEWAL_MS);
+        let CutStanding::Entered(cut) = self.hold_cut(1) else { panic!("it is not entered") };
+        keys.map(|key| {
+            let record = self.record(Key::user(key));
+            record.value_at(cut).map_or(0, |value| serde_json::from_slice(value).unwrap())
+        })
+    }
+
+    /// Opens a cut that B hears nothing of, from the roster or in a message.
+    fn open_cut_behind_the_back_of_b(&mut self) {
+        self.hold(B, Kind::Roster);
+        self.hold(B, Kind::Other);
+        self.hold_cut(1);
+        self.wait(RENEWAL_MS);
+    }
+
+    fn let_b_hear(&mut self) {
+        self.release(B, Kind::Roster);
+        self.release(B, Kind::Other);
+    }
+}
+
+#[test]
+fn commits_go_on_while_a_cut_shows_what_came_before() {
+    let mut world = World::new();
+    world.place(A, "old");
+    world.hold_cut(1);
+    world.wait(RENEWAL_MS);
+    assert_eq!(world.run(B, "add", &["old", "new"]), [2, 1]);
+    assert_eq!(world.run(C, "add", &["old", "new"]), [3, 2]);
+    assert_eq!(world.read_cut(["old", "new"]), [1, 0]);
+
+    world.ask(Request::Meta(MetaRequest::EndCut { nonce: 1 }));
+    world.wait(RENEWAL_MS);
+    world.run(C, "add", &["old"]);
+    world.wait(RENEWAL_MS);
+    assert_eq!(world.record(Key::user("old")).past(), None);
+}
+
+#[test]
+fn rule_13_a_record_takes_its_cut_to_whoever_claims_it() {
+    let mut world = World::new();
+    world.open_cut_behind_the_back_of_b();
+    assert_eq!(world.run(A, "add", &["cause"]), [1]);
+    world.wait(100);
+    assert_eq!(world.run(B, "add", &["cause", "effect"]), [2, 1]);
+    world.let_b_hear();
+    assert_eq!(world.read_cut(["cause", "effect"]), [0, 0]);
+}
+
+#[test]
+fn a_cut_waits_for_a_workflow_that_began_before_it() {
+    for slow in [Kind::Results, Kind::Append] {
+        let mut world = World::new();
+        world.hold(A, slow);
+        world.start(A, "add", &["x", "y"]);
+        world.hold_cut(1);
+        world.wait(RENEWAL_MS);
+        assert_eq!(world.hold_cut(1), CutStanding::Entering(Cut(1)));
+        world.release(A, slow);
+        assert_eq!(world.read_cut(["x", "y"]), [1, 1]);
+    }
+}
+
+#[test]
+fn a_cut_waits_for_a_paused_worker_until_it_is_retired() {
+    let mut world = World::new();
+    world.place(A, "x");
+    world.hold(A, Kind::Append);
+    world.start(A, "add", &["x", "y"]);
+    world.pause(A);
+    world.hold_cut(1);
+    world.wait(RENEWAL_MS);
+    assert_eq!(world.hold_cut(1), CutStanding::Entering(Cut(1)));
+    world.wait(FAILOVER_MS);
+    assert_eq!(world.read_cut(["x", "y"]), [1, 0]);
+    world.resume(A);
+    world.release(A, Kind::Append);
+    assert_eq!(world.read_cut(["x", "y"]), [1, 0]);
+}
+
+#[test]
+fn a_reader_that_goes_quiet_loses_its_cut_to_the_next() {
+    let mut world = World::new();
+    world.hold_cut(1);
+    assert_eq!(world.hold_cut(2), CutStanding::Queued);
+    world.wait(6000);
+    assert_eq!(world.hold_cut(1), CutStanding::Ended);
+    assert_eq!(world.hold_cut(2), CutStanding::Entering(Cut(2)));
+}

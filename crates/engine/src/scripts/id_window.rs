@@ -1,0 +1,68 @@
+//! An id that has been forgotten never runs again.
+
+use leaseflow_protocol::request::{Answer, Code};
+use leaseflow_protocol::store::{MetaRequest, Request};
+use leaseflow_protocol::{Id, IdWindow, Key};
+
+use super::world::{Kind, World};
+use super::{A, B};
+
+/// Short enough that a worker could miss all of it and keep its tenure.
+const WINDOW_MS: u64 = 200;
+/// Long enough for an id to be forgotten.
+const LONG_AFTER_MS: u64 = 1700;
+
+fn with_a_window() -> World {
+    let mut world = World::new();
+    let window = IdWindow { length_ms: Some(WINDOW_MS), horizon_ms: world.now_ms - WINDOW_MS };
+    world.ask(Request::Meta(MetaRequest::SetIdWindow { window, revision: 0 }));
+    world.wait(300);
+    world
+}
+
+impl World {
+    /// Gives whether it was a replay, or why it was refused.
+    fn send(&mut self, worker: usize, first_sent_ms: Option<u64>) -> Result<bool, Code> {
+        let id = Id { name: "id".into(), first_sent_ms };
+        let ticket = self.submit_dated(worker, "add", &["x"], Some(id));
+        self.settle();
+        match self.answer(ticket) {
+            Some(Answer::Decided { replayed, .. }) => Ok(*replayed),
+            Some(Answer::Refused(problem)) => Err(problem.code),
+            other => panic!("it was answered with {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn rule_14_a_forgotten_id_is_refused() {
+    let mut world = with_a_window();
+    let first_sent_ms = Some(world.now_ms);
+    assert_eq!(world.send(A, first_sent_ms), Ok(false));
+    assert_eq!(world.send(B, first_sent_ms), Ok(true));
+    world.wait(LONG_AFTER_MS);
+    assert!(world.record(Key::id("id")).is_vacant());
+    assert_eq!(world.send(B, first_sent_ms), Err(Code::IdExpired));
+    assert_eq!(world.send(B, None), Err(Code::BadRequest));
+    assert_eq!(world.run(A, "read", &["x"]), [1]);
+}
+
+#[test]
+fn no_id_is_forgotten_until_every_worker_would_refuse_it() {
+    let mut world = with_a_window();
+    let first_sent_ms = Some(world.now_ms);
+    world.hold(B, Kind::Roster);
+    assert_eq!(world.send(A, first_sent_ms), Ok(false));
+    world.wait(LONG_AFTER_MS);
+    assert_eq!(world.send(B, first_sent_ms), Ok(true));
+}
+
+#[test]
+fn an_id_from_a_fast_clock_is_kept_until_its_own_time_has_passed() {
+    let mut world = with_a_window();
+    let first_sent_ms = Some(world.now_ms + 60_000);
+    assert_eq!(world.send(A, first_sent_ms), Ok(false));
+    world.wait(3 * LONG_AFTER_MS);
+    assert_eq!(world.send(B, first_sent_ms), Ok(true));
+    assert_eq!(world.send(B, Some(u64::MAX)), Err(Code::BadRequest));
+}

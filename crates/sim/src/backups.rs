@@ -1,0 +1,101 @@
+//! Readers of consistent cuts, which do as the server does, but dawdle and sometimes die.
+//!
+//! They reach the store with no network between, since only the order of
+//! requests matters to a cut. What they read is judged in `check::cuts`.
+
+use std::collections::BTreeMap;
+
+use leaseflow_engine::{Settlement, Split};
+use leaseflow_protocol::roster::CutStanding;
+use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
+use leaseflow_protocol::{Cut, Fact, Key, Space, Value};
+
+use crate::agenda::MS;
+use crate::history::{Moment, Snapshot};
+use crate::violation::Checked;
+use crate::world::{Event, World};
+
+pub(crate) struct Backup {
+    nonce: u64,
+    pause_us_max: u64,
+    began: Option<Moment>,
+    /// `None` until every member has entered the cut.
+    unsettled: Option<Vec<Settlement>>,
+    unread: Vec<(Shard, Space)>,
+    values: BTreeMap<Key, Value>,
+}
+
+impl World {
+    pub(crate) fn plan_backup(&mut self, delay_us: u64) {
+        let shards = self.store.layout().shards();
+        let backup = Backup {
+            nonce: self.dice.seed(),
+            pause_us_max: self.dice.magnitude(MS..=500 * MS),
+            began: None,
+            unsettled: None,
+            unread: shards.flat_map(|shard| [(shard, Space::User), (shard, Space::Id)]).collect(),
+            values: BTreeMap::new(),
+        };
+        self.agenda.after(delay_us, Event::Backup(Box::new(backup)));
+    }
+
+    /// Takes one step, and plans the next.
+    pub(crate) fn back_up(&mut self, mut backup: Box<Backup>) -> Checked {
+        let nonce = backup.nonce;
+        let standing = self.apply(Request::Meta(MetaRequest::HoldCut { nonce }))?;
+        if standing != Reply::Cut(CutStanding::Queued) && backup.began.is_none() {
+            backup.began = Some(self.history.next_moment());
+        }
+        if let (Reply::Cut(CutStanding::Entered(cut)), Some(began)) = (&standing, backup.began) {
+            if backup.unread.is_empty() {
+                self.tally.add("cuts_read", 1);
+                self.history.snapshots.push(Snapshot { began, values: backup.values });
+                return self.apply(Request::Meta(MetaRequest::EndCut { nonce })).map(drop);
+            }
+            self.read_on(&mut backup, *cut)?;
+        }
+        if standing != Reply::Cut(CutStanding::Ended) && !self.dice.chance(0.002) {
+            let pause_us = self.dice.within(MS..=backup.pause_us_max);
+            self.agenda.after(pause_us, Event::Backup(backup));
+        }
+        Ok(())
+    }
+
+    fn read_on(&mut self, backup: &mut Backup, cut: Cut) -> Checked {
+        let unsettled = backup.unsettled.get_or_insert_with(|| {
+            let members = self.store.meta().view().members.into_iter();
+            members
+                .map(|member| Settlement::new(member.tenure, self.store.layout().clone()))
+                .collect()
+        });
+        for settlement in unsettled.iter_mut() {
+            if let Some((errand, request)) = settlement.poll(0) {
+                settlement.handle(0, errand, Ok(self.apply(request)?));
+            }
+        }
+        if let Some((shard, space)) =
+            backup.unread.pop_if(|_| unsettled.iter().all(Settlement::is_done))
+        {
+            let scan = Request::Records(shard, RecordRequest::Scan { space, cursor: None });
+            let Reply::Page { facts, cursor: None } = self.apply(scan)? else {
+                unreachable!("no shard here fills a page")
+            };
+            for Fact { key, record } in facts {
+                self.tally
+                    .add("pasts_read", (record.value_at(cut) != record.value.as_ref()).into());
+                let value = record.value_at(cut).map(|value| self.total(&key, value, cut));
+                backup.values.extend(value.map(|value| (key, value)));
+            }
+        }
+        Ok(())
+    }
+
+    fn total(&mut self, key: &Key, value: &Value, cut: Cut) -> Value {
+        let Some(split) = Split::decode(value).filter(|_| key.space() == Space::User) else {
+            return value.clone();
+        };
+        self.tally.add("splits_read", 1);
+        let portions = split.portions(key.name()).into_iter();
+        split.total(portions.map(|portion| self.store.record(&portion)?.value_at(cut).cloned()))
+    }
+}
