@@ -5,7 +5,7 @@
 //! thread that waits for that, nor the connections to peers and the store.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use leaseflow_engine::Submission;
@@ -16,7 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::driver::Input;
 use crate::request::Request;
 use crate::sandboxes::Slot;
-use crate::shell::Shell;
+use crate::shell::{Shell, unix_ms};
 
 /// A `keys` that takes this long and gives nothing has run into a limit.
 const RUNAWAY_TIME: Duration = Duration::from_millis(50);
@@ -54,7 +54,7 @@ impl Intake {
 pub(crate) fn submit(shell: &Shell, requests: impl ExactSizeIterator<Item = Request>) {
     let mut hints = shell.intake.hints();
     let mut submissions = Vec::with_capacity(requests.len());
-    let now_unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let now_unix_ms = unix_ms();
     for Request { operation, timeout_ms, asker } in requests {
         let submission = if shell.intake.is_overloaded.load(Ordering::Relaxed) {
             let problem = Problem::new(Code::Overloaded, "this worker cannot keep up; slow down");
