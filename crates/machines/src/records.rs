@@ -92,6 +92,17 @@ impl Records {
         }
     }
 
+    /// The keys that [`Self::apply`] reads in order to change the table for `request`.
+    pub fn keys_read(request: &RecordRequest) -> impl Iterator<Item = &Key> {
+        let (keys, facts): (&[Key], &[Fact]) = match request {
+            RecordRequest::Claim { keys, known, .. } => (keys, known),
+            RecordRequest::WriteBack(facts) => (&[], facts),
+            _ => (&[], &[]),
+        };
+        let read = facts.iter().filter(|fact| !is_blind(&fact.key, &fact.record));
+        read.map(|fact| &fact.key).chain(keys)
+    }
+
     fn is_retired(&self, tenure: Tenure) -> bool {
         self.retired.contains(tenure.0)
     }
@@ -116,6 +127,10 @@ impl Records {
 
     fn write_back<T: Table>(&mut self, table: &mut T, facts: &[Fact]) -> Result<(), T::Error> {
         for Fact { key, record } in facts {
+            if is_blind(key, record) {
+                table.offer(key, record);
+                continue;
+            }
             if self.get(table, key)?.is_none_or(|stored| stored.stamp() >= record.stamp()) {
                 continue;
             }
@@ -162,6 +177,11 @@ impl Records {
         }
         Ok(Reply::Page { facts, cursor: None })
     }
+}
+
+/// Whether a fact changes nothing but its own record, so that it can be applied unread.
+fn is_blind(key: &Key, record: &Record) -> bool {
+    key.space() != Space::Id && !record.is_vacant()
 }
 
 fn list<T: Table>(table: &T, listing: &Listing) -> Result<Reply, T::Error> {

@@ -6,7 +6,7 @@ use std::ops::Bound;
 
 use leaseflow_protocol::{Fact, Key, Record, Space};
 
-/// A map from keys to records. A read sees every earlier `put` and `delete`.
+/// A map from keys to records. A read sees every earlier write.
 ///
 /// Writes cannot fail: a table on disk gathers them, and saves them atomically
 /// together with the shard's [`Records`](crate::Records).
@@ -19,6 +19,10 @@ pub trait Table {
 
     /// Replaces the record of `key`.
     fn put(&mut self, key: &Key, record: &Record);
+
+    /// Replaces the record of `key` if it has one, with an older stamp. Nobody learns
+    /// which, so a table on disk can put off finding out.
+    fn offer(&mut self, key: &Key, record: &Record);
 
     /// Removes the record of `key`.
     fn delete(&mut self, key: &Key);
@@ -47,6 +51,12 @@ impl Table for MemoryTable {
 
     fn put(&mut self, key: &Key, record: &Record) {
         self.insert(key.clone(), record.clone());
+    }
+
+    fn offer(&mut self, key: &Key, record: &Record) {
+        if let Some(stored) = self.get_mut(key).filter(|stored| stored.stamp() < record.stamp()) {
+            stored.clone_from(record);
+        }
     }
 
     fn delete(&mut self, key: &Key) {

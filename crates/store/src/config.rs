@@ -5,9 +5,11 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use crate::FORMAT;
-use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
+use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 
 const SHARED_MEMORY: &str = "/dev/shm";
+const BUFFER_BYTES_MIN: usize = 1 << 20;
+const BUFFER_BYTES_MAX: usize = 128 << 20;
 
 /// How to run one store node.
 #[derive(Clone, Debug)]
@@ -30,7 +32,7 @@ pub struct NodeConfig {
     pub http_listen: SocketAddr,
     /// Threads for Raft and the network. The log and the tables have their own.
     pub threads: usize,
-    /// Memory for caching records.
+    /// Memory for records: half to cache them, and half to gather changes to them.
     pub cache_mib: usize,
     /// How much of its log each group keeps. A replica that has missed more is
     /// sent a whole snapshot.
@@ -71,6 +73,18 @@ impl NodeConfig {
     pub fn marker_path(&self) -> Option<PathBuf> {
         let name = format!("leaseflow-{}-{}", self.cluster, self.index);
         Some(self.marker_directory.as_ref()?.join(name))
+    }
+
+    pub(crate) fn block_cache_bytes(&self) -> usize {
+        (self.cache_mib << 20) / 2
+    }
+
+    /// A group may have three times this: fresh, frozen, and on its way through RocksDB.
+    pub(crate) fn buffer_bytes_max(&self) -> usize {
+        let groups = self.shape.groups_on(self.index);
+        let record_groups = groups.filter(|group| matches!(group, Group::Records(_))).count();
+        let share_bytes = (self.cache_mib << 20) / 2 / record_groups.max(1) / 3;
+        share_bytes.clamp(BUFFER_BYTES_MIN, BUFFER_BYTES_MAX)
     }
 
     pub(crate) fn identity(&self) -> Identity {

@@ -11,9 +11,8 @@ use openraft::{EmptyNode, EntryPayload, Instant, SnapshotPolicy};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Handle, RuntimeFlavor};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::machine::Machine;
+use crate::machine::{Found, Machine};
 use crate::shape::NodeIndex;
 
 /// What an entry or a request is taken to cost beyond its own bytes.
@@ -49,11 +48,14 @@ pub(crate) struct Proposal {
     /// The leader's clock, so that every replica applies them at the same time.
     pub wall_ms: u64,
     pub requests: Vec<Value>,
+    pub found: Option<Found>,
 }
 
 impl Proposal {
     pub(crate) fn size_bytes(&self) -> usize {
-        self.requests.iter().map(request_bytes).sum()
+        let rows = self.found.iter().flat_map(|found| &found.rows);
+        let found_bytes: usize = rows.map(|row| size_of::<Value>() + row.len()).sum();
+        found_bytes + self.requests.iter().map(request_bytes).sum::<usize>()
     }
 }
 
@@ -74,17 +76,18 @@ pub(crate) fn entry_bytes(entry: &Entry) -> usize {
     }
 }
 
-/// Delivers a proposal's replies.
-pub(crate) struct Receipt<T> {
-    pub replies: oneshot::Sender<T>,
-    /// Held until Raft is done with the proposal, even if its client has gone, so
-    /// that a leader with no quorum does not fill its log with retries.
-    pub _room: OwnedSemaphorePermit,
+/// Is told how a proposal ended, once Raft is done with it.
+pub(crate) struct Receipt<T>(Box<dyn FnOnce(T) + Send + Sync>);
+
+impl<T> Receipt<T> {
+    pub(crate) fn new(deliver: impl FnOnce(T) + Send + Sync + 'static) -> Self {
+        Self(Box::new(deliver))
+    }
 }
 
 impl<T: Send + 'static> Responder<Types, T> for Receipt<T> {
     fn on_complete(self, result: T) {
-        self.replies.send(result).ok();
+        (self.0)(result);
     }
 }
 

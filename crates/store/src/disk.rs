@@ -12,6 +12,7 @@ use futures::future::BoxFuture;
 use openraft::{EntryPayload, LogIdOptionExt, Membership};
 use serde::{Deserialize, Serialize};
 
+use crate::changes::Change;
 use crate::consensus::{Entry, Leadership, LogId, Vote};
 use crate::gate::Standing;
 use crate::shape::{Group, Identity};
@@ -87,9 +88,6 @@ impl LogWrite {
     }
 }
 
-/// New values for some of a table's keys. `None` deletes.
-pub(crate) type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
-
 /// Keys and their values in order, as they were when the cursor was made.
 pub(crate) type Cursor = Box<dyn Iterator<Item = io::Result<(Vec<u8>, Vec<u8>)>> + Send>;
 
@@ -100,7 +98,8 @@ pub(crate) trait Table: Send + Sync + 'static {
 
     fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor;
 
-    fn write(&self, changes: Changes) -> io::Result<()>;
+    /// Makes all of `changes` at once. They are in the order of their keys.
+    fn write(&self, changes: &mut dyn Iterator<Item = (&[u8], Change<'_>)>) -> io::Result<()>;
 
     fn flush(&self) -> io::Result<()>;
 

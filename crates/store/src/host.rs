@@ -8,12 +8,13 @@ use std::io;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::disk::{Disk, Marker};
 use crate::log::Log;
 use crate::log::commit::Committer;
-use crate::machine::Machine;
 use crate::metrics::Metrics;
 use crate::net::{Connection, Directory, Introduction, Purpose};
 use crate::replica::Replica;
@@ -29,13 +30,17 @@ pub(crate) struct Context {
     pub directory: Directory,
     pub disk: Arc<dyn Disk>,
     pub log_retained_bytes: u64,
+    /// For the changes that each record group has not yet frozen.
+    pub buffer_bytes_max: usize,
+    /// Dealt out to the groups. All that a group does stays on one, so it wakes no other.
+    pub runtimes: Vec<Handle>,
     pub wall_ms: fn() -> u64,
     pub metrics: Metrics,
 }
 
 pub(crate) struct Host {
     context: Arc<Context>,
-    replicas: BTreeMap<Group, Arc<Replica>>,
+    replicas: BTreeMap<Group, (Arc<Replica>, Handle)>,
 }
 
 /// A host that has read its disk, and has not started.
@@ -43,8 +48,6 @@ pub(crate) struct Opened {
     pub host: Arc<Host>,
     /// Must be run beside the host.
     pub committer: Committer,
-    /// One for each replica, in order.
-    pub machines: Vec<Machine>,
 }
 
 impl Host {
@@ -52,26 +55,26 @@ impl Host {
         let context = Arc::new(context);
         let Context { identity, disk, metrics, .. } = context.as_ref();
         let (committer, queue) = Committer::new(disk.clone(), marker, metrics.clone());
-        let (mut replicas, mut machines) = (BTreeMap::new(), Vec::new());
-        for group in identity.shape.groups_on(identity.index) {
+        let mut replicas = BTreeMap::new();
+        let runtimes = context.runtimes.iter().cycle();
+        for (group, runtime) in identity.shape.groups_on(identity.index).zip(runtimes) {
             let log = Log::open(group, disk.clone(), queue.clone())?;
             let mark = committer.marks().get(&group).copied();
-            let (replica, machine) = Replica::open(context.clone(), group, log, mark)?;
-            replicas.insert(group, Arc::new(replica));
-            machines.push(machine);
+            let replica = Replica::open(context.clone(), group, log, mark)?;
+            replicas.insert(group, (Arc::new(replica), runtime.clone()));
         }
-        Ok(Opened { host: Arc::new(Self { context, replicas }), committer, machines })
+        Ok(Opened { host: Arc::new(Self { context, replicas }), committer })
     }
 
     /// Serves `callers` until any replica fails. Raft's own tasks end only with the runtime.
     pub(crate) async fn run(
         self: Arc<Self>,
-        machines: Vec<Machine>,
         mut callers: impl Stream<Item = Connection> + Unpin,
     ) -> io::Error {
         let (mut replicas, mut connections) = (JoinSet::new(), JoinSet::new());
-        for (replica, machine) in self.replicas.values().cloned().zip(machines) {
-            replicas.spawn(async move { replica.run(machine).await });
+        for (replica, runtime) in self.replicas.values() {
+            let replica = replica.clone();
+            replicas.spawn_on(async move { replica.run().await }, runtime);
         }
         loop {
             tokio::select! {
@@ -93,7 +96,7 @@ impl Host {
     }
 
     pub(crate) fn status(&self) -> NodeStatus {
-        let groups = self.replicas.values().map(|replica| replica.status()).collect();
+        let groups = self.replicas.values().map(|(replica, _)| replica.status()).collect();
         NodeStatus { groups, ..NodeStatus::new(&self.context.name, self.context.identity) }
     }
 
@@ -106,13 +109,15 @@ impl Host {
             }
             Purpose::Status => caller.send(&self.status()).await,
             Purpose::GoOnWithout(node) => {
-                self.replicas.values().for_each(|replica| replica.go_on_without(node));
+                self.replicas.values().for_each(|(replica, _)| replica.go_on_without(node));
                 caller.send(&()).await
             }
-            Purpose::Replica(group, service) => match self.replicas.get(&group) {
-                Some(replica) => replica.serve(caller, service).await,
-                None => Err(io::Error::other(format!("this node has no replica of {group}"))),
-            },
+            Purpose::Replica(group, service) => {
+                let missing = || io::Error::other(format!("this node has no replica of {group}"));
+                let (replica, runtime) = self.replicas.get(&group).ok_or_else(missing)?.clone();
+                let serving = async move { replica.serve(caller.moved_here()?, service).await };
+                AbortOnDropHandle::new(runtime.spawn(serving)).await?
+            }
         }
     }
 }

@@ -12,6 +12,7 @@
 //! only through the traits in `disk` and `net`, so it can be simulated. `folder`
 //! and `node` are the real thing.
 
+mod changes;
 mod client;
 mod config;
 mod consensus;
@@ -42,4 +43,4 @@ pub use shape::{ClusterId, NodeIndex, Shape};
 pub use status::{GroupStatus, NodeStatus, Phase};
 
 /// The version of all that the store puts on a disk or on the wire.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;

@@ -97,6 +97,8 @@ type Welcome = Result<(), String>;
 pub(crate) struct Connection {
     pub reader: Reader,
     pub writer: Writer,
+    /// A second handle on an accepted socket, until [`Connection::moved_here`].
+    socket: Option<std::net::TcpStream>,
 }
 
 impl Connection {
@@ -105,6 +107,7 @@ impl Connection {
         Self {
             reader: Reader::new(Box::new(reader), FRAME_BYTES_MAX),
             writer: Writer::new(Box::new(writer)),
+            socket: None,
         }
     }
 
@@ -112,6 +115,20 @@ impl Connection {
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
         Ok(Self::over(stream))
+    }
+
+    pub(crate) fn accepted(stream: TcpStream) -> io::Result<Self> {
+        let socket = SockRef::from(&stream).try_clone()?.into();
+        Ok(Self { socket: Some(socket), ..Self::over_tcp(stream)? })
+    }
+
+    /// Has this runtime watch the socket, in place of the one that accepted it. Call it
+    /// right after the greeting: a caller sends nothing more until it is welcomed.
+    pub(crate) fn moved_here(self) -> io::Result<Self> {
+        match self.socket {
+            Some(socket) => TcpStream::from_std(socket).map(Self::over),
+            None => Ok(self),
+        }
     }
 
     pub(crate) async fn dial(

@@ -7,13 +7,14 @@
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, executor};
-use tokio::runtime;
+use tokio::runtime::{self, Runtime};
 use tokio::sync::{oneshot, watch};
 
 use crate::config::{Error, NodeConfig};
@@ -142,6 +143,8 @@ impl Supervisor {
     /// Leaves no thread or open file behind.
     fn run_once(&mut self) -> io::Result<()> {
         let disk = self.folder.open()?;
+        let runtimes = (0..self.config.threads).map(|_| runtime_of_one_thread());
+        let runtimes = runtimes.collect::<io::Result<Vec<_>>>()?;
         let context = Context {
             name: self.config.name.clone(),
             identity: self.config.identity(),
@@ -153,15 +156,12 @@ impl Supervisor {
             },
             disk: disk.clone(),
             log_retained_bytes: self.config.log_retained_bytes,
+            buffer_bytes_max: self.config.buffer_bytes_max(),
+            runtimes: runtimes.iter().map(|runtime| runtime.handle().clone()).collect(),
             wall_ms,
             metrics: self.watch.metrics.clone(),
         };
-        let Opened { host, committer, machines } = Host::open(context, self.folder.marker())?;
-        let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(self.config.threads)
-            .thread_name("store-raft")
-            .enable_all()
-            .build()?;
+        let Opened { host, committer } = Host::open(context, self.folder.marker())?;
         let (report_end, log_ended) = oneshot::channel::<()>();
         let log_thread = spawn("store-log", move || {
             let _report_end = report_end;
@@ -169,7 +169,7 @@ impl Supervisor {
         })?;
         self.watch.show(Arc::downgrade(&host), None);
 
-        let outcome = runtime.block_on(async {
+        let outcome = runtimes[0].block_on(async {
             let reclaiming = pin!(async move {
                 loop {
                     tokio::time::sleep(RECLAIM_INTERVAL).await;
@@ -178,17 +178,29 @@ impl Supervisor {
                 }
             });
             tokio::select! {
-                fault = host.run(machines, (self.listen)()?) => Err(fault),
+                fault = host.run((self.listen)()?) => Err(fault),
                 fault = reclaiming => fault,
                 _ = log_ended => Err(io::Error::other("the log has stopped")),
                 _ = self.stopping.wait_for(|stop| *stop) => Ok(()),
             }
         });
         self.watch.show(Weak::new(), None);
-        drop(runtime);
+        drop(runtimes);
         // If the log failed, that is the cause of whatever else did.
         log_thread.join().unwrap_or_else(|_| Err(io::Error::other("the log panicked"))).and(outcome)
     }
+}
+
+/// Several of these waste less than one with several threads, which keep waking each other.
+fn runtime_of_one_thread() -> io::Result<Runtime> {
+    let is_first = AtomicBool::new(true);
+    let name =
+        move || if is_first.swap(false, Ordering::Relaxed) { "store-raft" } else { "store-table" };
+    runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name_fn(move || name().into())
+        .enable_all()
+        .build()
 }
 
 fn spawn<T: Send + 'static>(
@@ -218,7 +230,7 @@ fn accept(listener: &TcpListener) -> io::Result<BoxStream<'static, Connection>> 
     let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
     let callers = stream::unfold(listener, |listener| async move {
         loop {
-            match listener.accept().await.and_then(|(stream, _)| Connection::over_tcp(stream)) {
+            match listener.accept().await.and_then(|(stream, _)| Connection::accepted(stream)) {
                 Ok(caller) => return Some((caller, listener)),
                 Err(error) => tracing::warn!(%error, "cannot accept a connection"),
             }

@@ -131,7 +131,7 @@ impl Driver {
 
     /// Talks to `leader` until it is lost, or until a later one is found.
     async fn converse(&mut self, leader: Leader) -> Option<Leader> {
-        let Connection { mut reader, writer } = leader.connection;
+        let Connection { mut reader, writer, .. } = leader.connection;
         let (outbox, unsent) = mpsc::unbounded_channel();
         let send = |call: &Call| outbox.send(call.request.clone()).unwrap_or(());
         let mut sending = pin!(transmit(writer, unsent));

@@ -16,6 +16,7 @@ use protobuf::well_known_types::BytesValue;
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 
 use super::Damage;
+use super::prewritten::Prewritten;
 use crate::config::NodeConfig;
 use crate::consensus::{Entry, decode};
 use crate::disk::{Header, LogWrite};
@@ -28,7 +29,7 @@ const HEADER_KEY: &[u8] = b"header";
 const SYNC_REGION: u64 = u64::MAX;
 
 pub(super) struct Logs {
-    engine: Engine,
+    engine: Engine<Prewritten>,
     damage: Damage,
 }
 
@@ -54,7 +55,10 @@ impl Logs {
             ..Config::default()
         };
         let damage = Damage::in_folder(data);
-        let logs = Self { engine: guard(&damage, || Engine::open(config))?, damage };
+        let logs = Self {
+            engine: guard(&damage, || Engine::open_with_file_system(config, Prewritten.into()))?,
+            damage,
+        };
         // A killed process may have left writes that can be read and are not durable.
         // `Engine::sync` does nothing, so this writes something.
         logs.write(|batch| batch.put(SYNC_REGION, HEADER_KEY.into(), Vec::new()))?;

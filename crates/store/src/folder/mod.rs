@@ -15,6 +15,7 @@
 mod identity;
 mod log;
 mod marker;
+mod prewritten;
 mod table;
 
 use std::fs::{self, File, TryLockError};

@@ -11,12 +11,13 @@ use std::sync::Arc;
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator, Env,
-    ErrorKind, Options, ReadOptions, WriteBatch, WriteOptions,
+    ErrorKind, MergeOperands, Options, ReadOptions, WriteBatch, WriteOptions,
 };
 
 use super::{Damage, sync_directory};
+use crate::changes::{Change, settle};
 use crate::config::NodeConfig;
-use crate::disk::{Changes, Cursor, Table};
+use crate::disk::{Cursor, Table};
 use crate::shape::Group;
 
 const ADOPTED: &str = "adopted";
@@ -71,7 +72,7 @@ impl Tables {
 
 fn options(node: &NodeConfig) -> Result<Options, rocksdb::Error> {
     let mut blocks = BlockBasedOptions::default();
-    blocks.set_block_cache(&Cache::new_lru_cache(node.cache_mib << 20));
+    blocks.set_block_cache(&Cache::new_lru_cache(node.block_cache_bytes()));
     // Most claims are of keys that are new, and should read nothing.
     blocks.set_bloom_filter(10.0, false);
     // Filters and indexes grow with the data, so they are paged through the cache too.
@@ -82,6 +83,7 @@ fn options(node: &NodeConfig) -> Result<Options, rocksdb::Error> {
 
     let mut options = Options::default();
     options.set_block_based_table_factory(&blocks);
+    options.set_merge_operator("offers", settle_offers, best_offer);
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_write_buffer_size(MEMTABLE_BYTES);
     options.set_max_write_buffer_number(3);
@@ -95,8 +97,18 @@ fn options(node: &NodeConfig) -> Result<Options, rocksdb::Error> {
     options.set_max_background_jobs(threads);
     // Many small syncs, rather than a large one for the log to wait behind.
     options.set_bytes_per_sync(1 << 20);
+    // With one writer, each insert of a sorted run starts where the last one ended.
+    options.set_allow_concurrent_memtable_write(false);
     options.set_keep_log_file_num(4);
     Ok(options)
+}
+
+fn settle_offers(_: &[u8], stored: Option<&[u8]>, offers: &MergeOperands) -> Option<Vec<u8>> {
+    Some(offers.iter().fold(stored.unwrap_or_default(), settle).to_vec())
+}
+
+fn best_offer(_: &[u8], _: Option<&[u8]>, offers: &MergeOperands) -> Option<Vec<u8>> {
+    offers.iter().reduce(settle).map(<[u8]>::to_vec)
 }
 
 fn generations(home: &Path) -> io::Result<Vec<u64>> {
@@ -160,25 +172,27 @@ impl RocksTable {
 
 impl Table for RocksTable {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.check(self.database.get(key))
+        Ok(self.check(self.database.get(key))?.filter(|row| !row.is_empty()))
     }
 
     fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor {
-        Box::new(Rows::new(self, |table| {
+        let rows = Rows::new(self, |table| {
             let mut options = ReadOptions::default();
             options.fill_cache(false);
             let mut rows = table.database.raw_iterator_opt(options);
             rows.seek(from);
             rows
-        }))
+        });
+        Box::new(rows.filter(|row| !matches!(row, Ok((_, row)) if row.is_empty())))
     }
 
-    fn write(&self, changes: Changes) -> io::Result<()> {
+    fn write(&self, changes: &mut dyn Iterator<Item = (&[u8], Change<'_>)>) -> io::Result<()> {
         let mut batch = WriteBatch::default();
-        for (key, value) in changes {
-            match value {
-                Some(value) => batch.put(key, value),
-                None => batch.delete(key),
+        for (key, change) in changes {
+            match change {
+                Change::Put([]) => batch.delete(key),
+                Change::Put(row) => batch.put(key, row),
+                Change::Offer(row) => batch.merge(key, row),
             }
         }
         let mut options = WriteOptions::default();

@@ -1,37 +1,35 @@
 //! One group's state machine, as openraft sees it.
 //!
 //! A group's table always holds its whole state as of one entry of the log, and
-//! says which. A record group writes to it with every entry. The other groups
-//! live in memory, and write to it at each checkpoint. So a checkpoint is a
-//! flush, a snapshot is a cursor over the table, and the Raft log is the only
-//! write-ahead log.
+//! says which. Entries are applied in memory, and reach the table at each
+//! checkpoint. So a snapshot is a cursor over the table, and the Raft log is the
+//! only write-ahead log.
 
+mod applier;
+mod buffer;
+mod lookup;
 mod records;
 mod saved;
 
 use std::io;
 use std::sync::Arc;
 
-use futures::{Stream, StreamExt};
-use leaseflow_machines::{Journals, Meta, Records};
+use futures::{Stream, TryStreamExt};
 use leaseflow_protocol::Value;
-use leaseflow_protocol::store::{Reply, Request};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 
-use self::records::Overlay;
+pub(crate) use self::applier::Answer;
+use self::applier::{Applier, Scan};
+pub(crate) use self::lookup::Found;
 pub(crate) use self::saved::{Applied, Saved};
-use crate::consensus::{LogId, Types, blocking, decode, encode};
-use crate::disk::{Cursor, Disk, Table};
+use crate::consensus::{Entry, LogId, Types, blocking, encode};
+use crate::disk::{Cursor, Table};
+use crate::host::Context;
 use crate::net::MESSAGE_BYTES_MAX;
 use crate::shape::{Group, Shape};
-
-const BATCH_ENTRIES_MAX: usize = 64;
-
-/// What a client is sent for each request: a reply, or why the request made no sense.
-pub(crate) type Answer = Result<Reply, String>;
 
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Contents>;
 
@@ -43,118 +41,82 @@ pub(crate) enum Contents {
     Incoming(Arc<dyn Table>),
 }
 
-/// What a group keeps in memory.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum State {
-    Meta(Meta),
-    Journals(Journals),
-    Records(Records),
-}
-
+/// Clones are the same machine.
 #[derive(Clone)]
 pub(crate) struct Machine {
     group: Group,
     shape: Shape,
-    table: Arc<dyn Table>,
-    applied: Applied,
-    state: State,
+    buffer_bytes_max: usize,
+    applier: Arc<Mutex<Applier>>,
+    /// Whether the table has all that was frozen. Held from a freeze until it has.
+    is_written: Arc<Mutex<bool>>,
 }
 
 impl Machine {
-    pub(crate) fn open(group: Group, shape: Shape, disk: &dyn Disk) -> io::Result<Self> {
-        Self::load(group, shape, disk.open_table(group)?)
-    }
-
-    pub(crate) fn applied(&self) -> Option<LogId> {
-        self.applied.last_log_id
-    }
-
-    fn load(group: Group, shape: Shape, table: Arc<dyn Table>) -> io::Result<Self> {
-        let Saved { applied, state } = Saved::read(table.clone())?;
-        let state = match group {
-            _ if !state.is_empty() => decode(&state)?,
-            Group::Meta => State::Meta(Meta::default()),
-            Group::Journals(_) => State::Journals(Journals::default()),
-            Group::Records(_) => State::Records(Records::default()),
+    /// Also says how much of the log it has applied.
+    pub(crate) fn open(group: Group, context: &Context) -> io::Result<(Self, Option<LogId>)> {
+        let applier =
+            Applier::load(group, context.disk.open_table(group)?, context.buffer_bytes_max)?;
+        let applied = applier.applied.last_log_id;
+        let machine = Self {
+            group,
+            shape: context.identity.shape,
+            buffer_bytes_max: context.buffer_bytes_max,
+            applier: Arc::new(Mutex::new(applier)),
+            is_written: Arc::new(Mutex::new(true)),
         };
-        Ok(Self { group, shape, table, applied, state })
+        Ok((machine, applied))
     }
 
-    /// Replies leave before the table is written: the log has made them durable already.
-    fn apply_batch(&mut self, batch: Vec<EntryResponder<Types>>) -> io::Result<Overlay> {
-        let mut overlay = Overlay::new(self.table.clone());
-        for (entry, responder) in batch {
-            self.applied.last_log_id = Some(entry.log_id);
-            let mut answers = Vec::new();
-            match entry.payload {
-                EntryPayload::Blank => {}
-                EntryPayload::Membership(membership) => {
-                    self.applied.last_membership =
-                        alias::StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
-                }
-                EntryPayload::Normal(proposal) => {
-                    let wanted = responder.is_some();
-                    for request in &proposal.requests {
-                        let answer =
-                            self.answer(&mut overlay, request, proposal.wall_ms, wanted)?;
-                        answers.extend(wanted.then(|| encode_answer(&answer)));
-                    }
-                }
-            }
-            if let Some(responder) = responder {
-                responder.send(answers);
-            }
-        }
-        Ok(overlay)
+    /// Whether a checkpoint should begin now, so that entries need not wait for one.
+    pub(crate) async fn is_filling(&self) -> bool {
+        self.applier.lock().await.buffer.fresh_bytes() >= self.buffer_bytes_max / 2
     }
 
-    fn answer(
-        &mut self,
-        overlay: &mut Overlay,
-        request: &[u8],
-        wall_ms: u64,
-        wanted: bool,
-    ) -> io::Result<Answer> {
-        let request = decode(request).ok().filter(|request| self.shape.owns(self.group, request));
-        let reply = match (&mut self.state, request) {
-            (State::Meta(meta), Some(Request::Meta(request))) => meta.apply(request, wall_ms),
-            (State::Journals(journals), Some(Request::Journal(tenure, request))) => {
-                journals.apply(tenure, request)
+    async fn apply_entry(&self, entry: Entry, is_awaited: bool) -> io::Result<Vec<Answer>> {
+        let mut applier = self.applier.clone().lock_owned().await;
+        applier.applied.last_log_id = Some(entry.log_id);
+        let work = match entry.payload {
+            EntryPayload::Normal(proposal) => applier.prepare(proposal, self.shape, is_awaited),
+            EntryPayload::Blank => return Ok(Vec::new()),
+            EntryPayload::Membership(membership) => {
+                applier.applied.last_membership =
+                    alias::StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
+                return Ok(Vec::new());
             }
-            (State::Records(records), Some(Request::Records(_, request))) => {
-                if wanted || !records::is_read(&request) {
-                    records.apply(overlay, &request)?
-                } else {
-                    Reply::Done
-                }
-            }
-            _ => return Ok(Err(format!("this is not a request for {}", self.group))),
         };
-        Ok(Ok(reply))
+        let is_in_memory = work.is_in_memory;
+        let apply = move || {
+            let applied = applier.apply(work)?;
+            Ok((applied, applier.buffer.fresh_bytes()))
+        };
+        let ((mut answers, scans), fresh_bytes) =
+            if is_in_memory { apply()? } else { blocking(apply).await? };
+        if !scans.is_empty() || fresh_bytes >= self.buffer_bytes_max {
+            self.write_buffer().await?;
+        }
+        for scan in scans {
+            let place = scan.place;
+            answers[place] = self.scan(scan).await?;
+        }
+        Ok(answers)
     }
 
-    fn apply_to_table(mut self, batch: Vec<EntryResponder<Types>>) -> io::Result<Self> {
-        let before = self.state.clone();
-        let mut changes = self.apply_batch(batch)?.into_changes();
-        saved::put_applied(&mut changes, &self.applied);
-        if self.state != before {
-            saved::put_state(&mut changes, self.table.as_ref(), &encode(&self.state))?;
-        }
-        self.table.write(changes)?;
-        Ok(self)
+    async fn scan(&self, scan: Scan) -> io::Result<Answer> {
+        let mut applier = self.applier.clone().lock_owned().await;
+        blocking(move || applier.scan(&scan).map(Ok)).await
     }
 
-    fn checkpoint(self) -> io::Result<Snapshot> {
-        if !matches!(self.state, State::Records(_)) {
-            let mut changes = Default::default();
-            saved::put_applied(&mut changes, &self.applied);
-            saved::put_state(&mut changes, self.table.as_ref(), &encode(&self.state))?;
-            self.table.write(changes)?;
+    /// Brings the table up to date, and returns it. Entries can be applied meanwhile.
+    async fn write_buffer(&self) -> io::Result<Arc<dyn Table>> {
+        let mut is_written = self.is_written.lock().await;
+        if !std::mem::take(&mut *is_written) {
+            return Err(io::Error::other("an earlier write to the table has failed"));
         }
-        // Taken first, so that it claims no more than the flush makes durable.
-        let snapshot = snapshot_of(self.table.clone())?;
-        self.table.flush()?;
-        Ok(snapshot)
+        let frozen = self.applier.lock().await.freeze()?;
+        let table = blocking(move || frozen.write().map(|()| frozen.table)).await?;
+        *is_written = true;
+        Ok(table)
     }
 }
 
@@ -175,8 +137,13 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = Contents;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let machine = self.clone();
-        blocking(move || machine.checkpoint()).await
+        let table = self.write_buffer().await?;
+        blocking(move || {
+            // Taken first, so that it claims no more than the flush makes durable.
+            let snapshot = snapshot_of(table.clone())?;
+            table.flush().map(|()| snapshot)
+        })
+        .await
     }
 }
 
@@ -187,21 +154,18 @@ impl RaftStateMachine<Types> for Machine {
     async fn applied_state(
         &mut self,
     ) -> io::Result<(Option<LogId>, alias::StoredMembershipOf<Types>)> {
-        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+        let applied = self.applier.lock().await.applied.clone();
+        Ok((applied.last_log_id, applied.last_membership))
     }
 
-    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let mut batches = entries.ready_chunks(BATCH_ENTRIES_MAX);
-        while let Some(batch) = batches.next().await {
-            let batch = batch.into_iter().collect::<io::Result<_>>()?;
-            if matches!(self.state, State::Records(_)) {
-                let machine = self.clone();
-                *self = blocking(move || machine.apply_to_table(batch)).await?;
-            } else {
-                self.apply_batch(batch)?;
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let answers = self.apply_entry(entry, responder.is_some()).await?;
+            if let Some(responder) = responder {
+                responder.send(answers.iter().map(encode_answer).collect());
             }
         }
         Ok(())
@@ -215,22 +179,18 @@ impl RaftStateMachine<Types> for Machine {
         let Contents::Incoming(table) = contents else {
             return Err(io::Error::other("a table is never behind its own snapshot"));
         };
-        let (group, shape) = (self.group, self.shape);
-        let installed = blocking(move || {
-            let machine = Self::load(group, shape, table)?;
-            machine.table.adopt().map(|()| machine)
-        });
-        let replaced = std::mem::replace(self, installed.await?);
-        // Dropping the old table deletes its files.
+        let Self { group, buffer_bytes_max, .. } = *self;
+        let mut applier = self.applier.clone().lock_owned().await;
+        // Dropping the old table deletes its files, so that too may block.
         blocking(move || {
-            drop(replaced);
-            Ok(())
+            let installed = Applier::load(group, table, buffer_bytes_max)?;
+            installed.table.adopt().map(|()| *applier = installed)
         })
         .await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let table = self.table.clone();
+        let table = self.applier.lock().await.table.clone();
         let snapshot = blocking(move || snapshot_of(table)).await?;
         Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
     }

@@ -4,67 +4,68 @@
 //! a space is one range, and a slot can be moved as one range for each space.
 //! Names are in order only within a slot, so a listing merges the slots.
 
-use std::cmp::Ordering;
 use std::io;
 use std::sync::Arc;
 
-use itertools::{EitherOrBoth, Itertools};
-use leaseflow_protocol::store::RecordRequest;
-use leaseflow_protocol::{Fact, Key, Record, SLOT_COUNT, Space};
+use foldhash::HashMap;
+use itertools::Itertools;
+use leaseflow_protocol::{Fact, Key, Record, SLOT_COUNT, Space, Stamp, Value};
 
-use crate::consensus::{decode, encode};
-use crate::disk::{Changes, Table};
+use super::buffer::Buffer;
+use crate::changes::Change;
+use crate::consensus::decode;
+use crate::disk::Table;
 
-/// A table, seen through the changes of a batch that is not written yet.
-pub(super) struct Overlay {
-    table: Arc<dyn Table>,
-    changes: Changes,
+/// A table as it is now: seen through its buffer.
+pub(super) struct Rows<'a> {
+    pub table: &'a Arc<dyn Table>,
+    pub buffer: &'a mut Buffer,
+    /// Rows that need not be read from the table.
+    pub bases: HashMap<Key, Value>,
+    pub scratch: Vec<u8>,
 }
 
-impl Overlay {
-    pub(super) fn new(table: Arc<dyn Table>) -> Self {
-        Self { table, changes: Changes::new() }
-    }
-
-    pub(super) fn into_changes(self) -> Changes {
-        self.changes
+impl Rows<'_> {
+    fn add(&mut self, key: &Key, record: &Record, change: fn(&[u8]) -> Change<'_>) {
+        self.scratch.clear();
+        postcard::to_io(&(record.stamp(), record), &mut self.scratch)
+            .expect("a record can be encoded");
+        self.buffer.add(&row_key(key), change(&self.scratch));
     }
 
     /// The records in `space`, from the row at or after `from` on.
     fn rows(&self, space: Space, from: Vec<u8>) -> impl Iterator<Item = io::Result<Fact>> {
-        let stored = self.table.clone().cursor(&from);
-        stored
-            .merge_join_by(self.changes.range(from..), |row, (changed, _)| {
-                row.as_ref().map_or(Ordering::Less, |(key, _)| key.cmp(changed))
-            })
-            .filter_map(|row| match row {
-                EitherOrBoth::Left(row) => Some(row),
-                EitherOrBoth::Right((key, value)) | EitherOrBoth::Both(_, (key, value)) => {
-                    Some(Ok((key.clone(), value.clone()?)))
-                }
-            })
+        assert_eq!(self.buffer.fresh_bytes(), 0, "the buffer is written out before a scan");
+        self.table
+            .clone()
+            .cursor(&from)
             .take_while(move |row| !matches!(row, Ok((key, _)) if !key.starts_with(&[space as u8])))
             .map(|row| row.and_then(|(key, value)| fact_of(&key, &value)))
     }
 }
 
-impl leaseflow_machines::Table for Overlay {
+impl leaseflow_machines::Table for Rows<'_> {
     type Error = io::Error;
 
     fn get(&self, key: &Key) -> io::Result<Option<Record>> {
-        let key = row_key(key);
-        match self.changes.get(&key) {
-            Some(changed) => changed.as_deref().map(decode).transpose(),
-            None => self.table.get(&key)?.as_deref().map(decode).transpose(),
-        }
+        let (row_key, mut stored) = (row_key(key), None);
+        let row = self.buffer.get(&row_key).over(|| match self.bases.get(key) {
+            Some(base) => Ok(base),
+            None => Ok(stored.insert(self.table.get(&row_key)?.unwrap_or_default())),
+        })?;
+        (!row.is_empty()).then(|| record_of(row)).transpose()
     }
 
     fn put(&mut self, key: &Key, record: &Record) {
-        self.changes.insert(row_key(key), Some(encode(record)));
+        self.add(key, record, |row| Change::Put(row));
+    }
+
+    fn offer(&mut self, key: &Key, record: &Record) {
+        self.add(key, record, |row| Change::Offer(row));
     }
 
     fn delete(&mut self, key: &Key) {
-        self.changes.insert(row_key(key), None);
+        self.buffer.add(&row_key(key), Change::Put(&[]));
     }
 
     fn scan(&self, space: Space, after: Option<&Key>) -> impl Iterator<Item = io::Result<Fact>> {
@@ -96,12 +97,7 @@ impl leaseflow_machines::Table for Overlay {
     }
 }
 
-/// Whether a replica that has nobody to answer can skip `request`.
-pub(super) fn is_read(request: &RecordRequest) -> bool {
-    matches!(request, RecordRequest::Read(_) | RecordRequest::Scan { .. } | RecordRequest::List(_))
-}
-
-fn row_key(key: &Key) -> Vec<u8> {
+pub(super) fn row_key(key: &Key) -> Vec<u8> {
     row_key_in(key.slot(), key)
 }
 
@@ -111,11 +107,15 @@ fn row_key_in(slot: usize, key: &Key) -> Vec<u8> {
     [space, &(slot as u16).to_be_bytes(), name].concat()
 }
 
-fn fact_of(row_key: &[u8], value: &[u8]) -> io::Result<Fact> {
+fn record_of(row: &[u8]) -> io::Result<Record> {
+    decode::<(Stamp, Record)>(row).map(|(_, record)| record)
+}
+
+fn fact_of(row_key: &[u8], row: &[u8]) -> io::Result<Fact> {
     let key = match row_key {
         [space, _, _, name @ ..] => Key::decode([&[*space], name].concat().into()),
         _ => None,
     };
     let key = key.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a row has no key"))?;
-    Ok(Fact { key, record: decode(value)? })
+    Ok(Fact { key, record: record_of(row)? })
 }

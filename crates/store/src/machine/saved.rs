@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use openraft::type_config::alias;
 
+use crate::changes::{Change, Changes};
 use crate::consensus::{Types, decode, encode};
-use crate::disk::{Changes, Cursor, Table};
+use crate::disk::{Cursor, Table};
 
 /// The first key of any table.
 const APPLIED_KEY: &[u8] = &[0];
@@ -34,20 +35,19 @@ impl Saved {
     }
 }
 
-pub(super) fn put_applied(changes: &mut Changes, applied: &Applied) {
-    changes.insert(APPLIED_KEY.to_vec(), Some(encode(applied)));
-}
-
-pub(super) fn put_state(changes: &mut Changes, table: &dyn Table, state: &[u8]) -> io::Result<()> {
+/// What saves `applied` and `state` in `table`.
+pub(super) fn changes(table: &dyn Table, applied: &Applied, state: &[u8]) -> io::Result<Changes> {
+    let mut changes = Changes::default();
+    changes.add(APPLIED_KEY, Change::Put(&encode(applied)));
     let mut parts = state.chunks(PART_BYTES);
     for key in (0..).map(part_key) {
-        let part = parts.next().map(<[u8]>::to_vec);
+        let part = parts.next();
         if part.is_none() && table.get(&key)?.is_none() {
             break;
         }
-        changes.insert(key, part);
+        changes.add(&key, Change::Put(part.unwrap_or_default()));
     }
-    Ok(())
+    Ok(changes)
 }
 
 /// Every row of a table at one moment, and how far it had applied the log by then.

@@ -2,6 +2,9 @@
 //!
 //! Results come back in order. A refusal ends the connection, since whatever was
 //! sent behind it rests on the same mistake.
+//!
+//! A request that only says that the last one was committed is not sent. Nobody waits
+//! for a follower to apply, and the next entry or heartbeat will tell it the same.
 
 use std::io;
 use std::pin::pin;
@@ -76,6 +79,12 @@ impl Pipeline {
         requests: impl Stream<Item = Request> + Unpin,
         timeout: Duration,
     ) -> impl Stream<Item = io::Result<AppendResult<Types>>> {
+        let mut last_sent = None;
+        let requests = requests.filter(move |request| {
+            let is_news = !request.entries.is_empty() || last_sent != Some(request.prev_log_id);
+            last_sent = request.entries.last().map(|last| Some(last.log_id)).or(last_sent);
+            future::ready(is_news)
+        });
         stream::unfold((self, requests.fuse()), move |(pipeline, mut requests)| async move {
             let result = pipeline.next_result(&mut requests, timeout).await.transpose()?;
             pipeline.broken = !matches!(result, Ok(Ok(_)));
@@ -118,7 +127,7 @@ impl Pipeline {
 
 /// The follower's end.
 pub(crate) async fn serve(connection: Connection, raft: &Raft, vetting: Vetting) -> io::Result<()> {
-    let Connection { reader, mut writer } = connection;
+    let Connection { reader, mut writer, .. } = connection;
     let requests = stream::unfold(reader, |mut reader| async move {
         Some((reader.next::<Request>().await.ok()?, reader))
     });

@@ -10,6 +10,7 @@ use std::time::Duration;
 use leaseflow_protocol::Value;
 
 use super::vetting::Vetting;
+use crate::changes::Change;
 use crate::consensus::{Raft, Vote, blocking};
 use crate::disk::{Cursor, Table};
 use crate::log::Log;
@@ -67,9 +68,14 @@ pub(crate) async fn receive(
         if chunk.is_empty() {
             break;
         }
-        let changes = chunk.iter().map(|(key, value)| (key.to_vec(), Some(value.to_vec())));
-        let (table, changes) = (staged.clone(), changes.collect());
-        blocking(move || table.write(changes)).await?;
+        if !chunk.is_sorted_by(|(before, _), (after, _)| before < after) {
+            return Err(io::Error::other("a snapshot's rows are out of order"));
+        }
+        let table = staged.clone();
+        blocking(move || {
+            table.write(&mut chunk.iter().map(|(key, row)| (&**key, Change::Put(row))))
+        })
+        .await?;
     }
     let table = staged.clone();
     let meta = blocking(move || table.flush().and_then(|()| Saved::read(table))).await?.applied;

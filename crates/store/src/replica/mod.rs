@@ -3,6 +3,7 @@
 //! Raft does not run until the replica has a floor, and every message that could
 //! make it a voter or a leader passes the gate here.
 
+mod proposer;
 mod requests;
 mod start;
 mod upkeep;
@@ -13,8 +14,9 @@ use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use openraft::raft::VoteRequest;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 
+use self::proposer::{SUBMITTED_BYTES_MAX, Submission};
 use crate::consensus::{Leadership, Raft, Types, Vote, blocking};
 use crate::gate::{Gate, Obstacle, Report, Standing};
 use crate::host::Context;
@@ -34,14 +36,17 @@ pub(crate) struct Replica {
     members: Vec<NodeIndex>,
     peers: Peers,
     log: Log,
+    machine: Machine,
     /// What the marker said of this group at the start.
     mark: Option<Standing>,
     gate: Mutex<Gate>,
     excused: Mutex<BTreeSet<NodeIndex>>,
     /// Set once the gate is no longer closed.
     raft: OnceLock<Raft>,
-    /// Room for proposals that Raft has not finished with, in bytes.
+    /// Room for requests that Raft has not finished with, in bytes.
     room: Arc<Semaphore>,
+    submissions: mpsc::UnboundedSender<Submission>,
+    submitted: tokio::sync::Mutex<mpsc::UnboundedReceiver<Submission>>,
     receiving_snapshot: tokio::sync::Mutex<()>,
 }
 
@@ -51,15 +56,16 @@ impl Replica {
         group: Group,
         log: Log,
         mark: Option<Standing>,
-    ) -> io::Result<(Self, Machine)> {
+    ) -> io::Result<Self> {
         let shape = context.identity.shape;
-        let machine = Machine::open(group, shape, context.disk.as_ref())?;
-        if !log.header().continues(machine.applied()) {
+        let (machine, applied) = Machine::open(group, &context)?;
+        if !log.header().continues(applied) {
             return Err(context.disk.condemn(format!("the log of {group} does not fit its table")));
         }
         let members = shape.replicas_of(group);
         let others = members.iter().copied().filter(|node| *node != context.identity.index);
-        let replica = Self {
+        let (submissions, submitted) = mpsc::unbounded_channel();
+        Ok(Self {
             gate: Mutex::new(Gate::Closed(Obstacle::Awaiting(others.collect()))),
             peers: Peers {
                 directory: context.directory.clone(),
@@ -71,24 +77,27 @@ impl Replica {
             group,
             members,
             log,
+            machine,
             mark,
             excused: Mutex::default(),
             raft: OnceLock::new(),
-            room: Arc::new(Semaphore::new(requests::PROPOSED_BYTES_MAX)),
+            room: Arc::new(Semaphore::new(SUBMITTED_BYTES_MAX)),
+            submissions,
+            submitted: submitted.into(),
             receiving_snapshot: tokio::sync::Mutex::default(),
-        };
-        Ok((replica, machine))
+        })
     }
 
     /// Runs until the disk or Raft fails.
-    pub(crate) async fn run(&self, machine: Machine) -> io::Result<Infallible> {
-        let raft = self.start(machine).await?;
+    pub(crate) async fn run(&self) -> io::Result<Infallible> {
+        let raft = self.start().await?;
         let living = async {
             self.catch_up(raft).await?;
             self.balance_leaders(raft).await
         };
         tokio::select! {
             biased;
+            failure = self.propose(raft) => failure,
             failure = living => failure,
             failure = self.bound_log(raft) => failure,
         }

@@ -11,26 +11,22 @@ use std::time::Duration;
 use leaseflow_protocol::Value;
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::ClientWriteResult;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use super::Replica;
-use crate::consensus::{self, Proposal, Raft, Receipt, Types, request_bytes};
+use super::proposer::{PROPOSAL_BYTES, SUBMITTED_BYTES_MAX, Submission};
+use crate::consensus::{self, Raft, request_bytes};
 use crate::net::{Connection, MESSAGE_BYTES_MAX, Reader, Writer, within};
 
-/// For all of a group's clients together. Beyond it, their connections are not read.
-pub(super) const PROPOSED_BYTES_MAX: usize = 32 << 20;
-/// A proposal takes no more requests once it has this much.
-const PROPOSAL_BYTES: usize = 256 << 10;
 /// For each connection.
-const UNANSWERED_PROPOSALS_MAX: usize = 256;
+const UNANSWERED_SUBMISSIONS_MAX: usize = 256;
 const REASSURE_INTERVAL: Duration = Duration::from_millis(50);
 /// Shorter than an election, so that a client is looking by the time that one ends.
 const QUORUM_SILENCE_MAX: Duration = Duration::from_millis(250);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
-type Pending = oneshot::Receiver<ClientWriteResult<Types>>;
+type Pending = oneshot::Receiver<Vec<Value>>;
 
 impl Replica {
     pub(super) async fn serve_requests(
@@ -47,17 +43,12 @@ impl Replica {
         };
         client.send(&elected.map_err(io::Error::other)?.vote.leader_id).await?;
 
-        let (pending, answerable) = mpsc::channel(UNANSWERED_PROPOSALS_MAX);
-        let proposing = self.propose(client.reader, raft, pending);
-        tokio::try_join!(biased; answer(client.writer, answerable, raft), proposing).map(drop)
+        let (pending, answerable) = mpsc::channel(UNANSWERED_SUBMISSIONS_MAX);
+        let submitting = self.submit(client.reader, pending);
+        tokio::try_join!(biased; answer(client.writer, answerable, raft), submitting).map(drop)
     }
 
-    async fn propose(
-        &self,
-        mut reader: Reader,
-        raft: &Raft,
-        pending: mpsc::Sender<Pending>,
-    ) -> io::Result<()> {
+    async fn submit(&self, mut reader: Reader, pending: mpsc::Sender<Pending>) -> io::Result<()> {
         let counter = self.context.metrics.requests_of(self.group);
         loop {
             let requests = gather(&mut reader).await.map_err(io::Error::other)?;
@@ -68,12 +59,11 @@ impl Replica {
             let (replies, receiver) = oneshot::channel();
             pending.send(receiver).await.map_err(io::Error::other)?;
 
-            let mut proposal = Proposal { wall_ms: 0, requests };
-            let bytes = proposal.size_bytes().min(PROPOSED_BYTES_MAX) as u32;
-            let room = self.room.clone().acquire_many_owned(bytes).await;
-            proposal.wall_ms = (self.context.wall_ms)();
-            let receipt = Receipt { replies, _room: room.map_err(io::Error::other)? };
-            raft.write(proposal).responder(receipt).await.map_err(io::Error::other)?;
+            let bytes = requests.iter().map(request_bytes).sum::<usize>().min(SUBMITTED_BYTES_MAX);
+            let room = self.room.clone().acquire_many_owned(bytes as u32).await;
+            let submission =
+                Submission { requests, replies, room: room.map_err(io::Error::other)? };
+            self.submissions.send(submission).map_err(|_| io::Error::other("Raft has stopped"))?;
         }
     }
 }
@@ -97,15 +87,15 @@ async fn answer(
     raft: &Raft,
 ) -> io::Result<()> {
     while let Some(mut pending) = answerable.recv().await {
-        let applied = loop {
-            if let Ok(applied) = timeout(REASSURE_INTERVAL, &mut pending).await {
-                break applied.map_err(io::Error::other)?.map_err(io::Error::other)?;
+        let replies = loop {
+            if let Ok(replies) = timeout(REASSURE_INTERVAL, &mut pending).await {
+                break replies.map_err(io::Error::other)?;
             }
             if consensus::leader_in_touch(raft, QUORUM_SILENCE_MAX) == Some(*raft.node_id()) {
                 send(&mut writer, &[Value::default()]).await?;
             }
         };
-        send(&mut writer, &applied.data).await?;
+        send(&mut writer, &replies).await?;
     }
     Ok(())
 }

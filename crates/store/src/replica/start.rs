@@ -11,14 +11,13 @@ use tokio::time::sleep;
 use super::Replica;
 use crate::consensus::{self, Raft};
 use crate::gate::{self, Floor, Gate, Obstacle};
-use crate::machine::Machine;
 use crate::net::{Purpose, Service};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
 
 impl Replica {
     /// Starts Raft, once it is safe to follow a leader.
-    pub(super) async fn start(&self, machine: Machine) -> io::Result<&Raft> {
+    pub(super) async fn start(&self) -> io::Result<&Raft> {
         let standing = self.log.header().standing();
         if self.mark.is_some_and(|mark| standing.covers(&mark)) {
             self.open_gate().await?;
@@ -34,7 +33,9 @@ impl Replica {
             self.set_gate(Gate::CatchingUp(floor, None));
         }
         let (index, config) = (self.context.identity.index, Arc::new(consensus::config()));
-        let raft = Raft::new(index, config, self.peers.clone(), self.log.clone(), machine).await;
+        let raft =
+            Raft::new(index, config, self.peers.clone(), self.log.clone(), self.machine.clone())
+                .await;
         let raft = raft.map_err(io::Error::other)?;
         Ok(self.raft.get_or_init(|| raft))
     }

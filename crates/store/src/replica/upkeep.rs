@@ -7,11 +7,13 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
+use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Replica;
-use crate::consensus::Raft;
+use crate::consensus::{Raft, encode};
 use crate::gate::Report;
 use crate::net::{Purpose, Service};
 
@@ -33,23 +35,33 @@ impl Replica {
         // Bytes appended since this start, and the index applied by then.
         let mut checkpoints = VecDeque::new();
         let mut checkpoint_due_bytes = 0;
+        // Groups fill at one pace, so without this they would all write at the same moment.
+        let phase = xxh3_64(&encode(&(self.group, self.context.identity.index)));
+        let mut first_step_bytes = Some(1 + phase % step_bytes);
         loop {
             sleep(LOG_CHECK_INTERVAL).await;
             let metrics = raft.metrics().borrow_watched().clone();
             metrics.running_state.map_err(io::Error::other)?;
             let appended_bytes = self.log.appended_bytes();
             if let Some(applied) = metrics.last_applied
-                && appended_bytes >= checkpoint_due_bytes
+                && (appended_bytes >= checkpoint_due_bytes || self.machine.is_filling().await)
             {
-                raft.trigger().snapshot().await.map_err(io::Error::other)?;
                 checkpoints.push_back((appended_bytes, applied.index));
-                checkpoint_due_bytes = appended_bytes + step_bytes;
+                checkpoint_due_bytes =
+                    appended_bytes + first_step_bytes.take().unwrap_or(step_bytes);
+            }
+            // Raft ignores a request while it makes a checkpoint, or to drop what none covers.
+            let saved_end = metrics.snapshot.next_index();
+            if checkpoints.back().is_some_and(|(_, index)| *index >= saved_end) {
+                raft.trigger().snapshot().await.map_err(io::Error::other)?;
             }
             if self.peers.sending_snapshot.try_write().is_err() {
                 // Its receiver will need all of the log from there on, and time to fetch it.
                 checkpoints.iter_mut().for_each(|(bytes, _)| *bytes = appended_bytes);
             }
-            let is_old = |(bytes, _): &mut (u64, u64)| appended_bytes - *bytes >= retained_bytes;
+            let is_old = |(bytes, index): &mut (u64, u64)| {
+                appended_bytes - *bytes >= retained_bytes && *index < saved_end
+            };
             while let Some((_, index)) = checkpoints.pop_front_if(is_old) {
                 raft.trigger().purge_log(index).await.map_err(io::Error::other)?;
             }

@@ -11,8 +11,9 @@ use openraft::LogIdOptionExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::changes::{Change, settle};
 use crate::consensus::Entry;
-use crate::disk::{Changes, Cursor, Disk, Header, LogWrite, Marker, Marks, Table};
+use crate::disk::{Cursor, Disk, Header, LogWrite, Marker, Marks, Table};
 use crate::shape::Group;
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -155,13 +156,15 @@ impl Table for SimulatedTable {
         Box::new(self.rows.lock().unwrap().clone().split_off(from).into_iter().map(Ok))
     }
 
-    fn write(&self, changes: Changes) -> io::Result<()> {
-        for (key, value) in changes {
+    fn write(&self, changes: &mut dyn Iterator<Item = (&[u8], Change<'_>)>) -> io::Result<()> {
+        for (key, change) in changes {
             let mut rows = self.rows.lock().unwrap();
-            match value {
-                Some(value) => rows.insert(key, value),
-                None => rows.remove(&key),
+            let stored = rows.remove(key).unwrap_or_default();
+            let row = match change {
+                Change::Put(row) => row,
+                Change::Offer(offer) => settle(&stored, offer),
             };
+            rows.extend((!row.is_empty()).then(|| (key.to_vec(), row.to_vec())));
         }
         // RocksDB also flushes when it sees fit, which can put a table ahead of its log.
         let flushes = self.disk.state().random.random_ratio(1, 16);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use turmoil::Sim;
 use turmoil::net::{TcpListener, TcpStream};
@@ -92,6 +93,8 @@ impl World {
                 directory: directory(identity.shape),
                 disk: Arc::new(node.disk.clone()),
                 log_retained_bytes,
+                buffer_bytes_max: log_retained_bytes as usize / 2,
+                runtimes: Vec::new(),
                 wall_ms: || turmoil::elapsed().as_millis() as u64,
                 metrics: metrics.clone(),
             };
@@ -203,7 +206,8 @@ impl SimulatedNode {
             Some((Connection::over(listener.accept().await.ok()?.0), listener))
         });
         let marker = Arc::new(self.disk.clone());
-        let Opened { host, committer, machines } = Host::open(context, Some(marker))?;
+        let context = Context { runtimes: vec![Handle::current()], ..context };
+        let Opened { host, committer } = Host::open(context, Some(marker))?;
         let reporting = async {
             loop {
                 assert_eq!(self.disk.state().condemned, None, "this disk was never damaged");
@@ -215,7 +219,7 @@ impl SimulatedNode {
             biased;
             () = self.killed.notified() => Ok(()),
             fault = committer.run() => fault,
-            fault = host.clone().run(machines, callers.boxed_local()) => Err(fault),
+            fault = host.clone().run(callers.boxed_local()) => Err(fault),
             never = reporting => never,
         }
     }

@@ -1,0 +1,167 @@
+//! A group's state as of one entry of its log, and the step to the next.
+
+use std::io;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use leaseflow_machines::{Journals, Meta, Records};
+use leaseflow_protocol::store::{RecordRequest, Reply, Request};
+use leaseflow_protocol::{Key, Value};
+use openraft::LogIdOptionExt;
+use serde::{Deserialize, Serialize};
+
+use super::buffer::Buffer;
+use super::lookup::keys_read;
+use super::records::Rows;
+use super::saved::{self, Applied, Saved};
+use crate::changes::Changes;
+use crate::consensus::{Proposal, decode, encode};
+use crate::disk::Table;
+use crate::shape::{Group, Shape};
+
+/// What a client is sent for each request: a reply, or why the request made no sense.
+pub(crate) type Answer = Result<Reply, String>;
+
+/// What a group keeps in memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum State {
+    Meta(Meta),
+    Journals(Journals),
+    Records(Records),
+}
+
+pub(super) struct Applier {
+    pub table: Arc<dyn Table>,
+    pub buffer: Buffer,
+    pub applied: Applied,
+    group: Group,
+    state: State,
+    /// Whether it stopped in the middle of an entry, and so must never be saved.
+    is_torn: bool,
+}
+
+/// A proposal, as far as this replica has to carry it out.
+pub(super) struct Work {
+    wall_ms: u64,
+    /// `None` where a request makes no sense here, or only reads and nobody is waiting.
+    requests: Vec<Option<Request>>,
+    bases: HashMap<Key, Value>,
+    /// Whether it can be done without the table, and so without waiting for a disk.
+    pub is_in_memory: bool,
+}
+
+/// A request that is answered from the table, once that has all of the request's entry.
+pub(super) struct Scan {
+    pub place: usize,
+    request: RecordRequest,
+}
+
+/// All that a table lacks of one entry's state.
+pub(super) struct Frozen {
+    pub table: Arc<dyn Table>,
+    applied: Applied,
+    state: State,
+    changes: Arc<Changes>,
+}
+
+impl Applier {
+    pub(super) fn load(
+        group: Group,
+        table: Arc<dyn Table>,
+        buffer_bytes_max: usize,
+    ) -> io::Result<Self> {
+        let Saved { applied, state } = Saved::read(table.clone())?;
+        let state = match group {
+            _ if !state.is_empty() => decode(&state)?,
+            Group::Meta => State::Meta(Meta::default()),
+            Group::Journals(_) => State::Journals(Journals::default()),
+            Group::Records(_) => State::Records(Records::default()),
+        };
+        let half_bytes = if matches!(group, Group::Records(_)) { buffer_bytes_max } else { 0 };
+        let buffer = Buffer::new(applied.last_log_id.next_index(), half_bytes);
+        Ok(Self { table, buffer, applied, group, state, is_torn: false })
+    }
+
+    pub(super) fn prepare(&self, proposal: Proposal, shape: Shape, is_awaited: bool) -> Work {
+        let mut requests: Vec<_> =
+            proposal.requests.iter().map(|bytes| decode(bytes).ok()).collect();
+        let found = proposal.found.filter(|found| self.buffer.covers(found.next_index));
+        let keys = || requests.iter().flatten().flat_map(keys_read);
+        let mut is_in_memory = found.is_some() || keys().next().is_none();
+        let rows = found.map(|found| found.rows).unwrap_or_default();
+        let mut bases = HashMap::with_capacity_and_hasher(rows.len(), Default::default());
+        bases.extend(keys().cloned().zip(rows));
+        for request in &mut requests {
+            request.take_if(|request| !shape.owns(self.group, request));
+            request.take_if(|request| is_read(request) && !is_awaited);
+            is_in_memory &= !request.as_ref().is_some_and(is_read);
+        }
+        Work { wall_ms: proposal.wall_ms, requests, bases, is_in_memory }
+    }
+
+    /// Returns an answer for each request, which for a scan only keeps its place.
+    pub(super) fn apply(&mut self, work: Work) -> io::Result<(Vec<Answer>, Vec<Scan>)> {
+        let (table, buffer) = (&self.table, &mut self.buffer);
+        let mut rows = Rows { table, buffer, bases: work.bases, scratch: Vec::new() };
+        let (mut answers, mut scans) = (Vec::with_capacity(work.requests.len()), Vec::new());
+        self.is_torn = true;
+        for (place, request) in work.requests.into_iter().enumerate() {
+            answers.push(match (&mut self.state, request) {
+                (State::Meta(meta), Some(Request::Meta(request))) => {
+                    Ok(meta.apply(request, work.wall_ms))
+                }
+                (State::Journals(journals), Some(Request::Journal(tenure, request))) => {
+                    Ok(journals.apply(tenure, request))
+                }
+                (_, Some(Request::Records(_, request))) if is_scan(&request) => {
+                    scans.push(Scan { place, request });
+                    Ok(Reply::Done)
+                }
+                (State::Records(records), Some(Request::Records(_, request))) => {
+                    Ok(records.apply(&mut rows, &request)?)
+                }
+                _ => Err(format!("this is not a request for {}", self.group)),
+            });
+        }
+        self.is_torn = false;
+        Ok((answers, scans))
+    }
+
+    pub(super) fn scan(&mut self, scan: &Scan) -> io::Result<Reply> {
+        let State::Records(records) = &mut self.state else {
+            unreachable!("only a record group owns a scan")
+        };
+        let (table, buffer) = (&self.table, &mut self.buffer);
+        let mut rows = Rows { table, buffer, bases: HashMap::default(), scratch: Vec::new() };
+        records.apply(&mut rows, &scan.request)
+    }
+
+    /// What it returns must be written before this is called again.
+    pub(super) fn freeze(&mut self) -> io::Result<Frozen> {
+        if self.is_torn {
+            return Err(io::Error::other("an entry could not be applied"));
+        }
+        Ok(Frozen {
+            table: self.table.clone(),
+            applied: self.applied.clone(),
+            state: self.state.clone(),
+            changes: self.buffer.freeze(self.applied.last_log_id.next_index()),
+        })
+    }
+}
+
+impl Frozen {
+    pub(super) fn write(&self) -> io::Result<()> {
+        let saved = saved::changes(self.table.as_ref(), &self.applied, &encode(&self.state))?;
+        self.table.write(&mut saved.sorted().into_iter().chain(self.changes.sorted()))
+    }
+}
+
+fn is_scan(request: &RecordRequest) -> bool {
+    matches!(request, RecordRequest::Scan { .. } | RecordRequest::List(_))
+}
+
+fn is_read(request: &Request) -> bool {
+    let Request::Records(_, request) = request else { return false };
+    is_scan(request) || matches!(request, RecordRequest::Read(_))
+}

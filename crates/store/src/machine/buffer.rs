@@ -1,0 +1,83 @@
+//! A table's latest changes, held in memory in front of it.
+//!
+//! Changes are made to the *fresh* half. A checkpoint *freezes* that, and writes it
+//! to the table as one sorted run, so a row that changed many times is written once.
+//! The frozen half stays until the next checkpoint, whether or not it is written.
+//!
+//! Together the halves have every change since some entry of the log. So a row as
+//! it was at that entry, or at any later one, is as good a base as the table's.
+
+use std::io;
+use std::sync::Arc;
+
+use crate::changes::{Change, Changes, settle};
+
+pub(super) struct Buffer {
+    fresh: Changes,
+    frozen: Arc<Changes>,
+    /// The index of the first entry whose changes are in each half.
+    fresh_since: u64,
+    frozen_since: u64,
+}
+
+/// What a buffer knows of one row.
+pub(super) enum Buffered<'a> {
+    Whole(&'a [u8]),
+    /// It has not been put. These offers, the older first, are empty if they were not made.
+    Offers([&'a [u8]; 2]),
+}
+
+impl<'a> Buffered<'a> {
+    /// The row as it is now. Asks for its base only if it must.
+    pub(super) fn over(self, base: impl FnOnce() -> io::Result<&'a [u8]>) -> io::Result<&'a [u8]> {
+        match self {
+            Self::Whole(row) => Ok(row),
+            Self::Offers(offers) => Ok(offers.into_iter().fold(base()?, settle)),
+        }
+    }
+}
+
+impl Buffer {
+    /// For a table that has applied the entries before `next_index`.
+    pub(super) fn new(next_index: u64, half_bytes: usize) -> Self {
+        let half = || Changes::with_capacity(half_bytes);
+        let (fresh, frozen) = (half(), Arc::new(half()));
+        Self { fresh, frozen, fresh_since: next_index, frozen_since: next_index }
+    }
+
+    pub(super) fn fresh_bytes(&self) -> usize {
+        self.fresh.size_bytes()
+    }
+
+    /// Whether it has the changes of every entry from `index` on.
+    pub(super) fn covers(&self, index: u64) -> bool {
+        self.frozen_since <= index
+    }
+
+    pub(super) fn get(&self, key: &[u8]) -> Buffered<'_> {
+        let newer = match self.fresh.get(key) {
+            Some(Change::Put(row)) => return Buffered::Whole(row),
+            Some(Change::Offer(offer)) => offer,
+            None => &[],
+        };
+        match self.frozen.get(key) {
+            Some(Change::Put(row)) => Buffered::Whole(settle(row, newer)),
+            Some(Change::Offer(older)) => Buffered::Offers([older, newer]),
+            None => Buffered::Offers([&[], newer]),
+        }
+    }
+
+    pub(super) fn add(&mut self, key: &[u8], change: Change<'_>) {
+        self.fresh.add(key, change);
+    }
+
+    /// Returns the changes of the entries before `next_index` that the table lacks.
+    /// They must be written to it before this is called again.
+    pub(super) fn freeze(&mut self, next_index: u64) -> Arc<Changes> {
+        let mut spare = Arc::into_inner(std::mem::take(&mut self.frozen)).unwrap_or_default();
+        spare.clear();
+        self.frozen = Arc::new(std::mem::replace(&mut self.fresh, spare));
+        self.frozen_since = std::mem::replace(&mut self.fresh_since, next_index);
+        self.frozen.clone()
+    }
+}

@@ -1,0 +1,113 @@
+//! Reading a proposal's rows once, at the leader, before it enters the log.
+//!
+//! The rows travel in the entry, so applying it waits for no disk, and followers
+//! read nothing. They never change what the entry does. They may be out of date by
+//! the time that it is applied, and a replica uses them only as a base for its
+//! [buffer](super::buffer), and only if that has every change made since.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use leaseflow_machines::Records;
+use leaseflow_protocol::store::Request;
+use leaseflow_protocol::{Key, Value};
+use openraft::LogIdOptionExt;
+use serde::{Deserialize, Serialize};
+
+use super::Machine;
+use super::buffer::Buffered;
+use super::records::row_key;
+use crate::changes::settle;
+use crate::consensus::{blocking, decode};
+use crate::disk::Table;
+use crate::shape::Group;
+
+/// Beyond this, it is cheaper for each replica to read its own table.
+const FOUND_BYTES_MAX: usize = 1 << 20;
+/// A thread takes at least this many keys, or waking it would cost more than it saves.
+const READER_KEYS_MIN: usize = 64;
+const READERS_MAX: usize = 8;
+
+/// The rows that a proposal's requests will read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Found {
+    /// They show every entry before this one, and perhaps some more.
+    pub next_index: u64,
+    /// In the order of [`keys_read`].
+    pub rows: Vec<Value>,
+}
+
+/// A row that is in the table, but for these offers.
+struct Unread {
+    place: usize,
+    key: Vec<u8>,
+    offers: [Vec<u8>; 2],
+}
+
+/// The keys that every replica reads to apply `request`.
+pub(super) fn keys_read(request: &Request) -> impl Iterator<Item = &Key> {
+    let request = match request {
+        Request::Records(_, request) => Some(request),
+        _ => None,
+    };
+    request.into_iter().flat_map(Records::keys_read)
+}
+
+impl Machine {
+    pub(crate) async fn look_up(&self, requests: &[Value]) -> io::Result<Option<Found>> {
+        if !matches!(self.group, Group::Records(_)) {
+            return Ok(None);
+        }
+        let requests: Vec<Request> = requests.iter().flat_map(|bytes| decode(bytes)).collect();
+        let (mut rows, mut unread, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let applier = self.applier.lock().await;
+        for (place, key) in requests.iter().flat_map(keys_read).map(row_key).enumerate() {
+            match applier.buffer.get(&key) {
+                Buffered::Whole(row) => {
+                    bytes += row.len();
+                    rows.push(row.into());
+                }
+                Buffered::Offers(offers) => {
+                    bytes += offers[0].len() + offers[1].len();
+                    unread.push(Unread { place, offers: offers.map(<[u8]>::to_vec), key });
+                    rows.push(Value::default());
+                }
+            }
+            if bytes > FOUND_BYTES_MAX {
+                return Ok(None);
+            }
+        }
+        let (table, next_index) = (applier.table.clone(), applier.applied.last_log_id.next_index());
+        drop(applier);
+
+        let share = unread.len().div_ceil(READERS_MAX).max(READER_KEYS_MIN);
+        let shares = std::iter::from_fn(|| {
+            (!unread.is_empty()).then(|| unread.split_off(unread.len().saturating_sub(share)))
+        });
+        let readers = shares.map(|share| read(table.clone(), share));
+        for (place, row) in try_join_all(readers).await?.into_iter().flatten() {
+            bytes += row.len();
+            rows[place] = row;
+        }
+        Ok((bytes <= FOUND_BYTES_MAX).then_some(Found { next_index, rows }))
+    }
+}
+
+/// Returns the rows that exist. Stops once they are too large to be used.
+async fn read(table: Arc<dyn Table>, unread: Vec<Unread>) -> io::Result<Vec<(usize, Value)>> {
+    blocking(move || {
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        for Unread { place, key, offers: [older, newer] } in unread {
+            let Some(stored) = table.get(&key)? else { continue };
+            let row = settle(settle(&stored, &older), &newer);
+            bytes += row.len();
+            rows.push((place, row.into()));
+            if bytes > FOUND_BYTES_MAX {
+                break;
+            }
+        }
+        Ok(rows)
+    })
+    .await
+}
