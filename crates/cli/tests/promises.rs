@@ -34,7 +34,8 @@ async fn promises_hold_across(faults: &str, flags: &str) -> (Report, Evidence) {
     let evidence = Evidence(tempfile::tempdir().unwrap());
     let dir = evidence.0.path().to_str().unwrap();
     let paths = ["--binary", env!("CARGO_BIN_EXE_leaseflow"), "--dir", dir];
-    let report = examine(&Args::parse_from(flags.split(' ').chain(paths))).await.unwrap();
+    let report =
+        examine(&Args::try_parse_from(flags.split(' ').chain(paths)).unwrap()).await.unwrap();
     println!("{report}");
 
     for promise in Promise::ALL {
@@ -73,7 +74,7 @@ async fn a_worker_stopped_for_longer_than_its_lease() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stale_holder_that_is_not_told() {
-    others_take_over_in("stale-holder,stale-holder,stale-holder", "never").await;
+    others_take_over_in("stale-holder,stale-holder,stale-holder", "--reboots never").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
