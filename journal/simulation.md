@@ -42,6 +42,7 @@ No seed has broken one of the five promises. These broke progress:
 | 6125 | Two writers wanted a shared key. Each got it with its patience already spent, began a recall, and gave the key up before the recall ended. No round ended, so no patience grew. | An older writer keeps a key until its recall is over. |
 | 10183 | Wide workflows over a few keys, on seven workers: about 2,500 asks and a handful of runs each second. Patience doubled six times at most, from 1 ms here, and a round took longer than that. | After a setback, patience is twice what the round took, up to 1,280 ms. |
 | 233 | Write-back made one call at a time, of a fixed size, so once behind it could not speed up. | A large round makes larger calls. |
+| 23282, 44768 | A worker that rejoined refused all requests for ever. Only a pong ended its probation, but any response stopped the pings. | Any response ends it. |
 
 Reading the scheduler for 6135 showed one more: reservations that had run out stayed in the
 queue, and enough of them hid ready workflows from it.
@@ -59,6 +60,19 @@ Options that we tried, each on the same seeds as the row above it:
 
 The long waits come from a few seeds, so those columns are noisy. Wide workflows that all
 contend are still slow: a key moves for one workflow at a time.
+
+## 100,000 seeds
+
+At commit 18ebd22, seeds 0 to 99,999 took 16 minutes on 8 threads and 56 ms of CPU each, on a
+busy machine (load 60 to 125 on 32 cores). None broke a promise. Five broke progress: the two
+about probation, since fixed, and three that are still open.
+
+- 59214 and 66725 have one worker, one append in flight and about one workflow in each entry.
+  Its journal never rests, at 50 to 70 appends a second, and the final read does not fit in
+  30 s. The fixed deadline looks wrong for such limits, but it has not been changed.
+- In 78318 an import of a new key waited 10 s with no fault, on a busy worker with batches of
+  one. We suspect, but have not shown, that older workflows held back by reservations filled
+  the four batches' worth of queue that the scheduler searches.
 
 ## Wrong guesses
 
