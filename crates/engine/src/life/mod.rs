@@ -67,6 +67,7 @@ pub(crate) struct Life {
     /// The ready jobs, and those that reserve their keys, oldest first.
     queue: BTreeSet<(Priority, JobId)>,
     queue_changed: bool,
+    looks_far: bool,
     /// How many jobs have become ready so far.
     turns: u64,
     graph: Graph,
@@ -109,6 +110,7 @@ impl Life {
             youngest: Priority::default(),
             queue: BTreeSet::new(),
             queue_changed: false,
+            looks_far: false,
             turns: 0,
             graph: Graph::default(),
             parts_running: 0,
@@ -217,7 +219,7 @@ impl Life {
         self.evict_orphans();
         self.runaways.forgive(self.now_ms);
         // A rest or a reservation may have run out.
-        self.queue_changed = true;
+        (self.queue_changed, self.looks_far) = (true, true);
         self.ticked_ms = self.now_ms;
     }
 

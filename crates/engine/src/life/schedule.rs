@@ -14,7 +14,8 @@ use crate::execute::{Cell, Run, RunEnd};
 use crate::job::{JobId, Phase};
 use crate::{Action, Counter, Map, Part, Set};
 
-/// How many batches' worth of the queue are searched for work that can run.
+/// How many batches' worth of the queue are searched for work that can run. The rest
+/// is searched once a tick, and for as long as that finds some.
 const LOOKAHEAD_BATCHES: usize = 4;
 
 impl Life {
@@ -43,7 +44,10 @@ impl Life {
     fn choose_batch(&mut self, of_suspects: bool) -> (Vec<JobId>, Vec<JobId>) {
         let (mut batch, mut bereft) = (Vec::new(), Vec::new());
         let mut promised = Set::<Slot>::default();
-        for (_, id) in self.queue.iter().take(self.config.batch_jobs_max * LOOKAHEAD_BATCHES) {
+        let near = self.config.batch_jobs_max * LOOKAHEAD_BATCHES;
+        let searched = if self.looks_far { usize::MAX } else { near };
+        let mut found_far = false;
+        for (place, (_, id)) in self.queue.iter().enumerate().take(searched) {
             let job = &self.jobs[*id];
             if self.runaways.is_suspect(&job.task.submission) != of_suspects {
                 continue;
@@ -64,11 +68,13 @@ impl Life {
             } else {
                 self.graph.add(writable);
                 batch.push(*id);
+                found_far |= place >= near;
                 if batch.len() == self.config.batch_jobs_max {
                     break;
                 }
             }
         }
+        self.looks_far &= found_far || of_suspects;
         (batch, bereft)
     }
 

@@ -179,3 +179,19 @@ fn a_workflow_that_runs_away_lets_the_others_go_first() {
     world.wait(100);
     assert!(runaways.iter().all(|runaway| world.answer(*runaway).is_some()));
 }
+
+#[test]
+fn a_long_line_for_one_key_does_not_hide_other_work() {
+    let mut world = World::with(|config| config.batch_jobs_max = 1);
+    ["busy", "free"].into_iter().for_each(|key| world.place(A, key));
+    world.hold(A, Kind::Results);
+    world.start(A, "add", &["busy"]);
+    world.intercept(A, Kind::Results);
+    world.release(A, Kind::Results);
+    for _ in 0..100 {
+        world.start(A, "add", &["busy"]);
+    }
+    let add = world.start(A, "add", &["free"]);
+    world.wait(20);
+    assert_eq!(world.result(add), [2]);
+}
