@@ -33,6 +33,7 @@ impl Life {
     /// Puts all of a part in one entry, so that no workflow spans two (rule 10).
     pub(crate) fn commit(&mut self, part: Part) {
         self.parts_running -= 1;
+        self.pace.record(&part, self.now_ms);
         self.runaways.is_running &= !part.has_suspects;
         self.queue_changed = true;
         let mut missed = Vec::new();

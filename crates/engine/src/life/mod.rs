@@ -39,6 +39,7 @@ use self::cut::Cuts;
 pub(crate) use self::hand_off::QueuedAsk;
 use self::peers::Peers;
 use self::runaways::Runaways;
+use self::schedule::Pace;
 pub(crate) use self::share::Recall;
 use crate::action::{OwnPurpose, Purpose};
 use crate::cache::{Cache, Lease, Slot};
@@ -72,6 +73,7 @@ pub(crate) struct Life {
     turns: u64,
     graph: Graph,
     parts_running: usize,
+    pace: Pace,
     runaways: Runaways,
     cuts: Cuts,
 
@@ -114,6 +116,7 @@ impl Life {
             turns: 0,
             graph: Graph::default(),
             parts_running: 0,
+            pace: Pace::default(),
             runaways: Runaways::default(),
             cuts: Cuts::default(),
             cache: Cache::new(tenure),

@@ -42,7 +42,12 @@ impl Life {
     }
 
     fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
-        if let Some(reason) = self.overload() {
+        // Half is left for what cannot be foreseen.
+        let is_hopeless =
+            self.queue.len() as f32 * self.pace.run_ms(self.now_ms) > timeout_ms as f32 / 2.0;
+        let too_late =
+            is_hopeless.then_some("it would not run in the time allowed; try again shortly");
+        if let Some(reason) = self.overload().or(too_late) {
             self.stats.count(Counter::Overloaded);
             return self.reply(origin, task.submission.not_run(Code::Overloaded, reason));
         }

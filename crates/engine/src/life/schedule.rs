@@ -12,11 +12,33 @@ use super::Life;
 use crate::cache::Slot;
 use crate::execute::{Cell, Run, RunEnd};
 use crate::job::{JobId, Phase};
+use crate::placement::Heat;
 use crate::{Action, Counter, Map, Part, Set};
 
 /// How many batches' worth of the queue are searched for work that can run. The rest
 /// is searched once a tick, and for as long as that finds some.
 const LOOKAHEAD_BATCHES: usize = 4;
+
+/// How long workflows have lately taken to run.
+#[derive(Default)]
+pub(super) struct Pace {
+    runs: Heat,
+    busy_ms: Heat,
+}
+
+impl Pace {
+    pub(super) fn record(&mut self, part: &Part, now_ms: u64) {
+        if !part.has_suspects {
+            self.runs.add(part.runs.len() as f32, now_ms);
+            self.busy_ms.add((now_ms - part.began_ms) as f32, now_ms);
+        }
+    }
+
+    /// Leans towards zero while there is little to go on.
+    pub(super) fn run_ms(&self, now_ms: u64) -> f32 {
+        self.busy_ms.uses(now_ms) / (self.runs.uses(now_ms) + 1.0)
+    }
+}
 
 impl Life {
     pub(super) fn schedule(&mut self) {

@@ -195,3 +195,19 @@ fn a_long_line_for_one_key_does_not_hide_other_work() {
     world.wait(20);
     assert_eq!(world.result(add), [2]);
 }
+
+#[test]
+fn work_that_would_wait_too_long_for_a_slow_executor_is_turned_away_at_once() {
+    let mut world = World::with(|config| config.executors = 1);
+    world.place(A, "x");
+    world.hold(A, Kind::Results);
+    world.start(A, "add", &["x"]);
+    world.wait(400);
+    world.release(A, Kind::Results);
+    let adds = [(); 100].map(|()| world.submit(A, "add", &["x"], None));
+    world.settle();
+    assert_eq!(world.result(adds[0]), [3]);
+    assert!(
+        matches!(world.answer(adds[99]), Some(Answer::Refused(why)) if why.code == Code::Overloaded)
+    );
+}
