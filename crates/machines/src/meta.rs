@@ -1,8 +1,9 @@
-//! The meta shard: the roster, and the code that has been deployed.
+//! The meta shard: the roster, the code that has been deployed, and the access tokens.
 
 use std::collections::VecDeque;
 
 use leaseflow_protocol::Value;
+use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::roster::{self, DeploymentId, Verdict, View};
 use leaseflow_protocol::store::{MetaRequest, Reply};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ pub struct Meta {
     roster: Roster,
     /// The newest first.
     deployments: VecDeque<Deployment>,
+    tokens: TokenList,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +66,13 @@ impl Meta {
             }
             MetaRequest::Code(id) => self.code(id),
             MetaRequest::Deployments => self.deployments(),
+            MetaRequest::Tokens { known } => self.tokens_unless(known),
+            MetaRequest::ReplaceTokens(list) => {
+                if list.revision == self.tokens.revision {
+                    self.tokens = TokenList { revision: list.revision + 1, ..list };
+                }
+                self.tokens_unless(None)
+            }
             MetaRequest::HoldCut { nonce } => Reply::Cut(self.roster.hold_cut(nonce)),
             MetaRequest::EndCut { nonce } => {
                 self.roster.end_cut(nonce);
@@ -82,6 +91,7 @@ impl Meta {
             MetaRequest::View => Some(Reply::View(self.view())),
             MetaRequest::Code(id) => Some(self.code(*id)),
             MetaRequest::Deployments => Some(self.deployments()),
+            MetaRequest::Tokens { known } => Some(self.tokens_unless(*known)),
             _ => None,
         }
     }
@@ -113,6 +123,10 @@ impl Meta {
             has_code: deployment.code.is_some(),
         };
         Reply::Deployments(self.deployments.iter().map(describe).collect())
+    }
+
+    fn tokens_unless(&self, known: Option<u64>) -> Reply {
+        if known == Some(self.tokens.revision) { Reply::Done } else { Reply::Tokens(self.tokens.clone()) }
     }
 
     fn code(&self, id: DeploymentId) -> Reply {

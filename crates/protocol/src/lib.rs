@@ -4,6 +4,7 @@
 //! are, what a client may ask ([`request`]), what a worker may ask of the
 //! store ([`store`]) and what it expects of user code ([`workflow`]).
 
+pub mod access;
 pub mod admin;
 pub mod advice;
 pub mod backup;

@@ -171,4 +171,10 @@ pub enum Code {
     Timeout,
     /// The id was first sent before the id window. Whether it once took effect is no longer known.
     IdExpired,
+    /// The token is missing, wrong or revoked.
+    Unauthenticated,
+    /// The caller may not do this.
+    Forbidden,
+    /// What [`Answer::IdReused`] says, to a caller that may not read the first outcome.
+    IdReused,
 }

@@ -12,6 +12,7 @@ use std::pin::Pin;
 
 use serde::{Deserialize, Serialize};
 
+use crate::access::TokenList;
 use crate::admin::KeyPage;
 use crate::roster::{CutStanding, Deployment, DeploymentId, Profile, Renewal, View};
 use crate::{Fact, IdWindow, Key, Record, SLOT_COUNT, Space, Tenure, Value};
@@ -75,7 +76,7 @@ pub enum Request {
     Records(Shard, RecordRequest),
 }
 
-/// A request about tenures or deployments.
+/// A request about tenures, deployments or access tokens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MetaRequest {
     /// Begins a tenure, and gives up on any other at its address. → [`Reply::Begun`]
@@ -122,6 +123,14 @@ pub enum MetaRequest {
         /// Of a view that the caller has seen. If the window was set since, nothing changes.
         revision: u64,
     },
+    /// → [`Reply::Tokens`], or [`Reply::Done`] if they have not changed
+    Tokens {
+        /// The revision that the caller already has.
+        known: Option<u64>,
+    },
+    /// Makes this list the next revision, unless its own is no longer the latest.
+    /// → [`Reply::Tokens`], replaced or not
+    ReplaceTokens(TokenList),
 }
 
 /// A position in a journal. The first entry is number 1.
@@ -267,4 +276,6 @@ pub enum Reply {
     Keys(KeyPage),
     /// The latest deployments, newest first.
     Deployments(Vec<Deployment>),
+    /// The access tokens.
+    Tokens(TokenList),
 }

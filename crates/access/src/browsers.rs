@@ -1,0 +1,103 @@
+//! Keeping web pages from other origins away from a node.
+//!
+//! An open node trusts whoever can reach it, and any page in a browser on the same
+//! machine can. Browsers say where a request comes from in headers that a page
+//! cannot forge. Other programs send none of those, and so are not affected.
+
+use std::net::IpAddr;
+
+use axum::http::header::{HOST, ORIGIN};
+use axum::http::uri::Authority;
+use axum::http::{Method, Request};
+use axum::response::Response;
+use leaseflow_protocol::request::{Code, Problem};
+
+use crate::guard::refusal;
+
+/// The names by which a node may be called.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Hosts {
+    /// Only those that no stranger can own. A stranger could point a name of his own at
+    /// this machine, and his pages would then be of the same origin as the node.
+    #[default]
+    Local,
+    /// Any, because a certificate vouches for the name or the operator has chosen so.
+    Any,
+}
+
+/// The refusal for `request`, if a page from another origin made it.
+pub fn turn_away_other_origins<B>(request: &Request<B>, hosts: Hosts) -> Option<Response> {
+    let header = |name: &str| request.headers().get(name).map(|value| value.as_bytes());
+    let host = header(HOST.as_str());
+    let is_own = |origin: &[u8]| {
+        let rest = origin.strip_prefix(b"http://").or(origin.strip_prefix(b"https://"));
+        rest.zip(host).is_some_and(|(rest, host)| rest.eq_ignore_ascii_case(host))
+    };
+    let is_link_to_dashboard = || {
+        (request.method(), request.uri().path()) == (&Method::GET, "/")
+            && header("sec-fetch-dest") == Some(b"document")
+    };
+    let is_foreign = match header("sec-fetch-site") {
+        Some(b"same-origin" | b"none") => false,
+        Some(_) => !is_link_to_dashboard(),
+        None => header(ORIGIN.as_str()).is_some_and(|origin| !is_own(origin)),
+    };
+    let message = if is_foreign {
+        "a web page from another origin may not call this node; call it from your own server"
+    } else if hosts == Hosts::Local && host.is_some_and(|host| !is_local(host)) {
+        "this node answers only to localhost or its IP address; for other names, give it --tls-dir"
+    } else {
+        return None;
+    };
+    Some(refusal(Problem::new(Code::Forbidden, message), false))
+}
+
+fn is_local(host: &[u8]) -> bool {
+    let Ok(authority) = Authority::try_from(host) else { return false };
+    let name = authority.host();
+    !name.contains('.') || name.parse::<IpAddr>().is_ok() || name.ends_with(".localhost")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn passes(path: &str, headers: &[(&str, &str)]) -> bool {
+        let add = |request: axum::http::request::Builder, (name, value): &(&str, &str)| {
+            request.header(*name, *value)
+        };
+        let request = headers.iter().fold(Request::get(path), add).body(()).unwrap();
+        turn_away_other_origins(&request, Hosts::Local).is_none()
+    }
+
+    #[test]
+    fn a_name_that_a_stranger_could_own_is_refused() {
+        for host in ["127.0.0.1:7400", "[::1]:7400", "localhost", "app.localhost:1", "laptop"] {
+            assert!(passes("/v1/status", &[("host", host)]), "{host}");
+        }
+        for host in ["evil.example", "localhost.evil.example:7400", "127.0.0.1.evil.example", ""] {
+            let rebound = [("host", host), ("sec-fetch-site", "same-origin")];
+            assert!(!passes("/v1/status", &rebound), "{host}");
+        }
+    }
+
+    #[test]
+    fn only_the_nodes_own_pages_may_call_it() {
+        let from = |header| passes("/v1/status", &[("host", "localhost:7400"), header]);
+        assert!(from(("origin", "http://localhost:7400")));
+        assert!(from(("sec-fetch-site", "same-origin")));
+        for origin in ["http://localhost:3000", "https://evil.example", "null"] {
+            assert!(!from(("origin", origin)), "{origin}");
+        }
+        assert!(!from(("sec-fetch-site", "cross-site")) && !from(("sec-fetch-site", "same-site")));
+    }
+
+    #[test]
+    fn another_site_may_link_to_the_dashboard_but_not_frame_it() {
+        let to = |path, kind| {
+            passes(path, &[("sec-fetch-site", "cross-site"), ("sec-fetch-dest", kind)])
+        };
+        assert!(to("/", "document"));
+        assert!(!to("/", "iframe") && !to("/v1/export", "document"));
+    }
+}

@@ -1,0 +1,117 @@
+//! Checking each call's credential before its handler sees it.
+//!
+//! Whatever a refusal says, it never repeats the credential.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{FromRequestParts, Request};
+use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::{Next, from_fn};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use futures::StreamExt;
+use leaseflow_protocol::access::{Need, TokenHash};
+use leaseflow_protocol::request::{Code, Problem};
+use serde_json::json;
+
+use crate::keyring::Basis;
+use crate::{Keyring, Rights, tokens};
+
+/// How long a refused call's body is read for. Closing a socket on unread bytes
+/// resets it, and the client would see that instead of the reason.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Marks a request that came over a connection with a node's certificate.
+#[derive(Clone, Copy)]
+pub struct FromNode;
+
+/// Whoever made a call. A handler takes it as an argument.
+#[derive(Clone)]
+pub struct Caller(Option<(Arc<Keyring>, TokenHash)>);
+
+impl Caller {
+    /// What it may do now. Ask again for later work, since its token may be revoked.
+    pub fn rights(&self) -> Rights {
+        self.0.as_ref().map_or(Rights(Basis::Everything), |(keyring, hash)| keyring.rights(hash))
+    }
+
+    /// Fails unless the call in `head` has a credential that meets `need`.
+    async fn of(head: &Parts, keyring: Arc<Keyring>, need: Need<'_>) -> Result<Self, Problem> {
+        let Some(hash) = bearer(head).map(tokens::hash) else {
+            let message = "this node needs a token; pass --token, set LEASEFLOW_TOKEN, \
+                           or send `Authorization: Bearer TOKEN`";
+            let node = head.extensions.get::<FromNode>().map(|_| Self(None));
+            return node.ok_or_else(|| Problem::new(Code::Unauthenticated, message));
+        };
+        let mut rights = keyring.rights(&hash);
+        if matches!(rights.0, Basis::Unknown) {
+            // It may have been made a moment ago, through another node.
+            keyring.catch_up().await?;
+            rights = keyring.rights(&hash);
+        }
+        rights.check(need).map(|()| Self(Some((keyring, hash))))
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Caller {
+    type Rejection = std::convert::Infallible;
+
+    /// Behind a [`guard`], every call that is not public has one. An open node trusts all.
+    async fn from_request_parts(head: &mut Parts, _: &S) -> Result<Self, Self::Rejection> {
+        Ok(head.extensions.get().cloned().unwrap_or(Self(None)))
+    }
+}
+
+/// Puts every route of `router`, and its fallbacks, behind `keyring`. A call for which
+/// `need_of` gives `None` is public. It is given the call, and its path decoded.
+pub fn guard(
+    router: Router,
+    keyring: Arc<Keyring>,
+    need_of: for<'a> fn(&Parts, &'a str) -> Option<Need<'a>>,
+) -> Router {
+    router.layer(from_fn(move |request: Request, next: Next| {
+        let keyring = keyring.clone();
+        async move {
+            let (mut head, body) = request.into_parts();
+            let path = percent_encoding::percent_decode_str(head.uri.path()).decode_utf8_lossy();
+            let Some(need) = need_of(&head, &path) else {
+                return next.run(Request::from_parts(head, body)).await;
+            };
+            match Caller::of(&head, keyring, need).await {
+                Ok(caller) => {
+                    head.extensions.insert(caller);
+                    next.run(Request::from_parts(head, body)).await
+                }
+                Err(problem) => {
+                    let discarding = body.into_data_stream().all(|chunk| ready(chunk.is_ok()));
+                    _ = tokio::time::timeout(DISCARD_TIMEOUT, discarding).await;
+                    let has_id = head.headers.contains_key("idempotency-key");
+                    refusal(problem, has_id || need == Need::Cancel)
+                }
+            }
+        }
+    }))
+}
+
+fn bearer(head: &Parts) -> Option<&str> {
+    let (scheme, token) = head.headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
+}
+
+pub(crate) fn refusal(Problem { code, message }: Problem, has_id: bool) -> Response {
+    let (status, word) = match code {
+        Code::Unauthenticated => (StatusCode::UNAUTHORIZED, "refused"),
+        Code::Forbidden => (StatusCode::FORBIDDEN, "refused"),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, if has_id { "unknown" } else { "refused" }),
+    };
+    let body = Json(json!({ "status": word, "code": code, "message": message }));
+    let mut response = (status, body).into_response();
+    if code == Code::Unauthenticated {
+        response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    }
+    response
+}

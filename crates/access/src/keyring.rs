@@ -1,0 +1,128 @@
+//! A node's copy of the tokens that are good.
+//!
+//! Checking a token never waits for the store, unless the token is unknown. A copy
+//! that has not been confirmed for [`TRUSTED_FOR`] allows only monitoring, which
+//! matters most while the store is down. So that is the longest that a revoked
+//! token can do anything else, even on a node that was paused or cut off.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use leaseflow_protocol::access::{Grant, Need, TokenHash, TokenList};
+use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+/// However many unknown tokens are tried, the store is asked no more often than this.
+const REFRESH_PAUSE: Duration = Duration::from_millis(50);
+/// How long an unknown token waits for a newer copy.
+const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
+/// Outlasts an election in the store.
+const TRUSTED_FOR: Duration = Duration::from_secs(5);
+
+/// Knows no token until it [follows](Keyring::follow) a store.
+#[derive(Default)]
+pub struct Keyring {
+    known: watch::Sender<Known>,
+    wanted: Notify,
+}
+
+#[derive(Default)]
+struct Known {
+    revision: u64,
+    grants: HashMap<TokenHash, Arc<Grant>>,
+    /// When the last question that the store answered was sent.
+    confirmed: Option<Instant>,
+}
+
+/// What a caller may do at one moment.
+pub struct Rights(pub(crate) Basis);
+
+pub(crate) enum Basis {
+    Everything,
+    Fresh(Arc<Grant>),
+    Stale(Arc<Grant>),
+    Unknown,
+}
+
+impl Keyring {
+    /// Keeps the copy up to date.
+    pub async fn follow(&self, store: &dyn Store) -> Infallible {
+        loop {
+            let (asked, known) = (Instant::now(), Some(self.known.borrow().revision));
+            match store.call(Request::Meta(MetaRequest::Tokens { known })).await {
+                Ok(Reply::Tokens(list)) => self.confirm(asked, Some(list)),
+                Ok(Reply::Done) => self.confirm(asked, None),
+                _ => self.wanted.notify_one(),
+            }
+            sleep(REFRESH_PAUSE).await;
+            _ = timeout(REFRESH_INTERVAL - REFRESH_PAUSE, self.wanted.notified()).await;
+        }
+    }
+
+    fn confirm(&self, asked: Instant, changed: Option<TokenList>) {
+        self.known.send_modify(|known| {
+            known.confirmed = Some(asked);
+            if let Some(TokenList { revision, tokens }) = changed {
+                let grants = tokens.into_iter().map(|(hash, grant)| (hash, Arc::new(grant)));
+                (known.revision, known.grants) = (revision, grants.collect());
+            }
+        });
+    }
+
+    /// Waits a short while for a copy that has every change made before now.
+    pub(crate) async fn catch_up(&self) -> Result<(), Problem> {
+        let (now, mut known) = (Some(Instant::now()), self.known.subscribe());
+        self.wanted.notify_one();
+        let caught_up = timeout(REFRESH_PATIENCE, known.wait_for(|known| known.confirmed >= now));
+        caught_up.await.map(drop).map_err(|_| cannot_check())
+    }
+
+    pub(crate) fn rights(&self, hash: &TokenHash) -> Rights {
+        let known = self.known.borrow();
+        let is_fresh = known.confirmed.is_some_and(|confirmed| confirmed.elapsed() < TRUSTED_FOR);
+        Rights(match known.grants.get(hash).cloned() {
+            Some(grant) if is_fresh => Basis::Fresh(grant),
+            Some(grant) => Basis::Stale(grant),
+            None => Basis::Unknown,
+        })
+    }
+}
+
+impl Rights {
+    /// Whether they meet `need`.
+    pub fn allow(&self, need: Need<'_>) -> bool {
+        match &self.0 {
+            Basis::Everything => true,
+            Basis::Fresh(grant) => need.is_met_by(&grant.scopes),
+            Basis::Stale(grant) => {
+                matches!(need, Need::Token | Need::Monitor) && need.is_met_by(&grant.scopes)
+            }
+            Basis::Unknown => false,
+        }
+    }
+
+    /// Says why they do not meet `need`, if they do not.
+    pub fn check(&self, need: Need<'_>) -> Result<(), Problem> {
+        match &self.0 {
+            _ if self.allow(need) => Ok(()),
+            Basis::Stale(grant) if need.is_met_by(&grant.scopes) => Err(cannot_check()),
+            Basis::Fresh(grant) | Basis::Stale(grant) => {
+                let message = format!("the token {:?} may not do this; use one with {need}", grant.name);
+                Err(Problem::new(Code::Forbidden, message))
+            }
+            _ => {
+                let message = "the token is wrong or revoked; see `leaseflow tokens --help`";
+                Err(Problem::new(Code::Unauthenticated, message))
+            }
+        }
+    }
+}
+
+fn cannot_check() -> Problem {
+    Problem::new(Code::Unavailable, "this node cannot reach the store to check the token; try again")
+}

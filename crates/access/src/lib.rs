@@ -1,0 +1,18 @@
+//! Who may do what at a node's HTTP port.
+//!
+//! A node is *open* or *secured*, as its [`Transport`](leaseflow_tls::Transport) is.
+//! An open node trusts whoever can reach it. A secured one asks each call for a
+//! token with the right scope, or for a node's certificate, which allows everything:
+//! its holder could write to the store directly. That is how the first token is made.
+//! Neither kind of node obeys a web page from another origin.
+
+mod browsers;
+mod guard;
+mod keyring;
+mod serve;
+pub mod tokens;
+
+pub use browsers::{Hosts, turn_away_other_origins};
+pub use guard::{Caller, FromNode, guard};
+pub use keyring::{Keyring, Rights};
+pub use serve::serve;

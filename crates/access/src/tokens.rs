@@ -1,0 +1,94 @@
+//! Making, listing and revoking tokens.
+//!
+//! The list is replaced whole, and only over the revision that it was made from. So
+//! a change that reaches the store late cannot bring a revoked token back. Each call
+//! here tries until the store answers, and the caller bounds the wait.
+
+use std::time::Duration;
+
+use leaseflow_protocol::access::{Grant, Grants, NewToken, TokenHash, TokenList};
+use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
+use ring::digest::{SHA256, digest};
+
+const TOKENS_MAX: usize = 1024;
+const NAME_BYTES_MAX: usize = 64;
+/// Lets scanners of source code and logs recognise a token.
+const PREFIX: &str = "leaseflow_";
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// Makes a token. Only its hash leaves this process, except in the result.
+pub async fn create(store: &dyn Store, grant: Grant) -> Result<NewToken, Problem> {
+    let Grant { name, scopes } = &grant;
+    let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_".contains(letter);
+    if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.chars().all(is_plain) {
+        return refuse(format!("a token's name is 1 to {NAME_BYTES_MAX} letters, digits, - or _"));
+    }
+    if scopes.is_empty() {
+        return refuse("a token needs at least one scope");
+    }
+    let token = format!("{PREFIX}{}", hex::encode(rand::random::<[u8; 32]>()));
+    let entry = (hash(&token), grant.clone());
+    let mut list = read(store).await;
+    while !list.tokens.contains(&entry) {
+        if list.tokens.iter().any(|(_, other)| other.name == *name) {
+            return refuse(format!("a token is already named {name}; choose another name"));
+        }
+        if list.tokens.len() >= TOKENS_MAX {
+            return refuse(format!("there are already {TOKENS_MAX} tokens; revoke some"));
+        }
+        list.tokens.push(entry.clone());
+        list = replace(store, list).await;
+    }
+    tracing::info!("made the token {name}, with {scopes:?}");
+    Ok(NewToken { token })
+}
+
+/// Every token that is good.
+pub async fn list(store: &dyn Store) -> Grants {
+    grants(read(store).await)
+}
+
+/// Revokes the token called `name`, and gives those that are left.
+pub async fn revoke(store: &dyn Store, name: &str) -> Result<Grants, Problem> {
+    let mut list = read(store).await;
+    let Some(entry) = list.tokens.iter().find(|(_, grant)| grant.name == name).cloned() else {
+        return refuse("no token has that name; see `leaseflow tokens list`");
+    };
+    while list.tokens.contains(&entry) {
+        list.tokens.retain(|other| *other != entry);
+        list = replace(store, list).await;
+    }
+    tracing::info!("revoked the token {name}");
+    Ok(grants(list))
+}
+
+/// A token has 256 random bits, so a slow or salted hash would add nothing.
+pub(crate) fn hash(token: &str) -> TokenHash {
+    digest(&SHA256, token.as_bytes()).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}
+
+fn grants(list: TokenList) -> Grants {
+    Grants { tokens: list.tokens.into_iter().map(|(_, grant)| grant).collect() }
+}
+
+fn refuse<T>(message: impl Into<String>) -> Result<T, Problem> {
+    Err(Problem::new(Code::BadRequest, message))
+}
+
+async fn read(store: &dyn Store) -> TokenList {
+    ask(store, MetaRequest::Tokens { known: None }).await
+}
+
+async fn replace(store: &dyn Store, list: TokenList) -> TokenList {
+    ask(store, MetaRequest::ReplaceTokens(list)).await
+}
+
+async fn ask(store: &dyn Store, request: MetaRequest) -> TokenList {
+    loop {
+        if let Ok(Reply::Tokens(list)) = store.call(Request::Meta(request.clone())).await {
+            return list;
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}

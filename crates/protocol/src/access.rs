@@ -1,0 +1,165 @@
+//! Access tokens, and what each lets its bearer do.
+//!
+//! Ids are global, and an outcome does not say whose it is. So the right to run a
+//! workflow shows only the outcome of a request that its bearer can repeat in full.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::request::Operation;
+
+/// One thing that a token allows. In text: `monitor`, `read`, `run:NAME`, `run`, `deploy`, `admin`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Scope {
+    /// Metrics, the state of the nodes, and the list of deployments. No key, value or outcome.
+    Monitor,
+    /// That, and every key and outcome.
+    Read,
+    /// Running one workflow.
+    Run(String),
+    /// Running any workflow.
+    RunAny,
+    /// Deploying and rolling back, and what [`Scope::Monitor`] allows.
+    Deploy,
+    /// Everything.
+    Admin,
+}
+
+/// What a call asks of its caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need<'a> {
+    /// Any token at all.
+    Token,
+    /// See [`Scope::Monitor`].
+    Monitor,
+    /// See [`Scope::Read`].
+    Read,
+    /// The right to run this workflow.
+    Run(&'a str),
+    /// Cancelling can stop any workflow, and shows its outcome.
+    Cancel,
+    /// See [`Scope::Deploy`].
+    Deploy,
+    /// See [`Scope::Admin`].
+    Admin,
+}
+
+impl<'a> Need<'a> {
+    /// What `operation` asks of its caller.
+    pub fn of(operation: &'a Operation) -> Self {
+        match operation {
+            Operation::Run { workflow, .. } => Self::Run(workflow),
+            Operation::Get { .. } | Operation::Outcome { .. } => Self::Read,
+            Operation::Cancel { .. } => Self::Cancel,
+            Operation::Import { .. } | Operation::Restore { .. } => Self::Admin,
+        }
+    }
+
+    /// Whether a token with `scopes` will do.
+    pub fn is_met_by(self, scopes: &[Scope]) -> bool {
+        let has = |scope| scopes.contains(&scope);
+        let is_met = match self {
+            Self::Token => true,
+            Self::Monitor => has(Scope::Monitor) || has(Scope::Read) || has(Scope::Deploy),
+            Self::Read => has(Scope::Read),
+            Self::Run(workflow) => {
+                let names_it = |scope: &_| matches!(scope, Scope::Run(name) if name == workflow);
+                has(Scope::RunAny) || scopes.iter().any(names_it)
+            }
+            Self::Cancel => has(Scope::RunAny) && has(Scope::Read),
+            Self::Deploy => has(Scope::Deploy),
+            Self::Admin => false,
+        };
+        is_met || has(Scope::Admin)
+    }
+}
+
+impl fmt::Display for Need<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Token => write!(formatter, "any scope"),
+            Self::Monitor => write!(formatter, "the scope monitor"),
+            Self::Read => write!(formatter, "the scope read"),
+            Self::Run(workflow) => write!(formatter, "the scope run:{workflow:.128}"),
+            Self::Cancel => write!(formatter, "the scopes run and read"),
+            Self::Deploy => write!(formatter, "the scope deploy"),
+            Self::Admin => write!(formatter, "the scope admin"),
+        }
+    }
+}
+
+impl FromStr for Scope {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Ok(match (text, text.strip_prefix("run:")) {
+            ("monitor", _) => Self::Monitor,
+            ("read", _) => Self::Read,
+            ("run", _) => Self::RunAny,
+            ("deploy", _) => Self::Deploy,
+            ("admin", _) => Self::Admin,
+            (_, Some(workflow)) if !workflow.is_empty() => Self::Run(workflow.to_owned()),
+            _ => return Err("a scope is monitor, read, run:WORKFLOW, run, deploy or admin"),
+        })
+    }
+}
+
+impl TryFrom<String> for Scope {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<Scope> for String {
+    fn from(scope: Scope) -> Self {
+        match scope {
+            Scope::Monitor => "monitor".into(),
+            Scope::Read => "read".into(),
+            Scope::Run(workflow) => format!("run:{workflow}"),
+            Scope::RunAny => "run".into(),
+            Scope::Deploy => "deploy".into(),
+            Scope::Admin => "admin".into(),
+        }
+    }
+}
+
+/// What may be shown of a token, and all that is needed to ask for one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    /// For people, and to revoke it by.
+    pub name: String,
+    /// What it allows.
+    pub scopes: Vec<Scope>,
+}
+
+/// The SHA-256 of a token, which is all that the cluster keeps of it.
+pub type TokenHash = [u8; 32];
+
+/// Every token that is good, as the meta shard keeps them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenList {
+    /// Rises by one with each change.
+    pub revision: u64,
+    /// The oldest first.
+    pub tokens: Vec<(TokenHash, Grant)>,
+}
+
+/// The answer to `GET /v1/tokens`, and to revoking one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grants {
+    /// The oldest first.
+    pub tokens: Vec<Grant>,
+}
+
+/// The answer to `POST /v1/tokens`. It is not `Debug`, so that it cannot end up in a log.
+#[derive(Serialize, Deserialize)]
+pub struct NewToken {
+    /// The secret, which is never shown again.
+    pub token: String,
+}

@@ -1,0 +1,210 @@
+//! A node's connections, in the clear or in TLS.
+//!
+//! The node's folder is read again every second. After it changes, no byte passes
+//! over a connection whose other end showed a certificate that is no longer good.
+//! Every other connection stays open, so changing certificates costs no outage.
+
+use std::path::{Path, PathBuf};
+use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
+use std::time::Duration;
+use std::{fmt, io, thread};
+
+use futures::StreamExt;
+use parking_lot::RwLock;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_util::either::Either;
+
+use crate::Error;
+use crate::trust::{Files, Trust, node_name};
+
+const REREAD_INTERVAL: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const HANDSHAKES_MAX: usize = 4096;
+
+/// How a node makes and takes connections. The default is in the clear. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct Transport(Option<Arc<Folder>>);
+
+/// The kinds of port that a node has.
+#[derive(Clone, Copy, Debug)]
+pub enum Port {
+    /// For other nodes, each of which must show its certificate.
+    Peer,
+    /// For clients, which need not show one.
+    Http,
+}
+
+/// A connection that a [`Transport`] made or took.
+pub struct Stream(Either<TcpStream, Box<Secured>>);
+
+struct Folder {
+    trust: RwLock<Arc<Trust>>,
+    /// Rises after `trust` has changed.
+    generation: AtomicU64,
+}
+
+struct Secured {
+    stream: TlsStream<TcpStream>,
+    folder: Arc<Folder>,
+    checked_generation: Option<u64>,
+}
+
+impl Transport {
+    /// TLS, with the certificates in a node's folder, whatever they become.
+    pub fn secured(dir: &Path) -> Result<Self, Error> {
+        let files = Files::read(dir)?;
+        let trust = RwLock::new(Arc::new(Trust::new(&files)?));
+        let folder = Arc::new(Folder { trust, generation: AtomicU64::new(0) });
+        let (followed, path) = (Arc::downgrade(&folder), dir.to_owned());
+        let thread = thread::Builder::new().name("certificates".into());
+        thread.spawn(move || follow(followed, path, files)).map_err(Error::at(dir))?;
+        Ok(Self(Some(folder)))
+    }
+
+    /// Whether it uses TLS.
+    pub fn is_secured(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// How the URL of an HTTP port begins.
+    pub fn scheme(&self) -> &'static str {
+        if self.is_secured() { "https" } else { "http" }
+    }
+
+    /// Begins a connection that this node has opened to another's peer port.
+    pub async fn connect(&self, stream: TcpStream) -> io::Result<Stream> {
+        let Some(folder) = &self.0 else { return Ok(Stream(Either::Left(stream))) };
+        let connector = TlsConnector::from(folder.trust().for_dialing.clone());
+        let stream = timeout(HANDSHAKE_TIMEOUT, connector.connect(node_name(), stream)).await??;
+        Stream::secured(stream.into(), folder)
+    }
+
+    /// Begins a connection that somebody has opened to this node.
+    pub async fn accept(&self, port: Port, stream: TcpStream) -> io::Result<Stream> {
+        let Some(folder) = &self.0 else { return Ok(Stream(Either::Left(stream))) };
+        let acceptor = TlsAcceptor::from(match port {
+            Port::Peer => folder.trust().for_peers.clone(),
+            Port::Http => folder.trust().for_clients.clone(),
+        });
+        let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+        Stream::secured(stream.into(), folder)
+    }
+
+    /// Those of `callers` that are accepted. A slow one holds up no other.
+    pub fn accept_all<S: futures::Stream<Item = TcpStream>>(
+        self,
+        port: Port,
+        callers: S,
+    ) -> impl futures::Stream<Item = Stream> + use<S> {
+        let handshakes = callers.map(move |caller| {
+            let transport = self.clone();
+            async move { transport.accept(port, caller).await }
+        });
+        handshakes.buffer_unordered(HANDSHAKES_MAX).filter_map(|accepted| {
+            let turned_away = |error: &_| tracing::debug!("a handshake failed: {error}");
+            std::future::ready(accepted.inspect_err(turned_away).ok())
+        })
+    }
+}
+
+impl fmt::Debug for Transport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(if self.is_secured() { "TLS" } else { "in the clear" })
+    }
+}
+
+impl Folder {
+    fn trust(&self) -> Arc<Trust> {
+        self.trust.read().clone()
+    }
+}
+
+/// Ends with the last user of `folder`.
+fn follow(folder: Weak<Folder>, dir: PathBuf, first: Files) {
+    let mut last = Ok(first);
+    loop {
+        thread::sleep(REREAD_INTERVAL);
+        let Some(folder) = folder.upgrade() else { return };
+        let files = Files::read(&dir);
+        if files == last {
+            continue;
+        }
+        last = files.clone();
+        match files.and_then(|files| Trust::new(&files)) {
+            Ok(trust) => {
+                *folder.trust.write() = Arc::new(trust);
+                folder.generation.fetch_add(1, Ordering::Release);
+                tracing::info!("using the new certificates in {}", dir.display());
+            }
+            Err(error) => tracing::error!("keeping the old certificates: {error}"),
+        }
+    }
+}
+
+impl Stream {
+    fn secured(stream: TlsStream<TcpStream>, folder: &Arc<Folder>) -> io::Result<Self> {
+        let mut secured = Secured { stream, folder: folder.clone(), checked_generation: None };
+        secured.checked()?;
+        Ok(Self(Either::Right(Box::new(secured))))
+    }
+
+    /// Whether the other end has shown a node's certificate.
+    pub fn is_node(&self) -> bool {
+        let Either::Right(secured) = &self.0 else { return false };
+        secured.stream.get_ref().1.peer_certificates().is_some()
+    }
+
+    fn io(&mut self) -> io::Result<Either<&mut TcpStream, &mut TlsStream<TcpStream>>> {
+        Ok(match &mut self.0 {
+            Either::Left(plain) => Either::Left(plain),
+            Either::Right(secured) => Either::Right(secured.checked()?),
+        })
+    }
+}
+
+impl Secured {
+    fn checked(&mut self) -> io::Result<&mut TlsStream<TcpStream>> {
+        let generation = Some(self.folder.generation.load(Ordering::Acquire));
+        if self.checked_generation != generation {
+            if let Some(chain) = self.stream.get_ref().1.peer_certificates() {
+                self.folder.trust().check_node(chain)?;
+            }
+            self.checked_generation = generation;
+        }
+        Ok(&mut self.stream)
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io()?).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Stream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.io()?).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io()?).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.io()?).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,163 @@
+//! From the files in a node's folder to whom it trusts, and how it proves itself.
+//!
+//! Sessions are never resumed, so every connection shows a certificate that is
+//! judged by the files as they are now.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use rustls::client::{Resumption, verify_server_name};
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{
+    CertificateDer, PrivateKeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
+};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::TLS13;
+use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
+
+use crate::{AUTHORITIES_FILE, Error, NODE_FILE, NODE_NAME, REVOKED_FILE};
+
+/// One file, as it was at one moment.
+#[derive(Clone, PartialEq, Eq)]
+struct Pem {
+    path: PathBuf,
+    text: Vec<u8>,
+}
+
+/// A node's folder, as it was at one moment.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Files {
+    node: Pem,
+    authorities: Pem,
+    revoked: Pem,
+}
+
+pub(crate) struct Trust {
+    pub(crate) for_peers: Arc<ServerConfig>,
+    /// Lets a caller in with no certificate.
+    pub(crate) for_clients: Arc<ServerConfig>,
+    pub(crate) for_dialing: Arc<ClientConfig>,
+    verifier: Arc<dyn ClientCertVerifier>,
+    /// Keys rather than certificates, since anybody can respell an ECDSA signature.
+    revoked: Vec<SubjectPublicKeyInfoDer<'static>>,
+}
+
+impl Files {
+    pub(crate) fn read(dir: &Path) -> Result<Self, Error> {
+        Ok(Self {
+            node: Pem::read(&dir.join(NODE_FILE))?,
+            authorities: Pem::read(&dir.join(AUTHORITIES_FILE))?,
+            revoked: Pem::read(&dir.join(REVOKED_FILE))?,
+        })
+    }
+}
+
+impl Trust {
+    pub(crate) fn new(Files { node, authorities, revoked }: &Files) -> Result<Self, Error> {
+        let (key, roots) = (node.certified_key()?, Arc::new(authorities.roots()?));
+        let verifiers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
+        let verifier = verifiers.clone().build().map_err(Error::at(&authorities.path))?;
+        let lenient = verifiers.allow_unauthenticated().build();
+        let public_key = |certificate| {
+            let parsed = ParsedCertificate::try_from(certificate);
+            Ok(parsed.map_err(Error::at(&revoked.path))?.subject_public_key_info())
+        };
+        Ok(Self {
+            for_peers: serving(verifier.clone(), key.clone()),
+            for_clients: serving(lenient.map_err(Error::at(&authorities.path))?, key.clone()),
+            for_dialing: Arc::new(dialing(roots, Some(key))),
+            verifier,
+            revoked: revoked.certificates()?.iter().map(public_key).collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// Fails unless `chain` begins with a node's certificate.
+    pub(crate) fn check_node(&self, chain: &[CertificateDer<'_>]) -> io::Result<()> {
+        let check = || {
+            let (own, issuers) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+            self.verifier.verify_client_cert(own, issuers, UnixTime::now())?;
+            let parsed = ParsedCertificate::try_from(own)?;
+            if self.revoked.contains(&parsed.subject_public_key_info()) {
+                return Err(CertificateError::Revoked.into());
+            }
+            verify_server_name(&parsed, &node_name())
+        };
+        check().map_err(|error| io::Error::new(io::ErrorKind::PermissionDenied, error))
+    }
+}
+
+/// How a client reaches HTTP ports. It trusts the authorities in `ca`, or else those
+/// in `node_dir`, or else the system's. With `node_dir` it shows that node's certificate.
+pub fn client_config(ca: Option<&Path>, node_dir: Option<&Path>) -> Result<ClientConfig, Error> {
+    let roots = match ca.map(Path::to_owned).or(node_dir.map(|dir| dir.join(AUTHORITIES_FILE))) {
+        Some(path) => Pem::read(&path)?.roots()?,
+        None => {
+            let mut roots = RootCertStore::empty();
+            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+            roots
+        }
+    };
+    let key = node_dir.map(|dir| Pem::read(&dir.join(NODE_FILE))?.certified_key());
+    Ok(dialing(Arc::new(roots), key.transpose()?))
+}
+
+pub(crate) fn node_name() -> ServerName<'static> {
+    NODE_NAME.try_into().expect("it is a DNS name")
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
+}
+
+fn serving(verifier: Arc<dyn ClientCertVerifier>, key: Arc<SingleCertAndKey>) -> Arc<ServerConfig> {
+    let builder = ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
+    let builder = builder.expect("ring has TLS 1.3").with_client_cert_verifier(verifier);
+    let mut config = builder.with_cert_resolver(key);
+    config.send_tls13_tickets = 0;
+    Arc::new(config)
+}
+
+fn dialing(roots: Arc<RootCertStore>, key: Option<Arc<SingleCertAndKey>>) -> ClientConfig {
+    let builder = ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
+    let builder = builder.expect("ring has TLS 1.3").with_root_certificates(roots);
+    let mut config = match key {
+        Some(key) => builder.with_client_cert_resolver(key),
+        None => builder.with_no_client_auth(),
+    };
+    config.resumption = Resumption::disabled();
+    config
+}
+
+impl Pem {
+    fn read(path: &Path) -> Result<Self, Error> {
+        Ok(Self { path: path.to_owned(), text: fs::read(path).map_err(Error::at(path))? })
+    }
+
+    fn certificates(&self) -> Result<Vec<CertificateDer<'static>>, Error> {
+        // The parser's own errors quote the line, which may be part of a key.
+        let parsed: Result<_, _> = CertificateDer::pem_slice_iter(&self.text).collect();
+        parsed.map_err(|_| Error::new(&self.path, "it is not in PEM format"))
+    }
+
+    fn roots(&self) -> Result<RootCertStore, Error> {
+        let mut roots = RootCertStore::empty();
+        for certificate in self.certificates()? {
+            roots.add(certificate).map_err(Error::at(&self.path))?;
+        }
+        if roots.is_empty() {
+            return Err(Error::new(&self.path, "it has no certificate"));
+        }
+        Ok(roots)
+    }
+
+    fn certified_key(&self) -> Result<Arc<SingleCertAndKey>, Error> {
+        let key = PrivateKeyDer::from_pem_slice(&self.text);
+        let key = key.map_err(|_| Error::new(&self.path, "it has no private key"))?;
+        let certified = CertifiedKey::from_der(self.certificates()?, key, &provider());
+        Ok(Arc::new(certified.map_err(Error::at(&self.path))?.into()))
+    }
+}
