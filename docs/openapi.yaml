@@ -7,6 +7,8 @@ info:
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: http://127.0.0.1:7400
+# An open cluster needs no token. operations/security.md says which scope each call needs.
+security: [{ token: [] }, {}]
 
 paths:
   /v1/workflows/{name}:
@@ -180,6 +182,40 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/IdWindow" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/tokens:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: tokens
+      summary: The access tokens that are good, without their secrets
+      responses:
+        "200": { $ref: "#/components/responses/Grants" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+    post:
+      operationId: createToken
+      summary: Make an access token
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Grant" } } }
+      responses:
+        "200":
+          description: Its secret, which is never shown again.
+          content:
+            application/json:
+              schema: { type: object, required: [token], properties: { token: { type: string } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/tokens/{name}:
+    delete:
+      operationId: revokeToken
+      summary: Revoke an access token, and list those that are left
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Grants" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/status:
     get:
       operationId: status
@@ -203,6 +239,7 @@ paths:
   /healthz:
     get:
       operationId: health
+      security: []
       summary: Whether the process is up
       responses:
         "200": { $ref: "#/components/responses/Text" }
@@ -210,6 +247,7 @@ paths:
   /readyz:
     get:
       operationId: readiness
+      security: []
       summary: Whether it can serve, and if not, why
       responses:
         "200": { $ref: "#/components/responses/Text" }
@@ -223,8 +261,12 @@ paths:
         "200":
           description: OpenMetrics text.
           content: { application/openmetrics-text: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
 
 components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+
   parameters:
     Id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Id" } }
     Key:
@@ -276,6 +318,14 @@ components:
     Deployed:
       description: Every live worker serves it.
       content: { application/json: { schema: { $ref: "#/components/schemas/Deployed" } } }
+    Grants:
+      description: The oldest first.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [tokens]
+            properties: { tokens: { type: array, items: { $ref: "#/components/schemas/Grant" } } }
     Text:
       description: A line for people.
       content: { text/plain: { schema: { type: string } } }
@@ -306,6 +356,7 @@ components:
         code:
           enum:
             - bad_request
+            - forbidden
             - id_expired
             - id_reused
             - method_not_allowed
@@ -313,12 +364,13 @@ components:
             - overloaded
             - timeout
             - too_large
+            - unauthenticated
             - unavailable
             - unknown_workflow
             - upgrade_required
         message: { type: string }
         original:
-          description: With `id_reused`, the outcome of the id's first use.
+          description: With `id_reused`, the outcome of the id's first use, if the caller may read it.
           oneOf:
             - $ref: "#/components/schemas/Committed"
             - $ref: "#/components/schemas/Aborted"
@@ -335,6 +387,15 @@ components:
       properties:
         code: { const: not_found }
         message: { type: string }
+    Grant:
+      type: object
+      required: [name, scopes]
+      properties:
+        name: { type: string, pattern: "^[A-Za-z0-9_-]{1,64}$" }
+        scopes:
+          type: array
+          minItems: 1
+          items: { type: string, pattern: "^(monitor|read|run|run:.+|deploy|admin)$" }
     Pair:
       type: object
       required: [key, value]

@@ -119,6 +119,11 @@ test("answers fit their descriptions", async () => {
   await expect(200, "GET /v1/backup");
   await expect(200, "PUT /v1/id-window", { body: '{"length_ms": null, "horizon_ms": 0}' });
   await expect(400, "PUT /v1/id-window", { body: '{"length_ms": 1, "horizon_ms": 0}' });
+  await expect(200, "POST /v1/tokens", { body: '{"name": "app", "scopes": ["run:pay", "read"]}' });
+  await expect(400, "POST /v1/tokens", { body: '{"name": "app", "scopes": ["everything"]}' });
+  await expect(200, "GET /v1/tokens");
+  await expect(200, "DELETE /v1/tokens/app");
+  await expect(403, "GET /v1/status", { headers: { origin: "https://elsewhere.example" } });
   await expect(426, "GET /v1/batch");
   for (const path of ["/v1/export", "/v1/status", "/healthz", "/readyz", "/metrics"]) {
     await expect(200, `GET ${path}`);

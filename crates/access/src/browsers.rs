@@ -17,8 +17,8 @@ use crate::guard::refusal;
 /// The names by which a node may be called.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Hosts {
-    /// Only those that no stranger can own. A stranger could point a name of his own at
-    /// this machine, and his pages would then be of the same origin as the node.
+    /// Only those that no stranger can own. A stranger could point their own name at
+    /// this machine, and their pages would then be of the same origin as the node.
     #[default]
     Local,
     /// Any, because a certificate vouches for the name or the operator has chosen so.
@@ -26,7 +26,7 @@ pub enum Hosts {
 }
 
 /// The refusal for `request`, if a page from another origin made it.
-pub fn turn_away_other_origins<B>(request: &Request<B>, hosts: Hosts) -> Option<Response> {
+pub(crate) fn turn_away_other_origins<B>(request: &Request<B>, hosts: Hosts) -> Option<Response> {
     let header = |name: &str| request.headers().get(name).map(|value| value.as_bytes());
     let host = header(HOST.as_str());
     let is_own = |origin: &[u8]| {

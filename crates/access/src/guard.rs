@@ -27,7 +27,7 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Marks a request that came over a connection with a node's certificate.
 #[derive(Clone, Copy)]
-pub struct FromNode;
+pub(crate) struct FromNode;
 
 /// Whoever made a call. A handler takes it as an argument.
 #[derive(Clone)]

@@ -112,7 +112,8 @@ impl Rights {
             _ if self.allow(need) => Ok(()),
             Basis::Stale(grant) if need.is_met_by(&grant.scopes) => Err(cannot_check()),
             Basis::Fresh(grant) | Basis::Stale(grant) => {
-                let message = format!("the token {:?} may not do this; use one with {need}", grant.name);
+                let message =
+                    format!("the token {:?} may not do this; use one with {need}", grant.name);
                 Err(Problem::new(Code::Forbidden, message))
             }
             _ => {
@@ -124,5 +125,8 @@ impl Rights {
 }
 
 fn cannot_check() -> Problem {
-    Problem::new(Code::Unavailable, "this node cannot reach the store to check the token; try again")
+    Problem::new(
+        Code::Unavailable,
+        "this node cannot reach the store to check the token; try again",
+    )
 }

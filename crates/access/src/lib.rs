@@ -12,7 +12,7 @@ mod keyring;
 mod serve;
 pub mod tokens;
 
-pub use browsers::{Hosts, turn_away_other_origins};
-pub use guard::{Caller, FromNode, guard};
+pub use browsers::Hosts;
+pub use guard::{Caller, guard};
 pub use keyring::{Keyring, Rights};
-pub use serve::serve;
+pub use serve::{Gate, serve};

@@ -1,12 +1,14 @@
-//! Serving an HTTP port that only reports, such as a store node's.
+//! From an HTTP connection to a router.
 
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
 use axum::Router;
+use axum::response::Response;
 use futures::future::{Either, ok};
 use futures::{StreamExt, stream};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -14,7 +16,9 @@ use hyper_util::service::TowerToHyperService;
 use leaseflow_tls::{Port, Stream, Transport};
 use tokio::net::TcpListener;
 
-use crate::{FromNode, Hosts, turn_away_other_origins};
+use crate::Hosts;
+use crate::browsers::turn_away_other_origins;
+use crate::guard::FromNode;
 
 const CONNECTIONS_MAX: usize = 4096;
 const HEAD_BYTES_MAX: usize = 64 << 10;
@@ -22,7 +26,35 @@ const HEAD_BYTES_MAX: usize = 64 << 10;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// Serves `router` until it is dropped, which closes every connection.
+/// What each request of one connection passes through.
+pub struct Gate {
+    router: TowerToHyperService<Router>,
+    hosts: Hosts,
+    is_node: bool,
+}
+
+impl Gate {
+    /// The way from `stream` to `router`.
+    pub fn new(router: Router, hosts: Hosts, stream: &Stream) -> Self {
+        Self { router: TowerToHyperService::new(router), hosts, is_node: stream.is_node() }
+    }
+
+    /// Answers `request`.
+    pub fn call(
+        &self,
+        mut request: hyper::Request<Incoming>,
+    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+        if let Some(refusal) = turn_away_other_origins(&request, self.hosts) {
+            return Either::Left(ok(refusal));
+        }
+        if self.is_node {
+            request.extensions_mut().insert(FromNode);
+        }
+        Either::Right(self.router.call(request))
+    }
+}
+
+/// Serves a port that only reports, such as a store node's, until it is dropped.
 pub async fn serve(listener: TcpListener, transport: Transport, hosts: Hosts, router: Router) {
     let callers = stream::unfold(listener, async |listener| {
         loop {
@@ -39,16 +71,8 @@ pub async fn serve(listener: TcpListener, transport: Transport, hosts: Hosts, ro
 }
 
 async fn answer(stream: Stream, hosts: Hosts, router: Router) {
-    let (router, is_node) = (TowerToHyperService::new(router), stream.is_node());
-    let service = service_fn(move |mut request: hyper::Request<_>| {
-        if let Some(refusal) = turn_away_other_origins(&request, hosts) {
-            return Either::Left(ok::<_, Infallible>(refusal));
-        }
-        if is_node {
-            request.extensions_mut().insert(FromNode);
-        }
-        Either::Right(router.call(request))
-    });
+    let gate = Gate::new(router, hosts, &stream);
+    let service = service_fn(move |request| gate.call(request));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES_MAX);
     if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {

@@ -108,6 +108,11 @@ pub(crate) struct ClusterArgs {
     /// Added to each store node's command
     #[arg(long, value_name = "FLAGS", allow_hyphen_values = true, value_delimiter = ' ')]
     pub(crate) store_flags: Vec<String>,
+    /// Start the cluster with TLS and tokens
+    #[arg(long, conflicts_with = "url")]
+    pub(crate) tls: bool,
+    #[command(flatten)]
+    pub(crate) credentials: leaseflow_client::Credentials,
 }
 
 impl LoadArgs {

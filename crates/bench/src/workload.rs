@@ -66,7 +66,8 @@ impl<'a> Workload<'a> {
     pub(crate) fn connector(&self) -> impl Fn() -> Result<Clients> + Clone + Send + use<> {
         let (urls, names, protocol) =
             (self.testbed.worker_urls(), self.names, self.args.protocol());
-        move || Clients::new(&urls, names, protocol)
+        let credentials = self.testbed.credentials.clone();
+        move || Clients::new(&urls, &credentials, names, protocol)
     }
 
     pub(crate) async fn run(&mut self, plan: Plan) -> Result<Stretch> {

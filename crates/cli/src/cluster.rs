@@ -42,6 +42,9 @@ pub(crate) struct UpArgs {
     /// The first of two ports for each node, and that of worker-0's URL. [default: 7400]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
+    /// Use TLS and tokens, and keep the certificates and a first token in the folder.
+    #[arg(long)]
+    tls: bool,
     /// A flag for every worker, such as --worker-flag=--cache-mib=64.
     #[arg(long = "worker-flag", value_name = "FLAG", allow_hyphen_values = true)]
     worker_flags: Vec<String>,
@@ -62,6 +65,9 @@ pub(crate) async fn run(command: Command) -> Result<()> {
 }
 
 async fn up(args: UpArgs) -> Result<()> {
+    if args.tls && Cluster::exists(&args.dir) && !Cluster::open(&args.dir)?.is_secured() {
+        bail!("the cluster in {} was made without --tls; pass a new --dir", args.dir.display());
+    }
     if Cluster::exists(&args.dir) && !fits(&args, &Cluster::open(&args.dir)?) {
         eprintln!(
             "warning: the cluster in {} keeps its size, ports and flags; for others, pass a new --dir",
@@ -71,6 +77,7 @@ async fn up(args: UpArgs) -> Result<()> {
     let spec = Spec {
         worker_flags: args.worker_flags,
         store_flags: args.store_flags,
+        secured: args.tls,
         detached: true,
         ..Spec::new(
             std::env::current_exe()?,
@@ -91,6 +98,11 @@ async fn up(args: UpArgs) -> Result<()> {
     }
     let dir = args.dir.display();
     eprintln!("The cluster is ready. Its logs are in {dir}/logs.");
+    if let Some(ca) = cluster.credentials().ca {
+        let (url, ca, token) = (&cluster.nodes()[0].url, ca.display(), cluster.token_file());
+        eprintln!("Use it with: export LEASEFLOW_URL={url} LEASEFLOW_CA={ca} \\");
+        eprintln!("    LEASEFLOW_TOKEN=$(cat {})", token.display());
+    }
     eprintln!("Stop it with: leaseflow cluster down --dir {dir}");
     Ok(())
 }

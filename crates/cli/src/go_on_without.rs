@@ -1,7 +1,10 @@
 //! `leaseflow go-on-without`: an operator's word that a store node's data is gone for good.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, ensure};
 use leaseflow_store::{Client, NodeIndex};
+use leaseflow_tls::Transport;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -13,10 +16,14 @@ pub(crate) struct Args {
     /// Confirm that acknowledged writes which only that node has will be lost.
     #[arg(long, required = true)]
     accept_data_loss: bool,
+    /// For a secured store, a node's folder from `leaseflow certs`. No token will do.
+    #[arg(long, value_name = "DIR", env = "LEASEFLOW_TLS_DIR")]
+    tls_dir: Option<PathBuf>,
 }
 
-pub(crate) async fn run(Args { index, stores, .. }: Args) -> Result<()> {
-    let store = Client::connect(&stores).await?;
+pub(crate) async fn run(Args { index, stores, tls_dir, .. }: Args) -> Result<()> {
+    let transport = tls_dir.as_deref().map(Transport::secured).transpose()?.unwrap_or_default();
+    let store = Client::connect_over(&transport, &stores).await?;
     let is_awaited = |status: leaseflow_store::NodeStatus| status.awaiting().contains(&index);
     ensure!(
         store.status().await.into_iter().flatten().any(is_awaited),

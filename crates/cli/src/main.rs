@@ -4,6 +4,7 @@
 //! output, and everything else to standard error. A failure exits non-zero.
 
 mod backup;
+mod certs;
 mod cluster;
 mod deploy;
 mod deployments;
@@ -15,20 +16,23 @@ mod id_window;
 mod import;
 mod init;
 mod keys;
+mod node;
 mod process;
 mod remote;
 mod restore;
 mod run;
+mod settings;
 mod status;
 mod store;
 mod testbed;
+mod tokens;
 mod worker;
 
-use std::io;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use tokio::runtime::{self, Runtime};
 
 #[global_allocator]
@@ -75,6 +79,13 @@ enum Command {
     IdWindow(id_window::Args),
     /// Give up on the data of a store node that is awaited and will never return.
     GoOnWithout(go_on_without::Args),
+    /// Make and revoke the certificates that secure a cluster.
+    Certs(certs::Args),
+    /// Make, list and revoke access tokens.
+    #[command(subcommand)]
+    Tokens(tokens::Command),
+    /// Print a script that completes commands and flags in a shell.
+    Completions { shell: clap_complete::Shell },
     /// Measure a ride-settling job on a real cluster, and check its books.
     Bench(Box<leaseflow_bench::Args>),
     /// Check the promises on a real cluster, under faults.
@@ -85,6 +96,14 @@ enum Command {
 }
 
 impl Command {
+    fn node(&self) -> Option<&node::Args> {
+        match self {
+            Self::Store(args) => Some(&args.node),
+            Self::Worker(args) => Some(&args.node),
+            _ => None,
+        }
+    }
+
     fn log_filter(&self) -> &'static str {
         match self {
             // The libraries under the store narrate every election and retry.
@@ -109,14 +128,27 @@ impl Command {
 
 fn main() -> ExitCode {
     process::abort_on_panic();
-    run(Command::parse()).unwrap_or_else(|error| {
+    parse().and_then(run).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
 }
 
+fn parse() -> Result<Command> {
+    let program = settings::with_variables(Command::command());
+    let arguments = settings::arguments(&program)?;
+    Ok(Command::from_arg_matches(&program.get_matches_from(arguments))?)
+}
+
+fn print_completions(shell: clap_complete::Shell) -> io::Result<()> {
+    // The generator panics if it cannot write, as on a closed pipe.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Command::command(), "leaseflow", &mut script);
+    io::stdout().write_all(&script)
+}
+
 fn run(command: Command) -> Result<ExitCode> {
-    process::start_logging(command.log_filter())?;
+    process::start_logging(command.log_filter(), command.node())?;
     process::raise_open_file_limit();
     let runtime = command.runtime()?;
     runtime.block_on(async {
@@ -133,6 +165,9 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Status(args) => status::run(args).await?,
             Command::GoOnWithout(args) => go_on_without::run(args).await?,
             Command::Cluster(command) => cluster::run(command).await?,
+            Command::Certs(args) => certs::run(args)?,
+            Command::Tokens(command) => tokens::run(command).await?,
+            Command::Completions { shell } => print_completions(shell)?,
             Command::Get(args) => get::run(args).await?,
             Command::Keys(args) => keys::run(args).await?,
             Command::Import(args) => import::run(args).await?,

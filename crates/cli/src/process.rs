@@ -8,7 +8,17 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
+use crate::node;
+
 const LOG_VARIABLE: &str = "LEASEFLOW_LOG";
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub(crate) enum LogFormat {
+    /// For people.
+    Text,
+    /// One object a line, with `timestamp`, `level`, `target` and `message`.
+    Json,
+}
 
 /// A panic is a broken invariant. Going on without the thread that met it could
 /// give a wrong answer, whereas the cluster is built to survive a crash.
@@ -22,19 +32,25 @@ pub(crate) fn abort_on_panic() {
     }));
 }
 
-/// Sends logs to standard error. `LEASEFLOW_LOG` overrides `default_filter`.
-pub(crate) fn start_logging(default_filter: &str) -> Result<()> {
-    let filter = std::env::var(LOG_VARIABLE).unwrap_or_else(|_| default_filter.to_owned());
-    let filter = EnvFilter::try_new(filter).with_context(|| {
-        format!("{LOG_VARIABLE} is malformed; try `debug` or `info,leaseflow_store=debug`")
-    })?;
-    tracing_subscriber::fmt()
+/// Sends logs to standard error. A node's flags, or `LEASEFLOW_LOG`, override `default_filter`.
+pub(crate) fn start_logging(default_filter: &str, node: Option<&node::Args>) -> Result<()> {
+    let filter = node.and_then(|node| node.log.clone()).or(std::env::var(LOG_VARIABLE).ok());
+    let filter =
+        EnvFilter::try_new(filter.as_deref().unwrap_or(default_filter)).with_context(|| {
+            format!(
+                "--log or {LOG_VARIABLE} is malformed; try `debug` or `info,leaseflow_store=debug`"
+            )
+        })?;
+    let logs = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())
         // A log on a full disk or a closed pipe must not stop the node.
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match node.map_or(LogFormat::Text, |node| node.log_format) {
+        LogFormat::Text => logs.init(),
+        LogFormat::Json => logs.json().flatten_event(true).init(),
+    }
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use leaseflow_client::Client;
+use leaseflow_client::{Client, Credentials};
 
 /// Which cluster to talk to.
 #[derive(Debug, clap::Args)]
@@ -20,6 +20,8 @@ pub(crate) struct Remote {
     /// How long to wait for each answer, retries included.
     #[arg(long, value_name = "MS", default_value_t = 30_000)]
     timeout_ms: u64,
+    #[command(flatten)]
+    pub(crate) credentials: Credentials,
 }
 
 impl Remote {
@@ -28,6 +30,6 @@ impl Remote {
     }
 
     pub(crate) async fn connect(&self) -> Result<Client> {
-        Ok(Client::connect(&self.urls).await?.with_timeout(self.timeout()))
+        Ok(Client::connect_with(&self.urls, &self.credentials).await?.with_timeout(self.timeout()))
     }
 }

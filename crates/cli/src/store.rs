@@ -58,6 +58,8 @@ pub(crate) struct Args {
     /// A file to hold locked while running, by which this process can be found.
     #[arg(long, value_name = "FILE")]
     lock_file: Option<PathBuf>,
+    #[command(flatten)]
+    pub(crate) node: crate::node::Args,
 }
 
 impl Args {
@@ -80,7 +82,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let stop = stop_requested()?;
     let _lock = args.lock_file.as_deref().map(ProcessLock::acquire).transpose()?;
     let create = args.create;
-    let config = args.into_config();
+    let (transport, hosts) = args.node.protection(&[args.listen, args.peer_listen])?;
+    let config = NodeConfig { transport, hosts, ..args.into_config() };
     if let Some(folder) = &config.marker_directory {
         fs::create_dir_all(folder)
             .with_context(|| format!("cannot create {}", folder.display()))?;
@@ -91,7 +94,12 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     let _node = Node::start(config.clone()).await?;
-    tracing::info!("{} is listening at http://{}", config.name, config.http_listen);
+    tracing::info!(
+        "{} is listening at {}://{}",
+        config.name,
+        config.transport.scheme(),
+        config.http_listen
+    );
     stop.await;
     tracing::info!("stopping");
     Ok(())

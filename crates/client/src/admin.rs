@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use leaseflow_protocol::access::{Grant, Grants, NewToken};
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response};
@@ -98,6 +99,25 @@ impl Client {
         let response = self.request(Method::GET, &format!("/v1/{what}"), Bytes::new()).await?;
         let cut_short = move |_| unknown(format!("the {what} was cut short; run it again"));
         Ok(response.bytes_stream().map_err(cut_short).boxed())
+    }
+
+    /// Makes an access token, and gives its secret. Nothing can show that again.
+    pub async fn create_token(&self, grant: &Grant) -> Result<String, Error> {
+        let body = serde_json::to_vec(grant).expect("a grant can be encoded");
+        let response = self.request(Method::POST, "/v1/tokens", body.into()).await?;
+        Ok(parse::<NewToken>(response).await?.token)
+    }
+
+    /// The name and the scopes of every token that is good.
+    pub async fn tokens(&self) -> Result<Vec<Grant>, Error> {
+        let response = self.request(Method::GET, "/v1/tokens", Bytes::new()).await?;
+        Ok(parse::<Grants>(response).await?.tokens)
+    }
+
+    /// Revokes the token called `name`. Nodes normally hear of it within half a second.
+    pub async fn revoke_token(&self, name: &str) -> Result<(), Error> {
+        let path = format!("/v1/tokens/{}", utf8_percent_encode(name, NON_ALPHANUMERIC));
+        self.request(Method::DELETE, &path, Bytes::new()).await.map(drop)
     }
 
     async fn request(&self, method: Method, path: &str, body: Bytes) -> Result<Response, Error> {

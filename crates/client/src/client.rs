@@ -13,7 +13,9 @@ use futures::stream::FuturesUnordered;
 use leaseflow_protocol::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, TIMEOUT_MS_DEFAULT};
 
 use crate::table::TIMEOUT_MAX;
-use crate::{Answer, Code, Connection, Error, Id, Operation, Outcome, Pool, Problem, Value};
+use crate::{
+    Answer, Code, Connection, Credentials, Error, Id, Operation, Outcome, Pool, Problem, Value,
+};
 
 /// How long the first worker gets. It doubles, so that slow work still finishes.
 const ATTEMPT_TIMEOUT_FIRST: Duration = Duration::from_secs(1);
@@ -41,7 +43,16 @@ pub struct Client {
 impl Client {
     /// Fails at once unless a worker answers at one of `urls` at least.
     pub async fn connect(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
-        let connections = urls.into_iter().map(|url| Connection::new(url.as_ref()));
+        Self::connect_with(urls, &Credentials::default()).await
+    }
+
+    /// Like [`Client::connect`], for a cluster that is secured.
+    pub async fn connect_with(
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        credentials: &Credentials,
+    ) -> Result<Self, Error> {
+        let connections =
+            urls.into_iter().map(|url| Connection::new_with(url.as_ref(), credentials));
         let mut connections = connections.collect::<Result<Vec<_>, _>>()?;
         let (index, open) = open_any(&connections).await?;
         connections[index] = open;
@@ -146,14 +157,19 @@ impl Client {
             let timeout = patience.min(deadline.saturating_duration_since(Instant::now()));
             let answer = self.pool.call(index, operation.clone(), timeout).await;
             let code = match &answer {
-                Answer::Unknown(problem) if operation.is_repeatable() => {
+                Answer::Unknown(problem)
+                    if operation.is_repeatable() && !is_about_access(problem.code) =>
+                {
                     may_have_run = true;
                     problem.code
                 }
                 Answer::Refused(problem) if is_passing(problem.code) => problem.code,
-                // An earlier copy may be at a worker that has not yet switched deployments.
+                // An earlier copy may be at a worker that has not yet switched deployments,
+                // or have been let in before the token was revoked.
                 Answer::Refused(problem)
-                    if may_have_run && problem.code == Code::UnknownWorkflow =>
+                    if may_have_run
+                        && (problem.code == Code::UnknownWorkflow
+                            || is_about_access(problem.code)) =>
                 {
                     return Answer::Unknown(problem.clone());
                 }
@@ -189,7 +205,8 @@ impl Client {
 async fn open_any(connections: &[Connection]) -> Result<(usize, Connection), Error> {
     let mut attempts = FuturesUnordered::new();
     for (index, connection) in connections.iter().enumerate() {
-        attempts.push(async move { (index, Connection::open(connection.url()).await) });
+        attempts
+            .push(async move { (index, Connection::open_at(connection.endpoint().clone()).await) });
     }
     let mut error = Error::Address("no worker's URL was given".to_owned());
     while let Some((index, attempt)) = attempts.next().await {
@@ -203,6 +220,10 @@ async fn open_any(connections: &[Connection]) -> Result<(usize, Connection), Err
 
 pub(crate) fn is_passing(code: Code) -> bool {
     matches!(code, Code::Overloaded | Code::Unavailable | Code::Timeout)
+}
+
+fn is_about_access(code: Code) -> bool {
+    matches!(code, Code::Unauthenticated | Code::Forbidden)
 }
 
 fn decided(answer: Answer) -> Result<Outcome, Error> {

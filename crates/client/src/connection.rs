@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use crate::endpoint::Endpoint;
 use crate::pool::Routes;
 use crate::table::{TIMEOUT_MAX, Table, Waiting};
-use crate::{Answer, Code, Error, Operation, Problem};
+use crate::{Answer, Code, Credentials, Error, Operation, Problem};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(25);
@@ -48,13 +48,24 @@ struct Shared {
 impl Connection {
     /// Connects when the first request is sent. Must be called within a tokio runtime.
     pub fn new(url: &str) -> Result<Self, Error> {
-        Ok(Self::spawn(Endpoint::new(url)?, None))
+        Self::new_with(url, &Credentials::default())
+    }
+
+    /// Like [`Connection::new`], for a cluster that is secured.
+    pub fn new_with(url: &str, credentials: &Credentials) -> Result<Self, Error> {
+        Ok(Self::spawn(Endpoint::new(url, credentials)?, None))
     }
 
     /// Connects now, and fails if no worker is at `url`.
     pub async fn open(url: &str) -> Result<Self, Error> {
-        let endpoint = Endpoint::new(url)?;
-        let stream = endpoint.upgrade().await.map_err(Error::Address)?;
+        Self::open_at(Endpoint::new(url, &Credentials::default())?).await
+    }
+
+    pub(crate) async fn open_at(endpoint: Endpoint) -> Result<Self, Error> {
+        let stream = endpoint.upgrade().await.map_err(|problem| match problem.code {
+            Code::Unavailable => Error::Address(problem.message),
+            _ => Error::Refused(problem),
+        })?;
         Ok(Self::spawn(endpoint, Some(stream)))
     }
 
@@ -146,7 +157,7 @@ impl Shared {
             self.wait_for_unsent().await;
             match self.endpoint.upgrade().await {
                 Ok(stream) => self.exchange(stream).await,
-                Err(reason) => self.fail_if(|_| true, reason),
+                Err(problem) => self.fail_if(|_| true, problem),
             }
             sleep(RECONNECT_PAUSE).await;
         }
@@ -168,7 +179,7 @@ impl Shared {
             () = self.fall_silent() => "it stopped answering".to_owned(),
         };
         let message = format!("lost {} before it answered: {reason}", self.endpoint.url());
-        self.fail_if(|waiting| waiting.sent, message);
+        self.fail_if(|waiting| waiting.sent, Problem::new(Code::Unavailable, message));
     }
 
     async fn read(&self, source: ReadHalf<Upgraded>) -> Result<Infallible, leaseflow_wire::Error> {
@@ -221,9 +232,8 @@ impl Shared {
         }
     }
 
-    fn fail_if(&self, condition: impl Fn(&Waiting) -> bool, message: String) {
+    fn fail_if(&self, condition: impl Fn(&Waiting) -> bool, problem: Problem) {
         let failed = self.table.lock().remove_if(condition);
-        let problem = Problem::new(Code::Unavailable, message);
         failed.into_iter().for_each(|waiting| waiting.fail(problem.clone()));
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use leaseflow_protocol::batch;
 use reqwest::{Method, RequestBuilder, StatusCode, Upgraded, Url, header};
 
-use crate::Error;
+use crate::{Code, Credentials, Error, Problem};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -16,11 +16,16 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    pub(crate) fn new(url: &str) -> Result<Self, Error> {
-        let url = Url::parse(url).ok().filter(|url| url.scheme() == "http").ok_or_else(|| {
-            Error::Address(format!("{url:?} is not a worker's URL, such as http://127.0.0.1:7400"))
-        })?;
-        let http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).build();
+    pub(crate) fn new(url: &str, credentials: &Credentials) -> Result<Self, Error> {
+        let url = Url::parse(url)
+            .ok()
+            .filter(|url| matches!(url.scheme(), "http" | "https"))
+            .ok_or_else(|| {
+                Error::Address(format!(
+                    "{url:?} is not a worker's URL, such as http://127.0.0.1:7400"
+                ))
+            })?;
+        let http = credentials.http(url.as_str())?.connect_timeout(CONNECT_TIMEOUT).build();
         Ok(Self { url, http: http.map_err(|error| Error::Address(root_cause(&error)))? })
     }
 
@@ -34,30 +39,46 @@ impl Endpoint {
     }
 
     /// Opens a stream that speaks the batched protocol, or says why not.
-    pub(crate) async fn upgrade(&self) -> Result<Upgraded, String> {
+    pub(crate) async fn upgrade(&self) -> Result<Upgraded, Problem> {
+        let unavailable = |message| Problem::new(Code::Unavailable, message);
         let url = self.url();
         let request = self.request(Method::GET, batch::PATH);
         let request =
             request.header(header::CONNECTION, "upgrade").header(header::UPGRADE, batch::UPGRADE);
         let Ok(response) = tokio::time::timeout(CONNECT_TIMEOUT, request.send()).await else {
-            return Err(format!("{url} does not answer; check the address and the network"));
+            return Err(unavailable(format!(
+                "{url} does not answer; check the address and the network"
+            )));
         };
-        let response = response.map_err(|error| self.explain(&error))?;
+        let response = response.map_err(|error| unavailable(self.explain(&error)))?;
         match response.status() {
             StatusCode::SWITCHING_PROTOCOLS => {
-                response.upgrade().await.map_err(|error| self.explain(&error))
+                response.upgrade().await.map_err(|error| unavailable(self.explain(&error)))
             }
-            StatusCode::UPGRADE_REQUIRED => Err(format!(
+            StatusCode::UPGRADE_REQUIRED => Err(unavailable(format!(
                 "{url} does not speak {}; use a client of the same version as the cluster",
                 batch::UPGRADE
-            )),
-            status => Err(self.not_a_worker(status)),
+            ))),
+            status => {
+                let said = tokio::time::timeout(CONNECT_TIMEOUT, response.json()).await;
+                Err(said
+                    .ok()
+                    .and_then(Result::ok)
+                    .unwrap_or_else(|| unavailable(self.not_a_worker(status))))
+            }
         }
     }
 
     pub(crate) fn explain(&self, error: &reqwest::Error) -> String {
         let (url, cause) = (self.url(), root_cause(error));
-        format!("cannot reach {url}: {cause}; check the address, and that the worker is running")
+        let advice = if cause.contains("certificate") {
+            "check --ca or LEASEFLOW_CA, and that the node's certificate names this host"
+        } else if cause.contains("invalid HTTP") || cause.contains("corrupt message") {
+            "check whether its URL begins with http:// or https://"
+        } else {
+            "check the address, and that the worker is running"
+        };
+        format!("cannot reach {url}: {cause}; {advice}")
     }
 
     pub(crate) fn not_a_worker(&self, status: StatusCode) -> String {

@@ -30,7 +30,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Cluster {
     nodes: Vec<Node>,
     #[serde(skip)]
-    dir: PathBuf,
+    pub(crate) dir: PathBuf,
 }
 
 impl Cluster {
@@ -51,6 +51,9 @@ impl Cluster {
                 Err(_) if cluster.nodes.iter().any(|node| started.misses(node)) => {}
                 Err(error) => return Err(error),
             }
+        }
+        if cluster.is_secured() && !cluster.token_file().exists() {
+            cluster.make_first_token().await?;
         }
         started.0.clear();
         Ok(cluster)
@@ -101,7 +104,8 @@ impl Cluster {
 
     /// Returns once every node has said that it can serve. Fails if one is not running.
     pub async fn wait_until_ready(&self) -> Result<()> {
-        let http = reqwest::Client::builder().no_proxy().timeout(PROBE_TIMEOUT).build()?;
+        let url = self.nodes.first().map_or("", |node| &node.url);
+        let http = self.credentials().http(url)?.timeout(PROBE_TIMEOUT).build()?;
         let deadline = Instant::now() + READY_TIMEOUT;
         for node in self.nodes.iter().rev() {
             while let Err(reason) = probe(&http, node).await {
@@ -163,6 +167,9 @@ impl Cluster {
         let cluster = Self { nodes: spec.plan()?, dir: spec.dir.clone() };
         for node in &cluster.nodes {
             wait_for_ports(node).await?;
+        }
+        if cluster.is_secured() {
+            cluster.issue_certificates()?;
         }
         for node in cluster.nodes.iter().filter(|node| !node.is_postgres()) {
             node.create().await?;

@@ -30,6 +30,7 @@ mod lock;
 mod node;
 mod ports;
 mod postgres;
+mod secrets;
 mod sizing;
 mod spec;
 

@@ -232,6 +232,8 @@ impl Node {
         let log =
             File::options().create(true).append(true).open(&self.log).with_context(context)?;
         let mut process = Command::new(program);
+        // These are the caller's, as a client of some cluster.
+        process.env_remove("LEASEFLOW_TLS_DIR").env_remove("LEASEFLOW_TOKEN");
         process.args(arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(process)
     }

@@ -49,6 +49,8 @@ pub struct Spec {
     pub worker_flags: Vec<String>,
     /// Added to each store node's command. They override the flags chosen here.
     pub store_flags: Vec<String>,
+    /// Whether nodes use TLS, and clients need tokens. PostgreSQL stays in the clear.
+    pub secured: bool,
     /// Asked once for each link, before any node starts.
     pub router: Router,
     /// Whether nodes outlive the caller's terminal, and ignore its Ctrl-C.
@@ -81,6 +83,7 @@ impl Spec {
             base_port,
             worker_flags: Vec::new(),
             store_flags: Vec::new(),
+            secured: false,
             router: Arc::new(|link| link.address),
             detached: false,
         }
@@ -128,11 +131,12 @@ impl Spec {
     fn plan_node(&self, role: Role, index: usize, site: &Site) -> Result<Node> {
         let name = format!("{role}-{index}");
         let (http_address, peer_address) = self.addresses(role, index);
+        let scheme = if self.secured { "https" } else { "http" };
         let mut node = Node {
             role,
             store_kind: self.store_kind,
             pid: 0,
-            url: format!("http://{http_address}"),
+            url: format!("{scheme}://{http_address}"),
             dir: site.root.join(&name),
             command: Vec::new(),
             http_address,
@@ -165,6 +169,9 @@ impl Spec {
         flag("--name", name);
         flag("--listen", &node.http_address);
         flag("--peer-listen", peer_address);
+        if self.secured {
+            flag("--tls-dir", &crate::secrets::authority(&site.root).node_dir(name).display());
+        }
         let stores = self.store_addresses(name);
         match self.store_kind {
             StoreKind::BuiltIn => {

@@ -27,6 +27,7 @@ macro_rules! tests {
             meta::a_tenure_that_stops_renewing_expires,
             meta::a_deployment_happens_once,
             meta::deployments_are_listed_newest_first,
+            meta::a_late_change_does_not_bring_a_revoked_token_back,
             records::one_of_many_claimants_wins,
             records::a_key_is_free_once_its_holder_is_retired,
             records::only_a_newer_fact_is_written_back,

@@ -1,9 +1,10 @@
-//! Tenures and deployments.
+//! Tenures, deployments and access tokens.
 
 use std::time::Duration;
 
 use leaseflow_protocol::Cut;
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::access::{Grant, Scope, TokenList};
 use leaseflow_protocol::roster::{DeploymentId, Profile, Renewal, Verdict, View};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 
@@ -105,4 +106,18 @@ pub async fn deployments_are_listed_newest_first(store: &dyn Store) {
     let numbers: Vec<_> = listed.iter().map(|each| (each.id.0, each.has_code)).collect();
     assert_eq!(numbers, [(3, true), (2, true), (1, true)]);
     assert!(listed[0].digest == listed[2].digest && listed[0].digest != listed[1].digest);
+}
+
+/// The list of tokens is replaced only over the revision that the change was made from.
+pub async fn a_late_change_does_not_bring_a_revoked_token_back(store: &dyn Store) {
+    let grant = Grant { name: "app".into(), scopes: vec![Scope::Run("pay".into())] };
+    let with = |revision| TokenList { revision, tokens: vec![([7; 32], grant.clone())] };
+    let without = |revision| TokenList { revision, tokens: Vec::new() };
+    let replace = |list| ask(store, MetaRequest::ReplaceTokens(list));
+    assert_eq!(replace(with(0)).await, Reply::Tokens(with(1)));
+    assert_eq!(replace(without(1)).await, Reply::Tokens(without(2)));
+    assert_eq!(replace(with(0)).await, Reply::Tokens(without(2)));
+    let since = |known| ask(store, MetaRequest::Tokens { known: Some(known) });
+    assert_eq!(since(1).await, Reply::Tokens(without(2)));
+    assert_eq!(since(2).await, Reply::Done);
 }

@@ -126,7 +126,11 @@ impl Meta {
     }
 
     fn tokens_unless(&self, known: Option<u64>) -> Reply {
-        if known == Some(self.tokens.revision) { Reply::Done } else { Reply::Tokens(self.tokens.clone()) }
+        if known == Some(self.tokens.revision) {
+            Reply::Done
+        } else {
+            Reply::Tokens(self.tokens.clone())
+        }
     }
 
     fn code(&self, id: DeploymentId) -> Reply {

@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
+use leaseflow_access::Hosts;
 use leaseflow_protocol::roster::Profile;
+use leaseflow_tls::Transport;
 
 /// How to start a [`Worker`](crate::Worker).
 #[derive(Clone, Debug)]
@@ -15,6 +17,10 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where to listen for other workers. Port 0 takes any free port.
     pub peer_listen: SocketAddr,
+    /// How it connects. With TLS, every client also needs a token.
+    pub transport: Transport,
+    /// The names by which clients may call it.
+    pub hosts: Hosts,
     /// Where clients reach this worker, if not at `listen`.
     pub advertised_url: Option<String>,
     /// Where other workers reach this one, if not at `peer_listen`.
@@ -41,6 +47,8 @@ impl Config {
             cluster_id: cluster_id.to_owned(),
             listen,
             peer_listen,
+            transport: Transport::default(),
+            hosts: Hosts::Local,
             advertised_url: None,
             advertised_peer_address: None,
             intake_threads: 1,
@@ -67,9 +75,10 @@ impl Config {
 
     /// How the worker introduces itself, given the addresses that it has bound.
     pub(crate) fn profile(&self, http: SocketAddr, peer: SocketAddr) -> Profile {
+        let scheme = self.transport.scheme();
         Profile {
             name: self.name.clone(),
-            url: self.advertised_url.clone().unwrap_or_else(|| format!("http://{http}")),
+            url: self.advertised_url.clone().unwrap_or_else(|| format!("{scheme}://{http}")),
             peer_address: self.advertised_peer_address.clone().unwrap_or_else(|| peer.to_string()),
             lease_timeout_ms: self.lease_timeout_ms,
         }

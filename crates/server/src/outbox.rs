@@ -66,7 +66,12 @@ impl Outbox {
                 continue;
             }
             self.emptied.notify_one();
-            tokio::time::timeout(WRITE_TIMEOUT, sink.write_all(&writing)).await??;
+            // TLS keeps back what the socket did not take at once.
+            let sending = async {
+                sink.write_all(&writing).await?;
+                sink.flush().await
+            };
+            tokio::time::timeout(WRITE_TIMEOUT, sending).await??;
             writing.clear();
             writing.shrink_to(KEPT_BYTES_MAX);
         }

@@ -27,6 +27,8 @@ pub(crate) struct Asker {
     pub(crate) admitted: Instant,
     pub(crate) pass: Pass,
     pub(crate) advice: Option<Advice>,
+    /// Whether it may see the outcomes of requests other than its own.
+    pub(crate) may_read: bool,
 }
 
 pub(crate) enum Route {
@@ -35,7 +37,11 @@ pub(crate) enum Route {
 }
 
 impl Asker {
-    pub(crate) fn answer(self, answer: Answer, now: Instant, metrics: &Metrics) {
+    pub(crate) fn answer(self, mut answer: Answer, now: Instant, metrics: &Metrics) {
+        if !self.may_read && matches!(answer, Answer::IdReused { .. }) {
+            let message = "the id was first used with another workflow or other arguments";
+            answer = Answer::Refused(Problem::new(Code::IdReused, message));
+        }
         metrics.waited(now.saturating_duration_since(self.admitted));
         self.route.send(answer, self.advice, metrics);
         // Only now, so that a worker that has drained has no answer left to give.

@@ -3,8 +3,13 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use leaseflow_access::Hosts;
+use leaseflow_tls::Transport;
 
 use crate::FORMAT;
+use crate::net::Directory;
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 
 const SHARED_MEMORY: &str = "/dev/shm";
@@ -30,6 +35,10 @@ pub struct NodeConfig {
     pub peer_listen: SocketAddr,
     /// Where it serves `/healthz`, `/readyz`, `/metrics` and `/v1/status`.
     pub http_listen: SocketAddr,
+    /// How it connects. With TLS, its metrics and its status also need a token.
+    pub transport: Transport,
+    /// The names by which its HTTP port may be called.
+    pub hosts: Hosts,
     /// Threads for Raft and the network. The log and the tables have their own.
     pub threads: usize,
     /// Memory for records: half to cache them, and half to gather changes to them.
@@ -62,6 +71,8 @@ impl NodeConfig {
             peers,
             peer_listen,
             http_listen,
+            transport: Transport::default(),
+            hosts: Hosts::Local,
             threads: 2,
             cache_mib: 256,
             log_retained_bytes: 64 << 20,
@@ -89,6 +100,15 @@ impl NodeConfig {
 
     pub(crate) fn identity(&self) -> Identity {
         Identity { cluster: self.cluster, shape: self.shape, index: self.index }
+    }
+
+    pub(crate) fn peer_directory(&self) -> Directory {
+        Directory {
+            network: Arc::new(self.transport.clone()),
+            cluster: self.cluster,
+            shape: self.shape,
+            addresses: self.peers.clone().into(),
+        }
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {

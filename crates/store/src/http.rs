@@ -1,4 +1,6 @@
 //! A node's HTTP port, which only reports.
+//!
+//! A secured node shows only whether it is up and ready to a caller with no credential.
 
 use std::sync::Arc;
 
@@ -9,24 +11,46 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use itertools::Itertools;
+use leaseflow_access::{Keyring, guard};
+use leaseflow_protocol::access::Need;
+use tokio::net::TcpListener;
 
 use crate::node::Watch;
+use crate::{Client, NodeConfig};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub(crate) fn router(watch: Arc<Watch>) -> Router {
+pub(crate) async fn serve(listener: TcpListener, config: &NodeConfig, watch: Arc<Watch>) {
+    let is_secured = config.transport.is_secured();
+    let router = router(watch, is_secured);
+    let serve =
+        |router| leaseflow_access::serve(listener, config.transport.clone(), config.hosts, router);
+    if !is_secured {
+        return serve(router).await;
+    }
+    let (keyring, store) = (Arc::<Keyring>::default(), Client::over(config.peer_directory()));
+    let guarded = guard(router, keyring.clone(), |head, _| {
+        (!matches!(head.uri.path(), "/healthz" | "/readyz")).then_some(Need::Monitor)
+    });
+    tokio::join!(serve(guarded), keyring.follow(&store));
+}
+
+fn router(watch: Arc<Watch>, is_secured: bool) -> Router {
     Router::new()
         .route("/healthz", get(async || "ok\n"))
-        .route("/readyz", get(ready))
+        .route("/readyz", get(move |watch| ready(watch, is_secured)))
         .route("/metrics", get(metrics))
         .route("/v1/status", get(async |State(watch): State<Arc<Watch>>| Json(watch.status())))
         .with_state(watch)
 }
 
-async fn ready(State(watch): State<Arc<Watch>>) -> (StatusCode, String) {
+async fn ready(State(watch): State<Arc<Watch>>, is_secured: bool) -> (StatusCode, String) {
     let status = watch.status();
     if status.is_ready() {
         return (StatusCode::OK, "ready\n".into());
+    }
+    if is_secured {
+        return (StatusCode::SERVICE_UNAVAILABLE, "not ready; see `leaseflow status`\n".into());
     }
     let advice = status.groups.iter().filter_map(|group| group.advice.as_ref());
     let reasons = status.fault.iter().chain(advice).unique().map(|reason| format!("{reason}\n"));

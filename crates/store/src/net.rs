@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use leaseflow_tls::{Stream, Transport};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
+use tokio_util::either::Either;
 
 use crate::FORMAT;
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
@@ -28,20 +30,34 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Frees the connections of machines that vanished.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
-pub(crate) type Reader = leaseflow_wire::Reader<Box<dyn AsyncRead + Send + Sync + Unpin>>;
-pub(crate) type Writer = leaseflow_wire::Writer<Box<dyn AsyncWrite + Send + Sync + Unpin>>;
+pub(crate) type Reader = leaseflow_wire::Reader<ReadHalf<Socket>>;
+pub(crate) type Writer = leaseflow_wire::Writer<WriteHalf<Socket>>;
+type Socket = Either<Stream, Box<dyn Pipe>>;
+
+/// Stands in for a socket, within a process or in a simulation.
+pub(crate) trait Pipe: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Pipe for T {}
 
 /// Opens connections: over TCP, within a process, or in a simulation.
 pub(crate) trait Network: Send + Sync + 'static {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>>;
 }
 
-pub(crate) struct Tcp;
-
-impl Network for Tcp {
+impl Network for Transport {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
-        async move { Connection::over_tcp(TcpStream::connect(address).await?) }.boxed()
+        async move {
+            let stream = tuned(TcpStream::connect(address).await?)?;
+            Transport::connect(self, stream).await.map(Connection::over_tcp)
+        }
+        .boxed()
     }
+}
+
+pub(crate) fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    Ok(stream)
 }
 
 /// What a connection is for, and what follows the greeting.
@@ -97,38 +113,30 @@ type Welcome = Result<(), String>;
 pub(crate) struct Connection {
     pub reader: Reader,
     pub writer: Writer,
-    /// A second handle on an accepted socket, until [`Connection::moved_here`].
-    socket: Option<std::net::TcpStream>,
 }
 
 impl Connection {
-    pub(crate) fn over(stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static) -> Self {
-        let (reader, writer) = tokio::io::split(stream);
-        Self {
-            reader: Reader::new(Box::new(reader), FRAME_BYTES_MAX),
-            writer: Writer::new(Box::new(writer)),
-            socket: None,
-        }
+    pub(crate) fn over(pipe: impl Pipe + 'static) -> Self {
+        Self::split(Either::Right(Box::new(pipe)))
     }
 
-    pub(crate) fn over_tcp(stream: TcpStream) -> io::Result<Self> {
-        stream.set_nodelay(true)?;
-        SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-        Ok(Self::over(stream))
+    pub(crate) fn over_tcp(stream: Stream) -> Self {
+        Self::split(Either::Left(stream))
     }
 
-    pub(crate) fn accepted(stream: TcpStream) -> io::Result<Self> {
-        let socket = SockRef::from(&stream).try_clone()?.into();
-        Ok(Self { socket: Some(socket), ..Self::over_tcp(stream)? })
+    fn split(socket: Socket) -> Self {
+        let (reader, writer) = tokio::io::split(socket);
+        Self { reader: Reader::new(reader, FRAME_BYTES_MAX), writer: Writer::new(writer) }
     }
 
     /// Has this runtime watch the socket, in place of the one that accepted it. Call it
     /// right after the greeting: a caller sends nothing more until it is welcomed.
     pub(crate) fn moved_here(self) -> io::Result<Self> {
-        match self.socket {
-            Some(socket) => TcpStream::from_std(socket).map(Self::over),
-            None => Ok(self),
+        let mut socket = self.reader.into_source().unsplit(self.writer.into_sink());
+        if let Either::Left(stream) = &mut socket {
+            stream.move_here()?;
         }
+        Ok(Self::split(socket))
     }
 
     pub(crate) async fn dial(

@@ -14,6 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, executor};
+use leaseflow_tls::{Port, Transport};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{oneshot, watch};
 
@@ -21,7 +22,7 @@ use crate::config::{Error, NodeConfig};
 use crate::folder::Folder;
 use crate::host::{Context, Host, Opened};
 use crate::metrics::Metrics;
-use crate::net::{Connection, Directory, Tcp};
+use crate::net::{Connection, tuned};
 use crate::status::NodeStatus;
 use crate::{consensus, http};
 
@@ -72,8 +73,11 @@ impl Node {
         config.check()?;
         let folder = Folder::lock(&config)?;
         let (peer_listener, http_listener) = (bind(config.peer_listen)?, bind(config.http_listen)?);
-        let mut node = Self::run(config, folder, Box::new(move || accept(&peer_listener)))?;
-        node.serve_http(http_listener).map_err(|error| Error::Io("the HTTP port".into(), error))?;
+        let transport = config.transport.clone();
+        let listen = Box::new(move || accept(&peer_listener, transport.clone()));
+        let mut node = Self::run(config.clone(), folder, listen)?;
+        node.serve_http(http_listener, config)
+            .map_err(|error| Error::Io("the HTTP port".into(), error))?;
         Ok(node)
     }
 
@@ -95,16 +99,17 @@ impl Node {
     }
 
     /// On a thread of its own, so that it answers while the rest is stopped or busy.
-    fn serve_http(&mut self, listener: TcpListener) -> io::Result<()> {
-        let (router, mut stopping) = (http::router(self.watch.clone()), self.stop.subscribe());
+    fn serve_http(&mut self, listener: TcpListener, config: NodeConfig) -> io::Result<()> {
+        let (watch, mut stopping) = (self.watch.clone(), self.stop.subscribe());
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
         self.threads.push(spawn("store-http", move || {
             let served = runtime.block_on(async {
                 let listener = tokio::net::TcpListener::from_std(listener)?;
                 tokio::select! {
-                    served = axum::serve(listener, router) => served,
-                    _ = stopping.wait_for(|stop| *stop) => Ok(()),
+                    () = http::serve(listener, &config, watch) => {}
+                    _ = stopping.wait_for(|stop| *stop) => {}
                 }
+                io::Result::Ok(())
             });
             served.unwrap_or_else(|error| tracing::error!(%error, "the HTTP port has stopped"));
         })?);
@@ -148,12 +153,7 @@ impl Supervisor {
         let context = Context {
             name: self.config.name.clone(),
             identity: self.config.identity(),
-            directory: Directory {
-                network: Arc::new(Tcp),
-                cluster: self.config.cluster,
-                shape: self.config.shape,
-                addresses: self.config.peers.clone().into(),
-            },
+            directory: self.config.peer_directory(),
             disk: disk.clone(),
             log_retained_bytes: self.config.log_retained_bytes,
             buffer_bytes_max: self.config.buffer_bytes_max(),
@@ -226,16 +226,19 @@ fn bind(address: SocketAddr) -> Result<TcpListener, Error> {
     })
 }
 
-fn accept(listener: &TcpListener) -> io::Result<BoxStream<'static, Connection>> {
+fn accept(
+    listener: &TcpListener,
+    transport: Transport,
+) -> io::Result<BoxStream<'static, Connection>> {
     let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
     let callers = stream::unfold(listener, |listener| async move {
         loop {
-            match listener.accept().await.and_then(|(stream, _)| Connection::accepted(stream)) {
+            match listener.accept().await.and_then(|(stream, _)| tuned(stream)) {
                 Ok(caller) => return Some((caller, listener)),
                 Err(error) => tracing::warn!(%error, "cannot accept a connection"),
             }
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
         }
     });
-    Ok(callers.boxed())
+    Ok(transport.accept_all(Port::Peer, callers).map(Connection::over_tcp).boxed())
 }

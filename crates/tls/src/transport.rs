@@ -4,6 +4,7 @@
 //! over a connection whose other end showed a certificate that is no longer good.
 //! Every other connection stays open, so changing certificates costs no outage.
 
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -158,6 +159,16 @@ impl Stream {
     pub fn is_node(&self) -> bool {
         let Either::Right(secured) = &self.0 else { return false };
         secured.stream.get_ref().1.peer_certificates().is_some()
+    }
+
+    /// Has the current runtime watch the socket, in place of the one that did.
+    pub fn move_here(&mut self) -> io::Result<()> {
+        let socket = match &mut self.0 {
+            Either::Left(plain) => plain,
+            Either::Right(secured) => secured.stream.get_mut().0,
+        };
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
     }
 
     fn io(&mut self) -> io::Result<Either<&mut TcpStream, &mut TlsStream<TcpStream>>> {

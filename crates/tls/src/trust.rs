@@ -78,7 +78,8 @@ impl Trust {
     /// Fails unless `chain` begins with a node's certificate.
     pub(crate) fn check_node(&self, chain: &[CertificateDer<'_>]) -> io::Result<()> {
         let check = || {
-            let (own, issuers) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+            let (own, issuers) =
+                chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
             self.verifier.verify_client_cert(own, issuers, UnixTime::now())?;
             let parsed = ParsedCertificate::try_from(own)?;
             if self.revoked.contains(&parsed.subject_public_key_info()) {
@@ -109,6 +110,7 @@ pub(crate) fn node_name() -> ServerName<'static> {
     NODE_NAME.try_into().expect("it is a DNS name")
 }
 
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, but is small to build")]
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }

@@ -77,8 +77,10 @@ pub struct Args {
     /// Load these workers instead of starting any, and leave the faults to you
     #[arg(long, value_delimiter = ',', conflicts_with_all = ["faults", "workers", "stores", "postgres"])]
     url: Vec<String>,
+    #[command(flatten)]
+    credentials: leaseflow_client::Credentials,
     /// Only check this saved history
-    #[arg(long, exclusive = true, value_name = "HISTORY")]
+    #[arg(long, conflicts_with_all = ["faults", "url"], value_name = "HISTORY")]
     check: Option<PathBuf>,
 }
 

@@ -61,9 +61,9 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         None
     };
     let urls = testbed.as_ref().map_or_else(|| args.url.clone(), Testbed::worker_urls);
-    let deployer = &Deployer::new(&binary, dir)?;
+    let deployer = &Deployer::new(&binary, dir, args.credentials.clone())?;
     deployer.deploy(&urls[0]).await?;
-    let load = &Load::new(&urls, recorder.clone())?;
+    let load = &Load::new(&urls, &args.credentials, recorder.clone())?;
     load.open_banks().await?;
 
     let mut mix = Mix::new(seed, urls.len());

@@ -63,6 +63,11 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         }
     }
 
+    /// Drops whatever has arrived and has not been read.
+    pub fn into_source(self) -> R {
+        self.source
+    }
+
     /// The next message, if it has already arrived.
     pub fn buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Error> {
         let Some((header, rest)) = self.buffer.split_first_chunk::<HEADER_BYTES>() else {
@@ -104,6 +109,11 @@ impl<W: AsyncWrite + Unpin> Writer<W> {
     /// Queues a message for the next [`Writer::flush`].
     pub fn push<T: Serialize>(&mut self, message: &T) {
         encode(message, &mut self.buffer);
+    }
+
+    /// Drops whatever has not been flushed.
+    pub fn into_sink(self) -> W {
+        self.sink
     }
 
     /// How much is waiting to be flushed.

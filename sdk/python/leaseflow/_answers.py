@@ -47,7 +47,8 @@ class AbortedError(LeaseflowError):
 class RefusedError(LeaseflowError):
     """This call had no effects, and never will.
 
-    With the code `id_reused`, `original` is the outcome of the id's first use.
+    With the code `id_reused`, `original` is the outcome of the id's first use,
+    if the token may read it.
     """
 
     def __init__(self, code: str, message: str, original: Outcome | None = None) -> None:

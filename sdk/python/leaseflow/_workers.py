@@ -60,7 +60,8 @@ class Workers:
             status, code, message = body["status"], body["code"], body["message"]
             # This refusal speaks for every copy, since the id belongs to another request.
             if code == "id_reused":
-                raise RefusedError(code, message, outcome_of(body["original"]))
+                original = body.get("original")
+                raise RefusedError(code, message, outcome_of(original) if original else None)
             is_in_doubt |= status == "unknown"
 
             is_passing = status == "unknown" or code in PASSING_CODES

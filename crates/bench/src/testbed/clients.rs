@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use arrayvec::{ArrayString, ArrayVec};
-use leaseflow_client::{Answer, Code, Connection, Id, Operation, Outcome, Pool, Problem};
+use leaseflow_client::{
+    Answer, Code, Connection, Credentials, Id, Operation, Outcome, Pool, Problem,
+};
 use serde::Serialize;
 use serde_json::json;
 use uuid::Uuid;
@@ -76,12 +78,19 @@ struct TransferArguments {
 
 impl Clients {
     /// Must be called within the runtime that will use them.
-    pub(crate) fn new(urls: &[String], names: Names, protocol: Protocol) -> Result<Self> {
-        let connect = || urls.iter().map(|url| Connection::new(url)).collect::<Result<_, _>>();
+    pub(crate) fn new(
+        urls: &[String],
+        credentials: &Credentials,
+        names: Names,
+        protocol: Protocol,
+    ) -> Result<Self> {
+        let connect = || {
+            urls.iter().map(|url| Connection::new_with(url, credentials)).collect::<Result<_, _>>()
+        };
         let transport = match protocol {
             Protocol::Batched => Transport::Batched(connect()?),
             Protocol::Routed => Transport::Routed(Pool::new(connect()?)),
-            Protocol::Http => Transport::Http(Http::new(urls)?),
+            Protocol::Http => Transport::Http(Http::new(urls, credentials)?),
         };
         Ok(Self { names, transport })
     }

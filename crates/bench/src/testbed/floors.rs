@@ -32,11 +32,15 @@ pub(crate) struct Floors {
 }
 
 impl Floors {
-    pub(super) async fn measure(folder: &Path, worker_url: &str) -> Result<Self> {
+    pub(super) async fn measure(
+        folder: &Path,
+        http: reqwest::ClientBuilder,
+        worker_url: &str,
+    ) -> Result<Self> {
         let fdatasync = fdatasync(folder).await;
         let fdatasync =
             fdatasync.with_context(|| format!("cannot write in {}", folder.display()))?;
-        Ok(Self { fdatasync, round_trip: round_trip(worker_url).await? })
+        Ok(Self { fdatasync, round_trip: round_trip(http, worker_url).await? })
     }
 
     /// Roughly the least p99 that a replicated commit could have here.
@@ -57,8 +61,8 @@ async fn fdatasync(folder: &Path) -> Result<Floor> {
     .await
 }
 
-async fn round_trip(worker_url: &str) -> Result<Floor> {
-    let http = reqwest::Client::builder().no_proxy().timeout(ROUND_TRIP_TIMEOUT).build()?;
+async fn round_trip(http: reqwest::ClientBuilder, worker_url: &str) -> Result<Floor> {
+    let http = http.timeout(ROUND_TRIP_TIMEOUT).build()?;
     let url = format!("{worker_url}/healthz");
     let ask = async |_| Ok(http.get(&url).send().await?.bytes().await?);
     // The first opens the connection.

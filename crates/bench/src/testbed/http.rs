@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use leaseflow_client::{Answer, Code, Operation, Outcome, Problem};
+use leaseflow_client::{Answer, Code, Credentials, Operation, Outcome, Problem};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
@@ -30,9 +30,9 @@ struct Abort {
 }
 
 impl Http {
-    pub(super) fn new(urls: &[String]) -> Result<Self> {
+    pub(super) fn new(urls: &[String], credentials: &Credentials) -> Result<Self> {
         let connections = urls.iter().map(|_| Semaphore::new(CONNECTIONS_MAX)).collect();
-        let client = reqwest::Client::builder().no_proxy().build()?;
+        let client = credentials.http(&urls[0])?.build()?;
         Ok(Self { client, urls: urls.to_vec(), connections })
     }
 

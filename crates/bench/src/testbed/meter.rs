@@ -122,11 +122,12 @@ struct Watched {
 
 impl Meter {
     pub(super) fn new(
+        http: reqwest::ClientBuilder,
         worker_urls: &[String],
         store_urls: &[String],
         postgres: Option<UsageWatch>,
     ) -> Result<Self> {
-        let http = reqwest::Client::builder().no_proxy().timeout(SCRAPE_TIMEOUT).build()?;
+        let http = http.timeout(SCRAPE_TIMEOUT).build()?;
         let watch =
             |role| move |url| Watched { url: format!("{url}/metrics"), role, last: Reading::NONE };
         let workers = worker_urls.iter().map(watch(Role::Worker));

@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result, anyhow, ensure};
 pub(crate) use clients::{Clients, Protocol};
 pub(crate) use floors::{Floor, Floors};
-use leaseflow_client::{Client, Lease};
+use leaseflow_client::{Client, Credentials, Lease};
 use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec, UsageWatch};
 pub(crate) use meter::{Meter, Metric, Reading};
 use tempfile::TempDir;
@@ -39,6 +39,7 @@ pub(crate) struct Testbed {
     clients: Vec<Client>,
     worker_urls: Vec<String>,
     store_urls: Vec<String>,
+    pub(crate) credentials: Credentials,
     /// Before `folder`, so that the nodes are gone before their files are.
     own: Option<(Guard, Ports)>,
     folder: TempDir,
@@ -51,18 +52,22 @@ impl Testbed {
             .and_then(|()| TempDir::with_prefix_in("leaseflow-bench-", &parent))
             .with_context(|| format!("cannot write in {}; pass another --dir", parent.display()))?;
         let (worker_urls, store_urls, own) = match &args.url {
-            Some(url) => (discover_workers(url).await?, args.store_urls.clone(), None),
+            Some(url) => {
+                (discover_workers(url, &args.credentials).await?, args.store_urls.clone(), None)
+            }
             None => {
                 let (cluster, ports) = start(args, folder.path()).await?;
                 let stores = cluster.with_role(Role::Store).map(|node| node.url.clone()).collect();
                 (cluster.worker_urls(), stores, Some((cluster, ports)))
             }
         };
+        let credentials = own.as_ref().map_or(args.credentials.clone(), |own| own.0.credentials());
         let mut clients = Vec::new();
         for url in &worker_urls {
-            clients.push(Client::connect([url]).await?.with_timeout(ADMIN_TIMEOUT));
+            clients
+                .push(Client::connect_with([url], &credentials).await?.with_timeout(ADMIN_TIMEOUT));
         }
-        Ok(Self { clients, worker_urls, store_urls, own, folder })
+        Ok(Self { clients, worker_urls, store_urls, credentials, own, folder })
     }
 
     pub(crate) fn workers(&self) -> usize {
@@ -81,14 +86,18 @@ impl Testbed {
         let own_nodes = self.own.iter().flat_map(|(cluster, _)| cluster.nodes());
         let servers: Vec<_> = own_nodes.filter(|node| node.is_postgres()).cloned().collect();
         if servers.is_empty() {
-            Meter::new(&self.worker_urls, &self.store_urls, None)
+            Meter::new(self.http()?, &self.worker_urls, &self.store_urls, None)
         } else {
-            Meter::new(&self.worker_urls, &[], Some(UsageWatch::new(servers)))
+            Meter::new(self.http()?, &self.worker_urls, &[], Some(UsageWatch::new(servers)))
         }
     }
 
     pub(crate) async fn floors(&self) -> Result<Floors> {
-        Floors::measure(self.folder.path(), &self.worker_urls[0]).await
+        Floors::measure(self.folder.path(), self.http()?, &self.worker_urls[0]).await
+    }
+
+    fn http(&self) -> Result<reqwest::ClientBuilder> {
+        Ok(self.credentials.http(&self.worker_urls[0])?)
     }
 
     /// Deploys the Kestrel example with `leaseflow deploy`, in place of whatever is deployed.
@@ -98,7 +107,10 @@ impl Testbed {
         }
         let mut command = Command::new(env::current_exe()?);
         let entry = if with_counters { "counters.ts" } else { "index.ts" };
-        command.arg("deploy").arg(self.folder.path().join(entry));
+        command
+            .arg("deploy")
+            .arg(self.folder.path().join(entry))
+            .envs(self.credentials.environment());
         let output = command.args(["--url", &self.worker_urls[0]]).kill_on_drop(true).output();
         let output = output.await?;
         let complaint = String::from_utf8_lossy(&output.stderr);
@@ -138,14 +150,15 @@ async fn start(args: &ClusterArgs, folder: &Path) -> Result<(Guard, Ports)> {
         worker_flags: args.worker_flags.clone(),
         store_flags: args.store_flags.clone(),
         base_port: ports.base(),
+        secured: args.tls,
         ..spec
     };
     Ok((Cluster::up(&spec).await?.down_on_drop(), ports))
 }
 
 /// In an order that is the same for everyone who asks.
-async fn discover_workers(url: &str) -> Result<Vec<String>> {
-    let view = Client::connect([url]).await?.status().await?.view;
+async fn discover_workers(url: &str, credentials: &Credentials) -> Result<Vec<String>> {
+    let view = Client::connect_with([url], credentials).await?.status().await?.view;
     let mut urls: Vec<String> = view.live().map(|member| member.profile.url.clone()).collect();
     ensure!(!urls.is_empty(), "{url} knows of no live worker; see `leaseflow status`");
     urls.sort();

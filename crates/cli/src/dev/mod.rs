@@ -28,15 +28,20 @@ pub(crate) struct Args {
     /// Where to serve clients.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
     listen: SocketAddr,
+    /// Listen beyond loopback. Whoever can reach it can then do anything.
+    #[arg(long)]
+    insecure: bool,
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
     let stop = stop_requested()?;
+    let hosts = crate::node::hosts_in_the_clear(&[args.listen], args.insecure)?;
     let store = Embedded::open(&args.dir).await?;
     let cluster = store.client().cluster().to_string();
     let mut config = Config::new("dev", &cluster, args.listen, (Ipv4Addr::LOCALHOST, 0).into());
     // It has no peers. Giving one address in every run retires the last run's tenure at once.
     config.advertised_peer_address = Some("dev".to_owned());
+    config.hosts = hosts;
     config.log_console = true;
     let worker = Worker::start(config, Arc::new(store)).await?;
     let ended = tokio::select! {

@@ -11,8 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use futures::FutureExt;
 use futures::future::select_ok;
-use leaseflow_client::{Problem, Status};
+use leaseflow_client::{Code, Credentials, Problem, Status};
 use leaseflow_store::{Client, NodeIndex, NodeStatus};
+use leaseflow_tls::Transport;
 use serde::{Deserialize, Serialize};
 
 use crate::remote::Remote;
@@ -64,17 +65,18 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 }
 
 async fn gather(remote: &Remote) -> Result<Report> {
-    let http = reqwest::Client::builder().no_proxy();
-    let http = http.timeout(ANSWER_TIMEOUT.min(remote.timeout())).build()?;
-    let asking = remote.urls.iter().map(|url| ask(&http, url).boxed());
+    let asking = remote.urls.iter().map(|url| ask(remote, url).boxed());
     let ((url, answer), _) = select_ok(asking).await?;
     let (worker, stores) = match answer {
         Answer::Worker(worker) => {
-            let stores = ask_stores(&worker.store_addresses).await;
+            let stores = ask_stores(&worker.store_addresses, url, &remote.credentials).await?;
             (Some(worker), stores)
         }
         Answer::Store(status) => (None, vec![StoreReport::new(status.index, url, Some(status))]),
-        Answer::Waiting(problem) => bail!("{url} is {}", problem.message),
+        Answer::Waiting(problem) if problem.code == Code::Unavailable => {
+            bail!("{url} is {}", problem.message)
+        }
+        Answer::Waiting(problem) => bail!(problem.message),
     };
     let statuses = stores.iter().filter_map(|store| store.status.as_ref());
     let mut awaited: Vec<NodeIndex> = statuses.flat_map(NodeStatus::awaiting).collect();
@@ -87,7 +89,9 @@ async fn gather(remote: &Remote) -> Result<Report> {
     Ok(Report { worker, awaiting: awaited.into_iter().map(name).collect(), stores })
 }
 
-async fn ask<'a>(http: &reqwest::Client, url: &'a str) -> Result<(&'a str, Answer)> {
+async fn ask<'a>(remote: &Remote, url: &'a str) -> Result<(&'a str, Answer)> {
+    let http =
+        remote.credentials.http(url)?.timeout(ANSWER_TIMEOUT.min(remote.timeout())).build()?;
     let request = http.get(format!("{}/v1/status", url.trim_end_matches('/')));
     let response = request.send().await.map_err(|error| {
         let cause = anyhow::Error::new(error).root_cause().to_string();
@@ -97,13 +101,27 @@ async fn ask<'a>(http: &reqwest::Client, url: &'a str) -> Result<(&'a str, Answe
     Ok((url, answer.with_context(|| format!("{url} is not a Leaseflow node; check the address"))?))
 }
 
-async fn ask_stores(addresses: &[String]) -> Vec<StoreReport> {
-    let (addresses, statuses) = match Client::connect(addresses).await {
+async fn ask_stores(
+    addresses: &[String],
+    worker_url: &str,
+    credentials: &Credentials,
+) -> Result<Vec<StoreReport>> {
+    let transport = match &credentials.tls_dir {
+        _ if !worker_url.starts_with("https:") => Transport::default(),
+        Some(dir) => Transport::secured(dir)?,
+        None => {
+            eprintln!("note: to see the store nodes, pass --tls-dir, or one's own --url");
+            return Ok(Vec::new());
+        }
+    };
+    let (addresses, statuses) = match Client::connect_over(&transport, addresses).await {
         Ok(store) => (store.addresses().to_vec(), store.status().await),
         Err(error) => (addresses.to_vec(), vec![Err(error); addresses.len()]),
     };
     let nodes = (0..).zip(addresses.iter().zip(statuses));
-    nodes.map(|(index, (address, status))| StoreReport::new(index, address, status.ok())).collect()
+    Ok(nodes
+        .map(|(index, (address, status))| StoreReport::new(index, address, status.ok()))
+        .collect())
 }
 
 impl StoreReport {

@@ -53,6 +53,8 @@ pub(crate) struct Args {
     /// A file to hold locked while running, by which this process can be found.
     #[arg(long, value_name = "FILE")]
     lock_file: Option<PathBuf>,
+    #[command(flatten)]
+    pub(crate) node: crate::node::Args,
 }
 
 impl Args {
@@ -75,12 +77,14 @@ impl Args {
 pub(crate) async fn run(args: Args) -> Result<()> {
     let mut stop = pin!(stop_requested()?);
     let _lock = args.lock_file.as_deref().map(ProcessLock::acquire).transpose()?;
+    let (transport, hosts) = args.node.protection(&[args.listen, args.peer_listen])?;
     let (store, cluster) = tokio::select! {
-        opened = waiting::connect(&args.store, args.listen) => opened?,
+        opened = waiting::connect(&args.store, args.listen, &transport, hosts) => opened?,
         () = &mut stop => return Ok(()),
     };
     let name = args.name.clone();
-    let worker = Worker::start(args.into_config(cluster), store).await?;
+    let worker =
+        Worker::start(Config { transport, hosts, ..args.into_config(cluster) }, store).await?;
     tracing::info!("{name} is listening at {}", worker.url());
     stop.await;
     tracing::info!("stopping");

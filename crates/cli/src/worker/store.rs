@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use leaseflow_postgres::{Durability, Error, PostgresStore};
 use leaseflow_protocol::store::{Store, Unavailable};
 use leaseflow_store::{Client, ClusterId};
+use leaseflow_tls::Transport;
 
 /// Keeps a password out of the command line, which other users can read.
 const PASSWORD_VARIABLE: &str = "PGPASSWORD";
@@ -36,8 +37,12 @@ pub(super) struct Args {
 
 impl Args {
     /// Tries once. Only the inner error may pass by itself.
-    pub(super) async fn open(&self) -> Result<Result<Opened, Unavailable>> {
-        if self.urls.is_empty() { self.open_built_in().await } else { self.open_postgres().await }
+    pub(super) async fn open(&self, transport: &Transport) -> Result<Result<Opened, Unavailable>> {
+        if self.urls.is_empty() {
+            self.open_built_in(transport).await
+        } else {
+            self.open_postgres().await
+        }
     }
 
     /// What a worker that cannot reach the store tells its clients.
@@ -49,8 +54,8 @@ impl Args {
         }
     }
 
-    async fn open_built_in(&self) -> Result<Result<Opened, Unavailable>> {
-        let store = match Client::connect(&self.stores).await {
+    async fn open_built_in(&self, transport: &Transport) -> Result<Result<Opened, Unavailable>> {
+        let store = match Client::connect_over(transport, &self.stores).await {
             Ok(store) => store,
             Err(unavailable) => return Ok(Err(unavailable)),
         };

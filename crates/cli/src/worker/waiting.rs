@@ -12,7 +12,9 @@ use axum::http::StatusCode;
 use axum::http::header::CONNECTION;
 use axum::routing::get;
 use axum::{Json, Router};
+use leaseflow_access::{Hosts, serve};
 use leaseflow_server::StartError;
+use leaseflow_tls::Transport;
 use serde_json::json;
 use tokio::net::TcpListener;
 
@@ -22,26 +24,34 @@ const PAUSE_FIRST: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 
 /// Tries for as long as it takes. `listen` is free again when this returns.
-pub(super) async fn connect(store: &Args, listen: SocketAddr) -> Result<Opened> {
-    if let Ok(opened) = store.open().await? {
+pub(super) async fn connect(
+    store: &Args,
+    listen: SocketAddr,
+    transport: &Transport,
+    hosts: Hosts,
+) -> Result<Opened> {
+    if let Ok(opened) = store.open(transport).await? {
         return Ok(opened);
     }
     let listener = TcpListener::bind(listen).await.map_err(|cause| match cause.kind() {
         ErrorKind::AddrInUse => StartError::PortInUse { address: listen },
         _ => StartError::Listen { address: listen, cause },
     })?;
+    // No token can be checked yet, so whatever a secured worker says here is public.
+    let discreet = || "waiting for the store; the worker's log says why".to_owned();
+    let router = router(if transport.is_secured() { discreet() } else { store.awaited() });
     tokio::select! {
-        opened = keep_trying(store) => opened,
-        ended = axum::serve(listener, router(store)) => Err(anyhow!("{listen} closed: {ended:?}")),
+        opened = keep_trying(store, transport) => opened,
+        () = serve(listener, transport.clone(), hosts, router) => Err(anyhow!("{listen} closed")),
     }
 }
 
-async fn keep_trying(store: &Args) -> Result<Opened> {
+async fn keep_trying(store: &Args, transport: &Transport) -> Result<Opened> {
     let (mut pause, mut reported) = (PAUSE_FIRST, None);
     loop {
         tokio::time::sleep(pause).await;
         pause = PAUSE_MAX.min(pause * 2);
-        match store.open().await? {
+        match store.open(transport).await? {
             Ok(opened) => return Ok(opened),
             Err(error) if reported.as_ref() != Some(&error) => {
                 tracing::warn!("{error}; waiting for it");
@@ -52,10 +62,9 @@ async fn keep_trying(store: &Args) -> Result<Opened> {
     }
 }
 
-fn router(store: &Args) -> Router {
+fn router(message: String) -> Router {
     // No connection may be kept, or its client would never reach the worker that follows.
     let close = [(CONNECTION, "close")];
-    let message = store.awaited();
     let body = json!({"status": "unknown", "code": "unavailable", "message": message});
     Router::new()
         .route("/healthz", get((close.clone(), "ok\n")))

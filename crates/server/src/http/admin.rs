@@ -10,6 +10,8 @@ use axum::Json;
 use axum::extract::{Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::IntoResponse;
+use leaseflow_access::Caller;
+use leaseflow_protocol::access::Need;
 use leaseflow_protocol::admin::{Deployed, Deployments, HotKey, KeyPage, Lease, Status};
 use leaseflow_protocol::limits::{
     DEPLOYMENT_BYTES_MAX, ID_WINDOW_MS_MIN, KEY_BYTES_MAX, LISTING_KEYS_MAX,
@@ -157,7 +159,9 @@ pub(super) async fn set_id_window(
     Ok(Json(setting.await.map_err(Failure::Unknown)?))
 }
 
-pub(super) async fn status(State(shell): State<Arc<Shell>>) -> Json<Status> {
+pub(super) async fn status(State(shell): State<Arc<Shell>>, caller: Caller) -> Json<Status> {
+    // Keys' names are data.
+    let may_read = caller.rights().allow(Need::Read);
     let hot_keys = shell.report().await.hot_keys.into_iter().map(|hot| HotKey {
         key: hot.key.name().to_owned(),
         uses_per_second: hot.uses_per_second,
@@ -175,7 +179,7 @@ pub(super) async fn status(State(shell): State<Arc<Shell>>) -> Json<Status> {
         workflows: deployment.workflows,
         view: (*standing.view).clone(),
         store_addresses: shell.config.store_addresses.clone(),
-        hot_keys: hot_keys.collect(),
+        hot_keys: hot_keys.filter(|_| may_read).collect(),
     })
 }
 

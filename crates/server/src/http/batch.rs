@@ -1,7 +1,8 @@
 //! The worker's side of the batched protocol.
 //!
 //! Every call that is read gets one return. A frame that cannot be read ends
-//! the connection, since nothing after it can be trusted.
+//! the connection, since nothing after it can be trusted. The token that opened
+//! the connection is judged again for each operation, so revoking it reaches here.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -11,8 +12,10 @@ use axum::extract::{Request as HttpRequest, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use hyper_util::rt::TokioIo;
+use leaseflow_access::Caller;
+use leaseflow_protocol::access::Need;
 use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, UPGRADE};
-use leaseflow_protocol::request::Answer;
+use leaseflow_protocol::request::{Answer, Code};
 use leaseflow_wire::Reader;
 use tokio::io::AsyncRead;
 
@@ -25,7 +28,11 @@ use crate::shell::Shell;
 /// Requests that reach the engine together. It need not wait for more than these.
 const GROUP_REQUESTS_MAX: usize = 64;
 
-pub(super) async fn upgrade(State(shell): State<Arc<Shell>>, request: HttpRequest) -> Response {
+pub(super) async fn upgrade(
+    State(shell): State<Arc<Shell>>,
+    caller: Caller,
+    request: HttpRequest,
+) -> Response {
     let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE)];
     if request.headers().get(header::UPGRADE).is_none_or(|wanted| wanted != UPGRADE) {
         let message = format!("this worker speaks {UPGRADE}; ask for that in the Upgrade header");
@@ -41,7 +48,7 @@ pub(super) async fn upgrade(State(shell): State<Arc<Shell>>, request: HttpReques
         let error = tokio::select! {
             biased;
             Err(error) = outbox.write_to(sink) => error.into(),
-            Err(error) = read(&shell, source, &outbox) => error,
+            Err(error) = read(&shell, &caller, source, &outbox) => error,
         };
         tracing::debug!("a batched connection ended: {error}");
         drop(place);
@@ -51,6 +58,7 @@ pub(super) async fn upgrade(State(shell): State<Arc<Shell>>, request: HttpReques
 
 async fn read(
     shell: &Shell,
+    caller: &Caller,
     source: impl AsyncRead + Unpin,
     outbox: &Arc<Outbox>,
 ) -> Result<Infallible, leaseflow_wire::Error> {
@@ -59,13 +67,18 @@ async fn read(
     loop {
         outbox.wait_for_room().await;
         let mut next = Some(reader.next().await?);
-        let admitted = Instant::now();
+        let (admitted, rights) = (Instant::now(), caller.rights());
+        let may_read = rights.allow(Need::Read);
         while let Some(Call { number, timeout_ms, operation }) = next {
             let route = Route::Batch { outbox: outbox.clone(), number };
-            match shell.admission.admit(operation.size_bytes()) {
+            let allowed = rights.check(Need::of(&operation));
+            match allowed.and_then(|()| shell.admission.admit(operation.size_bytes())) {
                 Ok(pass) => {
-                    let asker = Asker { route, admitted, pass, advice: None };
+                    let asker = Asker { route, admitted, pass, advice: None, may_read };
                     group.push(Request { operation, timeout_ms, asker });
+                }
+                Err(problem) if matches!(problem.code, Code::Unauthenticated | Code::Forbidden) => {
+                    route.send(Answer::Refused(problem), None, &shell.metrics);
                 }
                 Err(problem) => {
                     let answer = Answer::turned_away(operation.id().is_some(), problem);

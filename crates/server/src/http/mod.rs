@@ -5,25 +5,30 @@
 mod admin;
 mod batch;
 mod export;
+mod needs;
 mod operations;
 mod reading;
 mod spelling;
+mod tokens;
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
 use axum::response::Response;
-use axum::routing::{get, post, put};
+use axum::routing::{delete, get, post, put};
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
-use tokio::net::TcpListener;
+use leaseflow_access::{Gate, Keyring, guard};
+use leaseflow_tls::Port;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
 
 pub(crate) use self::admin::Turns;
+use crate::Config;
 use crate::shell::Shell;
 use crate::tasks::Door;
 
@@ -37,26 +42,42 @@ type Place = Arc<OwnedSemaphorePermit>;
 
 pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
     let door = Door::new(listener, CONNECTIONS_MAX);
-    let router = TowerToHyperService::new(router(shell.clone()));
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
-    http.max_buf_size(HEAD_BYTES_MAX).half_close(true).title_case_headers(true);
+    let mut router = router(shell.clone());
+    if shell.config.transport.is_secured() {
+        let (keyring, store) = (Arc::<Keyring>::default(), shell.store.clone());
+        router = guard(router, keyring.clone(), needs::of);
+        shell.tasks.spawn(async move { match keyring.follow(store.as_ref()).await {} });
+    }
     loop {
         let (stream, place) = door.accept().await;
-        let (router, place) = (router.clone(), Place::new(place));
-        let service = service_fn(move |mut request: hyper::Request<_>| {
-            if request.uri().path() == leaseflow_protocol::batch::PATH {
-                request.extensions_mut().insert(place.clone());
-            }
-            router.call(request)
-        });
-        let connection = http.serve_connection(TokioIo::new(stream), service).with_upgrades();
-        shell.tasks.spawn(async move {
-            if let Err(error) = connection.await {
+        let (shell, router) = (shell.clone(), router.clone());
+        shell.tasks.clone().spawn(async move {
+            if let Err(error) = converse(&shell.config, router, stream, Place::new(place)).await {
                 tracing::debug!("an HTTP connection ended: {error}");
             }
         });
     }
+}
+
+async fn converse(
+    config: &Config,
+    router: Router,
+    stream: TcpStream,
+    place: Place,
+) -> io::Result<()> {
+    let stream = config.transport.accept(Port::Http, stream).await?;
+    let gate = Gate::new(router, config.hosts, &stream);
+    let service = service_fn(move |mut request: hyper::Request<_>| {
+        if request.uri().path() == leaseflow_protocol::batch::PATH {
+            request.extensions_mut().insert(place.clone());
+        }
+        gate.call(request)
+    });
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    http.max_buf_size(HEAD_BYTES_MAX).half_close(true).title_case_headers(true);
+    let connection = http.serve_connection(TokioIo::new(stream), service).with_upgrades();
+    connection.await.map_err(io::Error::other)
 }
 
 fn router(shell: Arc<Shell>) -> Router {
@@ -75,6 +96,8 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/export", get(export::export))
         .route("/v1/backup", get(export::backup))
         .route("/v1/id-window", put(admin::set_id_window))
+        .route("/v1/tokens", get(tokens::list).post(tokens::create))
+        .route("/v1/tokens/{name}", delete(tokens::revoke))
         .route("/v1/status", get(admin::status))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(admin::readiness))

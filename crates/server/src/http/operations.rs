@@ -6,7 +6,9 @@ use std::time::Instant;
 use axum::extract::{Request as HttpRequest, State};
 use axum::http::{HeaderMap, Uri};
 use axum::response::Response;
+use leaseflow_access::Caller;
 use leaseflow_protocol::Id;
+use leaseflow_protocol::access::Need;
 use leaseflow_protocol::limits::ARGUMENTS_BYTES_MAX;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use tokio::sync::oneshot;
@@ -20,6 +22,7 @@ use crate::shell::Shell;
 
 pub(super) async fn run(
     State(shell): State<Arc<Shell>>,
+    caller: Caller,
     request: HttpRequest,
 ) -> Result<Response, Failure> {
     let (head, body) = request.into_parts();
@@ -30,7 +33,7 @@ pub(super) async fn run(
     let answer = match body {
         Ok((arguments, pass)) => {
             let operation = Operation::Run { workflow, arguments: arguments.into(), id };
-            perform(&shell, operation, timeout_ms, pass).await
+            perform(&shell, operation, timeout_ms, pass, caller.rights().allow(Need::Read)).await
         }
         Err(problem) if matches!(problem.code, Code::BadRequest | Code::TooLarge) => {
             return Err(problem.into());
@@ -81,15 +84,28 @@ async fn ask(
     let timeout_ms = reading::timeout_ms(headers)?;
     let operation = operation(subject.clone());
     let answer = match shell.admission.admit(operation.size_bytes()) {
-        Ok(pass) => perform(shell, operation, timeout_ms, pass).await,
+        // Each of these calls needs the right to read.
+        Ok(pass) => perform(shell, operation, timeout_ms, pass, true).await,
         Err(problem) => turn_away(shell, operation.id().is_some(), problem),
     };
     Ok(spelling::answer(answer, &subject))
 }
 
-async fn perform(shell: &Shell, operation: Operation, timeout_ms: u32, pass: Pass) -> Answer {
+async fn perform(
+    shell: &Shell,
+    operation: Operation,
+    timeout_ms: u32,
+    pass: Pass,
+    may_read: bool,
+) -> Answer {
     let (sender, receiver) = oneshot::channel();
-    let asker = Asker { route: Route::Http(sender), admitted: Instant::now(), pass, advice: None };
+    let asker = Asker {
+        route: Route::Http(sender),
+        admitted: Instant::now(),
+        pass,
+        advice: None,
+        may_read,
+    };
     intake::submit(shell, [Request { operation, timeout_ms, asker }].into_iter());
     let stopped = |_| Problem::new(Code::Unavailable, "this worker stopped; ask another");
     receiver.await.map_err(stopped).unwrap_or_else(Answer::Unknown)

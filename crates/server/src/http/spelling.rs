@@ -34,6 +34,9 @@ impl IntoResponse for Failure {
 fn refused_status(code: Code) -> StatusCode {
     match code {
         Code::BadRequest => StatusCode::BAD_REQUEST,
+        Code::Unauthenticated => StatusCode::UNAUTHORIZED,
+        Code::Forbidden => StatusCode::FORBIDDEN,
+        Code::IdReused => StatusCode::UNPROCESSABLE_ENTITY,
         Code::IdExpired => StatusCode::GONE,
         Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         Code::UnknownWorkflow => StatusCode::NOT_FOUND,
@@ -69,7 +72,7 @@ pub(super) fn answer(answer: Answer, subject: &str) -> Response {
         Answer::Found(Some(value)) => json(StatusCode::OK, pair(subject, &value)),
         Answer::IdReused { original } => {
             let message = "the id was first used with another workflow or other arguments";
-            let refusal = explained("refused", "id_reused", message);
+            let refusal = explained("refused", Code::IdReused, message);
             let body = with_member(refusal, "original", &outcome_body(&original));
             json(StatusCode::UNPROCESSABLE_ENTITY, body)
         }

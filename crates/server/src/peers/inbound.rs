@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use leaseflow_tls::Port;
 use leaseflow_wire::{Error, Reader, Writer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -35,8 +36,9 @@ pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
     }
 }
 
-async fn receive(shell: &Shell, mut stream: TcpStream) -> Result<Infallible, Error> {
-    let (source, sink) = stream.split();
+async fn receive(shell: &Shell, stream: TcpStream) -> Result<Infallible, Error> {
+    let stream = shell.config.transport.accept(Port::Peer, stream).await?;
+    let (source, sink) = tokio::io::split(stream);
     let (mut reader, mut writer) = (Reader::new(source, FRAME_BYTES_MAX), Writer::new(sink));
     let hello = timeout(PATIENCE, reader.next()).await.map_err(io::Error::from)??;
     let welcome = judge(shell, &hello);

@@ -13,9 +13,10 @@ use foldhash::HashMap;
 use leaseflow_engine::Envelope;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::roster::View;
+use leaseflow_tls::Stream;
 use leaseflow_wire::{Error, Reader, Writer};
+use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::{sleep, timeout};
 
 use super::{Echo, FORMAT_VERSION, Frame, Hello, PATIENCE, PROBE_INTERVAL, Welcome};
@@ -106,10 +107,11 @@ impl Link {
         }
     }
 
-    async fn dial(&self) -> Result<(Reader<OwnedReadHalf>, OwnedWriteHalf), Error> {
+    async fn dial(&self) -> Result<(Reader<ReadHalf<Stream>>, WriteHalf<Stream>), Error> {
         let stream = TcpStream::connect(&self.address).await?;
         stream.set_nodelay(true)?;
-        let (source, mut sink) = stream.into_split();
+        let (source, mut sink) =
+            tokio::io::split(self.shell.config.transport.connect(stream).await?);
         let mut writer = Writer::new(&mut sink);
         writer.push(&Hello {
             format_version: FORMAT_VERSION,
@@ -122,7 +124,7 @@ impl Link {
         Ok((reader, sink))
     }
 
-    async fn probe(&self, mut reader: Reader<OwnedReadHalf>) -> Result<Infallible, Error> {
+    async fn probe(&self, mut reader: Reader<ReadHalf<Stream>>) -> Result<Infallible, Error> {
         loop {
             // Nothing is due yet, but reading is how a closed connection shows.
             if let Ok(early) = timeout(PROBE_INTERVAL, reader.next::<Echo>()).await {

@@ -13,9 +13,10 @@ use futures::future::{self, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use leaseflow_protocol::store::{Layout, PendingReply, Request, Store, Unavailable};
+use leaseflow_tls::Transport;
 
 use self::lane::Lane;
-use crate::net::{Connection, Directory, Introduction, Network, Purpose, Tcp, within};
+use crate::net::{Connection, Directory, Introduction, Network, Purpose, within};
 use crate::shape::{ClusterId, Group, NodeIndex, Shape};
 use crate::status::NodeStatus;
 
@@ -36,10 +37,20 @@ impl Client {
     /// Given the peer address of every node, in order, it uses only those. Given
     /// fewer, it uses the addresses that the nodes have for each other.
     pub async fn connect(addresses: &[String]) -> Result<Self, Unavailable> {
-        let network = Arc::new(Tcp);
+        Self::connect_over(&Transport::default(), addresses).await
+    }
+
+    /// Like [`Client::connect`], for a store that may be secured.
+    pub async fn connect_over(
+        transport: &Transport,
+        addresses: &[String],
+    ) -> Result<Self, Unavailable> {
+        let network = Arc::new(transport.clone());
         let mut attempts: FuturesUnordered<_> = (0..)
             .zip(addresses)
-            .map(|(place, address)| introduce(&Tcp, address).map(move |met| (place, address, met)))
+            .map(|(place, address)| {
+                introduce(transport, address).map(move |met| (place, address, met))
+            })
             .collect();
         let mut failures = Vec::new();
         while let Some((place, address, met)) = attempts.next().await {

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use leaseflow_client::{Answer, Connection, Operation, Problem};
+use leaseflow_client::{Answer, Connection, Credentials, Operation, Problem};
 use reqwest::StatusCode;
 use serde::Deserialize;
 use tokio::sync::Semaphore;
@@ -42,17 +42,21 @@ struct Worker {
 }
 
 impl Caller {
-    pub(super) fn new(urls: &[String], recorder: Recorder) -> Result<Self> {
+    pub(super) fn new(
+        urls: &[String],
+        credentials: &Credentials,
+        recorder: Recorder,
+    ) -> Result<Self> {
         let worker = |url: &String| {
             let http_calls = Semaphore::new(HTTP_CALLS_PER_WORKER_MAX);
-            Ok(Worker { connection: Connection::new(url)?, http_calls })
+            Ok(Worker { connection: Connection::new_with(url, credentials)?, http_calls })
         };
         // A repeat made behind our back would look like the cluster's fault.
-        let http = reqwest::Client::builder().retry(reqwest::retry::never());
+        let http = credentials.http(&urls[0])?.retry(reqwest::retry::never());
         Ok(Self {
             prefix: format!("verify-{:08x}-", rand::random::<u32>()),
             workers: urls.iter().map(worker).collect::<Result<_>>()?,
-            http: http.no_proxy().timeout(HTTP_PATIENCE).build()?,
+            http: http.timeout(HTTP_PATIENCE).build()?,
             recorder,
         })
     }

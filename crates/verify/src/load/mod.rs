@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::{FutureExt, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
+use leaseflow_client::Credentials;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
@@ -47,9 +48,13 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    pub(crate) fn new(urls: &[String], recorder: Recorder) -> Result<Arc<Self>> {
+    pub(crate) fn new(
+        urls: &[String],
+        credentials: &Credentials,
+        recorder: Recorder,
+    ) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
-            caller: Caller::new(urls, recorder)?,
+            caller: Caller::new(urls, credentials, recorder)?,
             errands: Arc::new(Semaphore::new(ERRANDS_MAX as usize)),
             last_number: AtomicU32::new(0),
             ids: Mutex::default(),

@@ -1,0 +1,56 @@
+//! The flags that workers and store nodes share.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use leaseflow_access::Hosts;
+use leaseflow_tls::Transport;
+
+use crate::process::LogFormat;
+
+#[derive(Debug, clap::Args)]
+#[group(skip)]
+pub(crate) struct Args {
+    /// A TOML file of flags, such as `cache-mib = 512`. Variables and flags override it.
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// This node's folder from `leaseflow certs`. Every connection then uses TLS, and
+    /// every client needs a token.
+    #[arg(long, value_name = "DIR")]
+    tls_dir: Option<PathBuf>,
+    /// Listen beyond loopback without --tls-dir. Whoever can reach it can then do anything.
+    #[arg(long)]
+    insecure: bool,
+    /// What to log, such as `debug` or `info,leaseflow_store=debug`.
+    #[arg(long, value_name = "FILTER")]
+    pub(crate) log: Option<String>,
+    /// How to write each line of the log.
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    pub(crate) log_format: LogFormat,
+}
+
+impl Args {
+    /// How a node that listens at `addresses` is to connect, and be called.
+    pub(crate) fn protection(&self, addresses: &[SocketAddr]) -> Result<(Transport, Hosts)> {
+        match &self.tls_dir {
+            Some(dir) => Ok((Transport::secured(dir)?, Hosts::Any)),
+            None => Ok((Transport::default(), hosts_in_the_clear(addresses, self.insecure)?)),
+        }
+    }
+}
+
+/// Fails if strangers could reach a node with no TLS, unless the operator means them to.
+pub(crate) fn hosts_in_the_clear(addresses: &[SocketAddr], insecure: bool) -> Result<Hosts> {
+    if insecure {
+        tracing::warn!("with --insecure, whoever can reach this node can read and change anything");
+        return Ok(Hosts::Any);
+    }
+    match addresses.iter().find(|address| !address.ip().to_canonical().is_loopback()) {
+        None => Ok(Hosts::Local),
+        Some(address) => bail!(
+            "other machines could reach {address} with no TLS and no token; give a worker or \
+             store node --tls-dir (see `leaseflow certs --help`), or accept that with --insecure"
+        ),
+    }
+}

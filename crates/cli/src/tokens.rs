@@ -1,0 +1,53 @@
+//! `leaseflow tokens`: who may do what on a secured cluster.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use leaseflow_client::{Grant, Scope};
+
+use crate::remote::Remote;
+
+#[derive(Debug, clap::Subcommand)]
+pub(crate) enum Command {
+    /// Make a token, and print it this once. For the first, pass a node's --tls-dir.
+    Create {
+        /// For people, and to revoke it by.
+        name: String,
+        /// What it allows, separated by commas: monitor, read, run:WORKFLOW, run, deploy, admin.
+        #[arg(long, value_delimiter = ',', required = true)]
+        scopes: Vec<Scope>,
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// List the names and scopes of the tokens that are good.
+    List(Remote),
+    /// End a token, on connections that are open too.
+    Revoke {
+        /// The name that it was made with.
+        name: String,
+        #[command(flatten)]
+        remote: Remote,
+    },
+}
+
+pub(crate) async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Create { name, scopes, remote } => {
+            let token = remote.connect().await?.create_token(&Grant { name, scopes }).await?;
+            writeln!(io::stdout(), "{token}")?;
+        }
+        Command::List(remote) => {
+            for Grant { name, scopes } in remote.connect().await?.tokens().await? {
+                let scopes: Vec<String> = scopes.into_iter().map(String::from).collect();
+                writeln!(io::stdout(), "{name:<24} {}", scopes.join(","))?;
+            }
+        }
+        Command::Revoke { name, remote } => {
+            remote.connect().await?.revoke_token(&name).await?;
+            eprintln!(
+                "revoked {name}; every node that reaches the store will know within a second"
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,31 @@
+//! What each HTTP call asks of its caller, on a worker that is secured.
+//!
+//! A route that is not named here is for administrators, so forgetting one opens nothing.
+
+use axum::extract::MatchedPath;
+use axum::http::Method;
+use axum::http::request::Parts;
+use leaseflow_protocol::access::Need;
+use leaseflow_protocol::batch;
+
+/// `None` for a call that is public. `path` is decoded.
+pub(super) fn of<'a>(head: &Parts, path: &'a str) -> Option<Need<'a>> {
+    let Some(route) = head.extensions.get::<MatchedPath>() else { return Some(Need::Token) };
+    let only_reads = matches!(head.method, Method::GET | Method::HEAD);
+    Some(match route.as_str() {
+        // A load balancer has no token, and these say no more than whether to send work here.
+        "/healthz" | "/readyz" => return None,
+        // These are the same on every cluster. The page asks for a token.
+        route if route == "/" || route.starts_with("/dashboard/") => return None,
+        // Each operation is checked as it is read.
+        batch::PATH => Need::Token,
+        "/v1/workflows/{*name}" => Need::Run(path.strip_prefix("/v1/workflows/").unwrap_or(path)),
+        "/v1/outcomes/{*id}" if only_reads => Need::Read,
+        "/v1/outcomes/{*id}" => Need::Cancel,
+        "/v1/keys" | "/v1/keys/" | "/v1/keys/{*key}" | "/v1/export" if only_reads => Need::Read,
+        "/v1/leases/" | "/v1/leases/{*key}" if only_reads => Need::Read,
+        "/metrics" | "/v1/status" | "/v1/deployments" if only_reads => Need::Monitor,
+        "/v1/deployments" | "/v1/deployments/{number}/rollback" => Need::Deploy,
+        _ => Need::Admin,
+    })
+}
