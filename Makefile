@@ -8,7 +8,7 @@ PYTHON_READY := target/python/installed
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
-.PHONY: build demo test test-rust test-typescript test-python program-for-tests planted setup
+.PHONY: build demo test test-rust test-typescript test-python program-for-tests planted audit setup
 .NOTPARALLEL:
 
 ## Leaves the one program at target/release/leaseflow.
@@ -56,6 +56,13 @@ $(PYTHON_READY): sdk/python/tests/requirements.txt
 ## Plants each known bug in a copy of the source, and checks that it is caught.
 planted: setup
 	planted/run
+
+## Checks the dependencies' licences and sources, and then known advisories, which need the network.
+audit: setup
+	command -v cargo-deny >/dev/null || cargo install cargo-deny --locked
+	cargo deny --locked check licenses bans sources
+	cargo deny --locked check advisories
+	npm audit --package-lock-only
 
 ## Installs whichever build tools are missing.
 setup:

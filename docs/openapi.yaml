@@ -7,13 +7,14 @@ info:
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: http://127.0.0.1:7400
-# An open cluster needs no token. operations/security.md says which scope each call needs.
+# An open cluster needs no token. On a secured one, a call needs its `x-scope`, or else admin.
 security: [{ token: [] }, {}]
 
 paths:
   /v1/workflows/{name}:
     post:
       operationId: run
+      x-scope: run:{name}
       summary: Run a workflow, as one strictly serializable transaction
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
@@ -35,6 +36,7 @@ paths:
   /v1/outcomes/{id}:
     get:
       operationId: outcome
+      x-scope: read
       summary: An id's outcome, as running it gave it
       parameters:
         - $ref: "#/components/parameters/Id"
@@ -49,6 +51,7 @@ paths:
   /v1/outcomes/{id}/cancel:
     post:
       operationId: cancel
+      x-scope: run,read
       summary: Abort an id for good unless it has an outcome, and give the outcome either way
       parameters:
         - $ref: "#/components/parameters/Id"
@@ -62,6 +65,7 @@ paths:
   /v1/keys:
     get:
       operationId: keys
+      x-scope: read
       summary: A page of the keys that begin with a prefix, in the order of their bytes
       description: >
         Not a snapshot. A listing has every key that existed from before its first page
@@ -85,6 +89,7 @@ paths:
   /v1/keys/{key}:
     get:
       operationId: get
+      x-scope: read
       summary: A strictly serializable read
       parameters:
         - $ref: "#/components/parameters/Key"
@@ -99,6 +104,7 @@ paths:
   /v1/leases/{key}:
     get:
       operationId: lease
+      x-scope: read
       summary: Who holds a key. Asking moves nothing.
       parameters:
         - $ref: "#/components/parameters/Key"
@@ -114,6 +120,7 @@ paths:
       - $ref: "#/components/parameters/Timeout"
     get:
       operationId: deployments
+      x-scope: monitor
       summary: The latest deployments
       responses:
         "200":
@@ -122,6 +129,7 @@ paths:
         default: { $ref: "#/components/responses/NoOutcome" }
     post:
       operationId: deploy
+      x-scope: deploy
       summary: Switch every worker to new code
       requestBody:
         description: A bundle, as `leaseflow deploy` compiles it.
@@ -134,6 +142,7 @@ paths:
   /v1/deployments/{number}/rollback:
     post:
       operationId: rollBack
+      x-scope: deploy
       summary: Deploy the code of an earlier deployment again, under a new number
       parameters:
         - { name: number, in: path, required: true, schema: { type: integer } }
@@ -145,6 +154,7 @@ paths:
   /v1/export:
     get:
       operationId: export
+      x-scope: read
       summary: Every user key, with its value at one consistent cut
       parameters:
         - $ref: "#/components/parameters/Timeout"
@@ -157,6 +167,7 @@ paths:
   /v1/backup:
     get:
       operationId: backup
+      x-scope: admin
       summary: Every key and id, and the deployment, at one consistent cut
       parameters:
         - $ref: "#/components/parameters/Timeout"
@@ -169,6 +180,7 @@ paths:
   /v1/id-window:
     put:
       operationId: setIdWindow
+      x-scope: admin
       summary: Set how long ids are kept
       parameters:
         - $ref: "#/components/parameters/Timeout"
@@ -187,12 +199,14 @@ paths:
       - $ref: "#/components/parameters/Timeout"
     get:
       operationId: tokens
+      x-scope: admin
       summary: The access tokens that are good, without their secrets
       responses:
         "200": { $ref: "#/components/responses/Grants" }
         default: { $ref: "#/components/responses/NoOutcome" }
     post:
       operationId: createToken
+      x-scope: admin
       summary: Make an access token
       requestBody:
         required: true
@@ -208,6 +222,7 @@ paths:
   /v1/tokens/{name}:
     delete:
       operationId: revokeToken
+      x-scope: admin
       summary: Revoke an access token, and list those that are left
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
@@ -219,6 +234,7 @@ paths:
   /v1/status:
     get:
       operationId: status
+      x-scope: monitor
       summary: This worker, and its view of the others
       responses:
         "200":
@@ -229,6 +245,7 @@ paths:
   /v1/batch:
     get:
       operationId: batch
+      x-scope: any
       summary: Switch this connection to the batched protocol
       parameters:
         - { name: Upgrade, in: header, required: true, schema: { const: leaseflow-batch/3 } }
@@ -256,6 +273,7 @@ paths:
   /metrics:
     get:
       operationId: metrics
+      x-scope: monitor
       summary: Counters and histograms for Prometheus
       responses:
         "200":

@@ -80,7 +80,7 @@ export class AbortedError extends LeaseflowError {}
 
 /** This call had no effects, and never will. */
 export class RefusedError extends LeaseflowError {
-  /** With the code `id_reused`: the outcome of the id's first use. */
+  /** With the code `id_reused`: the outcome of the id's first use, if the token may read it. */
   readonly original?: Outcome;
 }
 

@@ -130,3 +130,53 @@ fn cannot_check() -> Problem {
         "this node cannot reach the store to check the token; try again",
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use leaseflow_machines::MemoryStore;
+    use leaseflow_protocol::access::Scope;
+    use leaseflow_protocol::store::{Layout, PendingReply, Unavailable};
+
+    use super::*;
+    use crate::tokens;
+
+    /// Has nothing to answer with once it is cut off.
+    struct Reachable(Layout, Mutex<Option<MemoryStore>>);
+
+    impl Store for Reachable {
+        fn layout(&self) -> &Layout {
+            &self.0
+        }
+
+        fn call(&self, request: Request) -> PendingReply {
+            let reply = self.1.lock().unwrap().as_mut().map(|store| store.apply(request, 0));
+            Box::pin(std::future::ready(reply.unwrap_or(Err(Unavailable("cut off".into())))))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_cannot_hear_of_revocations_soon_allows_only_monitoring() {
+        let store = Reachable(Layout::even(1), Some(MemoryStore::new(Layout::even(1))).into());
+        let keyring = Keyring::default();
+        let script = async {
+            let grant = Grant { name: "root".into(), scopes: vec![Scope::Admin] };
+            let hash = tokens::hash(&tokens::create(&store, grant).await.unwrap().token);
+            let check = |need| keyring.rights(&hash).check(need).map_err(|problem| problem.code);
+            keyring.catch_up().await.unwrap();
+            sleep(2 * TRUSTED_FOR).await;
+            *store.1.lock().unwrap() = None;
+            sleep(TRUSTED_FOR / 2).await;
+            assert_eq!(check(Need::Read), Ok(()));
+            sleep(TRUSTED_FOR / 2).await;
+            assert_eq!(check(Need::Read), Err(Code::Unavailable));
+            assert_eq!(check(Need::Monitor), Ok(()));
+            assert!(keyring.catch_up().await.is_err());
+        };
+        tokio::select! {
+            () = script => {}
+            never = keyring.follow(&store) => match never {},
+        }
+    }
+}

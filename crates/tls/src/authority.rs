@@ -62,10 +62,7 @@ impl Authority {
             write(&self.dir.join(REVOKED_FILE), "", PUBLIC)?;
             self.begin_before("")?;
         }
-        let key_file = self.dir.join(KEY_FILE);
-        let signer = KeyPair::from_pem(&read(&key_file)?);
-        let signer = signer.map_err(|_| Error::new(&key_file, "it has no private key"))?;
-        let issuer = Issuer::new(authority_parameters(&signer), signer);
+        let issuer = self.issuer()?;
 
         let names = [hosts, &[NODE_NAME.to_owned()]].concat();
         let mut parameters = CertificateParams::new(names).map_err(Error::at(&dir))?;
@@ -102,6 +99,13 @@ impl Authority {
         let all = read(&self.ca_file())?;
         write(&self.ca_file(), all.split_inclusive(PEM_END).next().unwrap_or(&all), PUBLIC)?;
         self.copy_trust_to_all()
+    }
+
+    pub(crate) fn issuer(&self) -> Result<Issuer<'static, KeyPair>, Error> {
+        let key_file = self.dir.join(KEY_FILE);
+        let signer = KeyPair::from_pem(&read(&key_file)?);
+        let signer = signer.map_err(|_| Error::new(&key_file, "it has no private key"))?;
+        Ok(Issuer::new(authority_parameters(&signer), signer))
     }
 
     fn begin_before(&self, older_authorities: &str) -> Result<(), Error> {

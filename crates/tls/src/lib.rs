@@ -14,6 +14,8 @@
 //! What a client may do once connected is left to `leaseflow-access`.
 
 mod authority;
+#[cfg(test)]
+mod tests;
 mod transport;
 mod trust;
 

@@ -24,10 +24,11 @@ def leaseflow(*args):
 
 
 class Cluster:
-    def __init__(self, folder):
+    def __init__(self, folder, is_secured=False):
+        flags = ["--workers", 3, *(["--tls"] if is_secured else [])]
         for choice in range(PORT_CHOICES_MAX):
             self.dir, port = folder / str(choice), random.randrange(27_000, 28_000, 20)
-            up = leaseflow("cluster", "up", "--dir", self.dir, "--workers", 3, "--base-port", port)
+            up = leaseflow("cluster", "up", "--dir", self.dir, "--base-port", port, *flags)
             if "in use" not in up.stderr:
                 break
         assert up.returncode == 0, up.stderr
@@ -35,6 +36,23 @@ class Cluster:
         self.workers = [node for node in nodes if node["role"] == "worker"]
         self.stores = [node for node in nodes if node["role"] == "store"]
         self.urls = [worker["url"] for worker in self.workers]
+        self.identity = ["--tls-dir", self.dir / "certs/nodes/operator"] if is_secured else []
+
+    def operate(self, *args):
+        finished = leaseflow(*args, "--url", self.urls[0], *self.identity)
+        assert finished.returncode == 0, finished.stderr
+        return finished.stdout
+
+    def __enter__(self):
+        try:
+            self.operate("deploy", CLONE / "sdk/typescript/test/workflows.ts")
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        leaseflow("cluster", "down", "--dir", self.dir)
 
 
 @pytest.fixture(scope="module", params=["sync", "async"])
@@ -45,13 +63,8 @@ def kind(request):
 @pytest.fixture(scope="module")
 def cluster(kind, tmp_path_factory):
     """One for each kind of client, since the last test leaves it harmed."""
-    cluster = Cluster(tmp_path_factory.mktemp(kind))
-    try:
-        workflows = CLONE / "sdk/typescript/test/workflows.ts"
-        leaseflow("deploy", workflows, "--url", cluster.urls[0]).check_returncode()
+    with Cluster(tmp_path_factory.mktemp(kind)) as cluster:
         yield cluster
-    finally:
-        leaseflow("cluster", "down", "--dir", cluster.dir)
 
 
 class Waiting:

@@ -42,7 +42,7 @@ export async function leaseflow(...args) {
 }
 
 /** Three workers and three store nodes, which serve workflows.ts. */
-export async function startCluster() {
+export async function startCluster({ isSecured = false } = {}) {
   const dir = await mkdtemp(join(tmpdir(), "leaseflow-"));
   await leaseflow(
     "cluster",
@@ -53,12 +53,18 @@ export async function startCluster() {
     "3",
     "--base-port",
     await freePorts(),
+    ...(isSecured ? ["--tls"] : []),
   );
   /** @type {{ role: string, url: string, pid: number }[]} */
   const nodes = JSON.parse(await readFile(join(dir, "cluster.json"), "utf8")).nodes;
   const workers = nodes.filter((node) => node.role === "worker");
-  await leaseflow("deploy", WORKFLOWS, "--url", workers[0].url);
+  const identity = isSecured ? ["--tls-dir", join(dir, "certs/nodes/operator")] : [];
+  /** @param {string[]} args */
+  const operate = (...args) => leaseflow(...args, "--url", workers[0].url, ...identity);
+  await operate("deploy", WORKFLOWS);
   return {
+    dir,
+    operate,
     workers,
     stores: nodes.filter((node) => node.role === "store"),
     urls: workers.map((worker) => worker.url),

@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use leaseflow_client::Credentials;
 use leaseflow_cluster::{Cluster, Guard, Ports, Spec};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
@@ -20,7 +21,7 @@ pub(crate) const WORKFLOWS: &str =
 pub(crate) const WORKERS: usize = 4;
 pub(crate) const STORES: usize = 3;
 /// Only a test that is going to fail waits this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 const CORES_FOR_EACH_CLUSTER: usize = 4;
 
 /// A folder, ports, and a turn at the machine's cores.
@@ -112,7 +113,11 @@ pub(crate) struct Reply {
 
 impl Api {
     pub(crate) fn new(url: String) -> Self {
-        Self { url, http: reqwest::Client::builder().no_proxy().build().unwrap() }
+        Self::with(url, &Credentials::default())
+    }
+
+    pub(crate) fn with(url: String, credentials: &Credentials) -> Self {
+        Self { http: credentials.http(&url).unwrap().build().unwrap(), url }
     }
 
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {

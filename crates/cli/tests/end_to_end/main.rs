@@ -12,5 +12,7 @@ mod harness;
 mod id_window;
 mod ids;
 mod lifecycle;
+mod security;
+mod settings;
 mod transactions;
 mod transfer;

@@ -1,0 +1,103 @@
+//! Scopes and revocation in the batched protocol, and ids that are not the caller's.
+
+use leaseflow_client::{Answer, Code, Error, Operation};
+use reqwest::Method;
+use serde_json::json;
+
+use super::Secured;
+use crate::harness::eventually;
+
+fn run(workflow: &str, arguments: &str, id: &str) -> Operation {
+    Operation::Run { workflow: workflow.into(), arguments: arguments.into(), id: Some(id.into()) }
+}
+
+fn refusal(answer: Answer) -> Option<Code> {
+    match answer {
+        Answer::Refused(problem) => Some(problem.code),
+        Answer::Unknown(problem) => panic!("{problem:?}"),
+        _ => None,
+    }
+}
+
+#[tokio::test]
+async fn each_batched_operation_is_checked_and_revocation_reaches_an_open_connection() {
+    let test = Secured::start().await;
+    let operations = [
+        run("put", r#"{"key": "a", "value": 1}"#, "put"),
+        run("remove", r#"{"key": "b"}"#, "remove"),
+        Operation::Get { key: "a".into() },
+        Operation::Outcome { id: "put".into() },
+        Operation::Cancel { id: "cancel".into() },
+        Operation::Import { id: "import".into(), pairs: vec![("c".into(), "1".into())] },
+        Operation::Restore { id: "restore".into(), pairs: Vec::new() },
+    ];
+    let table = [
+        ("deploy,monitor", "-------"),
+        ("run:put", "+------"),
+        ("run", "++-----"),
+        ("read", "--++---"),
+        ("run,read", "+++++--"),
+        ("admin", "+++++++"),
+    ];
+    for (scopes, allowed) in table {
+        let token = test.token("app", scopes);
+        let client = test.client(&token).await.unwrap();
+        for (operation, mark) in operations.iter().zip(allowed.chars()) {
+            let found = refusal(client.submit(operation.clone()).await);
+            assert_eq!(found, (mark == '-').then_some(Code::Forbidden), "{scopes}: {operation:?}");
+        }
+        assert!(test.operate(&["tokens", "list"]).succeeds().contains(&format!(" {scopes}\n")));
+        test.operate(&["tokens", "revoke", "app"]).succeeds();
+        let is_ended = async |operation: &Operation| {
+            refusal(client.submit(operation.clone()).await) == Some(Code::Unauthenticated)
+        };
+        eventually("the revocation", async || is_ended(&operations[0]).await.then_some(())).await;
+        for operation in &operations {
+            assert!(is_ended(operation).await, "{operation:?}");
+        }
+        let again = test.client(&token).await.err();
+        assert!(matches!(again, Some(Error::Refused(it)) if it.code == Code::Unauthenticated));
+    }
+}
+
+#[tokio::test]
+async fn a_token_for_one_workflow_learns_nothing_of_anothers_outcome() {
+    let test = Secured::start().await;
+    let owner = test.api("worker-0", Some(&test.token("owner", "run:increment,read")));
+    owner.run_as("theirs", "increment", r#"{"keys": ["a"]}"#).await.result();
+    let token = test.token("nosy", "run:put");
+    let (nosy, arguments) = (test.api("worker-1", Some(&token)), r#"{"key": "b", "value": 1}"#);
+
+    let reused = nosy.run_as("theirs", "put", arguments).await;
+    reused.message(422, "refused", "id_reused");
+    assert_eq!(reused.body.get("original"), None);
+    let batched = test.client(&token).await.unwrap().submit(run("put", arguments, "theirs")).await;
+    assert_eq!(refusal(batched), Some(Code::IdReused));
+    nosy.call(Method::GET, "/v1/outcomes/theirs").await.message(403, "refused", "forbidden");
+    nosy.call(Method::POST, "/v1/outcomes/theirs/cancel").await.message(
+        403,
+        "refused",
+        "forbidden",
+    );
+
+    nosy.run_as("its-own", "put", arguments).await.result();
+    assert!(nosy.run_as("its-own", "put", arguments).await.replayed);
+    let shown = owner.run_as("theirs", "increment", r#"{"keys": []}"#).await;
+    assert_eq!(shown.body["original"]["result"], json!([1]));
+}
+
+#[tokio::test]
+async fn tokens_outlast_a_restart_of_every_node() {
+    let test = Secured::start().await;
+    let [kept, revoked] = ["kept", "revoked"].map(|name| test.token(name, "read"));
+    test.operate(&["tokens", "create", "kept", "--scopes", "admin"]).fails_saying("already named");
+    test.operate(&["tokens", "revoke", "revoked"]).succeeds();
+    test.cluster.nodes().iter().for_each(|node| node.kill().unwrap());
+    for node in test.cluster.nodes() {
+        node.start().await.unwrap();
+    }
+    test.cluster.wait_until_ready().await.unwrap();
+    assert_eq!(test.api("worker-1", Some(&kept)).get("a").await, None);
+    let reply = test.api("worker-1", Some(&revoked)).call(Method::GET, "/v1/keys/a").await;
+    reply.message(401, "refused", "unauthenticated");
+}

@@ -1,0 +1,141 @@
+//! Who gets through a peer port, over real sockets.
+
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io};
+
+use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, KeyPair};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::{AUTHORITIES_FILE, Authority, NODE_FILE, NODE_NAME, Port, Stream, Transport};
+
+/// Only a test that is going to fail waits this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+fn authority() -> (Authority, TempDir) {
+    let dir = TempDir::new().unwrap();
+    (Authority::at(dir.path()), dir)
+}
+
+fn issue(authority: &Authority, name: &str) -> std::path::PathBuf {
+    authority.issue(name, &[], 1).unwrap();
+    authority.node_dir(name)
+}
+
+fn node(dir: &Path) -> Transport {
+    Transport::secured(dir).unwrap()
+}
+
+async fn link(from: &Transport, to: &Transport) -> (io::Result<Stream>, io::Result<Stream>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (far, _) = listener.accept().await.unwrap();
+    tokio::join!(from.connect(near), to.accept(Port::Peer, far))
+}
+
+async fn carries((near, far): &mut (io::Result<Stream>, io::Result<Stream>)) -> bool {
+    let (Ok(near), Ok(far)) = (near, far) else { return false };
+    near.write_u8(7).await.is_ok() && near.flush().await.is_ok() && far.read_u8().await.is_ok()
+}
+
+async fn until(mut condition: impl AsyncFnMut() -> bool) {
+    let waiting = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, waiting).await.unwrap();
+}
+
+/// The stranger trusts the node, so it is the node that says no.
+async fn assert_shut_out(stranger: &Path, own: &Transport) {
+    assert!(link(&node(stranger), own).await.1.is_err(), "it was let in");
+    assert!(link(own, &node(stranger)).await.0.is_err(), "it was taken for a node");
+}
+
+#[tokio::test]
+async fn another_clusters_certificate_opens_nothing() {
+    let ((ours, _our_dir), (theirs, _their_dir)) = (authority(), authority());
+    let (own, stranger) = (node(&issue(&ours, "a")), issue(&theirs, "b"));
+    fs::copy(ours.ca_file(), stranger.join(AUTHORITIES_FILE)).unwrap();
+    assert_shut_out(&stranger, &own).await;
+}
+
+#[tokio::test]
+async fn the_authority_alone_does_not_make_a_certificate_a_nodes() {
+    let (authority, _dir) = authority();
+    let (own, other) = (node(&issue(&authority, "a")), issue(&authority, "b"));
+    let give = |name: &str, has_expired| {
+        let mut parameters = CertificateParams::new([name.to_owned()]).unwrap();
+        parameters.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
+        if has_expired {
+            parameters.not_after = rcgen::date_time_ymd(2001, 1, 1);
+        }
+        let key = KeyPair::generate().unwrap();
+        let certificate = parameters.signed_by(&key, &authority.issuer().unwrap()).unwrap();
+        fs::write(other.join(NODE_FILE), certificate.pem() + &key.serialize_pem()).unwrap();
+    };
+    give(NODE_NAME, false);
+    assert!(carries(&mut link(&node(&other), &own).await).await);
+    give("a-client.example", false);
+    assert_shut_out(&other, &own).await;
+    give(NODE_NAME, true);
+    assert_shut_out(&other, &own).await;
+}
+
+#[tokio::test]
+async fn revoking_cuts_a_nodes_open_connections_and_no_others() {
+    let (authority, dir) = authority();
+    let [own, friend] = ["a", "b"].map(|name| node(&issue(&authority, name)));
+    let stolen = dir.path().join("stolen");
+    fs::rename(issue(&authority, "c"), &stolen).unwrap();
+    let (mut kept, mut cut) = (link(&friend, &own).await, link(&node(&stolen), &own).await);
+    assert!(carries(&mut cut).await);
+
+    authority.revoke("c").unwrap();
+    until(async || !carries(&mut cut).await).await;
+    assert!(carries(&mut kept).await);
+    assert_shut_out(&stolen, &own).await;
+    assert!(carries(&mut link(&node(&issue(&authority, "c")), &own).await).await);
+}
+
+#[tokio::test]
+async fn an_authority_is_replaced_with_no_moment_at_which_nodes_cannot_connect() {
+    let (authority, dir) = authority();
+    let [first, second] = ["a", "b"].map(|name| node(&issue(&authority, name)));
+    let left_behind = issue(&authority, "c");
+    let all_reach = async |probe: &Transport| {
+        assert!(carries(&mut link(&first, &second).await).await);
+        carries(&mut link(probe, &first).await).await
+            && carries(&mut link(probe, &second).await).await
+    };
+    authority.rotate().unwrap();
+    let newcomer = node(&issue(&authority, "d"));
+    until(async || all_reach(&newcomer).await).await;
+
+    issue(&authority, "a");
+    issue(&authority, "b");
+    // It trusts only the new authority, and so can tell when the others have switched.
+    let strict = dir.path().join("strict");
+    fs::rename(issue(&authority, "e"), &strict).unwrap();
+    let both = fs::read_to_string(authority.ca_file()).unwrap();
+    fs::write(strict.join(AUTHORITIES_FILE), &both[..both.rfind("-----BEGIN").unwrap()]).unwrap();
+    let strict = node(&strict);
+    until(async || all_reach(&strict).await).await;
+
+    authority.retire().unwrap();
+    until(async || link(&node(&left_behind), &first).await.1.is_err()).await;
+    assert!(all_reach(&newcomer).await);
+}
+
+#[test]
+fn a_damaged_key_is_not_quoted() {
+    let (authority, _dir) = authority();
+    let dir = issue(&authority, "a");
+    fs::write(dir.join(NODE_FILE), "-----BEGIN PRIVATE KEY-----secret\n").unwrap();
+    let error = Transport::secured(&dir).unwrap_err().to_string();
+    assert!(error.contains("node.pem: it has no private key;"), "{error}");
+}

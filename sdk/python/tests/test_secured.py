@@ -1,0 +1,38 @@
+"""The clients against a real cluster with TLS and tokens."""
+
+import pytest
+from conftest import Cluster
+
+from leaseflow import AddressError, RefusedError
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("secured"), is_secured=True) as cluster:
+        yield cluster
+
+
+def refusal(call):
+    with pytest.raises(RefusedError) as caught:
+        call()
+    return caught.value
+
+
+def test_a_token_does_what_its_scopes_allow_and_no_more(connect, cluster, kind):
+    token = cluster.operate("tokens", "create", kind, "--scopes", "run:increment").strip()
+    client = connect(cluster.urls, token=token, ca_file=cluster.dir / "certs/ca.pem")
+    assert client.run("increment", {"keys": [kind]}, id=kind) == [1]
+    assert refusal(lambda: client.get(kind)).code == "forbidden"
+    reused = refusal(lambda: client.run("increment", {"keys": []}, id=kind))
+    assert (reused.code, reused.original) == ("id_reused", None)
+
+
+@pytest.mark.parametrize("token", [None, "wrong"])
+def test_a_missing_or_wrong_token_is_refused(connect, cluster, token):
+    client = connect(cluster.urls, token=token, ca_file=cluster.dir / "certs/ca.pem")
+    assert refusal(lambda: client.get("a")).code == "unauthenticated"
+
+
+def test_an_untrusted_cluster_fails_at_once(connect, cluster):
+    with pytest.raises(AddressError, match="certificate"):
+        connect(cluster.urls).get("a")

@@ -1,0 +1,33 @@
+// The client against a real cluster with TLS and tokens.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import test, { after } from "node:test";
+import { AddressError, Client } from "leaseflow/client";
+import { PATIENCE_MS, startCluster } from "./cluster.js";
+
+const cluster = await startCluster({ isSecured: true });
+after(cluster.stop);
+
+const caFile = join(cluster.dir, "certs/ca.pem");
+/** @returns {Client<typeof import("./workflows.ts")>} */
+const connect = (options = {}) =>
+  new Client({ urls: cluster.urls, timeoutMs: PATIENCE_MS, caFile, ...options });
+const refused = (/** @type {string} */ code) => ({ name: "RefusedError", code });
+
+test("a token does what its scopes allow, and no more", async () => {
+  const token = await cluster.operate("tokens", "create", "app", "--scopes", "run:increment");
+  const client = connect({ token: token.trim() });
+  assert.deepEqual(await client.run("increment", { keys: ["a"] }, { id: "first" }), [1]);
+  await assert.rejects(client.get("a"), refused("forbidden"));
+  await assert.rejects(client.run("increment", { keys: [] }, { id: "first" }), {
+    ...refused("id_reused"),
+    original: undefined,
+  });
+});
+
+test("a missing token, a wrong one and an untrusted cluster fail at once", async () => {
+  await assert.rejects(connect().get("a"), refused("unauthenticated"));
+  await assert.rejects(connect({ token: "wrong" }).get("a"), refused("unauthenticated"));
+  await assert.rejects(connect({ caFile: "" }).get("a"), AddressError);
+});
