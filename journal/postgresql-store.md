@@ -57,3 +57,30 @@ claim reads the floor again once it holds its rows, and lifts their tokens if it
   and removed when the engine learned to grow its calls with the backlog.
 - Workers that raced to create the tables each left the whole schema in the server's log, as
   a failed statement. They now take turns under an advisory lock.
+
+## Measurements
+
+`bench steady --workers 4 --rate 30000 --seconds 10 --warm-up 3 --scale 0.01`, on PostgreSQL
+15.18, with all servers on one disk. **The 32-core machine was overloaded by other work**, so
+the waits say little about either store, and CPU varied twofold between like runs. Every run
+is listed, and the books balanced in each. The stored procedure was not run beside them.
+
+| Store | Load average | Rides/s | p99 ms | Store's CPU, µs a ride |
+|---|---|---|---|---|
+| PostgreSQL, one shard | 130-141 | 29,863 | 1,425 | 112 |
+| | 35-39 | 30,052 | 199 | 214 |
+| | 85-88 | 29,028 | 1,958 | 136 |
+| PostgreSQL, two shards | 111-130 | 26,763 | 1,360 | 162 |
+| | 39-49 | 29,897 | 508 | 208 |
+| Built in | 102-111 | 30,291 | 618 | 178 |
+
+With `--global-promo 0.2`, at load averages of 49 to 88, neither store kept up, and many rides
+went unanswered: 13,862 and 8,453 a second on one shard, and 11,892 on the built-in store.
+
+In a profile at 15,000 rides a second, claims took 7.5 s of statements' time, write-backs
+5.2 s and inserting entries 0.7 s. The barrier and the settings took 0.2 s, not counting the
+wait. With a fill factor of 50, 98% of records' updates left the index alone. Each standby's
+replay, which is one process, took 39% of a core, and is likely to be one shard's first limit.
+
+`verify --postgres 2` kept every promise across 29 faults in 200 s. A deposed primary that
+lives on costs the most, about 6 s, because calls to it end only at the 3 s statement timeout.
