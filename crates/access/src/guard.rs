@@ -25,6 +25,9 @@ use crate::{Keyring, Rights, tokens};
 /// resets it, and the client would see that instead of the reason.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// No token has this hash, so its bearer has no rights.
+const NO_TOKEN: TokenHash = [0; 32];
+
 /// Marks a request that came over a connection with a node's certificate.
 #[derive(Clone, Copy)]
 pub(crate) struct FromNode;
@@ -60,7 +63,7 @@ impl Caller {
 impl<S: Sync> FromRequestParts<S> for Caller {
     type Rejection = std::convert::Infallible;
 
-    /// Behind a [`guard`], every call that is not public has one. An open node trusts all.
+    /// Behind a [`guard`], every call has one. An open node trusts all.
     async fn from_request_parts(head: &mut Parts, _: &S) -> Result<Self, Self::Rejection> {
         Ok(head.extensions.get().cloned().unwrap_or(Self(None)))
     }
@@ -79,6 +82,7 @@ pub fn guard(
             let (mut head, body) = request.into_parts();
             let path = percent_encoding::percent_decode_str(head.uri.path()).decode_utf8_lossy();
             let Some(need) = need_of(&head, &path) else {
+                head.extensions.insert(Caller(Some((keyring, NO_TOKEN))));
                 return next.run(Request::from_parts(head, body)).await;
             };
             match Caller::of(&head, keyring, need).await {

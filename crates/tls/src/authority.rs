@@ -58,7 +58,7 @@ impl Authority {
     /// clients reach it. Makes the authority first if there is none.
     pub fn issue(&self, name: &str, hosts: &[String], days: u16) -> Result<(), Error> {
         let (issued, dir) = (self.issued_file(name)?, self.node_dir(name));
-        if !self.ca_file().exists() {
+        if !self.ca_file().exists() && !self.dir.join(KEY_FILE).exists() {
             write(&self.dir.join(REVOKED_FILE), "", PUBLIC)?;
             self.begin_before("")?;
         }
