@@ -1,5 +1,6 @@
 //! Scopes and revocation in the batched protocol, and ids that are not the caller's.
 
+use futures::future::join_all;
 use leaseflow_client::{Answer, Code, Error, Operation};
 use reqwest::Method;
 use serde_json::json;
@@ -100,4 +101,28 @@ async fn tokens_outlast_a_restart_of_every_node() {
     assert_eq!(test.api("worker-1", Some(&kept)).get("a").await, None);
     let reply = test.api("worker-1", Some(&revoked)).call(Method::GET, "/v1/keys/a").await;
     reply.message(401, "refused", "unauthenticated");
+}
+
+#[tokio::test]
+async fn a_token_that_only_monitors_is_shown_no_keys_name() {
+    let test = Secured::start().await;
+    let [admin, monitor] = ["admin", "monitor"].map(|scope| test.token(scope, scope));
+    let workers = ["worker-0", "worker-1"];
+    let apis = workers.map(|worker| test.api(worker, Some(&admin)));
+    let shows_it = async |worker, token, path| {
+        let response = test.api(worker, Some(token)).request(Method::GET, path).send().await;
+        response.unwrap().text().await.unwrap().contains("private-name")
+    };
+    eventually("the key to become hot", async || {
+        let uses = apis.iter().cycle().take(64);
+        join_all(uses.map(|api| api.run("increment", json!({"keys": ["private-name"]})))).await;
+        let mut is_hot = false;
+        for worker in workers {
+            is_hot |= shows_it(worker, &admin, "/v1/status").await;
+            assert!(!shows_it(worker, &monitor, "/v1/status").await);
+            assert!(!shows_it(worker, &monitor, "/metrics").await);
+        }
+        is_hot.then_some(())
+    })
+    .await;
 }
