@@ -29,7 +29,7 @@ test-rust: setup
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	cargo test $(CARGO_FLAGS)
 
-## The TypeScript SDK, the examples, the tutorial and the OpenAPI description.
+## The TypeScript SDK, the dashboard in a browser, the examples, the tutorial and the OpenAPI description.
 test-typescript: program-for-tests node_modules
 	npm run check
 	npm test

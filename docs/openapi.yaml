@@ -242,6 +242,17 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/overview:
+    get:
+      operationId: overview
+      x-scope: monitor
+      summary: The whole cluster's last second, as the dashboard shows it
+      responses:
+        "200":
+          description: It is given even while the store or other workers are down.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Overview" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/batch:
     get:
       operationId: batch
@@ -279,6 +290,32 @@ paths:
         "200":
           description: OpenMetrics text.
           content: { application/openmetrics-text: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /:
+    get:
+      operationId: dashboard
+      security: []
+      summary: The dashboard
+      responses:
+        "200":
+          description: A page with no data in it.
+          content: { text/html: { schema: { type: string } } }
+
+  /dashboard/{file}:
+    get:
+      operationId: dashboardFile
+      security: []
+      summary: One of the dashboard's files
+      parameters:
+        - { name: file, in: path, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: A script, a style sheet or an image.
+          content:
+            text/javascript: { schema: { type: string } }
+            text/css: { schema: { type: string } }
+            image/svg+xml: { schema: { type: string } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
 components:
@@ -497,16 +534,96 @@ components:
             url: { type: string }
             peer_address: { type: string }
             lease_timeout_ms: { type: integer }
-        verdict:
-          description: Why it was given up on, or null while it is live.
-          enum: [null, Expired, Gone, Unreachable, Replaced, Resigned]
+        verdict: { $ref: "#/components/schemas/Verdict" }
         serving: { type: integer }
+    Verdict:
+      description: Why a worker was given up on, or null while it is live.
+      enum: [null, Expired, Gone, Unreachable, Stalled, Replaced, Resigned]
     HotKey:
       type: object
       required: [key, uses_per_second, workers, held_ms, reason]
       properties:
         key: { type: string }
+        holder: { type: string, description: Only in an overview. }
         uses_per_second: { type: number }
         workers: { type: number }
         held_ms: { type: integer }
         reason: { type: string }
+    Overview:
+      type: object
+      required:
+        [gathered_by, gathered_unix_ms, deployment, traffic, workers, stores, hot_keys, workflows, latest_aborts, is_data_withheld]
+      properties:
+        gathered_by: { type: string }
+        gathered_unix_ms: { type: integer }
+        deployment: { type: integer }
+        traffic: { $ref: "#/components/schemas/Traffic" }
+        workers: { type: array, items: { $ref: "#/components/schemas/WorkerHealth" } }
+        stores: { type: array, items: { $ref: "#/components/schemas/StoreHealth" } }
+        hot_keys: { type: array, items: { $ref: "#/components/schemas/HotKey" } }
+        workflows: { type: array, items: { $ref: "#/components/schemas/WorkflowCounts" } }
+        latest_aborts: { type: array, items: { $ref: "#/components/schemas/LatestAbort" } }
+        is_data_withheld:
+          type: boolean
+          description: Whether `hot_keys` and `latest_aborts` are empty for want of the `read` scope.
+    Traffic:
+      type: object
+      required: [per_second, wait_p50_ms, wait_p99_ms]
+      properties:
+        per_second:
+          type: object
+          description: Answers by status, and counters by their names in the metrics. Zeros are left out.
+          additionalProperties: { type: number }
+        wait_p50_ms: { type: [number, "null"] }
+        wait_p99_ms: { type: [number, "null"] }
+    WorkerHealth:
+      type: object
+      required: [name, url, tenure, verdict, vitals]
+      properties:
+        name: { type: string }
+        url: { type: string }
+        tenure: { type: [integer, "null"] }
+        verdict: { $ref: "#/components/schemas/Verdict" }
+        vitals:
+          type: [object, "null"]
+          description: Null if it did not answer. Its figures are then missing from all the rest.
+          properties:
+            reason_not_ready: { type: [string, "null"] }
+            serving: { type: integer }
+            answers_per_second: { type: number }
+            wait_p99_ms: { type: [number, "null"] }
+            runs_per_second: { type: number }
+            cpu_cores: { type: number }
+            resident_bytes: { type: integer }
+            cached_keys: { type: integer }
+            journal_bytes: { type: integer }
+    StoreHealth:
+      type: object
+      required: [name, address, is_ready, state, is_awaited, advice]
+      properties:
+        name: { type: string }
+        address: { type: string }
+        is_ready: { type: boolean }
+        state: { type: [string, "null"], description: For people. Null if it did not answer. }
+        is_awaited: { type: boolean }
+        advice: { type: array, items: { type: string } }
+    WorkflowCounts:
+      type: object
+      description: Totals run from each worker's start.
+      required: [name, committed, aborted, replayed, undecided, committed_per_second, aborted_per_second]
+      properties:
+        name: { type: string }
+        committed: { type: integer }
+        aborted: { type: object, description: By code., additionalProperties: { type: integer } }
+        replayed: { type: integer }
+        undecided: { type: integer }
+        committed_per_second: { type: number }
+        aborted_per_second: { type: number }
+    LatestAbort:
+      type: object
+      required: [workflow, code, message, unix_ms]
+      properties:
+        workflow: { type: string }
+        code: { type: string }
+        message: { type: string }
+        unix_ms: { type: integer }

@@ -124,6 +124,10 @@ test("answers fit their descriptions", async () => {
   await expect(200, "GET /v1/tokens");
   await expect(200, "DELETE /v1/tokens/app");
   await expect(403, "GET /v1/status", { headers: { origin: "https://elsewhere.example" } });
+  await expect(200, "GET /v1/overview");
+  await expect(200, "GET /");
+  await expect(200, "GET /dashboard/main.js");
+  await expect(404, "GET /dashboard/absent.js");
   await expect(426, "GET /v1/batch");
   for (const path of ["/v1/export", "/v1/status", "/healthz", "/readyz", "/metrics"]) {
     await expect(200, `GET ${path}`);

@@ -13,6 +13,7 @@ pub mod id;
 mod json;
 mod key;
 pub mod limits;
+pub mod overview;
 mod record;
 pub mod request;
 pub mod roster;

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::TokenList;
 use crate::admin::KeyPage;
+use crate::overview::StoreHealth;
 use crate::roster::{CutStanding, Deployment, DeploymentId, Profile, Renewal, View};
 use crate::{Fact, IdWindow, Key, Record, SLOT_COUNT, Space, Tenure, Value};
 
@@ -26,10 +27,18 @@ pub trait Store: Send + Sync + 'static {
     /// rather than wait long. Requests to one shard normally arrive in the
     /// order of these calls, which is what lets appends be pipelined.
     fn call(&self, request: Request) -> PendingReply;
+
+    /// What its nodes say of themselves, if it can tell. Only people read this.
+    fn health(&self) -> PendingHealth<'_> {
+        Box::pin(async { Vec::new() })
+    }
 }
 
 /// The store's reply, once it comes.
 pub type PendingReply = Pin<Box<dyn Future<Output = Result<Reply, Unavailable>> + Send>>;
+
+/// Comes within a few seconds, even if no node answers.
+pub type PendingHealth<'a> = Pin<Box<dyn Future<Output = Vec<StoreHealth>> + Send + 'a>>;
 
 /// No reply came. The request may have taken effect, or may yet.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -11,9 +11,11 @@ use std::time::{Duration, Instant};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use leaseflow_engine::{
-    Action, Call, Engine, Envelope, Executed, Gauges, HotKey, Part, Stats, Submission, Ticket,
+    Action, Call, Engine, Envelope, Executed, Gauges, Part, Stats, Submission, Ticket,
 };
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::admin::HotKey;
+use leaseflow_protocol::overview::{LatestAbort, WorkflowCounts};
 use leaseflow_protocol::request::{Answer, Code, Problem};
 use leaseflow_protocol::roster::{DeploymentId, Profile};
 use leaseflow_protocol::store::{PendingReply, Reply, Unavailable};
@@ -21,6 +23,7 @@ use slab::Slab;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::coop::unconstrained;
 
+use crate::overview::{Tally, WorkflowSlot};
 use crate::peers::Peers;
 use crate::request::Asker;
 use crate::shell::{Shell, Standing};
@@ -43,7 +46,10 @@ pub(crate) enum Input {
 pub(crate) struct Report {
     pub(crate) stats: Stats,
     pub(crate) gauges: Gauges,
+    /// Hottest first.
     pub(crate) hot_keys: Vec<HotKey>,
+    pub(crate) workflows: Vec<WorkflowCounts>,
+    pub(crate) latest_aborts: Vec<LatestAbort>,
 }
 
 pub(crate) struct Driver {
@@ -51,7 +57,8 @@ pub(crate) struct Driver {
     engine: Engine,
     origin: Instant,
     /// A ticket is an index into this.
-    askers: Slab<Asker>,
+    askers: Slab<(Asker, WorkflowSlot)>,
+    tally: Tally,
     peers: Peers,
     standing: Standing,
     serving: DeploymentId,
@@ -77,6 +84,7 @@ impl Driver {
             engine: Engine::new(config, shell.store.layout().clone(), rand::random()),
             origin: Instant::now(),
             askers: Slab::new(),
+            tally: Tally::default(),
             peers: Peers::new(shell.clone()),
             standing: Standing::default(),
             serving: DeploymentId::default(),
@@ -140,7 +148,8 @@ impl Driver {
             }
             Input::Submissions(submissions) => {
                 for (submission, asker) in submissions {
-                    let ticket = Ticket(self.askers.insert(asker) as u64);
+                    let slot = self.tally.slot_of(submission.operation());
+                    let ticket = Ticket(self.askers.insert((asker, slot)) as u64);
                     engine.handle_request(now_ms, ticket, submission);
                 }
             }
@@ -151,16 +160,10 @@ impl Driver {
             Input::Executed(executed) => engine.handle_executed(now_ms, executed),
             Input::Deployed(deployment) => {
                 self.serving = deployment;
+                self.tally.follow(&self.shell.deployment.borrow().workflows);
                 engine.handle_deployed(deployment);
             }
-            Input::Report(reply) => {
-                let hot_keys = engine.hot_keys(REPORTED_HOT_KEYS_MAX);
-                drop(reply.send(Report {
-                    stats: engine.stats(),
-                    gauges: engine.gauges(),
-                    hot_keys,
-                }));
-            }
+            Input::Report(reply) => drop(reply.send(self.report())),
             Input::Stop => return ControlFlow::Break(()),
         }
         ControlFlow::Continue(())
@@ -171,10 +174,13 @@ impl Driver {
         for action in self.engine.poll_actions(now_ms) {
             match action {
                 Action::Answer(Ticket(index), answer) => {
-                    self.askers.remove(index as usize).answer(answer, now, &shell.metrics);
+                    let (asker, slot) = self.askers.remove(index as usize);
+                    self.tally.count(slot, &answer);
+                    asker.answer(answer, now, &shell.metrics);
                 }
                 Action::Advise(Ticket(index), advice) => {
-                    self.askers[index as usize].advice = Some(advice)
+                    let (asker, _) = &mut self.askers[index as usize];
+                    asker.advice = Some(advice);
                 }
                 Action::Store(call, request) => await_reply(call, shell.store.call(request)),
                 Action::Send(envelope) => self.peers.send(envelope, &view),
@@ -184,6 +190,23 @@ impl Driver {
         shell.intake.set_overloaded(self.engine.is_overloaded());
         if self.has_code() && !self.parts.is_empty() {
             shell.parts.put(self.parts.drain(..));
+        }
+    }
+
+    fn report(&self) -> Report {
+        let hot_keys = self.engine.hot_keys(REPORTED_HOT_KEYS_MAX).into_iter().map(|hot| HotKey {
+            key: hot.key.name().to_owned(),
+            uses_per_second: hot.uses_per_second,
+            workers: hot.workers,
+            held_ms: hot.held_ms,
+            reason: hot.reason.to_owned(),
+        });
+        Report {
+            stats: self.engine.stats(),
+            gauges: self.engine.gauges(),
+            hot_keys: hot_keys.collect(),
+            workflows: self.tally.counts(),
+            latest_aborts: self.tally.latest_aborts(),
         }
     }
 

@@ -24,6 +24,7 @@ mod intake;
 mod listing;
 mod metrics;
 mod outbox;
+mod overview;
 mod peers;
 mod queue;
 mod records;
@@ -32,6 +33,7 @@ mod sandboxes;
 mod shell;
 mod snapshot;
 mod tasks;
+mod waits;
 mod worker;
 
 pub use config::Config;

@@ -3,19 +3,27 @@
 //! The engine keeps its own plain counters, which are copied at each scrape.
 //! Only what the shell alone can see is counted here.
 
-use std::time::Duration;
-
 use leaseflow_engine::Counter as EngineCounter;
+use leaseflow_protocol::admin::HotKey;
+use leaseflow_protocol::overview::WorkflowCounts;
 use leaseflow_protocol::request::{Answer, Outcome};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 use crate::driver::Report;
+use crate::overview::FAULT_CODES;
 use crate::shell::Shell;
+use crate::waits::Waits;
+
+/// Each is a series in Prometheus, and they come and go.
+const HOT_KEYS_MAX: usize = 5;
+const STATUSES: [&str; 5] = ["committed", "aborted", "read", "refused", "unknown"];
+
+/// A metric with two labels.
+type Pairs<M> = Family<[(&'static str, String); 2], M>;
 
 pub(crate) struct Metrics {
     answers: Family<[(&'static str, &'static str); 1], Counter>,
@@ -25,7 +33,7 @@ pub(crate) struct Metrics {
     read: Counter,
     refused: Counter,
     unknown: Counter,
-    waits: Histogram,
+    pub(crate) waits: Waits,
     peer_bytes: Counter,
     peer_messages_dropped: Counter,
 }
@@ -34,8 +42,7 @@ impl Metrics {
     pub(crate) fn new() -> Self {
         let answers = Family::<_, Counter>::default();
         let with = |status| answers.get_or_create(&[("status", status)]).clone();
-        let [committed, aborted, read, refused, unknown] =
-            ["committed", "aborted", "read", "refused", "unknown"].map(with);
+        let [committed, aborted, read, refused, unknown] = STATUSES.map(with);
         Self {
             answers,
             committed,
@@ -43,7 +50,7 @@ impl Metrics {
             read,
             refused,
             unknown,
-            waits: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
+            waits: Waits::new(),
             peer_bytes: Counter::default(),
             peer_messages_dropped: Counter::default(),
         }
@@ -60,8 +67,9 @@ impl Metrics {
         counter.inc();
     }
 
-    pub(crate) fn waited(&self, wait: Duration) {
-        self.waits.observe(wait.as_secs_f64());
+    /// How many have been given, by status.
+    pub(crate) fn answers(&self) -> [(&'static str, u64); STATUSES.len()] {
+        STATUSES.map(|status| (status, self.answers.get_or_create(&[("status", status)]).get()))
     }
 
     pub(crate) fn sent_to_peer(&self, bytes: usize) {
@@ -73,10 +81,12 @@ impl Metrics {
     }
 }
 
-pub(crate) async fn render(shell: &Shell) -> String {
-    let report = shell.report().await;
+pub(crate) fn render(shell: &Shell, report: &Report) -> String {
     let mut registry = Registry::default();
-    register_worker(registry.sub_registry_with_prefix("leaseflow"), shell, &report);
+    let ours = registry.sub_registry_with_prefix("leaseflow");
+    register_worker(ours, shell, report);
+    register_workflows(ours, &report.workflows);
+    register_hot_keys(ours, &report.hot_keys);
     register_process(&mut registry);
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string takes any text");
@@ -89,7 +99,7 @@ fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauge
     }
     let Metrics { answers, waits, peer_bytes, peer_messages_dropped, .. } = &shell.metrics;
     registry.register("answers", "Answers given to clients", answers.clone());
-    registry.register("wait_seconds", "From admitting a request to answering it", waits.clone());
+    registry.register("wait_seconds", "From admitting a request to answering it", waits.counts());
     registry.register("peer_bytes", "Bytes queued for other workers", peer_bytes.clone());
     let help = "Messages that did not fit in another worker's queue";
     registry.register("peer_messages_dropped", help, peer_messages_dropped.clone());
@@ -107,13 +117,57 @@ fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauge
     }
 }
 
-/// Adds this process's CPU time and memory under Prometheus's usual names, if `/proc` has them.
+fn register_workflows(registry: &mut Registry, workflows: &[WorkflowCounts]) {
+    let (answers, aborts) = (Pairs::<Counter>::default(), Pairs::<Counter>::default());
+    for WorkflowCounts { name, committed, aborted, replayed, undecided, .. } in workflows {
+        let labels = |label, value: &str| [("workflow", name.clone()), (label, value.to_owned())];
+        for (status, count) in [
+            ("committed", *committed),
+            ("aborted", aborted.values().sum()),
+            ("replayed", *replayed),
+            ("undecided", *undecided),
+        ] {
+            answers.get_or_create(&labels("status", status)).inc_by(count);
+        }
+        // An alert on a rise would miss the first fault, if its series began with it.
+        let faults = FAULT_CODES.map(|code| (code, 0));
+        for (code, count) in aborted.iter().map(|(code, count)| (&**code, *count)).chain(faults) {
+            aborts.get_or_create(&labels("code", code)).inc_by(count);
+        }
+    }
+    registry.register("workflow_answers", "Answers to each deployed workflow's requests", answers);
+    registry.register("workflow_aborts", "Its aborts, by their code", aborts);
+}
+
+fn register_hot_keys(registry: &mut Registry, hot_keys: &[HotKey]) {
+    let uses = Pairs::<Gauge>::default();
+    for hot in hot_keys.iter().take(HOT_KEYS_MAX) {
+        let labels = [("key", hot.key.clone()), ("reason", hot.reason.clone())];
+        uses.get_or_create(&labels).set(hot.uses_per_second.round() as i64);
+    }
+    let help = "The hottest keys that this worker holds, and why they are here";
+    registry.register("hot_key_uses_per_second", help, uses);
+}
+
+/// What this process has used.
+#[derive(Default)]
+pub(crate) struct Usage {
+    pub(crate) cpu_seconds: f64,
+    pub(crate) resident_bytes: u64,
+}
+
+impl Usage {
+    pub(crate) fn read() -> Option<Self> {
+        let stat = procfs::process::Process::myself().and_then(|process| process.stat()).ok()?;
+        let cpu_seconds = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
+        Some(Self { cpu_seconds, resident_bytes: stat.rss * procfs::page_size() })
+    }
+}
+
+/// Under Prometheus's usual names.
 fn register_process(registry: &mut Registry) {
-    let Ok(stat) = procfs::process::Process::myself().and_then(|process| process.stat()) else {
-        return;
-    };
-    let cpu_seconds = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
-    let resident = ConstGauge::new((stat.rss * procfs::page_size()) as i64);
+    let Some(Usage { cpu_seconds, resident_bytes }) = Usage::read() else { return };
+    let resident = ConstGauge::new(resident_bytes as i64);
     registry.register("process_cpu_seconds", "CPU time used", ConstCounter::new(cpu_seconds));
     registry.register("process_resident_memory_bytes", "Resident memory", resident);
 }

@@ -42,7 +42,7 @@ impl Asker {
             let message = "the id was first used with another workflow or other arguments";
             answer = Answer::Refused(Problem::new(Code::IdReused, message));
         }
-        metrics.waited(now.saturating_duration_since(self.admitted));
+        metrics.waits.record(now.saturating_duration_since(self.admitted));
         self.route.send(answer, self.advice, metrics);
         // Only now, so that a worker that has drained has no answer left to give.
         drop(self.pass);

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use leaseflow_access::Caller;
 use leaseflow_engine::Part;
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::access::Need;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::roster::View;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request as StoreRequest, Store};
@@ -17,6 +19,7 @@ use crate::driver::{Input, Report};
 use crate::http::Turns;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
+use crate::overview::Lookout;
 use crate::queue::Queue;
 use crate::tasks::Tasks;
 
@@ -29,6 +32,7 @@ pub(crate) struct Shell {
     pub(crate) admission: Admission,
     pub(crate) turns: Turns,
     pub(crate) metrics: Metrics,
+    pub(crate) lookout: Lookout,
     pub(crate) standing: watch::Sender<Standing>,
     pub(crate) deployment: watch::Sender<Deployment>,
     pub(crate) intake: Intake,
@@ -57,6 +61,15 @@ impl Shell {
         let (sender, receiver) = oneshot::channel();
         self.tell_engine(Input::Report(sender));
         receiver.await.unwrap_or_default()
+    }
+
+    /// Keys' names are data, so only a caller that may read is given them.
+    pub(crate) async fn report_for(&self, caller: &Caller) -> Report {
+        let mut report = self.report().await;
+        if !caller.rights().allow(Need::Read) {
+            report.hot_keys.clear();
+        }
+        report
     }
 
     pub(crate) fn reason_not_ready(&self) -> Option<&'static str> {

@@ -21,7 +21,7 @@ use crate::queue::Queue;
 use crate::sandboxes::Slot;
 use crate::shell::Shell;
 use crate::tasks::{Tasks, spawn_thread};
-use crate::{Config, deployments, http, peers};
+use crate::{Config, deployments, http, overview, peers};
 
 const BACKLOG_CONNECTIONS_MAX: u32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -98,6 +98,7 @@ impl Worker {
             admission: Admission::new(),
             turns: http::Turns::new(),
             metrics: Metrics::new(),
+            lookout: overview::Lookout::default(),
             standing: watch::Sender::default(),
             deployment: watch::Sender::default(),
             intake: Intake::new(intake_slots),
@@ -114,6 +115,7 @@ impl Worker {
         shell.tasks.spawn(deployments::follow(shell.clone(), slots));
         shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
         let _entered = on_intake.enter();
+        shell.tasks.spawn(overview::keep_sampling(shell.clone()));
         shell.tasks.spawn(http::serve(shell.clone(), http_listener));
         Ok(worker)
     }

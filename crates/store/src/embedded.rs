@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
-use leaseflow_protocol::store::{Layout, PendingReply, Request, Store};
+use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, Store};
 use tokio::sync::mpsc;
 
 use crate::client::Client;
@@ -89,6 +89,10 @@ impl Store for Embedded {
 
     fn call(&self, request: Request) -> PendingReply {
         self.client.call(request)
+    }
+
+    fn health(&self) -> PendingHealth<'_> {
+        self.client.health()
     }
 }
 

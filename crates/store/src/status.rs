@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
+use leaseflow_protocol::overview::StoreHealth;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +79,24 @@ impl NodeStatus {
         !self.groups.is_empty() && self.groups.iter().all(is_ready)
     }
 
+    /// For people, such as `ready, leads 3 of 9 groups`.
+    pub fn state(&self) -> String {
+        let groups = self.groups.iter();
+        let in_phase = |phase| groups.clone().filter(|group| group.phase == phase).count();
+        let led_by = |leader| groups.clone().filter(|group| group.leader == leader).count();
+        let (state, count) = match &self.fault {
+            Some(fault) => return format!("stopped: {fault}"),
+            None if self.groups.is_empty() => return "starting".to_owned(),
+            None if self.is_ready() => ("ready, leads", led_by(Some(self.index))),
+            None if in_phase(Phase::Waiting) > 0 => ("waiting in", in_phase(Phase::Waiting)),
+            None if in_phase(Phase::CatchingUp) > 0 => {
+                ("catching up in", in_phase(Phase::CatchingUp))
+            }
+            None => ("has no leader in", led_by(None)),
+        };
+        format!("{state} {count} of {} groups", self.groups.len())
+    }
+
     /// The nodes that any of its replicas cannot go on without.
     pub fn awaiting(&self) -> BTreeSet<NodeIndex> {
         self.groups.iter().flat_map(|group| group.awaiting.iter().copied()).collect()
@@ -115,6 +134,24 @@ impl GroupStatus {
             advice: obstacle.and_then(advice),
         }
     }
+}
+
+/// `statuses` are in the order of `addresses`, with `None` for a node that did not answer.
+pub(crate) fn health(addresses: &[String], statuses: &[Option<NodeStatus>]) -> Vec<StoreHealth> {
+    let awaited: BTreeSet<_> = statuses.iter().flatten().flat_map(NodeStatus::awaiting).collect();
+    let describe = |(index, (address, status)): (NodeIndex, (&String, &Option<NodeStatus>))| {
+        let status = status.as_ref();
+        let groups = status.iter().flat_map(|status| &status.groups);
+        StoreHealth {
+            name: status.map_or_else(|| format!("store-{index}"), |status| status.name.clone()),
+            address: address.clone(),
+            is_ready: status.is_some_and(NodeStatus::is_ready),
+            state: status.map(NodeStatus::state),
+            is_awaited: awaited.contains(&index),
+            advice: groups.filter_map(|group| group.advice.clone()).unique().collect(),
+        }
+    };
+    (0..).zip(addresses.iter().zip(statuses)).map(describe).collect()
 }
 
 fn advice(obstacle: &Obstacle) -> Option<String> {

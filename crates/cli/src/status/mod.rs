@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::FutureExt;
-use futures::future::select_ok;
+use futures::future::{join, select_ok};
 use leaseflow_client::{Code, Credentials, Problem, Status};
+use leaseflow_protocol::overview::{HeldKey, Overview};
 use leaseflow_store::{Client, NodeIndex, NodeStatus};
 use leaseflow_tls::Transport;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,8 @@ pub(crate) struct Args {
 struct Report {
     /// The worker that was asked. There is none if the URL is a store node's.
     worker: Option<Status>,
+    /// Of the whole cluster, hottest first.
+    hot_keys: Vec<HeldKey>,
     stores: Vec<StoreReport>,
     /// The store nodes that some replica cannot go on without.
     awaiting: Vec<String>,
@@ -67,12 +70,17 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 async fn gather(remote: &Remote) -> Result<Report> {
     let asking = remote.urls.iter().map(|url| ask(remote, url).boxed());
     let ((url, answer), _) = select_ok(asking).await?;
-    let (worker, stores) = match answer {
+    let (worker, hot_keys, stores) = match answer {
         Answer::Worker(worker) => {
-            let stores = ask_stores(&worker.store_addresses, url, &remote.credentials).await?;
-            (Some(worker), stores)
+            let stores = ask_stores(&worker.store_addresses, url, &remote.credentials);
+            let (overview, stores) = join(overview(remote, url), stores).await;
+            // The rest matters most when a worker is too ill to give this.
+            let overview = overview.inspect_err(|error| eprintln!("note: no hot keys: {error}"));
+            (Some(worker), overview.unwrap_or_default().hot_keys, stores?)
         }
-        Answer::Store(status) => (None, vec![StoreReport::new(status.index, url, Some(status))]),
+        Answer::Store(status) => {
+            (None, Vec::new(), vec![StoreReport::new(status.index, url, Some(status))])
+        }
         Answer::Waiting(problem) if problem.code == Code::Unavailable => {
             bail!("{url} is {}", problem.message)
         }
@@ -86,19 +94,26 @@ async fn gather(remote: &Remote) -> Result<Report> {
         Some(store) => store.name.clone(),
         None => default_name(index),
     };
-    Ok(Report { worker, awaiting: awaited.into_iter().map(name).collect(), stores })
+    Ok(Report { worker, hot_keys, awaiting: awaited.into_iter().map(name).collect(), stores })
 }
 
 async fn ask<'a>(remote: &Remote, url: &'a str) -> Result<(&'a str, Answer)> {
-    let http =
-        remote.credentials.http(url)?.timeout(ANSWER_TIMEOUT.min(remote.timeout())).build()?;
-    let request = http.get(format!("{}/v1/status", url.trim_end_matches('/')));
-    let response = request.send().await.map_err(|error| {
+    let response = get(remote, url, "status")?.send().await.map_err(|error| {
         let cause = anyhow::Error::new(error).root_cause().to_string();
         anyhow!("cannot reach {url}: {cause}; check the address, and that the node runs")
     })?;
     let answer = response.json().await.ok();
     Ok((url, answer.with_context(|| format!("{url} is not a Leaseflow node; check the address"))?))
+}
+
+async fn overview(remote: &Remote, url: &str) -> Result<Overview> {
+    let response = get(remote, url, "overview")?.send().await?;
+    Ok(response.error_for_status()?.json().await?)
+}
+
+fn get(remote: &Remote, url: &str, what: &str) -> Result<reqwest::RequestBuilder> {
+    let http = remote.credentials.http(url)?.timeout(ANSWER_TIMEOUT.min(remote.timeout()));
+    Ok(http.build()?.get(format!("{}/v1/{what}", url.trim_end_matches('/'))))
 }
 
 async fn ask_stores(

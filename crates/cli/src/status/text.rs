@@ -4,21 +4,29 @@ use std::collections::BTreeSet;
 use std::fmt::{self, Display, Formatter};
 
 use leaseflow_client::Status;
+use leaseflow_protocol::overview::HeldKey;
 use leaseflow_protocol::roster::Member;
-use leaseflow_store::{NodeStatus, Phase};
+use leaseflow_store::NodeStatus;
 
 use super::Report;
+
+/// `--json` has more.
+const HOT_KEYS_MAX: usize = 10;
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         if let Some(worker) = &self.worker {
             write_workers(out, worker)?;
         }
+        if !self.hot_keys.is_empty() {
+            write_hot_keys(out, &self.hot_keys)?;
+        }
         if !self.stores.is_empty() {
             writeln!(out, "Store nodes")?;
         }
         for store in &self.stores {
-            let state = store.status.as_ref().map_or("does not answer".to_owned(), store_state);
+            let state =
+                store.status.as_ref().map_or("does not answer".to_owned(), NodeStatus::state);
             writeln!(out, "  {:<12} {:<24} {state}", store.name, store.address)?;
         }
 
@@ -53,26 +61,15 @@ fn write_workers(out: &mut Formatter<'_>, status: &Status) -> fmt::Result {
         };
         writeln!(out, "  {:<12} {:<24} {state}", member.profile.name, member.profile.url)?;
     }
-    if !status.hot_keys.is_empty() {
-        writeln!(out, "\nHot keys at {}", status.name)?;
-    }
-    for hot in &status.hot_keys {
-        writeln!(out, "  {:>8.0}/s  {}", hot.uses_per_second, hot.key.escape_debug())?;
-    }
     writeln!(out)
 }
 
-fn store_state(status: &NodeStatus) -> String {
-    let groups = status.groups.iter();
-    let in_phase = |phase| groups.clone().filter(|group| group.phase == phase).count();
-    let led_by = |leader| groups.clone().filter(|group| group.leader == leader).count();
-    let (state, count) = match &status.fault {
-        Some(fault) => return format!("stopped: {fault}"),
-        None if status.groups.is_empty() => return "starting".to_owned(),
-        None if status.is_ready() => ("ready, leads", led_by(Some(status.index))),
-        None if in_phase(Phase::Waiting) > 0 => ("waiting in", in_phase(Phase::Waiting)),
-        None if in_phase(Phase::CatchingUp) > 0 => ("catching up in", in_phase(Phase::CatchingUp)),
-        None => ("has no leader in", led_by(None)),
-    };
-    format!("{state} {count} of {} groups", status.groups.len())
+fn write_hot_keys(out: &mut Formatter<'_>, keys: &[HeldKey]) -> fmt::Result {
+    writeln!(out, "Hot keys")?;
+    for HeldKey { holder, hot } in keys.iter().take(HOT_KEYS_MAX) {
+        let (key, held_s) = (hot.key.escape_debug().to_string(), hot.held_ms / 1000);
+        write!(out, "  {:>7.0}/s  {key:<24} ", hot.uses_per_second)?;
+        writeln!(out, "at {holder} for {held_s} s: {}", hot.reason)?;
+    }
+    writeln!(out)
 }

@@ -12,10 +12,11 @@ use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::IntoResponse;
 use leaseflow_access::Caller;
 use leaseflow_protocol::access::Need;
-use leaseflow_protocol::admin::{Deployed, Deployments, HotKey, KeyPage, Lease, Status};
+use leaseflow_protocol::admin::{Deployed, Deployments, KeyPage, Lease, Status};
 use leaseflow_protocol::limits::{
     DEPLOYMENT_BYTES_MAX, ID_WINDOW_MS_MIN, KEY_BYTES_MAX, LISTING_KEYS_MAX,
 };
+use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::roster::DeploymentId;
 use leaseflow_protocol::store::Listing;
@@ -160,15 +161,7 @@ pub(super) async fn set_id_window(
 }
 
 pub(super) async fn status(State(shell): State<Arc<Shell>>, caller: Caller) -> Json<Status> {
-    // Keys' names are data.
-    let may_read = caller.rights().allow(Need::Read);
-    let hot_keys = shell.report().await.hot_keys.into_iter().map(|hot| HotKey {
-        key: hot.key.name().to_owned(),
-        uses_per_second: hot.uses_per_second,
-        workers: hot.workers,
-        held_ms: hot.held_ms,
-        reason: hot.reason.to_owned(),
-    });
+    let hot_keys = shell.report_for(&caller).await.hot_keys;
     let standing = shell.standing.borrow().clone();
     let deployment = shell.deployment.borrow().clone();
     Json(Status {
@@ -179,8 +172,20 @@ pub(super) async fn status(State(shell): State<Arc<Shell>>, caller: Caller) -> J
         workflows: deployment.workflows,
         view: (*standing.view).clone(),
         store_addresses: shell.config.store_addresses.clone(),
-        hot_keys: hot_keys.filter(|_| may_read).collect(),
+        hot_keys,
     })
+}
+
+/// It needs only the scope that still holds while the store is down, when it matters most.
+pub(super) async fn overview(
+    State(shell): State<Arc<Shell>>,
+    caller: Caller,
+) -> Json<Arc<Overview>> {
+    let mut overview = crate::overview::gather(&shell).await;
+    if !caller.rights().allow(Need::Read) {
+        Arc::make_mut(&mut overview).withhold_data();
+    }
+    Json(overview)
 }
 
 pub(super) async fn readiness(State(shell): State<Arc<Shell>>) -> (StatusCode, String) {
@@ -190,9 +195,10 @@ pub(super) async fn readiness(State(shell): State<Arc<Shell>>) -> (StatusCode, S
     }
 }
 
-pub(super) async fn metrics(State(shell): State<Arc<Shell>>) -> impl IntoResponse {
+pub(super) async fn metrics(State(shell): State<Arc<Shell>>, caller: Caller) -> impl IntoResponse {
+    let report = shell.report_for(&caller).await;
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    ([(header::CONTENT_TYPE, content_type)], crate::metrics::render(&shell).await)
+    ([(header::CONTENT_TYPE, content_type)], crate::metrics::render(&shell, &report))
 }
 
 pub(super) const STORE_IS_LATE: &str = "the store did not answer in time; check its status";

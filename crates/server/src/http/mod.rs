@@ -4,6 +4,7 @@
 
 mod admin;
 mod batch;
+mod dashboard;
 mod export;
 mod needs;
 mod operations;
@@ -99,6 +100,9 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/tokens", get(tokens::list).post(tokens::create))
         .route("/v1/tokens/{name}", delete(tokens::revoke))
         .route("/v1/status", get(admin::status))
+        .route("/v1/overview", get(admin::overview))
+        .route("/", get(dashboard::file))
+        .route("/dashboard/{*file}", get(dashboard::file))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(admin::readiness))
         .route("/metrics", get(admin::metrics))

@@ -49,13 +49,17 @@ async fn receive(shell: &Shell, stream: TcpStream) -> Result<Infallible, Error> 
     let unseen_reads = Arc::new(Semaphore::new(UNSEEN_READS_MAX));
     loop {
         let mut next = Some(timeout(SILENCE_MAX, reader.next()).await.map_err(io::Error::from)??);
-        let mut envelopes = Vec::new();
+        let (mut envelopes, mut is_surveyed) = (Vec::new(), false);
         while let Some(frame) = next {
             match frame {
                 Frame::Envelope(envelope) => envelopes.push(envelope),
                 Frame::Probe => writer.push(&Echo),
+                Frame::Survey => is_surveyed = true,
             }
             next = reader.buffered()?;
+        }
+        if is_surveyed {
+            writer.push(&shell.lookout.sample());
         }
         if !envelopes.is_empty() {
             let place = unseen_reads.clone().acquire_owned().await.expect("it is never closed");

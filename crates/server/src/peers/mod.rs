@@ -6,6 +6,7 @@
 //! the engine, and nothing here is needed for safety.
 
 mod inbound;
+mod line;
 mod outbound;
 
 use std::time::Duration;
@@ -14,10 +15,11 @@ use leaseflow_engine::Envelope;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use inbound::serve;
+pub(crate) use line::Line;
 pub(crate) use outbound::Peers;
 
 /// Rises with any change to the frames here, or to the engine's messages.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 const FRAME_BYTES_MAX: usize = 256 << 20;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the other side has for a greeting or for the echo of a probe.
@@ -41,6 +43,8 @@ enum Frame {
     /// Asks for an [`Echo`]. TCP alone takes minutes to give up on a dead path,
     /// and as long to notice that it has healed.
     Probe,
+    /// Asks for the worker's last sample of itself. Sent only on a [`Line`].
+    Survey,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -81,7 +81,7 @@ impl Link {
         let Self { tenure, address, .. } = self;
         let mut pause = REDIAL_PAUSE_FIRST;
         loop {
-            let error = match timeout(PATIENCE, self.dial()).await {
+            let error = match timeout(PATIENCE, dial(&self.shell, address, REPLY_BYTES_MAX)).await {
                 Ok(Ok((reader, sink))) => {
                     let error = tokio::select! {
                         Err(error) = self.outbox.write_to(sink) => error.into(),
@@ -107,23 +107,6 @@ impl Link {
         }
     }
 
-    async fn dial(&self) -> Result<(Reader<ReadHalf<Stream>>, WriteHalf<Stream>), Error> {
-        let stream = TcpStream::connect(&self.address).await?;
-        stream.set_nodelay(true)?;
-        let (source, mut sink) =
-            tokio::io::split(self.shell.config.transport.connect(stream).await?);
-        let mut writer = Writer::new(&mut sink);
-        writer.push(&Hello {
-            format_version: FORMAT_VERSION,
-            cluster_id: self.shell.config.cluster_id.clone(),
-            sender: self.shell.config.name.clone(),
-        });
-        writer.flush().await?;
-        let mut reader = Reader::new(source, REPLY_BYTES_MAX);
-        reader.next::<Welcome>().await?.map_err(io::Error::other)?;
-        Ok((reader, sink))
-    }
-
     async fn probe(&self, mut reader: Reader<ReadHalf<Stream>>) -> Result<Infallible, Error> {
         loop {
             // Nothing is due yet, but reading is how a closed connection shows.
@@ -134,4 +117,27 @@ impl Link {
             timeout(PATIENCE, reader.next::<Echo>()).await.map_err(io::Error::from)??;
         }
     }
+}
+
+/// A connection on which this worker has been welcomed.
+pub(super) type Dialed = (Reader<ReadHalf<Stream>>, WriteHalf<Stream>);
+
+pub(super) async fn dial(
+    shell: &Shell,
+    address: &str,
+    reply_bytes_max: usize,
+) -> Result<Dialed, Error> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    let (source, mut sink) = tokio::io::split(shell.config.transport.connect(stream).await?);
+    let mut writer = Writer::new(&mut sink);
+    writer.push(&Hello {
+        format_version: FORMAT_VERSION,
+        cluster_id: shell.config.cluster_id.clone(),
+        sender: shell.config.name.clone(),
+    });
+    writer.flush().await?;
+    let mut reader = Reader::new(source, reply_bytes_max);
+    reader.next::<Welcome>().await?.map_err(io::Error::other)?;
+    Ok((reader, sink))
 }

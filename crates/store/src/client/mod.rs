@@ -12,13 +12,13 @@ use std::time::Duration;
 use futures::future::{self, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use leaseflow_protocol::store::{Layout, PendingReply, Request, Store, Unavailable};
+use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, Store, Unavailable};
 use leaseflow_tls::Transport;
 
 use self::lane::Lane;
 use crate::net::{Connection, Directory, Introduction, Network, Purpose, within};
 use crate::shape::{ClusterId, Group, NodeIndex, Shape};
-use crate::status::NodeStatus;
+use crate::status::{NodeStatus, health};
 
 const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -130,6 +130,13 @@ impl Store for Client {
             None => Err(Unavailable(format!("this store has no group {group}"))),
         };
         sent.unwrap_or_else(|refusal| future::err(refusal).boxed())
+    }
+
+    fn health(&self) -> PendingHealth<'_> {
+        Box::pin(async {
+            let statuses: Vec<_> = self.status().await.into_iter().map(Result::ok).collect();
+            health(self.addresses(), &statuses)
+        })
     }
 }
 

@@ -1,0 +1,154 @@
+//! The answer to `GET /v1/overview`: the whole cluster, for people.
+//!
+//! Each worker measures its own last second, and the one that is asked adds them
+//! up. Totals run from each worker's start, so they fall when one leaves.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Tenure;
+use crate::admin::HotKey;
+use crate::roster::{DeploymentId, Verdict};
+
+/// The cluster, as one worker last gathered it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Overview {
+    /// The name of that worker.
+    pub gathered_by: String,
+    /// When, by its clock.
+    pub gathered_unix_ms: u64,
+    /// The code that every worker should serve.
+    pub deployment: DeploymentId,
+    /// Of all the workers that answered.
+    pub traffic: Traffic,
+    /// Every worker in the roster.
+    pub workers: Vec<WorkerHealth>,
+    /// Empty if the store is not Leaseflow's own.
+    pub stores: Vec<StoreHealth>,
+    /// The hottest keys, hottest first.
+    pub hot_keys: Vec<HeldKey>,
+    /// The deployed workflows, by name.
+    pub workflows: Vec<WorkflowCounts>,
+    /// The last abort of each kind, newest first.
+    pub latest_aborts: Vec<LatestAbort>,
+    /// Whether `hot_keys` and `latest_aborts` are empty because the caller may not read.
+    pub is_data_withheld: bool,
+}
+
+impl Overview {
+    /// Leaves out keys' names and aborts' messages, which are users' data.
+    pub fn withhold_data(&mut self) {
+        self.hot_keys.clear();
+        self.latest_aborts.clear();
+        self.is_data_withheld = true;
+    }
+}
+
+/// What happened in the last second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Answers by their status, and the engine's counters by their names. Zeros are left out.
+    pub per_second: BTreeMap<String, f64>,
+    /// From admitting a request to answering it. `None` if none was answered.
+    pub wait_p50_ms: Option<f64>,
+    /// The same, for the slowest 1%.
+    pub wait_p99_ms: Option<f64>,
+}
+
+/// One worker.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerHealth {
+    /// For people, such as `worker-0`.
+    pub name: String,
+    /// Where clients reach it.
+    pub url: String,
+    /// `None` for the gathering worker, while it is not in the roster.
+    pub tenure: Option<Tenure>,
+    /// Why the roster gave up on it, if it has.
+    pub verdict: Option<Verdict>,
+    /// `None` if it did not answer.
+    pub vitals: Option<Vitals>,
+}
+
+/// What a worker says of itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Vitals {
+    /// `None` if it can serve.
+    pub reason_not_ready: Option<String>,
+    /// The deployment that it has loaded.
+    pub serving: DeploymentId,
+    /// Answers to the requests that entered there.
+    pub answers_per_second: f64,
+    /// The wait of the slowest 1% of those.
+    pub wait_p99_ms: Option<f64>,
+    /// Requests that ran there, wherever they entered.
+    pub runs_per_second: f64,
+    /// How many cores its process keeps busy.
+    pub cpu_cores: f64,
+    /// Its process's memory.
+    pub resident_bytes: u64,
+    /// Keys in its memory.
+    pub cached_keys: u64,
+    /// The part of its journal that is not written back.
+    pub journal_bytes: u64,
+}
+
+/// One store node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreHealth {
+    /// For people, such as `store-0`.
+    pub name: String,
+    /// Where the gathering worker reaches it.
+    pub address: String,
+    /// Whether each of its replicas votes, and is in touch with a leader.
+    pub is_ready: bool,
+    /// For people, such as `ready, leads 3 of 9 groups`. `None` if it did not answer.
+    pub state: Option<String>,
+    /// Whether some replica cannot go on without it.
+    pub is_awaited: bool,
+    /// Why it is waiting, and what an operator can do.
+    pub advice: Vec<String>,
+}
+
+/// A hot key, and where it is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldKey {
+    /// The name of the worker that is its home, even while it is lent to another.
+    pub holder: String,
+    /// What that worker knows of it.
+    #[serde(flatten)]
+    pub hot: HotKey,
+}
+
+/// How one workflow's requests were answered.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkflowCounts {
+    /// The name that it is exported under.
+    pub name: String,
+    /// Commits, without replays.
+    pub committed: u64,
+    /// Aborts by their code, without replays. Past a bound, further codes are `(other)`.
+    pub aborted: BTreeMap<String, u64>,
+    /// Repeats of an id that was already decided.
+    pub replayed: u64,
+    /// Requests that were refused, or whose outcome is unknown.
+    pub undecided: u64,
+    /// Commits in the last second.
+    pub committed_per_second: f64,
+    /// Aborts in the last second.
+    pub aborted_per_second: f64,
+}
+
+/// The last time that one workflow aborted with one code.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatestAbort {
+    /// Which workflow.
+    pub workflow: String,
+    /// Which code.
+    pub code: String,
+    /// The start of its message.
+    pub message: String,
+    /// When, by its entry worker's clock.
+    pub unix_ms: u64,
+}

@@ -1,0 +1,109 @@
+//! Seeing the whole cluster from any one worker.
+//!
+//! Each worker takes a [`Sample`] of itself every second. When somebody asks, one
+//! worker fetches the others' over the peer port, and adds them up. However many
+//! people ask, it does that at most about once a second, and never when nobody does.
+
+mod merge;
+mod sample;
+mod tally;
+
+use std::mem;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use foldhash::HashMap;
+use futures::future::{join, join_all};
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::overview::{Overview, WorkerHealth};
+use leaseflow_protocol::roster::Member;
+use tokio::sync::{Mutex, watch};
+
+pub(crate) use self::sample::{Sample, keep_sampling};
+pub(crate) use self::tally::{FAULT_CODES, Tally, WorkflowSlot};
+use crate::peers::Line;
+use crate::shell::{Shell, Standing};
+
+/// A little under a second, so that a page that asks each second always gets news.
+const FRESH_TIME: Duration = Duration::from_millis(800);
+
+#[derive(Default)]
+pub(crate) struct Lookout {
+    /// This worker's, unless its engine has stopped answering.
+    sample: watch::Sender<Option<Arc<Sample>>>,
+    survey: Mutex<Survey>,
+}
+
+#[derive(Default)]
+struct Survey {
+    /// Kept from one survey to the next, since a handshake costs more than a sample.
+    lines: HashMap<Tenure, Line>,
+    last: Option<(Instant, Arc<Overview>)>,
+}
+
+impl Lookout {
+    pub(crate) fn sample(&self) -> Option<Arc<Sample>> {
+        self.sample.borrow().clone()
+    }
+}
+
+/// Takes a few seconds at most, whoever is down.
+pub(crate) async fn gather(shell: &Shell) -> Arc<Overview> {
+    let asked = Instant::now();
+    let mut survey = shell.lookout.survey.lock().await;
+    // Whoever queued behind a slow survey shares its result.
+    if let Some((ended, overview)) = &survey.last
+        && asked.saturating_duration_since(*ended) < FRESH_TIME
+    {
+        return overview.clone();
+    }
+    let standing = shell.standing.borrow().clone();
+    let (workers, stores) = join(survey.ask_workers(shell, &standing), shell.store.health()).await;
+    let overview = Arc::new(Overview {
+        gathered_by: shell.config.name.clone(),
+        gathered_unix_ms: unix_ms(),
+        deployment: standing.view.deployment,
+        stores,
+        ..merge::merge(workers)
+    });
+    survey.last = Some((Instant::now(), overview.clone()));
+    overview
+}
+
+type Surveyed = (WorkerHealth, Option<Arc<Sample>>);
+
+impl Survey {
+    async fn ask_workers(&mut self, shell: &Shell, standing: &Standing) -> Vec<Surveyed> {
+        // A survey that is cancelled closes its lines, so none is left with a reply unread.
+        let mut old_lines = mem::take(&mut self.lines);
+        let asking = standing.view.members.iter().map(|member| {
+            let mut line = old_lines.remove(&member.tenure).unwrap_or_default();
+            async move {
+                let sample = match member.verdict {
+                    Some(_) => None,
+                    None if Some(member.tenure) == standing.tenure => shell.lookout.sample(),
+                    None => line.ask(shell, &member.profile.peer_address).await,
+                };
+                ((member.tenure, line), (introduce(member), sample))
+            }
+        });
+        let mut workers: Vec<Surveyed>;
+        (self.lines, workers) = join_all(asking).await.into_iter().unzip();
+        if standing.tenure.is_none() {
+            let (name, url) = (shell.config.name.clone(), String::new());
+            let own = WorkerHealth { name, url, tenure: None, verdict: None, vitals: None };
+            workers.retain(|(worker, _)| worker.name != own.name);
+            workers.push((own, shell.lookout.sample()));
+        }
+        workers
+    }
+}
+
+fn introduce(Member { tenure, profile, verdict, .. }: &Member) -> WorkerHealth {
+    let (name, url) = (profile.name.clone(), profile.url.clone());
+    WorkerHealth { name, url, tenure: Some(*tenure), verdict: *verdict, vitals: None }
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

@@ -1,0 +1,107 @@
+//! One worker's last second.
+//!
+//! Rates are worked out here, from two readings on one clock. So whoever adds
+//! samples up needs no memory, and is not misled by a worker that restarts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use leaseflow_engine::Counter;
+use leaseflow_protocol::admin::HotKey;
+use leaseflow_protocol::overview::{LatestAbort, Vitals, WorkflowCounts};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::driver::Report;
+use crate::metrics::Usage;
+use crate::shell::Shell;
+use crate::waits::WaitCounts;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// An engine that takes longer is stuck, and its last sample would hide that.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sample {
+    pub(super) vitals: Vitals,
+    pub(super) per_second: BTreeMap<String, f64>,
+    pub(super) waits: WaitCounts,
+    pub(super) hot_keys: Vec<HotKey>,
+    pub(super) workflows: Vec<WorkflowCounts>,
+    pub(super) latest_aborts: Vec<LatestAbort>,
+}
+
+/// Every total, at one moment.
+struct Reading {
+    taken: Instant,
+    report: Report,
+    answers: [(&'static str, u64); 5],
+    waits: WaitCounts,
+    usage: Usage,
+}
+
+pub(crate) async fn keep_sampling(shell: Arc<Shell>) {
+    let mut earlier = None;
+    loop {
+        let reading = timeout(REPORT_TIMEOUT, Reading::take(&shell)).await.ok();
+        let sample = reading.as_ref().map(|now| now.since(earlier.as_ref().unwrap_or(now), &shell));
+        shell.lookout.sample.send_replace(sample.map(Arc::new));
+        earlier = reading.or(earlier);
+        sleep(SAMPLE_INTERVAL).await;
+    }
+}
+
+impl Reading {
+    async fn take(shell: &Shell) -> Self {
+        let report = shell.report().await;
+        let (answers, waits) = (shell.metrics.answers(), shell.metrics.waits.counts());
+        Self {
+            taken: Instant::now(),
+            report,
+            answers,
+            waits,
+            usage: Usage::read().unwrap_or_default(),
+        }
+    }
+
+    fn totals(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        let total = |counter: &Counter| (counter.name(), self.report.stats.get(*counter));
+        self.answers.into_iter().chain(Counter::ALL.iter().map(total))
+    }
+
+    fn since(&self, earlier: &Self, shell: &Shell) -> Sample {
+        let seconds = (self.taken - earlier.taken).max(SAMPLE_INTERVAL).as_secs_f64();
+        let rate = |now: u64, then: u64| now.saturating_sub(then) as f64 / seconds;
+        let per_second: BTreeMap<String, f64> = (self.totals().zip(earlier.totals()))
+            .filter(|((_, now), (_, then))| now > then)
+            .map(|((name, now), (_, then))| (name.to_owned(), rate(now, then)))
+            .collect();
+        let rate_of = |name: &str| per_second.get(name).copied().unwrap_or(0.0);
+
+        let Report { gauges, hot_keys, workflows, latest_aborts, .. } = &self.report;
+        let mut workflows = workflows.clone();
+        let aborts = |counts: &WorkflowCounts| counts.aborted.values().sum();
+        for now in &mut workflows {
+            if let Some(then) = earlier.report.workflows.iter().find(|then| then.name == now.name) {
+                now.committed_per_second = rate(now.committed, then.committed);
+                now.aborted_per_second = rate(aborts(now), aborts(then));
+            }
+        }
+
+        let waits = self.waits.since(&earlier.waits);
+        let vitals = Vitals {
+            reason_not_ready: shell.reason_not_ready().map(String::from),
+            serving: shell.deployment.borrow().id,
+            answers_per_second: self.answers.iter().map(|(status, _)| rate_of(status)).sum(),
+            wait_p99_ms: waits.quantile_ms(0.99),
+            runs_per_second: rate_of(Counter::Finished.name()),
+            cpu_cores: (self.usage.cpu_seconds - earlier.usage.cpu_seconds).max(0.0) / seconds,
+            resident_bytes: self.usage.resident_bytes,
+            cached_keys: gauges.cached_keys as u64,
+            journal_bytes: gauges.journal_bytes as u64,
+        };
+        let (hot_keys, latest_aborts) = (hot_keys.clone(), latest_aborts.clone());
+        Sample { vitals, per_second, waits, hot_keys, workflows, latest_aborts }
+    }
+}

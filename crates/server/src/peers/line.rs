@@ -1,0 +1,47 @@
+//! Asking another worker for its figures.
+//!
+//! This has a connection of its own, so that a sample never waits behind leases,
+//! nor they behind it. The other side closes one that is no longer used.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use leaseflow_wire::{Error, Writer};
+use tokio::time::timeout;
+
+use super::Frame;
+use super::outbound::{Dialed, dial};
+use crate::overview::Sample;
+use crate::shell::Shell;
+
+const SAMPLE_BYTES_MAX: usize = 1 << 20;
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A way to one worker, which connects when it must.
+#[derive(Default)]
+pub(crate) struct Line(Option<Dialed>);
+
+impl Line {
+    pub(crate) async fn ask(&mut self, shell: &Shell, address: &str) -> Option<Arc<Sample>> {
+        let kept = self.0.take();
+        let asking = async {
+            if let Some(dialed) = kept
+                && let Ok(answered) = exchange(dialed).await
+            {
+                return Ok(answered);
+            }
+            exchange(dial(shell, address, SAMPLE_BYTES_MAX).await?).await
+        };
+        let (dialed, sample) = timeout(SAMPLE_TIMEOUT, asking).await.ok()?.ok()?;
+        self.0 = Some(dialed);
+        sample
+    }
+}
+
+async fn exchange((mut reader, mut sink): Dialed) -> Result<(Dialed, Option<Arc<Sample>>), Error> {
+    let mut writer = Writer::new(&mut sink);
+    writer.push(&Frame::Survey);
+    writer.flush().await?;
+    let sample = reader.next().await?;
+    Ok(((reader, sink), sample))
+}

@@ -1,0 +1,63 @@
+// The cluster's figures, fetched each second while the page is in sight, and the
+// little history that the page keeps of them. Workers keep none.
+
+import { call } from "./api.js";
+
+const INTERVAL_MS = 1000;
+const PAUSE_MS_MIN = 250;
+const HISTORY_MS = 300_000;
+const MOVES_MAX = 50;
+/** How long a worker that has left the roster is still listed. */
+const DEPARTURE_MS = 120_000;
+
+export const feed = {
+  /** The last answer to `GET /v1/overview`, once there has been one. */
+  overview: undefined,
+  /** Why that is not up to date, if it is not. */
+  problem: undefined,
+  /** `{ unixMs, traffic }`, oldest first. */
+  history: [],
+  /** `{ unixMs, key, from, to, reason }`, newest first. */
+  moves: [],
+  /** `{ unixMs, name, url }` of workers that were in the roster, and are not now. */
+  departed: [],
+};
+
+/** Calls `onChange` after each try, for ever. */
+export async function follow(onChange) {
+  for (;;) {
+    const started = performance.now();
+    if (!document.hidden) {
+      const { status, body } = await call("GET", "v1/overview");
+      feed.problem = status === 200 ? undefined : body.message;
+      if (status === 200) take(body);
+      onChange();
+    }
+    const pauseMs = Math.max(PAUSE_MS_MIN, started + INTERVAL_MS - performance.now());
+    await new Promise((resolve) => setTimeout(resolve, pauseMs));
+  }
+}
+
+function take(overview) {
+  const [earlier, unixMs] = [feed.overview ?? overview, overview.gathered_unix_ms];
+  feed.overview = overview;
+  feed.history = feed.history
+    .filter((point) => point.unixMs < unixMs && point.unixMs >= unixMs - HISTORY_MS)
+    .concat({ unixMs, traffic: overview.traffic });
+
+  const holders = new Map(earlier.hot_keys.map(({ key, holder }) => [key, holder]));
+  const moves = overview.hot_keys
+    .map(({ key, holder, reason }) => ({ unixMs, key, from: holders.get(key), to: holder, reason }))
+    .filter(({ from, to }) => from !== undefined && from !== to);
+  feed.moves = [...moves, ...feed.moves].slice(0, MOVES_MAX);
+
+  const names = new Set(overview.workers.map(({ name }) => name));
+  const known = earlier.workers.map(({ name, url }) => ({ unixMs, name, url }));
+  feed.departed = [...feed.departed, ...known].filter(
+    (worker) => !names.has(worker.name) && unixMs - worker.unixMs < DEPARTURE_MS,
+  );
+}
+
+/** The sum of the named rates. Those that are zero are not sent. */
+export const rate = (traffic, ...names) =>
+  names.reduce((total, name) => total + (traffic.per_second[name] ?? 0), 0);

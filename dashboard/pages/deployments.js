@@ -1,0 +1,51 @@
+// What has been deployed, and going back to it.
+
+import { call } from "../api.js";
+import { element } from "../dom.js";
+import { badge, card, column, hint, name, notice, numeric, padded, table } from "../parts.js";
+
+export const title = "Deployments";
+export const purpose = "Rolling back deploys old code under a new number. Keys are not changed.";
+export const icon = "M12 3l9 5-9 5-9-5zM3 12l9 5 9-5M3 16l9 5 9-5";
+
+export function open() {
+  const page = element("div.stack");
+  list(page);
+  return page;
+}
+
+async function list(page, ...news) {
+  const { status, body } = await call("GET", "v1/deployments");
+  const history =
+    status === 200 ? deploymentTable(page, body.deployments) : padded(notice("bad", body.message));
+  page.replaceChildren(...news, card("History", hint("Newest first"), history));
+}
+
+function deploymentTable(page, deployments) {
+  const action = ({ id, has_code }) => {
+    if (id === deployments[0].id) return badge("good", "current");
+    if (!has_code) return hint("its code is no longer kept");
+    return element("button", { onclick: () => rollBack(page, id) }, "Roll back");
+  };
+  return table(
+    deployments,
+    [
+      column("Number", ({ id }) => name(`Deployment ${id}`)),
+      column("Deployed", ({ deployed_unix_ms }) => new Date(deployed_unix_ms).toLocaleString()),
+      column("Digest", ({ digest }) => element("code", digest)),
+      numeric("", action),
+    ],
+    "Nothing has been deployed.",
+  );
+}
+
+async function rollBack(page, id) {
+  if (!confirm(`Make every worker serve the code of deployment ${id}?`)) return;
+  page.replaceChildren(notice("plain", `Rolling back to deployment ${id}…`));
+  const { status, body } = await call("POST", `v1/deployments/${id}/rollback`);
+  const done = `Every worker serves the code of deployment ${id}, as deployment ${body.deployment}.`;
+  await list(
+    page,
+    status === 200 ? notice("good", done) : notice("bad", `${body.status}: ${body.message}`),
+  );
+}

@@ -1,0 +1,82 @@
+// Listing keys by prefix, and reading one. Only a key that is chosen is read, since
+// a read is a transaction and may move its lease.
+
+import { call, fitsInPath } from "../api.js";
+import { element } from "../dom.js";
+import { badge, card, empty, field, form, hint, json, notice, padded } from "../parts.js";
+
+export const title = "Keys";
+export const purpose = "A listing is not a snapshot. Reading a key is strictly serializable.";
+export const icon = "M15 4a5 5 0 1 1-3.5 8.5L4 20v-4l6.3-5.3A5 5 0 0 1 15 4zM16 8h.01";
+
+const VALUE_MEMBER = ',"value":';
+
+export function open(parameters) {
+  const chosen = parameters.get("key");
+  const prefix = element("input", {
+    value: chosen ?? "",
+    spellcheck: false,
+    placeholder: "Empty for all keys",
+  });
+  const [listing, details] = [element("div"), element("div", empty("Choose a key."))];
+  // Each answer goes to an element of its own, so a slow one cannot replace a newer one.
+  const within = (parent) => (parent.replaceChildren(element("div")), parent.firstChild);
+  const choose = (key) => read(within(details), key);
+  const search = () =>
+    list(within(listing).appendChild(element("ul.names")), prefix.value, "", choose);
+  search();
+  if (chosen !== null) choose(chosen);
+  return element(
+    "div.columns.top",
+    card("Names", false, form("row", "List", search, field("Prefix", prefix)), listing),
+    card("Value", false, details),
+  );
+}
+
+async function list(names, prefix, start, choose) {
+  const { status, body } = await call("GET", `v1/keys?${new URLSearchParams({ prefix, start })}`);
+  const add = (child) => names.appendChild(element("li", child));
+  if (status !== 200) return add(padded(notice("bad", body.message)));
+  for (const key of body.keys) {
+    const onclick = ({ currentTarget }) => {
+      names.querySelector("[aria-current]")?.removeAttribute("aria-current");
+      currentTarget.setAttribute("aria-current", "true");
+      choose(key);
+    };
+    add(element("button", { onclick }, key === "" ? hint("the empty key") : element("code", key)));
+  }
+  if (body.next !== null) {
+    const onclick = () => (more.remove(), list(names, prefix, body.next, choose));
+    const more = add(element("button", { onclick }, "Show more"));
+  } else if (!names.hasChildNodes()) {
+    add(empty("No key begins with that."));
+  }
+}
+
+async function read(details, key) {
+  const heading = element("code", key);
+  if (!fitsInPath(key)) {
+    return details.append(
+      padded(heading, notice("warn", "A browser cannot ask for this key. Use leaseflow get.")),
+    );
+  }
+  details.append(empty("Reading…"));
+  const lease = await call("GET", `v1/leases/${encodeURIComponent(key)}`);
+  const { status, body, text } = await call("GET", `v1/keys/${encodeURIComponent(key)}`);
+  const value = () => json(text.slice(text.indexOf(VALUE_MEMBER) + VALUE_MEMBER.length, -1));
+  const problem = () => notice(status === 404 ? "plain" : "bad", body.message);
+  details.replaceChildren(
+    padded(
+      heading,
+      status === 200 ? value() : problem(),
+      lease.status === 200 && holder(lease.body),
+    ),
+  );
+}
+
+const holder = ({ holder, token }) =>
+  element(
+    "p.wrap",
+    holder === null ? badge("plain", "no holder") : badge("accent", `held by ${holder}`),
+    hint(`with token ${token}, just before this read`),
+  );

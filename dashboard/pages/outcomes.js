@@ -1,0 +1,36 @@
+// Looking up what became of an id.
+
+import { call } from "../api.js";
+import { element } from "../dom.js";
+import { card, field, form, notice, outcome, padded } from "../parts.js";
+
+export const title = "Outcomes";
+export const purpose = "What became of a request. Asking runs nothing.";
+export const icon = "M11 4a7 7 0 1 0 0 14 7 7 0 0 0 0-14zM21 21l-5-5M8 11l2 2 4-4";
+
+/** An id is visible ASCII, and a browser cannot put "." or ".." in a path. */
+export const ID_PATTERN = "(?!\\.\\.?$)[!-~]{1,256}";
+
+export function open(parameters) {
+  const value = parameters.get("id") ?? "";
+  const id = element("input", { value, required: "", pattern: ID_PATTERN, spellcheck: false });
+  const found = element("div");
+  const lookUp = async () => {
+    found.replaceChildren();
+    found.replaceChildren(
+      describe(await call("GET", `v1/outcomes/${encodeURIComponent(id.value)}`)),
+    );
+  };
+  const search = form("row", "Look up", lookUp, field("Id", id));
+  if (value) queueMicrotask(() => search.requestSubmit());
+  return card("Outcome", false, search, found);
+}
+
+function describe(answer) {
+  if (answer.status === 200 || answer.status === 409) return outcome(answer);
+  const undecided =
+    "No outcome is kept for this id. A request that is still under way may yet commit.";
+  return padded(
+    answer.status === 404 ? notice("plain", undecided) : notice("bad", answer.body.message),
+  );
+}

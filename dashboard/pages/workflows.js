@@ -1,0 +1,65 @@
+// How each workflow's requests ended, and what its last aborts said.
+
+import { element } from "../dom.js";
+import { ago, count, sum } from "../format.js";
+import { badge, card, column, hint, link, name, numeric, table } from "../parts.js";
+
+export const title = "Workflows";
+export const purpose = "An error is a bug in a workflow. Any other abort is its own decision.";
+export const icon = "M8 6l-6 6 6 6M16 6l6 6-6 6";
+
+const isError = (code) => code === "exception" || code === "limit_exceeded";
+const codeBadge = (code, text = code) => badge(isError(code) ? "bad" : "warn", text);
+
+export function draw({ overview: { workflows, latest_aborts, gathered_unix_ms } }) {
+  const latest = (aborts, ifEmpty) => abortTable(aborts, gathered_unix_ms, ifEmpty);
+  const errors = latest_aborts.filter(({ code }) => isError(code));
+  const others = latest_aborts.filter(({ code }) => !isError(code));
+  return [
+    card(
+      "Deployed",
+      hint("Totals run from each worker's start"),
+      workflowTable(
+        workflows,
+        numeric("Replayed", ({ replayed }) => count(replayed)),
+        numeric("No outcome", ({ undecided }) => count(undecided)),
+        column("Aborts by code", ({ aborted }) => element("div.wrap", byCode(aborted))),
+      ),
+    ),
+    card("Latest errors", false, latest(errors, "No error to show.")),
+    card("Latest aborts", hint("The last of each kind"), latest(others, "No abort to show.")),
+  ];
+}
+
+export const workflowTable = (workflows, ...details) =>
+  table(
+    workflows,
+    [
+      column("Workflow", (workflow) =>
+        link("run", { workflow: workflow.name }, name(workflow.name)),
+      ),
+      numeric("Commits/s", (workflow) => count(workflow.committed_per_second)),
+      numeric("Aborts/s", (workflow) => count(workflow.aborted_per_second)),
+      numeric("Committed", ({ committed }) => count(committed)),
+      numeric("Aborted", ({ aborted }) => count(sum(Object.values(aborted)))),
+      ...details,
+    ],
+    ["Nothing is deployed. Try ", element("code", "leaseflow deploy FILE"), "."],
+  );
+
+const byCode = (aborted) =>
+  Object.entries(aborted)
+    .sort(([, one], [, other]) => other - one)
+    .map(([code, number]) => codeBadge(code, `${code} × ${count(number)}`));
+
+const abortTable = (aborts, nowMs, ifEmpty) =>
+  table(
+    aborts,
+    [
+      column("Workflow", ({ workflow }) => name(workflow)),
+      column("Code", ({ code }) => codeBadge(code)),
+      column("Message", ({ message }) => element("code", message)),
+      numeric("When", ({ unix_ms }) => ago(nowMs - unix_ms)),
+    ],
+    ifEmpty,
+  );

@@ -1,0 +1,97 @@
+// The parts that pages are made of. parts.css styles them.
+
+import { element } from "./dom.js";
+
+const JSON_TOKENS = /"(?:[^"\\]|\\.)*"(?:\s*:)?|\[\s*\]|\{\s*\}|[[\]{},]|[^\s[\]{},"]+/g;
+/** Beyond these, laying a value out would stall the page. */
+const JSON_CHARACTERS_MAX = 100_000;
+const JSON_INDENTS_MAX = 32;
+
+const OUTCOMES = {
+  committed: ["good", "Its writes are on a majority of the store."],
+  aborted: ["warn", "It had no effects."],
+  refused: ["bad", "This request had no effects, and never will."],
+  unknown: ["bad", "It may have committed, or may yet. Send it again under the same id."],
+};
+
+export const badge = (tone, text) => element(`span.badge.${tone}`, text);
+export const notice = (tone, text) => element(`p.notice.${tone}`, text);
+export const empty = (text) => element("p.empty", text);
+export const hint = (...text) => element("span.hint", text);
+export const name = (text) => element("span.name", text);
+export const field = (label, control) => element("label", label, control);
+export const padded = (...children) => element("div.padded.stack", children);
+
+export const link = (page, parameters, ...children) =>
+  element("a", { href: `#/${page}?${new URLSearchParams(parameters)}` }, children);
+
+export const keyLink = (key) => link("keys", { key }, element("code", key));
+
+export const card = (title, aside, ...body) =>
+  element(
+    "section.card",
+    { "aria-label": title },
+    element("header", element("h2", title), aside),
+    body,
+  );
+
+export const figure = (title, value, unit, caption, tone) =>
+  element(
+    tone ? `section.figure.${tone}` : "section.figure",
+    { "aria-label": title },
+    element("h2", title),
+    element("p", element("strong", value), element("small", unit)),
+    element("p.hint", caption),
+  );
+
+export const bar = (share) =>
+  element(
+    "svg.bar",
+    element("rect", { width: `${Math.round(100 * share) || 0}%`, height: "100%" }),
+  );
+
+export const column = (heading, cell) => ({ heading, cell, kind: "" });
+export const numeric = (heading, cell) => ({ heading, cell, kind: ".number" });
+
+export function table(rows, columns, ifEmpty) {
+  if (rows.length === 0) return empty(ifEmpty);
+  const head = columns.map(({ heading, kind }) => element(`th${kind}`, heading));
+  const cells = (row) => columns.map(({ cell, kind }) => element(`td${kind}`, cell(row)));
+  const body = element(
+    "tbody",
+    rows.map((row) => element("tr", cells(row))),
+  );
+  return element("div.scroll", element("table", element("thead", element("tr", head)), body));
+}
+
+/** Its button is disabled while `submit` runs, so that nothing is sent twice. */
+export function form(layout, action, submit, ...fields) {
+  const button = element("button.primary", action);
+  const onsubmit = async (event) => {
+    event.preventDefault();
+    button.disabled = true;
+    await submit().finally(() => (button.disabled = false));
+  };
+  return element(`form.padded.${layout}`, { onsubmit }, fields, element("div", button));
+}
+
+/** Lays JSON text out without parsing it, which would round large numbers. */
+export function json(text) {
+  if (text.length > JSON_CHARACTERS_MAX) return element("pre", text);
+  let depth = 0;
+  const line = (change) => `\n${"  ".repeat(Math.min((depth += change), JSON_INDENTS_MAX))}`;
+  const pieces = text.match(JSON_TOKENS).map((token) => {
+    if (token === "{" || token === "[") return token + line(1);
+    if (token === "}" || token === "]") return line(-1) + token;
+    if (token === ",") return token + line(0);
+    if (token.endsWith(":")) return element("span.plain", `${token} `);
+    return element(token.startsWith('"') ? "span.accent" : "span.blue", token);
+  });
+  return element("pre", pieces);
+}
+
+/** One of the API's four answers. */
+export function outcome({ body, text }, ...remarks) {
+  const [tone, meaning] = OUTCOMES[body.status];
+  return padded(element("p.wrap", badge(tone, body.status), meaning, remarks), json(text));
+}

@@ -1,0 +1,212 @@
+// The dashboard in a real browser, on a real cluster. The last tests break that cluster.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { existsSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import test, { after } from "node:test";
+import { chromium } from "playwright-core";
+import {
+  PATIENCE_MS,
+  WORKFLOWS,
+  leaseflow,
+  startCluster,
+} from "../../sdk/typescript/test/cluster.js";
+
+const MARKUP = `<img src=x onerror=alert(1)>"/?#%`;
+
+const executablePath = ["chromium", "chromium-browser", "google-chrome"]
+  .flatMap((name) => process.env.PATH.split(":").map((folder) => join(folder, name)))
+  .find(existsSync);
+assert.ok(executablePath, "Chromium is not installed; run scripts/setup sdks");
+// Its sandbox refuses to start under root.
+const browser = await chromium.launch({ executablePath, chromiumSandbox: process.getuid() !== 0 });
+after(() => browser.close());
+const cluster = await startCluster();
+after(cluster.stop);
+const [home, ...others] = cluster.urls;
+
+/** Any exception, breach of the policy or request to another host fails the test. */
+function pageTest(name, path, body) {
+  test(name, async (context) => {
+    const page = await browser.newPage();
+    context.after(() => page.close());
+    page.setDefaultTimeout(PATIENCE_MS);
+    const faults = [];
+    page.on("pageerror", (error) => faults.push(error.stack));
+    page.on("request", (sent) => sent.url().startsWith(`${home}/`) || faults.push(sent.url()));
+    page.on("console", (line) => /Security Policy/.test(line.text()) && faults.push(line.text()));
+    await page.goto(`${home}/#/${path}`);
+    await body(page).finally(() => assert.deepEqual(faults, []));
+    assert.equal(await page.locator("main img").count(), 0);
+  });
+}
+
+const see = (page, card, hasText) =>
+  page.getByRole("region", { name: card, exact: true }).filter({ hasText }).waitFor();
+const seeRow = (page, ...texts) =>
+  texts
+    .reduce((rows, hasText) => rows.filter({ hasText }), page.getByRole("row"))
+    .first()
+    .waitFor();
+const go = (page, name) => page.getByRole("navigation").getByText(name).click();
+const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
+
+async function run(url, workflow, args) {
+  const headers = { "leaseflow-timeout-ms": String(PATIENCE_MS) };
+  const request = { method: "POST", body: JSON.stringify(args), headers };
+  const { status } = await (await fetch(`${url}/v1/workflows/${workflow}`, request)).json();
+  assert.match(status, /committed|aborted/);
+}
+
+pageTest(
+  "it adds up what enters at other workers, by workflow and code",
+  "workflows",
+  async (page) => {
+    for (const url of cluster.urls) await run(url, "decline", { key: "declined" });
+    await run(others[0], "misbehave", "throw");
+    await seeRow(page, "decline", "declined × 3");
+    await see(page, "Latest aborts", "not today");
+    await see(page, "Latest errors", /misbehave.*exception.*the step/s);
+  },
+);
+
+pageTest("it shows live rates and waits, and a hot key at its holder", "", async (page) => {
+  let isWatching = true;
+  const load = Array.from({ length: 16 }, async () => {
+    while (isWatching) await run(others[1], "increment", { keys: [`hot ${MARKUP}`] });
+  });
+  try {
+    await see(page, "Commits", /^Commits[1-9]/);
+    await see(page, "Slowest 1% wait", /median \d/);
+    await page.locator(".chart path.violet[d*='L']").waitFor({ state: "attached" });
+    await go(page, "Leases");
+    await seeRow(page, `hot ${MARKUP}`, "worker-2", "it became hot here");
+    assert.match(await leaseflow("status", "--url", home), /hot <img.* at worker-2 .*became hot/);
+    const metrics = await (await fetch(`${others[1]}/metrics`)).text();
+    assert.ok(metrics.includes(`per_second{key=${JSON.stringify(`hot ${MARKUP}`)},reason=`));
+    await page.getByRole("link", { name: `hot ${MARKUP}` }).click();
+    await see(page, "Value", "held by worker-2");
+  } finally {
+    isWatching = false;
+    await Promise.all(load);
+  }
+});
+
+pageTest("keys are listed in pages, and shown as text", "keys", async (page) => {
+  for (const batch of ["a", "b", "c"]) {
+    const keys = Array.from({ length: 40 }, (_, index) => `list:${batch}${index}`);
+    await run(home, "increment", { keys });
+  }
+  await run(home, "put", { key: `list:z${MARKUP}`, value: { [MARKUP]: [MARKUP, {}, "a:"] } });
+  await page.getByLabel("Prefix").fill("list:");
+  await press(page, "List");
+  await press(page, "Show more");
+  await press(page, `list:z${MARKUP}`);
+  const shown = await page.locator("pre").textContent();
+  assert.equal(shown, JSON.stringify({ [MARKUP]: [MARKUP, {}, "a:"] }, null, 2));
+  assert.equal(await page.getByRole("listitem").count(), 121);
+});
+
+pageTest(
+  "a run whose answer is lost takes effect once, and can be looked up",
+  "run",
+  async (page) => {
+    await page.getByLabel("Workflow").selectOption("increment");
+    await page.getByLabel("Arguments").fill('{"keys": ["by hand"]}');
+    const loseAnswer = async (route) => (await route.fetch(), route.abort());
+    await page.route("**/v1/workflows/*", loseAnswer, { times: 1 });
+    await press(page, "Run");
+    await see(page, "Answer", "It may have committed");
+    await press(page, "Run");
+    await see(page, "Answer", /replayed.*\[\s+1\s+\]/s);
+    await press(page, "Run");
+    await see(page, "Answer", /\[\s+2\s+\]/);
+
+    await page.getByRole("region", { name: "Answer" }).getByRole("link").click();
+    await see(page, "Outcome", /committed.*\[\s+2\s+\]/s);
+    await page.getByLabel("Id").fill("never/sent");
+    await press(page, "Look up");
+    await see(page, "Outcome", "No outcome is kept");
+  },
+);
+
+pageTest("a deployment can be rolled back to", "", async (page) => {
+  await leaseflow("deploy", WORKFLOWS, "--url", home);
+  await go(page, "Deployments");
+  await seeRow(page, "Deployment 2", "current");
+  page.once("dialog", (question) => question.accept());
+  await press(page, "Roll back");
+  await seeRow(page, "Deployment 3", "current");
+});
+
+test("with TLS it asks for a token until one is accepted, and sees every node", async (context) => {
+  const secured = await startCluster({ isSecured: true });
+  context.after(secured.stop);
+  const token = await secured.operate("tokens", "create", "viewer", "--scopes", "monitor");
+  await assert.rejects(secured.operate("run", "decline", '{"key": "k"}'), { code: 3 });
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  context.after(() => page.close());
+  page.setDefaultTimeout(PATIENCE_MS);
+  const enter = async (text) => {
+    await page.getByLabel("Token", { exact: true }).fill(text.trim());
+    await press(page, "Continue");
+  };
+
+  await page.goto(`${secured.urls[0]}/#/deployments`);
+  await enter("wrong");
+  await page.getByText("That token was refused").waitFor();
+  await enter(token);
+  await seeRow(page, "current");
+  await page.reload();
+  await go(page, "Nodes");
+  for (const { name } of [...secured.workers, ...secured.stores]) await seeRow(page, name, "ready");
+  await go(page, "Workflows");
+  await seeRow(page, "decline", "declined × 1");
+  await page.getByText("They need the read scope").waitFor();
+  assert.doesNotMatch(await page.content(), /not today/);
+  await go(page, "Run");
+  await page.getByLabel("Workflow").selectOption("observe");
+  await press(page, "Run");
+  await see(page, "Answer", "forbidden");
+  await press(page, "Forget token");
+  await page.getByRole("dialog").waitFor();
+});
+
+pageTest("the theme follows the system's, unless it is switched", "", async (page) => {
+  const ground = () => page.evaluate("getComputedStyle(document.body).backgroundColor");
+  const light = await ground();
+  await page.emulateMedia({ colorScheme: "dark" });
+  assert.notEqual(await ground(), light);
+  await press(page, "Switch theme");
+  await page.reload();
+  assert.equal(await ground(), light);
+});
+
+test("the browser itself refuses to parse a string as markup", async () => {
+  const page = await browser.newPage();
+  await page.goto(home);
+  await assert.rejects(page.evaluate("document.body.innerHTML = '<b>'"), /TrustedHTML/);
+});
+
+pageTest("it shows a worker that has died, and whom the store waits for", "nodes", async (page) => {
+  await page.getByText("All nodes ready").waitFor();
+  process.kill(cluster.workers[2].pid, "SIGKILL");
+  await seeRow(page, "worker-2", "left");
+
+  // As after a power cut, from which store-2 does not return.
+  cluster.stores.forEach(({ pid }) => process.kill(pid, "SIGKILL"));
+  for (const { name } of cluster.stores) await seeRow(page, name, "does not answer");
+  for (const { command, marker_dir } of cluster.stores.slice(0, 2)) {
+    rmSync(marker_dir, { recursive: true });
+    spawn(command[0], command.slice(1), { stdio: "ignore" });
+  }
+  await page.getByText("The store is waiting for store-2.").waitFor();
+  await seeRow(page, "store-2", "awaited");
+});
+
+pageTest("figures that are no longer live say so", "", async (page) => {
+  await see(page, "Commits", "/s");
+  process.kill(cluster.workers[0].pid, "SIGKILL");
+  await page.getByText("These figures are not live").waitFor();
+});

@@ -1,0 +1,102 @@
+# Example rules for Prometheus. The thresholds suit a busy cluster in one region.
+groups:
+  - name: leaseflow-clients
+    rules:
+      - alert: LeaseflowRequestsHaveNoOutcome
+        expr: |
+          sum(rate(leaseflow_answers_total{status="unknown"}[5m]))
+            / sum(rate(leaseflow_answers_total[5m])) > 0.01
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Over 1% of requests end with an unknown outcome.
+          action: Look for a node that is down or overloaded, in `leaseflow status` or the dashboard.
+
+      - alert: LeaseflowWaitsAreLong
+        expr: histogram_quantile(0.99, sum by (le) (rate(leaseflow_wait_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The slowest 1% of requests wait over 50 ms.
+          action: Check the store's disks, and then for one worker that runs far more than the rest.
+
+      - alert: LeaseflowWorkflowIsFailing
+        expr: |
+          sum by (workflow, code)
+            (increase(leaseflow_workflow_aborts_total{code=~"exception|limit_exceeded"}[5m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.workflow }} aborts with {{ $labels.code }}."
+          action: The dashboard's Workflows page has the message. Fix it, or `leaseflow rollback`.
+
+  - name: leaseflow-workers
+    rules:
+      - alert: LeaseflowWorkerIsDown
+        expr: up{job="leaseflow-workers"} == 0 or leaseflow_ready == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not serve."
+          action: Others have taken its keys. If it runs, its /readyz says what it waits for.
+
+      - alert: LeaseflowWorkerKeepsLosingItsLeases
+        expr: increase(leaseflow_tenures_ended_total[15m]) > 2
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has been fenced {{ $value | humanize }} times."
+          action: Its machine stalls or its network fails. Mend that, or raise --lease-timeout-ms.
+
+      - alert: LeaseflowWorkerIsOverloaded
+        expr: rate(leaseflow_overloaded_total[5m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} turns requests away."
+          action: Add workers. If one hot key is the cause, make it a counter or split it.
+
+      - alert: LeaseflowWriteBackIsBehind
+        expr: min_over_time(leaseflow_journal_bytes[5m]) > 16 * 1024 * 1024
+        labels: { severity: ticket }
+        annotations:
+          summary: "The journal of {{ $labels.instance }} stays long, so recovering it would be slow."
+          action: The store's record groups cannot keep up. Check their disks and CPU.
+
+  - name: leaseflow-store
+    rules:
+      - alert: LeaseflowStoreGroupHasNoLeader
+        expr: max by (group) (leaseflow_store_has_leader) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.group }} has no leader, so workflows that need it cannot commit."
+          action: "`leaseflow status` says which node is awaited. Start it."
+
+      - alert: LeaseflowStoreNodeIsDown
+        expr: up{job="leaseflow-stores"} == 0 or min by (instance) (leaseflow_store_voting) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} does not vote. One more failure may stop the store."
+          action: Start or replace it. If it runs, its /readyz says what it waits for.
+
+      - alert: LeaseflowStoreDiskIsFailing
+        expr: increase(leaseflow_store_faults_total[10m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} had to reopen its disk."
+          action: The disk is full or damaged. Its log says which.
+
+      - alert: LeaseflowStoreDiskIsSlow
+        expr: histogram_quantile(0.99, rate(leaseflow_store_log_sync_seconds_bucket[5m])) > 0.02
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "1% of syncs on {{ $labels.instance }} take over 20 ms."
+          action: Commits wait for these. Look for whatever else writes to that disk.
+
+      - alert: LeaseflowStoreKeepsElecting
+        expr: max by (group) (changes(leaseflow_store_term[15m])) > 5
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.group }} keeps changing its leader."
+          action: Check the network between store nodes, and that none is short of CPU.

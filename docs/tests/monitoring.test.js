@@ -1,0 +1,44 @@
+// Checks the metrics that ../operations names against those that a real cluster gives.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import test, { after } from "node:test";
+import { CLONE, startCluster } from "../../sdk/typescript/test/cluster.js";
+
+const cluster = await startCluster();
+after(cluster.stop);
+
+/** @param {string} name */
+const read = (name) => readFileSync(join(CLONE, "docs/operations", name), "utf8");
+/** @param {{ url: string }} node */
+const scrape = async ({ url }) => (await fetch(`${url}/metrics`)).text();
+
+/** Both kinds of node, while a key is hot: until then, that metric is absent. */
+async function scrapeAll() {
+  const request = { method: "POST", body: '{"keys": ["hot"]}' };
+  const use = async () =>
+    (await fetch(`${cluster.urls[0]}/v1/workflows/increment`, request)).text();
+  for (let round = 0; round < 10; round++) await Promise.all(Array.from({ length: 32 }, use));
+  const texts = await Promise.all([cluster.workers[0], cluster.stores[0]].map(scrape));
+  return texts.join("").split("\n");
+}
+
+const lines = await scrapeAll();
+
+for (const file of ["alerts.yml", "monitoring.md"]) {
+  test(`every metric and label in ${file} exists`, () => {
+    const selectors = [...read(file).matchAll(/\b((?:leaseflow|process)_\w+)(?:{([^}]*)})?/g)];
+    assert.ok(selectors.length > 10);
+    for (const [selector, name, labels = ""] of selectors) {
+      const wanted = [...labels.matchAll(/(\w+)(?:=~?"([^"]*)")?/g)].flatMap(([, label, values]) =>
+        values === undefined ? `${label}="` : values.split("|").map((it) => `${label}="${it}"`),
+      );
+      const series = lines.filter((line) => line.split(/[{ ]/)[0] === name).join();
+      assert.ok(
+        series && wanted.every((label) => series.includes(label)),
+        `no node has ${selector}`,
+      );
+    }
+  });
+}
