@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 
-use crate::history::{History, Moment, Receipt};
+use crate::history::{Call, History, Moment, Receipt};
 use crate::violation::{Checked, require, violated};
 
 /// How an id ended.
 pub(super) struct Decision<'a> {
     pub(super) outcome: &'a Outcome,
-    /// The request that won the id. Of several cancels, the first to be sent.
+    /// The request that won the id. Of several cancels, the one that was told so.
+    /// If none was, any may have won, and the first to be sent explains the most.
     pub(super) request: usize,
     /// When any client first heard the outcome.
     pub(super) known: Moment,
@@ -40,6 +41,8 @@ pub(super) fn decisions(history: &History) -> Checked<Decisions<'_>> {
         let first = decision.outcome;
         require!(first == outcome, ExactlyOnce, "{id} ended as both {first:?} and {outcome:?}");
         require!(!(is_new && decision.told_as_new), ExactlyOnce, "{id} was decided twice");
+        let is_winner = call.request == decision.request;
+        require!(is_winner || !is_new, ExactlyOnce, "{operation:?} did not decide {id}");
         decision.told_as_new |= is_new;
         decision.known = decision.known.min(at);
 
@@ -63,9 +66,14 @@ fn has_arguments(operation: &Operation) -> bool {
 /// The request that `outcome` came from, which must have been sent with this id.
 fn winner(history: &History, id: &str, outcome: &Outcome) -> Checked<usize> {
     let sent = |is_wanted: fn(&Operation) -> bool| {
-        history.calls.iter().map(|call| call.request).find(|request| {
-            is_wanted(&history.requests[*request]) && history.requests[*request].id() == Some(id)
-        })
+        let calls = history.calls.iter().filter(|call| {
+            let operation = &history.requests[call.request];
+            is_wanted(operation) && operation.id() == Some(id)
+        });
+        let was_told = |call: &&Call| {
+            matches!(call.answer, Some((_, Answer::Decided { replayed: false, .. })))
+        };
+        calls.clone().find(was_told).or(calls.clone().next()).map(|call| call.request)
     };
     let request = match (Receipt::of(outcome), outcome) {
         (Some(receipt), _) => history.runs.get(receipt.run).map(|run| run.request),

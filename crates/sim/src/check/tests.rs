@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use leaseflow_protocol::Value;
-use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
 
 use super::check;
@@ -169,6 +169,22 @@ fn an_id_that_was_answered_is_never_again_undecided() {
     let call = history.add_call(lookup);
     history.add_answer(call, Answer::Undecided);
     assert_eq!(history.broken(), Some(Property::StrictSerializability));
+}
+
+#[test]
+fn a_cancel_is_not_replayed_before_the_one_that_won_was_sent() {
+    let verdict = |replays: [bool; 2]| {
+        let mut history = History::default();
+        for replayed in replays {
+            let request = history.add_request(Operation::Cancel { id: "id".into() });
+            let call = history.add_call(request);
+            let outcome = Outcome::Aborted { code: "cancelled".into(), message: String::new() };
+            history.add_answer(call, Answer::Decided { outcome, replayed });
+        }
+        history.broken()
+    };
+    assert_eq!(verdict([false, true]), None);
+    assert_eq!(verdict([true, false]), Some(Property::StrictSerializability));
 }
 
 #[test]
