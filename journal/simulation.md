@@ -69,7 +69,9 @@ about probation, since fixed, and three that are still open.
 
 - 59214 and 66725 have one worker, one append in flight and about one workflow in each entry.
   Its journal never rests, at 50 to 70 appends a second, and the final read does not fit in
-  30 s. The fixed deadline looks wrong for such limits, but it has not been changed.
+  30 s. The test was wrong: 38 to 55 requests ended in each of those seconds. A wait for
+  clients may now pass 30 s, but only if at most 10 of all its seconds ended fewer than 20
+  requests. At that commit, with this rule, these two pass and the other three still fail.
 - In 78318 an import of a new key waited 10 s with no fault, on a busy worker with batches of
   one. We suspect, but have not shown, that older workflows held back by reservations filled
   the four batches' worth of queue that the scheduler searches.

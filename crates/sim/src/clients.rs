@@ -33,6 +33,8 @@ pub(crate) struct Clients {
     impatience: f64,
     /// The length of the id window, once there is one.
     pub(crate) id_window_ms: Option<u64>,
+    /// How many calls have had a real answer, and so will not be made again.
+    pub(crate) ended: u64,
     /// The calls that await an answer, with their workers and when they were sent.
     open: BTreeMap<usize, (usize, u64)>,
     /// The requests that are sent until they get a real answer, and how often each has failed.
@@ -50,6 +52,7 @@ impl Clients {
             mischief: dice.pick(&[0.0, 0.03, 0.2]),
             impatience: dice.pick(&[0.0, 0.1, 0.5]),
             id_window_ms: None,
+            ended: 0,
             open: BTreeMap::new(),
             owed: BTreeMap::new(),
             planned: 0,
@@ -149,6 +152,7 @@ impl World {
             require!(is_excused, Progress, "with no fault, request {request} got {answer:?}");
             self.retry(request);
         } else {
+            self.clients.ended += 1;
             self.clients.owed.remove(&request);
         }
         if let Answer::Decided { outcome, .. } = &answer {

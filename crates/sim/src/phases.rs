@@ -9,6 +9,7 @@
 //! 5. Some seeds go on to set an id window, and suffer again.
 
 use std::collections::BTreeSet;
+use std::mem;
 
 use leaseflow_engine::Engine;
 use leaseflow_protocol::request::Operation;
@@ -24,6 +25,11 @@ use crate::world::{Event, World};
 
 /// How long a cluster with no faults may take over anything that it is waited for.
 const PATIENCE_US: u64 = 30_000 * MS;
+/// A second in which fewer requests than this end is *slow*. The tightest limits that
+/// a seed can draw allow one append for each request, and about 50 appends a second.
+const ENDINGS_PER_SECOND_MIN: u64 = 20;
+/// A wait for clients may outlast the patience only if no more of its seconds were slow.
+const SLOW_SECONDS_MAX: u64 = 10;
 /// How often a wait looks at whether it is over.
 const GLANCE_US: u64 = 20 * MS;
 /// By this long after the last fault, its late messages have come and its verdicts been passed.
@@ -147,12 +153,23 @@ impl World {
         check(self)
     }
 
+    /// A long queue may take longer than the patience to drain, but a stall may not.
     pub(crate) fn await_clients(&mut self) -> Checked {
-        self.wait_until(|world| {
-            let waiting = || world.clients.waiting(&world.history.calls);
-            require!(world.clients.are_done(), Progress, "requests {:?} never ended", waiting());
-            Ok(())
-        })
+        let (began_us, mut ended_before) = (self.now_us(), self.clients.ended);
+        let mut slow_seconds = 0;
+        while !self.clients.are_done() {
+            let is_in_time = self.now_us() < began_us + PATIENCE_US;
+            let is_draining = slow_seconds <= SLOW_SECONDS_MAX;
+            let waiting = || self.clients.waiting(&self.history.calls);
+            require!(is_in_time || is_draining, Progress, "requests {:?} never ended", waiting());
+            self.run_for(GLANCE_US)?;
+            if (self.now_us() - began_us).is_multiple_of(1000 * MS) {
+                let ended =
+                    self.clients.ended - mem::replace(&mut ended_before, self.clients.ended);
+                slow_seconds += u64::from(ended < ENDINGS_PER_SECOND_MIN);
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn await_roster(&mut self) -> Checked {

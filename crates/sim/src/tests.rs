@@ -5,12 +5,13 @@ use std::thread;
 use leaseflow_engine::Counter;
 use leaseflow_protocol::request::Answer;
 
+use crate::agenda::MS;
 use crate::dice::Dice;
 use crate::faults::FAULTS;
 use crate::history::{Cell, Receipt};
 use crate::workload::Workload;
 use crate::world::World;
-use crate::{Tally, counting, simulate};
+use crate::{Property, Tally, counting, simulate};
 
 const SEEDS: u64 = 400;
 const THREADS: u64 = 4;
@@ -94,4 +95,15 @@ fn placement_and_limits_do_not_change_a_serial_script() {
             assert!(results == expected, "script {script_seed} differs on cluster {cluster_seed}");
         }
     }
+}
+
+#[test]
+fn a_stall_gets_no_more_time_than_the_patience() {
+    let mut world = World::new(0);
+    world.await_roster().unwrap();
+    world.workers.iter_mut().for_each(|worker| worker.executors_stuck_until_us = 3_600_000 * MS);
+    let began_us = world.now_us();
+    (0..100).for_each(|_| world.plan_new_request(0));
+    assert_eq!(world.await_clients().unwrap_err().property, Property::Progress);
+    assert_eq!(world.now_us() - began_us, 30_000 * MS);
 }
