@@ -45,6 +45,10 @@ pub struct Config {
     pub ask_timeout_ms: u64,
     /// Hot keys that are tracked, here and elsewhere.
     pub hot_keys_max: usize,
+    /// A hot key is shared only if it has this many uses for each write.
+    pub uses_per_write_min: u32,
+    /// New keys are handed to nobody at once while more than about this many are made a second.
+    pub births_per_second_max: u32,
     /// How long a hot key stays before it may move for the sake of affinity.
     pub least_stay_ms: u64,
     /// No optional move starts while this many leases a second are leaving this worker,
@@ -74,6 +78,8 @@ impl Config {
             patience_ms: 20,
             ask_timeout_ms: 250,
             hot_keys_max: 1 << 14,
+            uses_per_write_min: 32,
+            births_per_second_max: 100,
             least_stay_ms: 2000,
             moves_per_second_max: 20_000,
             shard_claims_max: 1024,

@@ -57,12 +57,18 @@ impl Worker {
         let lease_timeout_ms = dice.pick(&[2000, 2000, 1000, 500]);
         let tightness = dice.pick(&[0.0, 0.1, 0.1, 0.3, 0.7]);
         let slowness = dice.pick(&[0.0, 0.0, 0.5]);
+        // With the usual threshold, a key is seldom shared again once it has been written.
+        let shares_eagerly = dice.chance(0.25);
         let count = dice.pick(&[1, 2, 2, 3, 3, 3, 4, 5, 7]);
         let draw = |index: u64| {
             let (name, peer_address) = (format!("worker-{index}"), index.to_string());
             let profile = Profile { name, url: String::new(), peer_address, lease_timeout_ms };
+            let mut config = draw_config(dice, profile, tightness);
+            if shares_eagerly {
+                config.uses_per_write_min = dice.pick(&[0, 0, 2]);
+            }
             Self {
-                config: draw_config(dice, profile, tightness),
+                config,
                 process: None,
                 refuses: false,
                 paused_until_us: 0,
@@ -94,6 +100,7 @@ fn draw_config(dice: &mut Dice, profile: Profile, tightness: f64) -> Config {
     let usual = Config::new(profile);
     let (executors, idle_timeout_ms) = (dice.within(1..=4), dice.pick(&[50, 1000, 600_000]));
     let least_stay_ms = dice.pick(&[0, usual.least_stay_ms]);
+    let births_per_second_max = dice.pick(&[0, usual.births_per_second_max]);
     let mut limit = |usual: usize, tight| match dice.chance(tightness) {
         true => dice.magnitude(tight) as usize,
         false => usual,
@@ -115,6 +122,7 @@ fn draw_config(dice: &mut Dice, profile: Profile, tightness: f64) -> Config {
         patience_ms: limit(usual.patience_ms as usize, 1..=50) as u64,
         ask_timeout_ms: limit(usual.ask_timeout_ms as usize, 10..=250) as u64,
         hot_keys_max: limit(usual.hot_keys_max, 1..=4),
+        births_per_second_max,
         least_stay_ms,
         moves_per_second_max: limit(usual.moves_per_second_max as usize, 1..=4) as u32,
         ..usual

@@ -146,7 +146,7 @@ impl Api {
         self.run("put", json!({"key": key, "value": value})).await.result();
     }
 
-    /// Writes a key twice. One that is written only once is handed to nobody.
+    /// Writes a key twice. One that is written only once may be handed to nobody.
     pub(crate) async fn put_and_hold(&self, key: &str, value: Value) {
         self.put(key, value.clone()).await;
         self.put(key, value).await;

@@ -111,6 +111,7 @@ pub(crate) struct Placement {
     pub retention: Retention,
     tenure: Tenure,
     hot_keys_max: usize,
+    uses_per_write_min: f32,
     /// The hot keys whose home is here, even while they are on loan.
     residents: Map<Key, Resident>,
     /// The hot keys whose home is elsewhere.
@@ -129,9 +130,10 @@ impl Placement {
         let (residents, hints, portions, load, busy) = Default::default();
         let (hot_keys_max, owner) = (config.hot_keys_max, Owner::named(&config.profile.name));
         Self {
-            retention: Retention::default(),
+            retention: Retention::new(config),
             tenure,
             hot_keys_max,
+            uses_per_write_min: config.uses_per_write_min as f32,
             residents,
             hints,
             owner,
@@ -222,7 +224,7 @@ impl Placement {
             if resident.usage.is_split() && !is_split {
                 resident.merged_ms = now_ms;
             }
-            resident.usage.record_writes(writes, is_split);
+            resident.usage.record_writes(writes as f32 * self.uses_per_write_min, is_split);
         } else if let Some(counter) = self.owner.counter_of(key) {
             if value.is_none() {
                 self.portions.remove(&counter);

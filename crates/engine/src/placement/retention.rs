@@ -7,12 +7,10 @@
 use leaseflow_protocol::Key;
 
 use super::Heat;
-use crate::Set;
+use crate::{Config, Set};
 
 /// One key in this many is always kept, to find out what becomes of kept keys.
 const SAMPLED_ONE_IN: u64 = 16;
-/// New keys are let go from about a hundred a second. Fewer cost nothing to keep.
-const BIRTHS_KEPT_MAX: f32 = 300.0;
 
 /// Stands for the hot key that a cold key was last used with, in four bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -27,6 +25,7 @@ impl Escort {
 #[derive(Default)]
 pub(crate) struct Retention {
     births: Heat,
+    births_per_second_max: f32,
     /// What became of the sampled keys that were kept.
     reuses: Heat,
     losses: Heat,
@@ -41,6 +40,10 @@ fn is_sampled(key: &Key) -> bool {
 }
 
 impl Retention {
+    pub(super) fn new(config: &Config) -> Self {
+        Self { births_per_second_max: config.births_per_second_max as f32, ..Self::default() }
+    }
+
     pub(crate) fn record_reuse(&mut self, key: &Key, now_ms: u64) {
         if is_sampled(key) {
             self.reuses.add(1.0, now_ms);
@@ -58,7 +61,7 @@ impl Retention {
         if is_newborn {
             // Keys that are made in bulk, like receipts, are seldom touched again.
             self.births.add(1.0, now_ms);
-            return self.births.uses(now_ms) < BIRTHS_KEPT_MAX;
+            return self.births.uses_per_second(now_ms) < self.births_per_second_max;
         }
         is_sampled(key) || self.losses.uses(now_ms) < 1.5 * self.reuses.uses(now_ms) + 8.0
     }

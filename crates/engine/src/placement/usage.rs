@@ -17,11 +17,14 @@ const COOLED_USES: f32 = 2.0;
 const FORGOTTEN_USES: f32 = 0.05;
 /// From this count, a key that all workers use alike still has a home worth keeping.
 const SETTLED_USES: f32 = 128.0;
-/// A key is worth sharing when it has this many uses for each write.
-const USES_PER_WRITE_MIN: f32 = 32.0;
 
 fn decay_factor(elapsed_ms: u64) -> f32 {
     (-(elapsed_ms as f32) / HALF_LIFE_MS).exp2()
+}
+
+/// The steady rate that would keep a count at `uses`.
+fn per_second(uses: f32) -> f32 {
+    uses * LN_2 * 1000.0 / HALF_LIFE_MS
 }
 
 /// How much a key has been used lately.
@@ -46,6 +49,10 @@ impl Heat {
             0 => self.uses,
             idle_ms => self.uses * decay_factor(idle_ms.into()),
         }
+    }
+
+    pub(crate) fn uses_per_second(&self, now_ms: u64) -> f32 {
+        per_second(self.uses(now_ms))
     }
 
     pub(crate) fn add(&mut self, uses: f32, now_ms: u64) {
@@ -80,7 +87,8 @@ pub(crate) struct Usage {
     squares: f32,
     /// Uses by workflows that had no hotter key.
     as_anchor: f32,
-    writes: f32,
+    /// How many uses it takes to make up for its writes, if it is to be shared.
+    write_cost: f32,
     loans: f32,
     /// Its pull at a holder that failed, which stands in until the counts have caught up.
     inherited: f32,
@@ -97,7 +105,7 @@ impl Usage {
             uses,
             squares: uses * uses,
             as_anchor: 0.0,
-            writes: 0.0,
+            write_cost: 0.0,
             loans: 0.0,
             inherited: 0.0,
             is_split: false,
@@ -122,8 +130,8 @@ impl Usage {
         self.uses += 1.0;
     }
 
-    pub(super) fn record_writes(&mut self, writes: u32, is_split: bool) {
-        self.writes += writes as f32;
+    pub(super) fn record_writes(&mut self, cost: f32, is_split: bool) {
+        self.write_cost += cost;
         self.is_split = is_split;
     }
 
@@ -144,7 +152,9 @@ impl Usage {
         });
         self.uses = self.by_entry.iter().map(|(_, count)| count).sum();
         self.squares = self.by_entry.iter().map(|(_, count)| count * count).sum();
-        for count in [&mut self.as_anchor, &mut self.writes, &mut self.loans, &mut self.inherited] {
+        for count in
+            [&mut self.as_anchor, &mut self.write_cost, &mut self.loans, &mut self.inherited]
+        {
             *count *= factor;
         }
         self.uses >= COOLED_USES
@@ -155,7 +165,7 @@ impl Usage {
     }
 
     pub(super) fn uses_per_second(&self) -> f32 {
-        self.uses * LN_2 * 1000.0 / HALF_LIFE_MS
+        per_second(self.uses)
     }
 
     /// How many workers would give the same evenness of use with equal shares.
@@ -175,7 +185,7 @@ impl Usage {
     }
 
     pub(super) fn is_read_mostly(&self) -> bool {
-        self.uses >= USES_PER_WRITE_MIN * self.writes + 1.5 * HOT_USES && !self.is_split
+        self.uses >= self.write_cost + 1.5 * HOT_USES && !self.is_split
     }
 
     /// Whether it decides where its workflows run, rather than following a hotter key.

@@ -75,12 +75,13 @@ fn of_two_hot_keys_the_one_that_fewer_want_is_lent_and_comes_back() {
 fn keys_made_in_bulk_go_to_nobody_at_once_and_idle_ones_in_time() {
     let mut world = World::with(|config| config.idle_timeout_ms = 1000);
     world.place(A, "old");
+    world.run(A, "add", &["lone"]);
     for number in 0..400 {
         world.run(A, "add", &[&number.to_string()]);
     }
     world.run(A, "add", &["new"]);
     world.wait(100);
-    assert_eq!(["old", "new"].map(|key| world.holder(key)), [Some(A), None]);
+    assert_eq!(["old", "lone", "new"].map(|key| world.holder(key)), [Some(A), Some(A), None]);
     world.wait(2000);
     world.pause(A);
     assert_eq!(world.run(B, "read", &["old", "new"]), [1, 1]);
