@@ -21,7 +21,7 @@ use crate::Counter;
 /// No JSON starts with this.
 const SPLIT_TAG: u8 = 0;
 /// A counter is merged rather than split further than this, which bounds the keys of a merge.
-const PORTIONS_MAX: usize = 1024;
+pub(super) const PORTIONS_MAX: usize = 1024;
 /// A portion is not worth its trip unless it covers this many takes.
 const TAKES_PER_REFILL_MIN: i128 = 4;
 /// A refill leaves enough for at least this many others.
@@ -56,8 +56,8 @@ fn parse_portion(key: &Key) -> Option<(Owner, &str)> {
 /// The value of a counter's own key while it is split.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Split {
-    pool: i128,
-    owners: Vec<Owner>,
+    pub(super) pool: i128,
+    pub(super) owners: Vec<Owner>,
 }
 
 impl Split {
@@ -66,7 +66,7 @@ impl Split {
         postcard::from_bytes(value.strip_prefix(&[SPLIT_TAG])?).ok()
     }
 
-    fn encode(&self) -> Value {
+    pub(super) fn encode(&self) -> Value {
         postcard::to_extend(self, vec![SPLIT_TAG]).expect("a split can be encoded").into()
     }
 

@@ -46,8 +46,8 @@ pub struct Part {
     pub(crate) cells: Vec<Cell>,
     /// Indexes into `cells`. Each run owns a range of them.
     pub(crate) cell_indexes: Vec<usize>,
-    /// No run starts once this much has been written.
-    pub(crate) written_bytes_max: usize,
+    /// No run starts once this much may have to be journaled.
+    pub(crate) journaled_bytes_max: usize,
 }
 
 #[derive(Debug)]
@@ -78,6 +78,9 @@ pub(crate) struct Cell {
     /// Many workers use it, so if it is a counter it is worth splitting.
     pub is_contended: bool,
     pub writes: u32,
+    /// What its record may add to the journal entry besides any new value: a past keeps
+    /// the old one, and so does a key that is only read and let go. Zero once counted.
+    pub record_bytes: usize,
 }
 
 /// A [`Part`] that has run.
@@ -87,14 +90,14 @@ pub struct Executed(pub(crate) Part);
 impl Part {
     /// Runs the workflows. This takes as long as they do.
     pub fn execute(mut self, runner: &mut dyn Runner) -> Executed {
-        let mut written_bytes = 0;
+        let mut journaled_bytes = 0;
         for run in &mut self.runs {
             let indexes = &self.cell_indexes[run.cells.clone()];
             let mut transaction = Transaction::new(&mut self.cells, indexes, self.owner);
             let answer = perform(&run.submission, self.id_window, &mut transaction, runner);
             run.end = match answer {
                 Ok(answer) if !transaction.has_missed() => {
-                    written_bytes += transaction.commit();
+                    journaled_bytes += transaction.commit();
                     RunEnd::Answered(answer)
                 }
                 _ => RunEnd::Missed(transaction.into_wants()),
@@ -103,7 +106,7 @@ impl Part {
                 RunEnd::Answered(answer) => passed_a_limit(answer),
                 _ => run.reserves,
             };
-            if must_wait || written_bytes >= self.written_bytes_max {
+            if must_wait || journaled_bytes >= self.journaled_bytes_max {
                 break;
             }
         }

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use leaseflow_protocol::limits::WORKFLOW_KEYS_MAX;
 use leaseflow_protocol::workflow::{self, NotACounter, Stop, count_of};
 use leaseflow_protocol::{Key, Space, Value};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
+use super::counter::PORTIONS_MAX;
 use super::{Cell, Owner, Split, Transaction};
 use crate::cache::Slot;
 
@@ -84,6 +86,18 @@ impl workflow::Transaction for Keys {
     }
 }
 
+fn cell(key: Key, value: Option<Value>) -> Cell {
+    Cell {
+        slot: Slot::default(),
+        key,
+        value,
+        writable: true,
+        is_contended: false,
+        writes: 0,
+        record_bytes: 0,
+    }
+}
+
 impl Keys {
     fn store(&mut self, key: Key, value: Option<Value>) {
         match value {
@@ -103,12 +117,8 @@ impl Keys {
         let mut gathered = declared.clone();
         for _ in 0..RUNS_MAX {
             let cell = |key: &Key| Cell {
-                slot: Slot::default(),
-                key: key.clone(),
-                value: self.0.get(key).cloned(),
-                writable: true,
                 is_contended: turn.is_contended,
-                writes: 0,
+                ..cell(key.clone(), self.0.get(key).cloned())
             };
             let mut cells: Vec<Cell> = gathered.iter().map(cell).collect();
             let indexes: Vec<usize> = (0..cells.len()).collect();
@@ -160,4 +170,24 @@ proptest! {
             prop_assert_eq!(&split.clone().merged(), &plain);
         }
     }
+}
+
+#[test]
+fn one_workflow_can_merge_as_many_portions_as_the_limits_allow() {
+    let counters: Vec<String> = (0..WORKFLOW_KEYS_MAX).map(|number| number.to_string()).collect();
+    let owners: Vec<Owner> = (0..PORTIONS_MAX).map(|it| Owner::named(&it.to_string())).collect();
+    let split = Split { pool: 7, owners };
+    let whole = |counter: &String| cell(Key::user(counter), Some(split.encode()));
+    let mut cells: Vec<Cell> = counters.iter().map(whole).collect();
+    let indexes: Vec<usize> = (0..WORKFLOW_KEYS_MAX * (1 + PORTIONS_MAX)).collect();
+
+    let mut transaction = Transaction::new(&mut cells, &indexes[..counters.len()], split.owners[0]);
+    counters.iter().for_each(|counter| assert_eq!(transaction.merge(counter), Err(Stop)));
+    let found = transaction.into_wants().into_iter().skip(counters.len());
+    cells.extend(found.rev().map(|want| cell(want.key, Some("1".into()))));
+
+    let mut transaction = Transaction::new(&mut cells, &indexes, split.owners[0]);
+    let total = Value::from((7 + PORTIONS_MAX).to_string());
+    counters.iter().for_each(|it| assert_eq!(transaction.merge(it), Ok(Some(total.clone()))));
+    assert!(!transaction.has_missed());
 }

@@ -1,12 +1,19 @@
 //! One run's view of its keys. Its writes stay private until it commits.
 
+use std::mem;
+
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::workflow::{self, NotACounter, Stop};
 use leaseflow_protocol::{Key, Space, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Cell, Owner};
+use crate::Map;
 use crate::job::Want;
+
+/// Up to this many keys are searched one by one, which beats hashing for a usual workflow.
+/// A merge of counters can have tens of thousands.
+const SEARCHED_KEYS_MAX: usize = 2 * WORKFLOW_KEYS_MAX;
 
 /// What a run has done to one key.
 #[derive(Clone, Default)]
@@ -25,6 +32,8 @@ pub(super) struct Transaction<'a> {
     strays: Vec<Key>,
     /// One for each gathered key, then one for each stray.
     accesses: Vec<Access>,
+    /// Every key's place in `accesses`, once there are too many to search.
+    places: Map<Key, usize>,
     owner: Owner,
     /// The hashes of the keys that the workflow has named, which is what its limit counts.
     named: Vec<u64>,
@@ -38,17 +47,29 @@ pub(super) struct Transaction<'a> {
 
 impl<'a> Transaction<'a> {
     pub(super) fn new(cells: &'a mut [Cell], gathered: &'a [usize], owner: Owner) -> Self {
-        Self {
+        let mut transaction = Self {
             cells,
             gathered,
             strays: Vec::new(),
             accesses: vec![Access::Untouched; gathered.len()],
+            places: Map::default(),
             owner,
             named: Vec::with_capacity(gathered.len()),
             cursor: 0,
             read_a_stray: false,
             stray_counter: None,
             passed_limit: None,
+        };
+        transaction.index_new_keys();
+        transaction
+    }
+
+    fn index_new_keys(&mut self) {
+        if self.accesses.len() > SEARCHED_KEYS_MAX {
+            self.places.reserve(self.accesses.len() - self.places.len());
+            for place in self.places.len()..self.accesses.len() {
+                self.places.insert(self.key(place).clone(), place);
+            }
         }
     }
 
@@ -62,7 +83,11 @@ impl<'a> Transaction<'a> {
 
     fn find(&self, space: Space, name: &str) -> Option<usize> {
         let mut places = (self.cursor..self.accesses.len()).chain(0..self.cursor);
-        places.find(|place| self.key(*place).is(space, name))
+        let is_wanted = |place: &usize| self.key(*place).is(space, name);
+        if self.places.is_empty() {
+            return places.find(is_wanted);
+        }
+        places.take(2).find(is_wanted).or_else(|| self.places.get(&Key::new(space, name)).copied())
     }
 
     /// `None` if the key is a stray that has not been written.
@@ -100,6 +125,7 @@ impl<'a> Transaction<'a> {
         self.cursor = self.find(space, name).unwrap_or_else(|| {
             self.strays.push(Key::new(space, name));
             self.accesses.push(Access::Untouched);
+            self.index_new_keys();
             self.accesses.len() - 1
         });
         if let access @ Access::Untouched = &mut self.accesses[self.cursor] {
@@ -140,12 +166,13 @@ impl<'a> Transaction<'a> {
             })
     }
 
-    /// Shows the writes to later runs, and gives their size.
+    /// Shows the writes to later runs, and gives the most that the run adds to the journal.
     pub(super) fn commit(self) -> usize {
         let mut bytes = 0;
         for (index, access) in self.gathered.iter().zip(self.accesses) {
+            let cell = &mut self.cells[*index];
+            bytes += mem::take(&mut cell.record_bytes);
             if let Access::Wrote(value) = access {
-                let cell = &mut self.cells[*index];
                 bytes += cell.key.encoded().len() + value.as_ref().map_or(0, |value| value.len());
                 cell.value = value;
                 cell.writes += 1;

@@ -6,7 +6,7 @@
 //! depend on a write that is later lost.
 
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
-use leaseflow_protocol::{Cut, Fact, Record, Space, Tenure, Version};
+use leaseflow_protocol::{Cut, Fact, Key, Record, Space, Tenure, Version};
 
 use super::Life;
 use super::runaways::RUNAWAY_MS_MIN;
@@ -16,7 +16,7 @@ use crate::execute::{Cell, RunEnd, passed_a_limit};
 use crate::job::{JobId, Phase, Want};
 use crate::journal::Append;
 use crate::message::Message;
-use crate::{Counter, Part, Split};
+use crate::{Counter, Part, Set, Split};
 
 /// The most passes of the clock hand that frequent use can earn a key.
 const CREDIT_MAX: u8 = 3;
@@ -121,8 +121,9 @@ impl Life {
     fn rerun(&mut self, id: JobId, wants: Vec<Want>) {
         self.stats.count(Counter::Reruns);
         let job = &mut self.jobs[id];
-        let is_wanted = |old: &Want| wants.iter().any(|want| want.key == old.key);
-        let keys_changed = !job.task.discovered.iter().all(is_wanted);
+        let wanted: Set<&Key> = wants.iter().map(|want| &want.key).collect();
+        let keys_changed = !job.task.discovered.iter().all(|old| wanted.contains(&old.key));
+        drop(wanted);
         job.task.discovered = wants;
         if keys_changed {
             self.stats.add(Counter::Reservations, usize::from(!job.reserves));

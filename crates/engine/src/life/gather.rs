@@ -63,10 +63,8 @@ impl Life {
                 }
                 Some(user) if exclusive => {
                     user.exclusive = true;
-                    needs
-                        .iter_mut()
-                        .filter(|need| need.slot == slot)
-                        .for_each(|need| need.exclusive = true);
+                    let need = needs.iter_mut().find(|need| need.slot == slot);
+                    need.expect("it has been enlisted").exclusive = true;
                 }
                 Some(_) => {}
             }

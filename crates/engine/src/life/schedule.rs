@@ -113,7 +113,7 @@ impl Life {
             runs: Vec::with_capacity(jobs.len()),
             cells: Vec::with_capacity(cells_expected),
             cell_indexes: Vec::with_capacity(cells_expected),
-            written_bytes_max: self.config.entry_bytes_max,
+            journaled_bytes_max: self.config.entry_bytes_max,
         };
         let mut index_of = Map::with_capacity_and_hasher(cells_expected, Default::default());
         for id in jobs {
@@ -132,7 +132,16 @@ impl Life {
                     let writable = entry.is_writable();
                     entry.activity_mut().running |= writable;
                     let is_contended = self.placement.is_contended(&key, self.now_ms);
-                    part.cells.push(Cell { slot, key, value, writable, is_contended, writes: 0 });
+                    let record_bytes = if writable { entry.record().value_bytes() } else { 0 };
+                    part.cells.push(Cell {
+                        slot,
+                        key,
+                        value,
+                        writable,
+                        is_contended,
+                        writes: 0,
+                        record_bytes,
+                    });
                     part.cells.len() - 1
                 }));
             }

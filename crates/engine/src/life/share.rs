@@ -88,6 +88,7 @@ impl Life {
         recall.pending.retain(|sharer| *sharer != self.tenure && !self.view.is_retired(*sharer));
         if recall.pending.is_empty() {
             self.journal_write(slot, |record| record.set_sharers(Box::default()));
+            self.journal.boundary(&self.config);
             return self.announce(slot, true);
         }
         if self.now_ms >= recall.send_at_ms {

@@ -110,3 +110,19 @@ fn a_reader_that_goes_quiet_loses_its_cut_to_the_next() {
     assert_eq!(world.hold_cut(1), CutStanding::Ended);
     assert_eq!(world.hold_cut(2), CutStanding::Entering(Cut(2)));
 }
+
+#[test]
+fn small_writes_over_large_pasts_do_not_make_an_entry_that_the_store_would_refuse() {
+    const ENTRY_BYTES_MAX: usize = 1 << 18;
+    let mut world = World::with(|config| {
+        (config.executors, config.entry_bytes_max) = (1, ENTRY_BYTES_MAX);
+    });
+    let keys: Vec<String> = (0..100).map(|number| number.to_string()).collect();
+    keys.iter().for_each(|key| drop(world.run(A, "bloat", &[key])));
+    world.hold_cut(1);
+    world.wait(RENEWAL_MS);
+    let adds: Vec<_> = keys.iter().map(|key| world.submit(A, "add", &[key], None)).collect();
+    world.settle();
+    assert!(adds.into_iter().all(|add| world.result(add) == [2]));
+    assert!(world.largest_entry_bytes < 3 * ENTRY_BYTES_MAX, "{}", world.largest_entry_bytes);
+}

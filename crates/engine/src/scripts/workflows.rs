@@ -1,5 +1,6 @@
 //! The workflows that scripts run. Each takes a list of keys, whose values are counts.
 
+use leaseflow_protocol::limits::VALUE_BYTES_MAX;
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
 
@@ -22,6 +23,11 @@ impl Runner for Workflows {
             }
             "take" => {
                 keys.iter().map(|key| transaction.take(key, 100).map(Result::unwrap)).collect()
+            }
+            "bloat" => {
+                let count = " ".repeat(VALUE_BYTES_MAX - 1) + "1";
+                let bloat = |key| transaction.set(key, Some(count.clone().into())).map(|()| 1);
+                keys.iter().map(String::as_str).map(bloat).collect()
             }
             "sprawl" => {
                 (0..).map(|number| transaction.set(&number.to_string(), None).map(|()| 0)).collect()

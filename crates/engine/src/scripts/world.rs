@@ -68,6 +68,8 @@ pub(super) struct World {
     answers: HashMap<Ticket, Answer>,
     tickets: u64,
     pub now_ms: u64,
+    /// The size of the largest append that the store has been sent.
+    pub largest_entry_bytes: usize,
 }
 
 impl World {
@@ -95,6 +97,7 @@ impl World {
             answers: HashMap::new(),
             tickets: 0,
             now_ms: 0,
+            largest_entry_bytes: 0,
         };
         world.wait(500);
         world
@@ -280,6 +283,9 @@ impl World {
             Body::Call(call, mut request) => {
                 if let Request::Records(_, RecordRequest::Claim { known, .. }) = &mut request {
                     known.retain(|_| !self.drops_leads);
+                }
+                if let Request::Journal(_, JournalRequest::Append { entry, .. }) = &request {
+                    self.largest_entry_bytes = self.largest_entry_bytes.max(entry.len());
                 }
                 let body = Body::Reply(call, self.store.apply(request, self.now_ms).unwrap());
                 let kind = match kind {
