@@ -36,11 +36,14 @@ export interface CallOptions {
   timeoutMs?: number;
 }
 
-export interface RunOptions extends CallOptions {
-  /** The workflow takes effect at most once for this id. The default is a new one. */
-  id?: string;
+export interface IdOptions extends CallOptions {
   /** When this id was first sent, in Unix milliseconds, if an earlier call sent it. */
   firstSentMs?: number;
+}
+
+export interface RunOptions extends IdOptions {
+  /** The workflow takes effect at most once for this id. The default is a new one. */
+  id?: string;
 }
 
 /** A client of a whole cluster. Make one, and share it. */
@@ -66,8 +69,11 @@ export class Client<Module = AnyWorkflows> {
   /** An id's outcome, or `undefined` if it has none yet. */
   outcome(id: string, options?: CallOptions): Promise<Outcome | undefined>;
 
-  /** Aborts an id for good unless it has an outcome, and gives the outcome either way. */
-  cancel(id: string, options?: CallOptions): Promise<Outcome>;
+  /**
+   * Aborts an id for good unless it has an outcome, and gives the outcome either way.
+   * A cluster with an id window needs `firstSentMs`.
+   */
+  cancel(id: string, options?: IdOptions): Promise<Outcome>;
 }
 
 export abstract class LeaseflowError extends Error {

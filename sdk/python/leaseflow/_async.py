@@ -70,9 +70,14 @@ class AsyncClient:
         """An id's outcome, or `None` if it has none yet."""
         return await self._follow(self._calls.outcome(id, timeout_s))
 
-    async def cancel(self, id: str, *, timeout_s: float | None = None) -> Outcome:
-        """Aborts an id for good unless it has an outcome, and gives the outcome either way."""
-        return await self._follow(self._calls.cancel(id, timeout_s))
+    async def cancel(
+        self, id: str, *, first_sent_ms: int | None = None, timeout_s: float | None = None
+    ) -> Outcome:
+        """Aborts an id for good unless it has an outcome, and gives the outcome either way.
+
+        A cluster with an id window needs `first_sent_ms`.
+        """
+        return await self._follow(self._calls.cancel(id, first_sent_ms, timeout_s))
 
     async def close(self) -> None:
         """Closes the idle connections."""

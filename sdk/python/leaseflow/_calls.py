@@ -77,9 +77,10 @@ class Calls:
         body = yield from self._settle(Request("GET", f"/v1/outcomes/{_encode(id)}"), timeout_s, id)
         return outcome_of(body) if "status" in body else None
 
-    def cancel(self, id: str, timeout_s: float | None) -> Plan[Outcome]:
-        request = Request("POST", f"/v1/outcomes/{_encode(id)}/cancel")
-        return outcome_of((yield from self._settle(request, timeout_s, id)))
+    def cancel(self, id: str, first_sent_ms: int | None, timeout_s: float | None) -> Plan[Outcome]:
+        headers = {"leaseflow-first-sent": str(first_sent_ms)} if first_sent_ms else {}
+        request = Request("POST", f"/v1/outcomes/{_encode(id)}/cancel", headers)
+        return outcome_of((yield from self._settle(request, timeout_s, id, first_sent_ms)))
 
     def _settle(
         self,

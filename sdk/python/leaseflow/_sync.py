@@ -59,9 +59,14 @@ class Client:
         """An id's outcome, or `None` if it has none yet."""
         return self._follow(self._calls.outcome(id, timeout_s))
 
-    def cancel(self, id: str, *, timeout_s: float | None = None) -> Outcome:
-        """Aborts an id for good unless it has an outcome, and gives the outcome either way."""
-        return self._follow(self._calls.cancel(id, timeout_s))
+    def cancel(
+        self, id: str, *, first_sent_ms: int | None = None, timeout_s: float | None = None
+    ) -> Outcome:
+        """Aborts an id for good unless it has an outcome, and gives the outcome either way.
+
+        A cluster with an id window needs `first_sent_ms`.
+        """
+        return self._follow(self._calls.cancel(id, first_sent_ms, timeout_s))
 
     def close(self) -> None:
         """Closes the idle connections."""

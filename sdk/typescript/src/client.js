@@ -48,7 +48,7 @@ export class Client {
     const headers = {
       "content-type": "application/json",
       "idempotency-key": id,
-      "leaseflow-first-sent": String(Math.floor(firstSentMs)),
+      ...firstSentHeader(firstSentMs),
     };
     const path = `/v1/workflows/${encodeURIComponent(name)}`;
     const request = { method: "POST", path, headers, body: toJson(args) };
@@ -76,13 +76,20 @@ export class Client {
     return body.status ? body : undefined;
   }
 
-  /** @param {string} id @param {CallOptions} [options] */
-  async cancel(id, options) {
-    return this.#call("POST", `/v1/outcomes/${encodeURIComponent(id)}/cancel`, options, id);
+  /** @param {string} id @param {import("../client.js").IdOptions} options */
+  async cancel(id, { firstSentMs, timeoutMs = this.#timeoutMs } = {}) {
+    const path = `/v1/outcomes/${encodeURIComponent(id)}/cancel`;
+    const headers = firstSentMs ? firstSentHeader(firstSentMs) : undefined;
+    return this.#workers.settle({ method: "POST", path, headers }, timeoutMs, { id, firstSentMs });
   }
 
   /** @param {string} method @param {string} path @param {CallOptions} [options] @param {string} [id] */
   #call(method, path, options, id) {
     return this.#workers.settle({ method, path }, options?.timeoutMs ?? this.#timeoutMs, { id });
   }
+}
+
+/** @param {number} firstSentMs */
+function firstSentHeader(firstSentMs) {
+  return { "leaseflow-first-sent": String(Math.floor(firstSentMs)) };
 }
