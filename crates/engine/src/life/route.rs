@@ -97,9 +97,12 @@ impl Life {
             (Operation::Import { .. } | Operation::Restore { .. }, _) => Pull::FIXED,
             (_, Some(Anchor { key, home, .. })) if self.view.has_ended(home) => {
                 // Its other keys would only have to follow it to the key's next home.
-                let key = key.clone();
+                // With a share of it there is nothing to wait for, and the job would spin.
+                let is_here =
+                    self.cache.find(key).is_some_and(|slot| self.cache[slot].is_usable(false));
+                let only = (!is_here).then(|| key.clone());
                 job.anchor = Pull::COLD;
-                return self.gather(id, Some(&key));
+                return self.gather(id, only.as_ref());
             }
             (_, Some(Anchor { home, .. })) if home != self.tenure => return self.forward(id, home),
             (Operation::Get { .. } | Operation::Outcome { .. }, _) => Pull::NONE,
