@@ -103,6 +103,10 @@ pub(crate) trait Table: Send + Sync + 'static {
 
     fn flush(&self) -> io::Result<()>;
 
+    /// Drops [forgotten rows](crate::machine::is_forgotten_row), sooner or later. The state
+    /// that forgot them must be flushed, or the entries before it could replay differently.
+    fn drop_ids(&self, before_ms: u64) -> io::Result<()>;
+
     /// Durably makes this staged table its group's own, in place of the one before.
     fn adopt(&self) -> io::Result<()>;
 }

@@ -16,6 +16,7 @@ mod identity;
 mod log;
 mod marker;
 mod prewritten;
+mod reclaim;
 mod table;
 
 use std::fs::{self, File, TryLockError};

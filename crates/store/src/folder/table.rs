@@ -14,6 +14,7 @@ use rocksdb::{
     ErrorKind, MergeOperands, Options, ReadOptions, WriteBatch, WriteOptions,
 };
 
+use super::reclaim::{Horizon, Reclaimer};
 use super::{Damage, sync_directory};
 use crate::changes::{Change, settle};
 use crate::config::NodeConfig;
@@ -64,9 +65,12 @@ impl Tables {
         let generation = Generation { home, number };
         let mut options = self.options.clone();
         options.create_if_missing(new);
+        let horizon = Horizon::default();
+        options.set_compaction_filter_factory(horizon.clone());
         let opened = DB::open(&options, generation.path());
-        let database = opened.map_err(|error| explain(&self.damage, &error))?;
-        Ok(Arc::new(RocksTable { database, generation, damage: self.damage.clone() }))
+        let database = Arc::new(opened.map_err(|error| explain(&self.damage, &error))?);
+        let reclaimer = Reclaimer::new(database.clone(), horizon);
+        Ok(Arc::new(RocksTable { reclaimer, database, generation, damage: self.damage.clone() }))
     }
 }
 
@@ -158,8 +162,9 @@ impl Drop for Generation {
 }
 
 struct RocksTable {
+    reclaimer: Reclaimer,
     /// Before `generation`, so that it is closed before its files are deleted.
-    database: DB,
+    database: Arc<DB>,
     generation: Generation,
     damage: Damage,
 }
@@ -202,6 +207,10 @@ impl Table for RocksTable {
 
     fn flush(&self) -> io::Result<()> {
         self.check(self.database.flush())
+    }
+
+    fn drop_ids(&self, before_ms: u64) -> io::Result<()> {
+        self.reclaimer.drop_ids(before_ms)
     }
 
     fn adopt(&self) -> io::Result<()> {

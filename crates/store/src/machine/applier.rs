@@ -38,6 +38,8 @@ pub(super) struct Applier {
     state: State,
     /// Whether it stopped in the middle of an entry, and so must never be saved.
     is_torn: bool,
+    /// What [`Self::ids_forgotten_before_ms`] was at the last checkpoint.
+    pub ids_dropped_before_ms: u64,
 }
 
 /// A proposal, as far as this replica has to carry it out.
@@ -79,7 +81,17 @@ impl Applier {
         };
         let half_bytes = if matches!(group, Group::Records(_)) { buffer_bytes_max } else { 0 };
         let buffer = Buffer::new(applied.last_log_id.next_index(), half_bytes);
-        Ok(Self { table, buffer, applied, group, state, is_torn: false })
+        let mut applier =
+            Self { table, buffer, applied, group, state, is_torn: false, ids_dropped_before_ms: 0 };
+        applier.ids_dropped_before_ms = applier.ids_forgotten_before_ms();
+        Ok(applier)
+    }
+
+    pub(super) fn ids_forgotten_before_ms(&self) -> u64 {
+        match &self.state {
+            State::Records(records) => records.ids_forgotten_before_ms(),
+            State::Meta(_) | State::Journals(_) => 0,
+        }
     }
 
     pub(super) fn prepare(&self, proposal: Proposal, shape: Shape, is_awaited: bool) -> Work {

@@ -24,6 +24,7 @@ use tokio::sync::Mutex;
 pub(crate) use self::applier::Answer;
 use self::applier::{Applier, Scan};
 pub(crate) use self::lookup::Found;
+pub(crate) use self::records::is_forgotten_row;
 pub(crate) use self::saved::{Applied, Saved};
 use crate::consensus::{Entry, LogId, Types, blocking, encode};
 use crate::disk::{Cursor, Table};
@@ -68,9 +69,12 @@ impl Machine {
         Ok((machine, applied))
     }
 
-    /// Whether a checkpoint should begin now, so that entries need not wait for one.
-    pub(crate) async fn is_filling(&self) -> bool {
-        self.applier.lock().await.buffer.fresh_bytes() >= self.buffer_bytes_max / 2
+    /// Whether a checkpoint should begin now, so that entries need not wait for one, or so
+    /// that forgotten ids can be dropped.
+    pub(crate) async fn wants_checkpoint(&self) -> bool {
+        let applier = self.applier.lock().await;
+        applier.buffer.fresh_bytes() >= self.buffer_bytes_max / 2
+            || applier.ids_forgotten_before_ms() > applier.ids_dropped_before_ms
     }
 
     async fn apply_entry(&self, entry: Entry, is_awaited: bool) -> io::Result<Vec<Answer>> {
@@ -137,11 +141,17 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = Contents;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let forgotten_before_ms = {
+            let mut applier = self.applier.lock().await;
+            applier.ids_dropped_before_ms = applier.ids_forgotten_before_ms();
+            applier.ids_dropped_before_ms
+        };
         let table = self.write_buffer().await?;
         blocking(move || {
             // Taken first, so that it claims no more than the flush makes durable.
             let snapshot = snapshot_of(table.clone())?;
-            table.flush().map(|()| snapshot)
+            table.flush()?;
+            table.drop_ids(forgotten_before_ms).map(|()| snapshot)
         })
         .await
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use itertools::Itertools;
+use leaseflow_protocol::id::forgettable_date_ms;
 use leaseflow_protocol::{Fact, Key, Record, SLOT_COUNT, Space, Stamp, Value};
 
 use super::buffer::Buffer;
@@ -95,6 +96,17 @@ impl leaseflow_machines::Table for Rows<'_> {
             _ => one.is_err(),
         })
     }
+}
+
+/// Whether a row is an idle id that is dated before `before_ms`. A damaged one is not.
+pub(crate) fn is_forgotten_row(row_key: &[u8], row: &[u8], before_ms: u64) -> bool {
+    let date_ms = || {
+        let Fact { key, record } = fact_of(row_key, row).ok()?;
+        forgettable_date_ms(&key, &record)
+    };
+    before_ms > 0
+        && row_key.starts_with(&[Space::Id as u8])
+        && date_ms().is_some_and(|date_ms| date_ms < before_ms)
 }
 
 pub(super) fn row_key(key: &Key) -> Vec<u8> {

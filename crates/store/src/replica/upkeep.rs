@@ -44,7 +44,7 @@ impl Replica {
             metrics.running_state.map_err(io::Error::other)?;
             let appended_bytes = self.log.appended_bytes();
             if let Some(applied) = metrics.last_applied
-                && (appended_bytes >= checkpoint_due_bytes || self.machine.is_filling().await)
+                && (appended_bytes >= checkpoint_due_bytes || self.machine.wants_checkpoint().await)
             {
                 checkpoints.push_back((appended_bytes, applied.index));
                 checkpoint_due_bytes =

@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 use crate::changes::{Change, settle};
 use crate::consensus::Entry;
 use crate::disk::{Cursor, Disk, Header, LogWrite, Marker, Marks, Table};
+use crate::machine::is_forgotten_row;
 use crate::shape::Group;
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -176,6 +177,11 @@ impl Table for SimulatedTable {
         if state.adopted.get(&self.group) == Some(&self.number) {
             state.durable.tables.insert(self.group, self.rows.lock().unwrap().clone());
         }
+        Ok(())
+    }
+
+    fn drop_ids(&self, before_ms: u64) -> io::Result<()> {
+        self.rows.lock().unwrap().retain(|key, row| !is_forgotten_row(key, row, before_ms));
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod disks;
+mod forgetting;
 mod operation;
 mod replication;
 
