@@ -73,7 +73,9 @@ impl Meta {
                 }
                 self.tokens_unless(None)
             }
-            MetaRequest::HoldCut { nonce } => Reply::Cut(self.roster.hold_cut(nonce)),
+            MetaRequest::HoldCut { nonce, is_stalled } => {
+                Reply::Cut(self.roster.hold_cut(nonce, is_stalled))
+            }
             MetaRequest::EndCut { nonce } => {
                 self.roster.end_cut(nonce);
                 Reply::Done

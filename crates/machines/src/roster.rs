@@ -93,9 +93,9 @@ impl Roster {
         self.horizon.set(window, seen, self.clock_ms, &mut self.revision);
     }
 
-    pub(crate) fn hold_cut(&mut self, nonce: u64) -> CutStanding {
+    pub(crate) fn hold_cut(&mut self, nonce: u64, is_stalled: bool) -> CutStanding {
         let entered = self.seats.values().map(|seat| seat.cut).min();
-        self.change_cuts(|cuts, clock_ms| cuts.hold(nonce, entered, clock_ms))
+        self.change_cuts(|cuts, clock_ms| cuts.hold(nonce, is_stalled, entered, clock_ms))
     }
 
     pub(crate) fn end_cut(&mut self, nonce: u64) {

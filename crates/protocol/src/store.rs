@@ -119,6 +119,8 @@ pub enum MetaRequest {
     HoldCut {
         /// Drawn at random, to name the reader.
         nonce: u64,
+        /// It is not reading just now, so the next to ask may end its cut.
+        is_stalled: bool,
     },
     /// Ends the reader's cut, if that is open. → [`Reply::Done`]
     EndCut {

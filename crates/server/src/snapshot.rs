@@ -5,7 +5,7 @@
 //! if the cut is still open afterwards, so a scan ends by checking that.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, stream};
@@ -14,7 +14,7 @@ use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::roster::{CutStanding, View};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
 use leaseflow_protocol::{Cut, Fact, Space, Value};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::records;
@@ -23,8 +23,10 @@ use crate::shell::{Shell, misfit};
 const ENTRY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Well within the time that the roster holds a cut for.
 const HOLD_INTERVAL: Duration = Duration::from_millis(500);
-/// A reader that wants no page for this long loses its cut, which others may be waiting for.
-const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A client that takes no page for this long loses its cut, if another wants one.
+const IDLE_STALLED: Duration = Duration::from_secs(5);
+/// And after this long even if none does.
+const IDLE_MAX: Duration = Duration::from_secs(600);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Names, and the values that they had at the cut.
@@ -35,7 +37,8 @@ pub(crate) struct Snapshot {
     shell: Arc<Shell>,
     cut: Cut,
     standing: watch::Receiver<CutStanding>,
-    signs_of_life: mpsc::Sender<()>,
+    /// Since when it has been waiting for its client, rather than for the store.
+    idle_since: watch::Sender<Option<Instant>>,
 }
 
 impl Snapshot {
@@ -45,17 +48,16 @@ impl Snapshot {
         turn: OwnedSemaphorePermit,
     ) -> Result<Arc<Self>, Problem> {
         let (reporter, mut standing) = watch::channel(CutStanding::Queued);
-        let (signs_of_life, watcher) = mpsc::channel(1);
+        let (idle_since, watcher) = watch::channel(None);
         shell.tasks.spawn(hold(shell.clone(), reporter, watcher, turn));
         let cut = loop {
-            signs_of_life.try_send(()).ok();
             standing.changed().await.map_err(|_| lost())?;
             if let CutStanding::Entered(cut) = *standing.borrow() {
                 break cut;
             }
         };
         records::write_back_every_journal(&shell).await?;
-        Ok(Arc::new(Self { shell, cut, standing, signs_of_life }))
+        Ok(Arc::new(Self { shell, cut, standing, idle_since }))
     }
 
     /// Every key in `space` that had a value. A page is read only when the last has been taken.
@@ -84,7 +86,7 @@ impl Snapshot {
         space: Space,
         cursor: Option<Value>,
     ) -> Result<(Pairs, Option<Value>), Problem> {
-        self.signs_of_life.try_send(()).ok();
+        self.idle_since.send_replace(None);
         // Only to fail early: it is `confirm` that decides.
         self.standing.has_changed().map_err(|_| lost())?;
         let request = Request::Records(shard, RecordRequest::Scan { space, cursor });
@@ -100,6 +102,7 @@ impl Snapshot {
             };
             pairs.push((key.name().to_owned(), value));
         }
+        self.idle_since.send_replace(Some(Instant::now()));
         Ok((pairs, cursor))
     }
 
@@ -111,31 +114,32 @@ impl Snapshot {
     }
 }
 
+/// Tells the reader how its cut stands, until that is lost or no longer wanted.
 async fn hold(
     shell: Arc<Shell>,
     reporter: watch::Sender<CutStanding>,
-    mut signs_of_life: mpsc::Receiver<()>,
+    idle_since: watch::Receiver<Option<Instant>>,
     _turn: OwnedSemaphorePermit,
 ) {
     let nonce = rand::random();
+    let idle = || idle_since.borrow().map_or(Duration::ZERO, |since| since.elapsed());
     let holding = async {
-        let request = Request::Meta(MetaRequest::HoldCut { nonce });
-        while let Reply::Cut(standing) = shell.ask_store(request.clone()).await {
+        while idle() < IDLE_MAX {
+            let request = MetaRequest::HoldCut { nonce, is_stalled: idle() >= IDLE_STALLED };
+            let Reply::Cut(standing) = shell.ask_store(Request::Meta(request)).await else { break };
             let interval = match (reporter.send_replace(standing), standing) {
-                (_, CutStanding::Ended) => return,
+                (_, CutStanding::Ended) => break,
                 // It lapsed, and others have had the turn since.
-                (CutStanding::Entered(cut), _) if standing != CutStanding::Entered(cut) => return,
+                (CutStanding::Entered(cut), _) if standing != CutStanding::Entered(cut) => break,
                 (_, CutStanding::Entered(_)) => HOLD_INTERVAL,
                 _ => ENTRY_POLL_INTERVAL,
             };
             sleep(interval).await;
         }
     };
-    let reading =
-        async { while timeout(STALL_TIMEOUT, signs_of_life.recv()).await == Ok(Some(())) {} };
     tokio::select! {
         () = holding => {}
-        () = reading => {}
+        () = reporter.closed() => {}
     }
     drop(reporter);
     // If this is lost, the next reader only waits a few seconds longer.

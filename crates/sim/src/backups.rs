@@ -18,7 +18,8 @@ use crate::world::{Event, World};
 pub(crate) struct Backup {
     nonce: u64,
     pause_us_max: u64,
-    began: Option<Moment>,
+    /// Its cut, and when that was opened.
+    opened: Option<(Cut, Moment)>,
     /// `None` until every member has entered the cut.
     unsettled: Option<Vec<Settlement>>,
     unread: Vec<(Shard, Space)>,
@@ -31,7 +32,7 @@ impl World {
         let backup = Backup {
             nonce: self.dice.seed(),
             pause_us_max: self.dice.magnitude(MS..=500 * MS),
-            began: None,
+            opened: None,
             unsettled: None,
             unread: shards.flat_map(|shard| [(shard, Space::User), (shard, Space::Id)]).collect(),
             values: BTreeMap::new(),
@@ -41,20 +42,27 @@ impl World {
 
     /// Takes one step, and plans the next.
     pub(crate) fn back_up(&mut self, mut backup: Box<Backup>) -> Checked {
-        let nonce = backup.nonce;
-        let standing = self.apply(Request::Meta(MetaRequest::HoldCut { nonce }))?;
-        if standing != Reply::Cut(CutStanding::Queued) && backup.began.is_none() {
-            backup.began = Some(self.history.next_moment());
+        let (nonce, is_stalled) = (backup.nonce, self.dice.chance(0.02));
+        let standing = self.apply(Request::Meta(MetaRequest::HoldCut { nonce, is_stalled }))?;
+        let held = match standing {
+            Reply::Cut(CutStanding::Entering(cut) | CutStanding::Entered(cut)) => Some(cut),
+            _ => None,
+        };
+        backup.opened = backup.opened.or_else(|| Some((held?, self.history.next_moment())));
+        if backup.opened.map(|(cut, _)| cut) != held {
+            self.tally.add("cuts_lost", 1);
+            return Ok(());
         }
-        if let (Reply::Cut(CutStanding::Entered(cut)), Some(began)) = (&standing, backup.began) {
+        if let (Reply::Cut(CutStanding::Entered(_)), Some((cut, began))) = (standing, backup.opened)
+        {
             if backup.unread.is_empty() {
                 self.tally.add("cuts_read", 1);
                 self.history.snapshots.push(Snapshot { began, values: backup.values });
                 return self.apply(Request::Meta(MetaRequest::EndCut { nonce })).map(drop);
             }
-            self.read_on(&mut backup, *cut)?;
+            self.read_on(&mut backup, cut)?;
         }
-        if standing != Reply::Cut(CutStanding::Ended) && !self.dice.chance(0.002) {
+        if !self.dice.chance(0.002) {
             let pause_us = self.dice.within(MS..=backup.pause_us_max);
             self.agenda.after(pause_us, Event::Backup(backup));
         }

@@ -7,6 +7,7 @@ use std::fs;
 use futures::future::join_all;
 use leaseflow_cluster::{Cluster, Guard, Ports, Spec};
 use leaseflow_protocol::backup::{Reader, Section};
+use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::harness::{Api, BINARY, Finished, TestCluster, eventually};
@@ -135,4 +136,16 @@ async fn a_restore_harms_no_data_and_goes_on_where_it_stopped() {
     restored.command(&["run", "increment", r#"{"keys": ["7"]}"#]).succeeds();
     restored.command(&["restore", &file]).succeeds();
     assert_eq!(restored.get("7").await, Some(json!(8)));
+}
+
+#[tokio::test]
+async fn an_export_that_is_not_read_gives_way_and_never_ends_cleanly() {
+    let test = TestCluster::start().await;
+    let value = "x".repeat(60_000);
+    let lines: String =
+        (0..800).map(|n| format!("{}\n", json!({"key": n.to_string(), "value": value}))).collect();
+    test.worker(0).command_with_input(&["import", "-"], &lines).succeeds();
+    let stalled = test.worker(0).request(Method::GET, "/v1/export").send().await.unwrap();
+    assert_eq!(test.worker(1).command(&["export"]).succeeds().len(), lines.len());
+    assert!(stalled.bytes().await.is_err());
 }

@@ -12,7 +12,7 @@ const RENEWAL_MS: u64 = 400;
 
 impl World {
     fn hold_cut(&mut self, nonce: u64) -> CutStanding {
-        match self.ask(Request::Meta(MetaRequest::HoldCut { nonce })) {
+        match self.ask(Request::Meta(MetaRequest::HoldCut { nonce, is_stalled: false })) {
             Reply::Cut(standing) => standing,
             other => panic!("holding a cut got {other:?}"),
         }
@@ -125,4 +125,15 @@ fn small_writes_over_large_pasts_do_not_make_an_entry_that_the_store_would_refus
     world.settle();
     assert!(adds.into_iter().all(|add| world.result(add) == [2]));
     assert!(world.largest_entry_bytes < 3 * ENTRY_BYTES_MAX, "{}", world.largest_entry_bytes);
+}
+
+#[test]
+fn a_reader_that_has_stalled_keeps_its_cut_until_another_wants_one() {
+    let mut world = World::new();
+    world.ask(Request::Meta(MetaRequest::HoldCut { nonce: 1, is_stalled: true }));
+    assert_eq!(world.hold_cut(1), CutStanding::Entering(Cut(1)));
+    assert_eq!(world.hold_cut(2), CutStanding::Queued);
+    world.ask(Request::Meta(MetaRequest::HoldCut { nonce: 1, is_stalled: true }));
+    assert_eq!(world.hold_cut(2), CutStanding::Entering(Cut(2)));
+    assert_eq!(world.hold_cut(1), CutStanding::Queued);
 }
