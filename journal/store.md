@@ -39,8 +39,9 @@ These were chosen by argument. No alternative was built unless it says so.
 - **One thread syncs for all groups**, and RocksDB has no log of its own. A table holds
   its applied position in the same write as the records.
 - **Every group has a table**, even those that live in memory. So there is one kind of
-  snapshot: a cursor, streamed in 1 MiB chunks into a new table. The log is kept while
-  a snapshot is being sent, or a long transfer would be obsolete when it ended.
+  snapshot: a cursor, streamed in 1 MiB chunks into a new table. The log after a snapshot
+  is kept while that is being sent, or a long transfer would be obsolete when it ended. At
+  first the whole log was kept, so a receiver that always failed made its leader's grow for ever.
 - **A client calls on every replica, and the one that wins answers.** There are no
   redirects and no polling delay, and nobody passes an address around.
 - **A node has one way to stop.** A full disk, a damaged file and a crash all drop

@@ -22,9 +22,9 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
-use tokio::sync::RwLock;
 
 use self::append::Pipeline;
+use self::snapshot::Transfers;
 use self::vote::Ballots;
 use crate::consensus::{Types, Vote};
 use crate::machine::{Contents, Snapshot};
@@ -44,8 +44,7 @@ pub(crate) struct Peers {
     pub directory: Directory,
     pub group: Group,
     pub ballots: Arc<Ballots>,
-    /// Read while a snapshot is being sent, so that the log after it is kept.
-    pub sending_snapshot: Arc<RwLock<()>>,
+    pub transfers: Arc<Transfers>,
 }
 
 /// One of them, for one of openraft's tasks.
@@ -135,7 +134,7 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let sending = async {
             let connection = self.dial(Service::Snapshot).await?;
-            let _keeping_log = self.peers.sending_snapshot.read().await;
+            let _keeping_log = self.peers.transfers.begin(&snapshot);
             snapshot::send(connection, vote, snapshot).await
         };
         tokio::select! {

@@ -4,10 +4,11 @@
 //! than a chunk in memory, and a transfer that breaks off changes nothing.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use leaseflow_protocol::Value;
+use openraft::LogIdOptionExt;
 
 use super::vetting::Vetting;
 use crate::changes::Change;
@@ -23,6 +24,30 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Keys and values. An empty one ends the transfer.
 type Chunk = Vec<(Value, Value)>;
+
+/// The snapshots that one replica is sending, by the first entry that each one lacks.
+#[derive(Default)]
+pub(crate) struct Transfers(Mutex<Vec<Weak<u64>>>);
+
+impl Transfers {
+    /// The transfer lasts until what this returns is dropped.
+    pub(super) fn begin(&self, snapshot: &Snapshot) -> Arc<u64> {
+        let next_index = Arc::new(snapshot.meta.last_log_id.next_index());
+        self.under_way().push(Arc::downgrade(&next_index));
+        next_index
+    }
+
+    /// The first entry that a receiver will need, once it has its snapshot.
+    pub(crate) fn first_needed(&self) -> Option<u64> {
+        self.under_way().iter().filter_map(Weak::upgrade).map(|next_index| *next_index).min()
+    }
+
+    fn under_way(&self) -> MutexGuard<'_, Vec<Weak<u64>>> {
+        let mut transfers = self.0.lock().expect("nothing panics while it is held");
+        transfers.retain(|transfer| transfer.strong_count() > 0);
+        transfers
+    }
+}
 
 /// Returns the receiver's vote.
 pub(super) async fn send(

@@ -71,7 +71,7 @@ impl Replica {
                 directory: context.directory.clone(),
                 group,
                 ballots: Arc::new(Ballots::new(shape.majority())),
-                sending_snapshot: Arc::default(),
+                transfers: Arc::default(),
             },
             context,
             group,

@@ -55,9 +55,11 @@ impl Replica {
             if checkpoints.back().is_some_and(|(_, index)| *index >= saved_end) {
                 raft.trigger().snapshot().await.map_err(io::Error::other)?;
             }
-            if self.peers.sending_snapshot.try_write().is_err() {
-                // Its receiver will need all of the log from there on, and time to fetch it.
-                checkpoints.iter_mut().for_each(|(bytes, _)| *bytes = appended_bytes);
+            if let Some(first_needed) = self.peers.transfers.first_needed() {
+                // A snapshot's receiver will need the log after it, and time to fetch that. The
+                // rest must still go, or a receiver that always fails would fill this disk.
+                let needed = checkpoints.iter_mut().filter(|(_, index)| *index >= first_needed);
+                needed.for_each(|(bytes, _)| *bytes = appended_bytes);
             }
             let is_old = |(bytes, index): &mut (u64, u64)| {
                 appended_bytes - *bytes >= retained_bytes && *index < saved_end

@@ -44,6 +44,8 @@ pub(super) struct State {
     pub sync_ms_max: u64,
     /// Makes every write fail.
     pub full: bool,
+    /// Makes every snapshot that it is sent fail at the end.
+    pub has_no_room_for_snapshots: bool,
     pub condemned: Option<String>,
     /// Which table is each group's own, by the order in which they were made.
     adopted: BTreeMap<Group, u64>,
@@ -62,6 +64,7 @@ impl SimulatedDisk {
             marks: Marks::new(),
             sync_ms_max: 4,
             full: false,
+            has_no_room_for_snapshots: false,
             condemned: None,
             adopted: BTreeMap::new(),
             tables_made: 0,
@@ -176,6 +179,8 @@ impl Table for SimulatedTable {
         let mut state = self.disk.writable()?;
         if state.adopted.get(&self.group) == Some(&self.number) {
             state.durable.tables.insert(self.group, self.rows.lock().unwrap().clone());
+        } else if state.has_no_room_for_snapshots {
+            return Err(io::ErrorKind::StorageFull.into());
         }
         Ok(())
     }
