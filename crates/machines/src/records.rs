@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{PAGE_BYTES, Table};
 
-/// Bounds the work of one page of a scan or a listing, where few records have values.
-const SCAN_RECORDS_MAX: usize = 16 << 10;
+/// Bounds the work of one page of a scan or a listing, which the shard's claims wait behind.
+const SCAN_RECORDS_MAX: usize = 2 << 10;
 
 /// All of a record shard but its [`Table`]. Small, and saved atomically with it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

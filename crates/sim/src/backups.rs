@@ -22,7 +22,8 @@ pub(crate) struct Backup {
     opened: Option<(Cut, Moment)>,
     /// `None` until every member has entered the cut.
     unsettled: Option<Vec<Settlement>>,
-    unread: Vec<(Shard, Space)>,
+    /// Each scan, and its cursor.
+    unread: Vec<(Shard, Space, Option<Value>)>,
     values: BTreeMap<Key, Value>,
 }
 
@@ -34,7 +35,9 @@ impl World {
             pause_us_max: self.dice.magnitude(MS..=500 * MS),
             opened: None,
             unsettled: None,
-            unread: shards.flat_map(|shard| [(shard, Space::User), (shard, Space::Id)]).collect(),
+            unread: shards
+                .flat_map(|shard| [(shard, Space::User, None), (shard, Space::Id, None)])
+                .collect(),
             values: BTreeMap::new(),
         };
         self.agenda.after(delay_us, Event::Backup(Box::new(backup)));
@@ -81,13 +84,14 @@ impl World {
                 settlement.handle(0, errand, Ok(self.apply(request)?));
             }
         }
-        if let Some((shard, space)) =
+        if let Some((shard, space, cursor)) =
             backup.unread.pop_if(|_| unsettled.iter().all(Settlement::is_done))
         {
-            let scan = Request::Records(shard, RecordRequest::Scan { space, cursor: None });
-            let Reply::Page { facts, cursor: None } = self.apply(scan)? else {
-                unreachable!("no shard here fills a page")
+            let scan = Request::Records(shard, RecordRequest::Scan { space, cursor });
+            let Reply::Page { facts, cursor } = self.apply(scan)? else {
+                unreachable!("a scan gives a page")
             };
+            backup.unread.extend(cursor.map(|cursor| (shard, space, Some(cursor))));
             for Fact { key, record } in facts {
                 self.tally
                     .add("pasts_read", (record.value_at(cut) != record.value.as_ref()).into());
