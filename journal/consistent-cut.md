@@ -46,6 +46,7 @@ Restoring 1,092,132 keys and 252,036 ids into two workers took 13.4 s, on the sa
 - An export that was not being read, as in `export | less`, kept all others waiting for a minute. Now it gives way after five seconds, if another wants the turn.
 - A part's size was bounded by what it wrote, but its entry also carries the pasts. Small writes over large values made an entry that the store would refuse.
 - A restore's batch was taken for a replay when any of its ids was already decided.
+- Planting the loss of rule 13 went unnoticed, because a grant carries the cut anyway. Its script now makes the key go through the store, and catches it. The simulator's first 1,000 seeds still do not.
 - A past is dropped only when its key is next journaled. Nothing sweeps up those of keys that left every cache during a backup.
 
 In 5,000 simulated seeds, 10,524 cuts were read under faults, with 545,342 pasts and 1,224 split counters among them, and every one was consistent. Two of those seeds found a livelock in routing, since fixed.

@@ -6,6 +6,7 @@ use leaseflow_protocol::{Cut, Key};
 
 use super::world::{Kind, World};
 use super::{A, B, C, FAILOVER_MS};
+use crate::Counter;
 
 /// Long enough for every worker to renew, and to write back.
 const RENEWAL_MS: u64 = 400;
@@ -61,11 +62,13 @@ fn commits_go_on_while_a_cut_shows_what_came_before() {
 
 #[test]
 fn rule_13_a_record_takes_its_cut_to_whoever_claims_it() {
-    let mut world = World::new();
+    // The key must go through the store: a grant, like any message, would carry the cut itself.
+    let mut world = World::with(|config| config.idle_timeout_ms = 50);
     world.open_cut_behind_the_back_of_b();
     assert_eq!(world.run(A, "add", &["cause"]), [1]);
-    world.wait(100);
+    world.wait(RENEWAL_MS);
     assert_eq!(world.run(B, "add", &["cause", "effect"]), [2, 1]);
+    assert_eq!(world.count(Counter::Handoffs), 0);
     world.let_b_hear();
     assert_eq!(world.read_cut(["cause", "effect"]), [0, 0]);
 }
