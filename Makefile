@@ -23,7 +23,7 @@ demo: build
 test: test-rust test-typescript test-python
 
 test-rust: setup
-	@scripts/setup postgres
+	@scripts/setup servers
 	cargo fmt --all --check
 	planted/run --check
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings

@@ -3,15 +3,18 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use crate::testbed::Protocol;
-
-use clap::value_parser;
+use anyhow::Context;
+use clap::{ValueEnum, value_parser};
+use tempfile::TempDir;
 
 use crate::scenario::Scenario;
+use crate::system::System;
+use crate::testbed::Protocol;
 
-/// Rates that leave a sender about half idle.
-const BATCHED_SENDER_PER_SECOND: f64 = 100_000.0;
-const HTTP_SENDER_PER_SECOND: f64 = 10_000.0;
+/// Enough to keep every core busy while most sessions wait for a standby.
+const POSTGRES_CONNECTIONS_PER_CORE: usize = 3;
+/// The servers take 400, and one stretch's may still be closing as the next one's open.
+const POSTGRES_CONNECTIONS_MAX: u16 = 180;
 /// With fewer cores, the fixed rates of `hot-promo` and `storm-flood` are scaled down.
 const FULL_RATE_CORES: usize = 16;
 
@@ -21,6 +24,12 @@ pub struct Args {
     /// What to measure. Several scenarios are run in turn
     #[arg(required = true, value_name = "SCENARIO")]
     pub(crate) scenarios: Vec<Scenario>,
+    /// Run `steady` on PostgreSQL and Redis too, and print them side by side
+    #[arg(long, conflicts_with = "systems")]
+    compare: bool,
+    /// Which systems to run on, separated by commas
+    #[arg(long, value_delimiter = ',', default_value = "leaseflow")]
+    systems: Vec<System>,
     /// Run the scenarios alternately this many times, and give each one's range
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub(crate) runs: u32,
@@ -99,6 +108,9 @@ pub(crate) struct ClusterArgs {
     /// Start PostgreSQL as the store: this many shards, each a primary and two standbys
     #[arg(long, value_name = "SHARDS", conflicts_with = "stores")]
     pub(crate) postgres: Option<u8>,
+    /// Connections for the job's PostgreSQL version [default: three for each core]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=POSTGRES_CONNECTIONS_MAX.into()))]
+    postgres_connections: Option<u16>,
     /// Where to make the cluster's temporary folder [default: the system's place for them]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,
@@ -115,6 +127,12 @@ pub(crate) struct ClusterArgs {
     pub(crate) credentials: leaseflow_client::Credentials,
 }
 
+impl Args {
+    pub(crate) fn systems(&self) -> &[System] {
+        if self.compare { System::value_variants() } else { &self.systems }
+    }
+}
+
 impl LoadArgs {
     pub(crate) fn scale(&self) -> f64 {
         self.scale.unwrap_or(core_count() as f64 / 1000.0)
@@ -129,14 +147,27 @@ impl LoadArgs {
     }
 
     /// As few as will do, since a thread's wake-ups cost more than its requests.
-    pub(crate) fn sender_count(&self, requests_per_second: f64) -> usize {
-        let each = if self.http { HTTP_SENDER_PER_SECOND } else { BATCHED_SENDER_PER_SECOND };
+    pub(crate) fn sender_count(&self, requests_per_second: f64, each: f64) -> usize {
         let needed = (requests_per_second / each).ceil() as usize;
         self.senders.map_or(needed.clamp(1, core_count().div_ceil(4)), usize::from)
     }
 }
 
 impl ClusterArgs {
+    /// It is removed when dropped.
+    pub(crate) fn new_folder(&self) -> anyhow::Result<TempDir> {
+        let parent = self.dir.clone().unwrap_or_else(std::env::temp_dir);
+        std::fs::create_dir_all(&parent)
+            .and_then(|()| TempDir::with_prefix_in("leaseflow-bench-", &parent))
+            .with_context(|| format!("cannot write in {}; pass another --dir", parent.display()))
+    }
+
+    pub(crate) fn postgres_connections(&self) -> usize {
+        let default =
+            (POSTGRES_CONNECTIONS_PER_CORE * core_count()).min(POSTGRES_CONNECTIONS_MAX.into());
+        self.postgres_connections.map_or(default, usize::from)
+    }
+
     pub(crate) fn worker_count(&self) -> usize {
         self.workers.map_or((core_count() / 4).max(2), usize::from)
     }

@@ -5,6 +5,7 @@
 //! - `job` is Kestrel's accounts and requests, and `traffic` says when each is due.
 //! - `load` sends them in an open loop, and `check` judges the answers and the books.
 //! - `testbed` is the cluster under test. Nothing above in this list knows of Leaseflow.
+//! - `peers` do the same job on PostgreSQL and Redis. Each, like it, is a `system`.
 //! - A `workload` joins those into set-up, run and check.
 //! - Each `scenario` says what to run and what to look for, and ends in a `report`.
 //!
@@ -14,8 +15,10 @@ mod args;
 mod check;
 mod job;
 mod load;
+mod peers;
 mod report;
 mod scenario;
+mod system;
 mod testbed;
 #[cfg(test)]
 mod tests;
@@ -24,8 +27,10 @@ mod workload;
 
 use anyhow::{Result, bail, ensure};
 pub use args::Args;
-use report::{Ranges, Report};
+use peers::{Isolation, Postgres, Redis};
+use report::{Comparison, Ranges, Report};
 use scenario::Scenario;
+use system::System;
 use testbed::Testbed;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -48,24 +53,43 @@ pub async fn run(args: Args) -> Result<()> {
 async fn run_alternately(args: &Args) -> Result<()> {
     let scenarios: Vec<Scenario> = args.scenarios.iter().flat_map(Scenario::runs).collect();
     scenarios.iter().try_for_each(|scenario| scenario.check_fit(args))?;
+    peers::check_installed(args.systems())?;
     let mut reports = Vec::new();
     for _ in 0..args.runs {
         for scenario in &scenarios {
-            let testbed = Testbed::open(&args.cluster).await?;
-            match run_once(*scenario, args, &testbed).await {
-                Ok(report) => reports.push(report),
-                Err(error) => return Err(testbed.keep_logs(error)),
+            for system in args.systems() {
+                reports.push(run_once(*scenario, *system, args).await?);
             }
         }
     }
-    if args.runs > 1 && !args.json {
-        print!("{}", Ranges(&reports));
+    match args.systems() {
+        _ if args.json => {}
+        [_, _, ..] => print!("{}", Comparison(&reports)),
+        _ if args.runs > 1 => print!("{}", Ranges(&reports)),
+        _ => {}
     }
     Ok(())
 }
 
-async fn run_once(scenario: Scenario, args: &Args, testbed: &Testbed) -> Result<Report> {
-    let report = scenario.run(&args.load, testbed).await?;
+async fn run_once(scenario: Scenario, system: System, args: &Args) -> Result<Report> {
+    let Args { load, cluster, .. } = args;
+    let on_postgres = async |isolation| {
+        scenario.run_on_peer(load, &Postgres::start(cluster, isolation).await?).await
+    };
+    let report = match system {
+        System::Leaseflow => {
+            let testbed = Testbed::open(cluster).await?;
+            let report = scenario.run(load, &testbed).await.and_then(|it| publish(it, args));
+            return report.map_err(|error| testbed.keep_logs(error));
+        }
+        System::PostgresSerializable => on_postgres(Isolation::Serializable).await?,
+        System::PostgresReadCommitted => on_postgres(Isolation::ReadCommitted).await?,
+        System::Redis => scenario.run_on_peer(load, &Redis::start(cluster).await?).await?,
+    };
+    publish(report, args)
+}
+
+fn publish(report: Report, args: &Args) -> Result<Report> {
     if args.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {

@@ -15,11 +15,12 @@ use crate::args::LoadArgs;
 use crate::check::{Audit, Books, Page, Referee};
 use crate::job::{Names, Population};
 use crate::load::{Load, Timeline};
-use crate::testbed::{Clients, Reading, Testbed};
+use crate::system::Subject;
+use crate::testbed::{Reading, Testbed};
 use crate::traffic::{Plan, Traffic};
 
-pub(crate) struct Workload<'a> {
-    pub(crate) testbed: &'a Testbed,
+pub(crate) struct Workload<'a, S = Testbed> {
+    pub(crate) testbed: &'a S,
     pub(crate) names: Names,
     pub(crate) population: Population,
     pub(crate) ledger: Vec<Page>,
@@ -43,31 +44,24 @@ impl Stretch {
     }
 }
 
-impl<'a> Workload<'a> {
+impl<'a, S: Subject> Workload<'a, S> {
     pub(crate) async fn set_up(
-        testbed: &'a Testbed,
+        testbed: &'a S,
         population: Population,
         args: &'a LoadArgs,
         seed: u64,
     ) -> Result<Self> {
         let (names, count, started) = (Names::fresh(), population.account_count(), Instant::now());
         let population = population.with_counters(args.counters);
-        testbed.deploy(args.counters).await?;
-        if let Some(seconds) = args.id_window {
-            testbed.set_id_window(u64::from(seconds) * 1000).await?;
-        }
-        testbed.open_accounts(names, &population, &progress("opening accounts", count)).await?;
+        testbed.set_up(names, &population, args, &progress("opening accounts", count)).await?;
         eprintln!("opened {} accounts in {:.1?}", HumanCount(count), started.elapsed());
         let referee = Arc::new(Referee::new(population.clone()));
         Ok(Self { testbed, names, population, ledger: Vec::new(), args, seed, referee })
     }
 
-    /// Makes connections, on whichever thread it is called.
-    pub(crate) fn connector(&self) -> impl Fn() -> Result<Clients> + Clone + Send + use<> {
-        let (urls, names, protocol) =
-            (self.testbed.worker_urls(), self.names, self.args.protocol());
-        let credentials = self.testbed.credentials.clone();
-        move || Clients::new(&urls, &credentials, names, protocol)
+    /// Connections for this thread, apart from any load.
+    pub(crate) fn connect(&self) -> Result<S::Gateway> {
+        self.testbed.connector(self.names, self.args, 1)()
     }
 
     pub(crate) async fn run(&mut self, plan: Plan) -> Result<Stretch> {
@@ -80,9 +74,11 @@ impl<'a> Workload<'a> {
         plan: Plan,
         action: impl AsyncFnOnce(Instant) -> Result<T>,
     ) -> Result<(Stretch, T)> {
-        let traffic = Traffic::new(plan.clone(), self.population.clone(), self.testbed.workers());
-        let (connect, sender_count) =
-            (self.connector(), self.args.sender_count(plan.peak_per_second()));
+        let traffic = Traffic::new(plan.clone(), self.population.clone(), self.testbed.entries());
+        let each = self.testbed.sender_per_second(self.args);
+        let sender_count =
+            self.args.sender_count(plan.peak_per_second(), each).min(traffic.worker_count);
+        let connect = self.testbed.connector(self.names, self.args, sender_count);
         let load = Load::new(traffic, self.referee.clone());
         let (timeline, readings, acted) = tokio::try_join!(
             load.drive(sender_count, self.seed, &mut self.ledger, connect),
@@ -103,7 +99,7 @@ impl<'a> Workload<'a> {
 }
 
 /// Reads the nodes' metrics each second, and shows how the load is going.
-async fn watch(testbed: &Testbed, load: &Load) -> Result<Vec<Reading>> {
+async fn watch(testbed: &impl Subject, load: &Load) -> Result<Vec<Reading>> {
     let measured = load.traffic.plan.measured();
     let progress = progress("warming up", measured.end as u64);
     let mut meter = testbed.meter()?;

@@ -33,11 +33,13 @@ mod postgres;
 mod secrets;
 mod sizing;
 mod spec;
+mod usage;
 
 pub use cluster::{Cluster, Guard};
 pub use lock::ProcessLock;
 pub use node::{Node, Role, StoreKind};
 pub use ports::Ports;
-pub use postgres::{Shard, Usage, UsageWatch};
+pub use postgres::{Shard, find_program as find_postgres_program};
 pub use sizing::{Machine, Share};
 pub use spec::{Link, Router, Spec};
+pub use usage::{Usage, UsageWatch};

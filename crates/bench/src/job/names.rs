@@ -31,13 +31,18 @@ impl Names {
         Self { salt: rand::random() }
     }
 
-    /// Sixteen hexadecimal digits: the run's mark, then the scrambled index.
-    pub(crate) fn name(self, index: u32) -> ArrayString<16> {
+    /// The run's mark, then the scrambled index.
+    pub(crate) fn number(self, index: u32) -> u64 {
         let (mut left, mut right) = ((index >> 16) as u16, index as u16);
         for round in 0..FEISTEL_ROUNDS {
             (left, right) = (right, left ^ self.round_key(round, right));
         }
-        let bits = u64::from(self.mark()) << 32 | u64::from(left) << 16 | u64::from(right);
+        u64::from(self.mark()) << 32 | u64::from(left) << 16 | u64::from(right)
+    }
+
+    /// Its number, as sixteen hexadecimal digits.
+    pub(crate) fn name(self, index: u32) -> ArrayString<16> {
+        let bits = self.number(index);
         let digit =
             |place: u32| char::from(b"0123456789abcdef"[(bits >> (4 * place)) as usize & 15]);
         let mut name = ArrayString::new();
@@ -47,7 +52,11 @@ impl Names {
 
     /// The inverse of [`Names::name`], or `None` for a name that is not this run's.
     pub(crate) fn index(self, name: &str) -> Option<u32> {
-        let bits = u64::from_str_radix(name, 16).ok()?;
+        self.index_of(u64::from_str_radix(name, 16).ok()?)
+    }
+
+    /// The same for [`Names::number`].
+    pub(crate) fn index_of(self, bits: u64) -> Option<u32> {
         let (mut left, mut right) = ((bits >> 16) as u16, bits as u16);
         for round in (0..FEISTEL_ROUNDS).rev() {
             (left, right) = (right ^ self.round_key(round, left), left);

@@ -3,15 +3,18 @@
 //!
 //! An infinite wait and a metric that no node gave are both `null` in JSON.
 
+mod comparison;
 mod plot;
 mod text;
 
+pub(crate) use comparison::Comparison;
 use serde::Serialize;
 pub(crate) use text::Ranges;
 
 use crate::check::Books;
 use crate::load::Summary;
 use crate::scenario::{P99_MS_MAX, Scenario};
+use crate::system::System;
 use crate::testbed::{Floors, Metric};
 use crate::traffic::Class;
 use crate::workload::Stretch;
@@ -34,6 +37,7 @@ pub(crate) struct Report {
 
 #[derive(Debug, Serialize)]
 pub(crate) struct Setting {
+    pub(crate) system: System,
     /// Of the generator's machine.
     pub(crate) cores: usize,
     pub(crate) workers: usize,

@@ -9,6 +9,7 @@ use plotters::coord::ranged1d::{AsRangedCoord, ValueFormatter};
 use plotters::prelude::*;
 
 use super::{Figures, Measured, Moment, Report};
+use crate::system::System;
 
 const WIDTH_PX: u32 = 900;
 const LEGEND_WIDTH_PX: u32 = 130;
@@ -67,8 +68,13 @@ impl Report {
     /// Writes nothing for a scenario that has no course over time.
     pub(crate) fn plot(&self, folder: &Path) -> Result<()> {
         let Measured::Load(figures) = &self.measured else { return Ok(()) };
-        let path = folder.join(format!("{}-{}.svg", self.scenario, self.seed));
-        let title = format!("{} on {} workers, by the second", self.scenario, self.setting.workers);
+        let Self { scenario, seed, setting, .. } = self;
+        let (name, subject) = match setting.system {
+            System::Leaseflow => (format!("{scenario}"), format!("{} workers", setting.workers)),
+            peer => (format!("{scenario}-{peer}"), peer.to_string()),
+        };
+        let path = folder.join(format!("{name}-{seed}.svg"));
+        let title = format!("{scenario} on {subject}, by the second");
         let draw = || -> Result<()> {
             std::fs::create_dir_all(folder)?;
             let size = (WIDTH_PX, PANEL_HEIGHT_PX * PANELS.len() as u32);

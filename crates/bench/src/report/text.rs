@@ -8,6 +8,7 @@ use super::{ClassSummary, Cost, Figures, Finding, Goal, Measured, Point, Report,
 use crate::check::Books;
 use crate::load::Summary;
 use crate::scenario::P99_MS_MAX;
+use crate::system::System;
 use crate::testbed::{Floor, Floors};
 use crate::traffic::Class;
 
@@ -17,7 +18,7 @@ const WAIT_HEADINGS: [&str; 6] =
     ["commits/s", "p50 ms", "p99 ms", "p99.9 ms", "worst 1 s", "longest"];
 
 /// As many decimals as suit its size.
-fn number(value: f64) -> String {
+pub(super) fn number(value: f64) -> String {
     match value.abs() {
         size if size.is_nan() => "n/a".to_owned(),
         f64::INFINITY => "∞".to_owned(),
@@ -41,14 +42,15 @@ fn note(out: &mut Formatter<'_>, label: &str, text: &str) -> Result {
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> Result {
-        let Setting { cores, workers, stores, accounts, protocol } = self.setting;
-        let accounts = HumanCount(accounts);
-        writeln!(
-            out,
-            "\n{}: {workers} workers, {stores} store nodes, {cores} cores, {accounts} accounts, \
-             {protocol} protocol, seed {}\n",
-            self.scenario, self.seed
-        )?;
+        let Setting { system, cores, workers, stores, accounts, protocol } = self.setting;
+        let nodes = match system {
+            System::Leaseflow => {
+                format!("{workers} workers, {stores} store nodes, {protocol} protocol")
+            }
+            peer => format!("{peer} on {stores} servers"),
+        };
+        let (scenario, accounts, seed) = (self.scenario, HumanCount(accounts), self.seed);
+        writeln!(out, "\n{scenario}: {nodes}, {cores} cores, {accounts} accounts, seed {seed}\n")?;
         match &self.measured {
             Measured::Load(figures) => figures.fmt(out)?,
             Measured::Moves(costs) => write_costs(out, costs)?,
@@ -100,11 +102,16 @@ impl Figures {
 
         let [workers, stores, per_core] =
             [self.cpu_us.workers, self.cpu_us.stores, self.committed_per_core_second].map(number);
-        let text = format!("{workers} µs a commit in workers, {stores} in the store");
+        let text = match self.cpu_us.workers {
+            0.0 => format!("{stores} µs a commit in the servers"),
+            _ => format!("{workers} µs a commit in workers, {stores} in the store"),
+        };
         note(out, "CPU", &format!("{text}: {per_core} a second per core"))?;
 
         let [local, moves] = [100.0 * self.local_share, self.lease_moves_per_second].map(number);
-        note(out, "leases", &format!("{local}% of workflows local, {moves} moves a second"))?;
+        if !self.lease_moves_per_second.is_nan() {
+            note(out, "leases", &format!("{local}% of workflows local, {moves} moves a second"))?;
+        }
 
         let [cpu, lag] = [self.cpu_us.generator, self.send_lag_p99_ms].map(number);
         note(

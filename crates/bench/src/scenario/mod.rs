@@ -15,8 +15,9 @@ use serde::Serialize;
 use self::plans::Plans;
 pub(crate) use self::search::P99_MS_MAX;
 use self::search::Search;
-use crate::args::{Args, LoadArgs, core_count};
-use crate::report::{Figures, Measured, Report, Setting};
+use crate::args::{Args, LoadArgs};
+use crate::report::{Figures, Measured, Report};
+use crate::system::{Subject, System};
 use crate::testbed::Testbed;
 use crate::workload::Workload;
 
@@ -78,6 +79,15 @@ impl Scenario {
             self != Self::PausedOwner || args.cluster.url.is_none(),
             "{self} stops a worker's process, so it must start its own cluster; leave out --url"
         );
+        let has_peers = args.systems().iter().any(|system| *system != System::Leaseflow);
+        ensure!(
+            !has_peers || self == Self::Steady,
+            "PostgreSQL and Redis run only steady; for a hot key, add --global-promo 0.2"
+        );
+        ensure!(
+            !has_peers || !args.load.counters,
+            "PostgreSQL and Redis do only the plain job; run --counters apart"
+        );
         Ok(())
     }
 
@@ -87,24 +97,36 @@ impl Scenario {
             testbed.workers() > 1 || !needs_two.contains(&self),
             "{self} moves leases between workers; run it on at least two"
         );
+        let measure = async |workload: &mut Workload<'_>, plans: &Plans<'_>| match self {
+            Self::Transfer => Ok(Measured::Moves(transfer::measure(workload).await?)),
+            _ => Ok(Measured::Load(Box::new(self.measure(workload, plans, args.rate).await?))),
+        };
+        self.take_course(args, testbed, measure).await
+    }
+
+    /// For a scenario that [`Scenario::check_fit`] has found fit for a peer.
+    pub(crate) async fn run_on_peer<S: Subject>(self, args: &LoadArgs, peer: &S) -> Result<Report> {
+        let measure = async |workload: &mut Workload<'_, S>, plans: &Plans<'_>| {
+            Ok(Measured::Load(Box::new(measure_calm(workload, plans, args.rate).await?)))
+        };
+        self.take_course(args, peer, measure).await
+    }
+
+    async fn take_course<S: Subject>(
+        self,
+        args: &LoadArgs,
+        subject: &S,
+        measure: impl AsyncFnOnce(&mut Workload<'_, S>, &Plans<'_>) -> Result<Measured>,
+    ) -> Result<Report> {
         // Small enough for any reader of JSON to keep exact.
         let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
         eprintln!("{self}, with --seed {seed}");
-        let floors = testbed.floors().await?;
-        let plans = Plans::new(self, args, testbed.workers());
-        let mut workload = Workload::set_up(testbed, plans.population(), args, seed).await?;
-        let measured = match self {
-            Self::Transfer => Measured::Moves(transfer::measure(&mut workload).await?),
-            _ => Measured::Load(Box::new(self.measure(&mut workload, &plans, args.rate).await?)),
-        };
+        let floors = subject.floors().await?;
+        let plans = Plans::new(self, args, subject.entries());
+        let mut workload = Workload::set_up(subject, plans.population(), args, seed).await?;
+        let measured = measure(&mut workload, &plans).await?;
         let books = workload.check().await?;
-        let setting = Setting {
-            cores: core_count(),
-            workers: testbed.workers(),
-            stores: testbed.stores(),
-            accounts: plans.population().account_count(),
-            protocol: args.protocol().name(),
-        };
+        let setting = subject.setting(args, plans.population().account_count());
         Ok(Report { scenario: self, seed, setting, floors, measured, books })
     }
 
@@ -120,10 +142,9 @@ impl Scenario {
     ) -> Result<Figures> {
         let mut search = Search::new(plans);
         let (stretch, findings) = match self {
-            Self::Steady | Self::Scattered | Self::Mixed | Self::Uniform => match rate {
-                Some(rate) => (workload.run(plans.full(rate.into())).await?, Vec::new()),
-                None => search.confirm_highest(workload).await?,
-            },
+            Self::Steady | Self::Scattered | Self::Mixed | Self::Uniform => {
+                return measure_calm(workload, plans, rate).await;
+            }
             Self::Overload => {
                 let sustainable = search.given_or_share_of_highest(rate, 1.0, workload).await?;
                 let stretch = workload.run(plans.full(sustainable)).await?;
@@ -145,4 +166,18 @@ impl Scenario {
         };
         Ok(Figures::new(&stretch, search.curve, findings))
     }
+}
+
+/// Traffic with no event, at the given rate or else the highest that holds.
+async fn measure_calm(
+    workload: &mut Workload<'_, impl Subject>,
+    plans: &Plans<'_>,
+    rate: Option<u32>,
+) -> Result<Figures> {
+    let mut search = Search::new(plans);
+    let (stretch, findings) = match rate {
+        Some(rate) => (workload.run(plans.full(rate.into())).await?, Vec::new()),
+        None => search.confirm_highest(workload).await?,
+    };
+    Ok(Figures::new(&stretch, search.curve, findings))
 }

@@ -9,6 +9,7 @@ use anyhow::Result;
 use super::plans::Plans;
 use crate::args::core_count;
 use crate::report::{Finding, Goal, Point};
+use crate::system::Subject;
 use crate::traffic::{Class, Plan};
 use crate::workload::{Stretch, Workload};
 
@@ -34,7 +35,7 @@ impl<'a> Search<'a> {
         &mut self,
         given: Option<u32>,
         share: f64,
-        workload: &mut Workload<'_>,
+        workload: &mut Workload<'_, impl Subject>,
     ) -> Result<f64> {
         match given {
             Some(rate) => Ok(rate.into()),
@@ -45,7 +46,7 @@ impl<'a> Search<'a> {
     /// The last run of full length, which held unless the finding says otherwise.
     pub(super) async fn confirm_highest(
         &mut self,
-        workload: &mut Workload<'_>,
+        workload: &mut Workload<'_, impl Subject>,
     ) -> Result<(Stretch, Vec<Finding>)> {
         let mut rate = self.probe(workload).await?;
         let mut runs_left = if self.curve.iter().any(Point::holds) { FULL_RUNS_MAX } else { 1 };
@@ -61,7 +62,7 @@ impl<'a> Search<'a> {
         }
     }
 
-    async fn probe(&mut self, workload: &mut Workload<'_>) -> Result<f64> {
+    async fn probe(&mut self, workload: &mut Workload<'_, impl Subject>) -> Result<f64> {
         while let Some(rate) = next_rate(&self.curve, FIRST_RATE_PER_CORE * core_count() as f64) {
             self.try_rate(rate, self.plans.probe(rate), workload).await?;
         }
@@ -72,7 +73,7 @@ impl<'a> Search<'a> {
         &mut self,
         rate: f64,
         plan: Plan,
-        workload: &mut Workload<'_>,
+        workload: &mut Workload<'_, impl Subject>,
     ) -> Result<(Point, Stretch)> {
         let stretch = workload.run(plan).await?;
         let all = stretch.timeline.summary(&Class::ALL, stretch.plan.measured());

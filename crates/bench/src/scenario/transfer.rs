@@ -19,6 +19,7 @@ use crate::check::Page;
 use crate::job::{Call, Reply, Request, Transfer};
 use crate::load::{Attempt, Gateway, Waits};
 use crate::report::Cost;
+use crate::system::Subject;
 use crate::testbed::{Clients, Meter, Metric, Reading};
 use crate::workload::{Workload, progress};
 
@@ -54,7 +55,7 @@ struct Tally {
 
 pub(super) async fn measure(workload: &mut Workload<'_>) -> Result<Vec<Cost>> {
     let mut bench = Bench {
-        clients: workload.connector()()?,
+        clients: workload.connect()?,
         meter: workload.testbed.meter()?,
         page: Page::new(workload.ledger.len() as u16, 0),
         unused: ANCHOR_COUNT..ACCOUNT_COUNT,

@@ -25,7 +25,7 @@ const IMPORTS_AT_ONCE_PER_WORKER: usize = 2;
 
 impl Testbed {
     /// Deals the accounts to the workers in turn, with no regard for who will use them.
-    pub(crate) async fn open_accounts(
+    pub(super) async fn open_accounts(
         &self,
         names: Names,
         population: &Population,
@@ -54,7 +54,7 @@ impl Testbed {
         Ok(cents_in(str::from_utf8(&value)?)?)
     }
 
-    pub(crate) async fn read_books(
+    pub(super) async fn export_books(
         &self,
         names: Names,
         audit: &mut Audit<'_>,

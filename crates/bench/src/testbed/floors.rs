@@ -12,7 +12,6 @@ use crate::load::Waits;
 
 const SAMPLES_MAX: usize = 1000;
 const SAMPLING_TIME_MAX: Duration = Duration::from_secs(1);
-const ROUND_TRIP_TIMEOUT: Duration = Duration::from_secs(10);
 const BLOCK: [u8; 4096] = [0xa5; 4096];
 /// Client to worker, worker to store leader, and leader to follower.
 const COMMIT_ROUND_TRIPS: f64 = 3.0;
@@ -27,20 +26,21 @@ pub(crate) struct Floor {
 pub(crate) struct Floors {
     /// Overwriting one block of a file in the cluster's folder.
     pub(crate) fdatasync: Floor,
-    /// Asking a worker for `/healthz` on an open connection.
+    /// The emptiest request, such as `/healthz`, on an open connection.
     pub(crate) round_trip: Floor,
 }
 
 impl Floors {
-    pub(super) async fn measure(
+    pub(crate) async fn measure<T>(
         folder: &Path,
-        http: reqwest::ClientBuilder,
-        worker_url: &str,
+        ping: impl AsyncFn() -> Result<T>,
     ) -> Result<Self> {
         let fdatasync = fdatasync(folder).await;
         let fdatasync =
             fdatasync.with_context(|| format!("cannot write in {}", folder.display()))?;
-        Ok(Self { fdatasync, round_trip: round_trip(http, worker_url).await? })
+        // The first may open the connection.
+        ping().await?;
+        Ok(Self { fdatasync, round_trip: sample(async |_| ping().await).await? })
     }
 
     /// Roughly the least p99 that a replicated commit could have here.
@@ -59,15 +59,6 @@ async fn fdatasync(folder: &Path) -> Result<Floor> {
         Ok(file.sync_data()?)
     })
     .await
-}
-
-async fn round_trip(http: reqwest::ClientBuilder, worker_url: &str) -> Result<Floor> {
-    let http = http.timeout(ROUND_TRIP_TIMEOUT).build()?;
-    let url = format!("{worker_url}/healthz");
-    let ask = async |_| Ok(http.get(&url).send().await?.bytes().await?);
-    // The first opens the connection.
-    ask(0).await?;
-    sample(ask).await
 }
 
 async fn sample<T>(once: impl AsyncFn(usize) -> Result<T>) -> Result<Floor> {

@@ -111,7 +111,8 @@ impl Sub for Reading {
 pub(crate) struct Meter {
     http: reqwest::Client,
     nodes: Vec<Watched>,
-    postgres: Option<UsageWatch>,
+    /// Servers that have no metrics of their own. They count as the store.
+    others: Option<UsageWatch>,
 }
 
 struct Watched {
@@ -125,23 +126,31 @@ impl Meter {
         http: reqwest::ClientBuilder,
         worker_urls: &[String],
         store_urls: &[String],
-        postgres: Option<UsageWatch>,
+        others: Option<UsageWatch>,
     ) -> Result<Self> {
         let http = http.timeout(SCRAPE_TIMEOUT).build()?;
         let watch =
             |role| move |url| Watched { url: format!("{url}/metrics"), role, last: Reading::NONE };
         let workers = worker_urls.iter().map(watch(Role::Worker));
         let nodes = workers.chain(store_urls.iter().map(watch(Role::Store))).collect();
-        Ok(Self { http, nodes, postgres })
+        Ok(Self { http, nodes, others })
+    }
+
+    /// For a peer, which has no workers.
+    pub(crate) fn of_servers(pids: impl IntoIterator<Item = u32>) -> Result<Self> {
+        Self::new(reqwest::Client::builder(), &[], &[], Some(UsageWatch::new(pids)))
     }
 
     pub(crate) async fn read(&mut self) -> Reading {
         let mut own = Reading::NONE;
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
         own.0[Metric::GeneratorCpuSeconds as usize] = cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9;
-        if let Some(usage) = self.postgres.as_mut().map(UsageWatch::read) {
+        if let Some(usage) = self.others.as_mut().map(UsageWatch::read) {
             own.0[Metric::StoreCpuSeconds as usize] = usage.cpu_seconds;
             own.0[Metric::ResidentBytes as usize] = usage.resident_bytes as f64;
+        }
+        if self.nodes.is_empty() {
+            own.0[Metric::WorkerCpuSeconds as usize] = 0.0;
         }
         let http = &self.http;
         let scrapes = self.nodes.iter_mut().map(|node| async move {

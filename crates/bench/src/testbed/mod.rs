@@ -8,6 +8,7 @@ mod clients;
 mod floors;
 mod http;
 mod meter;
+mod subject;
 
 use std::env;
 use std::path::{Path, PathBuf};
@@ -17,7 +18,7 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 pub(crate) use clients::{Clients, Protocol};
 pub(crate) use floors::{Floor, Floors};
 use leaseflow_client::{Client, Credentials, Lease};
-use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec, UsageWatch};
+use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec};
 pub(crate) use meter::{Meter, Metric, Reading};
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -47,10 +48,7 @@ pub(crate) struct Testbed {
 
 impl Testbed {
     pub(crate) async fn open(args: &ClusterArgs) -> Result<Self> {
-        let parent = args.dir.clone().unwrap_or_else(env::temp_dir);
-        let folder = std::fs::create_dir_all(&parent)
-            .and_then(|()| TempDir::with_prefix_in("leaseflow-bench-", &parent))
-            .with_context(|| format!("cannot write in {}; pass another --dir", parent.display()))?;
+        let folder = args.new_folder()?;
         let (worker_urls, store_urls, own) = match &args.url {
             Some(url) => {
                 (discover_workers(url, &args.credentials).await?, args.store_urls.clone(), None)
@@ -74,34 +72,12 @@ impl Testbed {
         self.worker_urls.len()
     }
 
-    pub(crate) fn stores(&self) -> usize {
-        self.store_urls.len()
-    }
-
-    pub(crate) fn worker_urls(&self) -> Vec<String> {
-        self.worker_urls.clone()
-    }
-
-    pub(crate) fn meter(&self) -> Result<Meter> {
-        let own_nodes = self.own.iter().flat_map(|(cluster, _)| cluster.nodes());
-        let servers: Vec<_> = own_nodes.filter(|node| node.is_postgres()).cloned().collect();
-        if servers.is_empty() {
-            Meter::new(self.http()?, &self.worker_urls, &self.store_urls, None)
-        } else {
-            Meter::new(self.http()?, &self.worker_urls, &[], Some(UsageWatch::new(servers)))
-        }
-    }
-
-    pub(crate) async fn floors(&self) -> Result<Floors> {
-        Floors::measure(self.folder.path(), self.http()?, &self.worker_urls[0]).await
-    }
-
     fn http(&self) -> Result<reqwest::ClientBuilder> {
         Ok(self.credentials.http(&self.worker_urls[0])?)
     }
 
     /// Deploys the Kestrel example with `leaseflow deploy`, in place of whatever is deployed.
-    pub(crate) async fn deploy(&self, with_counters: bool) -> Result<()> {
+    async fn deploy(&self, with_counters: bool) -> Result<()> {
         for (name, source) in SOURCES {
             std::fs::write(self.folder.path().join(name), source)?;
         }
@@ -118,7 +94,7 @@ impl Testbed {
         Ok(())
     }
 
-    pub(crate) async fn set_id_window(&self, length_ms: u64) -> Result<()> {
+    async fn set_id_window(&self, length_ms: u64) -> Result<()> {
         Ok(self.clients[0].set_id_window(Some(length_ms), 0).await.map(drop)?)
     }
 

@@ -46,6 +46,31 @@ async fn nothing_is_stale_when_the_promos_holder_is_paused() {
     assert!(place.path(&format!("plots/paused-owner-{}.svg", report["seed"])).exists());
 }
 
+/// The global promo makes PostgreSQL's transactions conflict, and so be retried.
+#[tokio::test]
+async fn postgres_and_redis_do_the_same_job_and_are_compared() {
+    let place = Place::new().await;
+    let line = "bench steady --compare --global-promo 0.2 --scale 0.0001 --rate 300 \
+                --warm-up 0 --seconds 2 --workers 2 --postgres-connections 8 --dir runs";
+    let printed = leaseflow(&place.path(""), &line.split(' ').collect::<Vec<_>>()).succeeds();
+    assert_eq!(fs::read_dir(place.path("runs")).unwrap().count(), 0);
+    assert_eq!(printed.matches("balanced: ").count(), 4, "{printed}");
+    assert!(!printed.contains(" 0 receipts"), "{printed}");
+    let comparison = printed.split_once("settles/s").unwrap().1;
+    for system in ["leaseflow", "postgres-serializable", "postgres-read-committed", "redis"] {
+        assert!(comparison.contains(&format!("\n  {system} ")), "{printed}");
+    }
+}
+
+#[test]
+fn a_missing_peer_is_named_before_anything_runs() {
+    let mut command = Command::new(BINARY);
+    let output = command.args(["bench", "steady", "--compare"]).env("PATH", "").output().unwrap();
+    let complaint = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success());
+    assert!(complaint.contains("`redis-server` package") && !complaint.contains("starting"));
+}
+
 #[tokio::test]
 async fn an_interrupted_run_leaves_no_node_and_no_folder() {
     let place = Place::new().await;

@@ -5,7 +5,6 @@
 
 mod failover;
 mod programs;
-mod usage;
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -15,9 +14,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub use failover::Shard;
-pub(crate) use programs::{find_program, prepare_server};
+pub use programs::find_program;
+pub(crate) use programs::prepare_server;
 use tokio_postgres::{NoTls, SimpleQueryMessage};
-pub use usage::{Usage, UsageWatch};
 
 use crate::Node;
 

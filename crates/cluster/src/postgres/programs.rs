@@ -20,7 +20,7 @@ const VERSIONS_DIR: &str = "/usr/lib/postgresql";
 const NOBODY: u32 = 65_534;
 
 /// Finds the program beside the first server on the path, or else the newest one.
-pub(crate) fn find_program(name: &str) -> Result<PathBuf> {
+pub fn find_program(name: &str) -> Result<PathBuf> {
     let mut versions: Vec<_> = fs::read_dir(VERSIONS_DIR).into_iter().flatten().flatten().collect();
     versions.sort_by_key(|entry| entry.file_name().to_str().and_then(|n| n.parse::<u32>().ok()));
     let path = env::var_os("PATH").unwrap_or_default();

@@ -1,10 +1,8 @@
-//! What a PostgreSQL server uses, seen from outside, since it has no `/metrics`.
+//! What servers use, seen from outside, for those that have no `/metrics`.
 
 use std::collections::HashMap;
 
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
-
-use crate::Node;
 
 /// What some servers have used.
 #[derive(Clone, Copy, Debug, Default)]
@@ -18,14 +16,15 @@ pub struct Usage {
 /// Follows the processes of some servers.
 #[derive(Debug)]
 pub struct UsageWatch {
-    servers: Vec<Node>,
+    servers: Vec<Pid>,
     system: System,
     cpu_ms: HashMap<Pid, u64>,
 }
 
 impl UsageWatch {
-    /// Reads nothing yet.
-    pub fn new(servers: Vec<Node>) -> Self {
+    /// Takes the id of each server's first process, and reads nothing yet.
+    pub fn new(servers: impl IntoIterator<Item = u32>) -> Self {
+        let servers = servers.into_iter().map(Pid::from_u32).collect();
         Self { servers, system: System::new(), cpu_ms: HashMap::new() }
     }
 
@@ -34,7 +33,7 @@ impl UsageWatch {
         let wanted = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
         self.system.refresh_processes_specifics(ProcessesToUpdate::All, true, wanted);
         let mut resident_bytes = 0;
-        for first in self.servers.iter().filter_map(Node::pid).map(Pid::from_u32) {
+        for &first in &self.servers {
             let all = self.system.processes().values();
             let family = all.filter(|other| other.pid() == first || other.parent() == Some(first));
             self.cpu_ms.extend(family.clone().map(|own| (own.pid(), own.accumulated_cpu_time())));

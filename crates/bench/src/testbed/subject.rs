@@ -1,0 +1,96 @@
+//! What a workload does with a Leaseflow cluster.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::ProgressBar;
+use leaseflow_cluster::{Node, UsageWatch};
+
+use super::{Clients, Floors, Meter, Protocol, Testbed};
+use crate::args::{LoadArgs, core_count};
+use crate::check::Audit;
+use crate::job::{Names, Population};
+use crate::report::Setting;
+use crate::system::{Subject, System};
+
+const BATCHED_SENDER_PER_SECOND: f64 = 100_000.0;
+const HTTP_SENDER_PER_SECOND: f64 = 10_000.0;
+const ROUND_TRIP_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Subject for Testbed {
+    type Gateway = Clients;
+
+    fn entries(&self) -> usize {
+        self.workers()
+    }
+
+    fn setting(&self, args: &LoadArgs, accounts: u64) -> Setting {
+        Setting {
+            system: System::Leaseflow,
+            cores: core_count(),
+            workers: self.workers(),
+            stores: self.store_urls.len(),
+            accounts,
+            protocol: args.protocol().name(),
+        }
+    }
+
+    async fn floors(&self) -> Result<Floors> {
+        let http = self.http()?.timeout(ROUND_TRIP_TIMEOUT).build()?;
+        let url = format!("{}/healthz", self.worker_urls[0]);
+        let ask = async || Ok(http.get(&url).send().await?.bytes().await?);
+        Floors::measure(self.folder.path(), ask).await
+    }
+
+    fn meter(&self) -> Result<Meter> {
+        let own_nodes = self.own.iter().flat_map(|(cluster, _)| cluster.nodes());
+        let servers: Vec<_> =
+            own_nodes.filter(|node| node.is_postgres()).filter_map(Node::pid).collect();
+        if servers.is_empty() {
+            Meter::new(self.http()?, &self.worker_urls, &self.store_urls, None)
+        } else {
+            Meter::new(self.http()?, &self.worker_urls, &[], Some(UsageWatch::new(servers)))
+        }
+    }
+
+    async fn set_up(
+        &self,
+        names: Names,
+        population: &Population,
+        args: &LoadArgs,
+        progress: &ProgressBar,
+    ) -> Result<()> {
+        self.deploy(args.counters).await?;
+        if let Some(seconds) = args.id_window {
+            self.set_id_window(u64::from(seconds) * 1000).await?;
+        }
+        self.open_accounts(names, population, progress).await
+    }
+
+    fn sender_per_second(&self, args: &LoadArgs) -> f64 {
+        match args.protocol() {
+            Protocol::Batched | Protocol::Routed => BATCHED_SENDER_PER_SECOND,
+            Protocol::Http => HTTP_SENDER_PER_SECOND,
+        }
+    }
+
+    fn connector(
+        &self,
+        names: Names,
+        args: &LoadArgs,
+        _senders: usize,
+    ) -> impl Fn() -> Result<Clients> + Clone + Send + 'static {
+        let (urls, protocol) = (self.worker_urls.clone(), args.protocol());
+        let credentials = self.credentials.clone();
+        move || Clients::new(&urls, &credentials, names, protocol)
+    }
+
+    async fn read_books(
+        &self,
+        names: Names,
+        audit: &mut Audit<'_>,
+        progress: &ProgressBar,
+    ) -> Result<()> {
+        self.export_books(names, audit, progress).await
+    }
+}
