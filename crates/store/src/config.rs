@@ -9,8 +9,8 @@ use leaseflow_access::Hosts;
 use leaseflow_tls::Transport;
 
 use crate::FORMAT;
-use crate::net::Directory;
-use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
+use crate::directory::Directory;
+use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
 
 const SHARED_MEMORY: &str = "/dev/shm";
 const BUFFER_BYTES_MIN: usize = 1 << 20;
@@ -21,6 +21,8 @@ const BUFFER_BYTES_MAX: usize = 128 << 20;
 pub struct NodeConfig {
     /// For people, such as `store-0`.
     pub name: String,
+    /// What it may fail together with. A group's replicas are moved to different zones.
+    pub zone: Option<String>,
     /// Its data folder.
     pub directory: PathBuf,
     /// The cluster that it belongs to.
@@ -29,7 +31,8 @@ pub struct NodeConfig {
     pub shape: Shape,
     /// Its own place in `peers`.
     pub index: NodeIndex,
-    /// Every store node's peer address, as this node should dial it.
+    /// Peer addresses as this node should dial them: the founders', its own, and all
+    /// between. Other nodes dial its own, unless they were given another.
     pub peers: Vec<String>,
     /// Where it listens for other store nodes and for workers.
     pub peer_listen: SocketAddr,
@@ -64,6 +67,7 @@ impl NodeConfig {
     ) -> Self {
         Self {
             name: format!("store-{index}"),
+            zone: None,
             directory,
             cluster,
             shape: Shape::for_nodes(u16::try_from(peers.len()).unwrap_or(u16::MAX)),
@@ -92,8 +96,9 @@ impl NodeConfig {
 
     /// A group may have three times this: fresh, frozen, and on its way through RocksDB.
     pub(crate) fn buffer_bytes_max(&self) -> usize {
-        let groups = self.shape.groups_on(self.index);
-        let record_groups = groups.filter(|group| matches!(group, Group::Records(_))).count();
+        let Shape { nodes, replicas, record_groups, .. } = self.shape;
+        let record_groups =
+            (usize::from(record_groups) * usize::from(replicas)).div_ceil(nodes.into());
         let share_bytes = (self.cache_mib << 20) / 2 / record_groups.max(1) / 3;
         share_bytes.clamp(BUFFER_BYTES_MIN, BUFFER_BYTES_MAX)
     }
@@ -103,21 +108,17 @@ impl NodeConfig {
     }
 
     pub(crate) fn peer_directory(&self) -> Directory {
-        Directory {
-            network: Arc::new(self.transport.clone()),
-            cluster: self.cluster,
-            shape: self.shape,
-            addresses: self.peers.clone().into(),
-        }
+        let network = Arc::new(self.transport.clone());
+        Directory::new(network, self.cluster, self.shape, self.peers.clone().into())
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {
         self.shape.check().map_err(Error::Config)?;
         let nodes = self.shape.nodes;
-        if self.peers.len() != usize::from(nodes) {
+        if self.peers.len() < usize::from(nodes) {
             Err(Error::Config(format!("give the addresses of all {nodes} store nodes, in order")))
-        } else if self.index >= nodes {
-            Err(Error::Config(format!("a node's index must be below {nodes}")))
+        } else if usize::from(self.index) >= self.peers.len() {
+            Err(Error::Config(format!("a node's index must be below {}", self.peers.len())))
         } else if self.threads == 0 {
             Err(Error::Config("a store node needs at least one thread".into()))
         } else {

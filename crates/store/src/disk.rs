@@ -9,10 +9,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use openraft::{EntryPayload, LogIdOptionExt, Membership};
+use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 
 use crate::changes::Change;
+use crate::chart::{Chart, Seating};
 use crate::consensus::{Entry, Leadership, LogId, Vote};
 use crate::gate::Standing;
 use crate::shape::{Group, Identity};
@@ -37,6 +38,14 @@ pub(crate) trait Disk: Send + Sync + 'static {
 
     /// An empty table, which is thrown away unless it is adopted.
     fn stage_table(&self, group: Group) -> io::Result<Arc<dyn Table>>;
+
+    /// Deletes a group's table and then its log, neither of which is open.
+    fn erase(&self, group: Group) -> io::Result<()>;
+
+    /// The chart that was last saved, or an empty one.
+    fn chart(&self) -> Chart;
+
+    fn save_chart(&self, chart: &Chart) -> io::Result<()>;
 
     /// Has the whole disk set aside at the next start. Returns the error to stop with.
     fn condemn(&self, reason: String) -> io::Error;
@@ -78,9 +87,8 @@ impl LogWrite {
     pub(crate) fn founding(node: Identity) -> Vec<Self> {
         let log_id = LogId::new(Leadership { term: 0, node_id: 0 }, 0);
         let found = |group| {
-            let replicas = node.shape.replicas_of(group);
-            let voters = vec![replicas.iter().copied().collect()];
-            let payload = EntryPayload::Membership(Membership::new_with_defaults(voters, replicas));
+            let seating = Seating::founding(node.shape.replicas_of(group));
+            let payload = EntryPayload::Membership(seating.membership());
             let header = Header { last: Some(log_id), ..Header::default() };
             Self { group, entries: vec![Entry { log_id, payload }], header }
         };

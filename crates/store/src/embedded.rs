@@ -13,8 +13,9 @@ use tokio::sync::mpsc;
 
 use crate::client::Client;
 use crate::config::{Error, NodeConfig};
+use crate::directory::Directory;
 use crate::folder::{self, Folder};
-use crate::net::{Connection, Directory, Network};
+use crate::net::{Connection, Network};
 use crate::node::Node;
 use crate::shape::ClusterId;
 
@@ -43,12 +44,8 @@ impl Embedded {
         }
 
         let (callers, backlog) = mpsc::channel(BACKLOG_MAX);
-        let directory = Directory {
-            network: Arc::new(Pipes(callers)),
-            cluster,
-            shape: config.shape,
-            addresses: config.peers.clone().into(),
-        };
+        let peers = config.peers.clone().into();
+        let directory = Directory::new(Arc::new(Pipes(callers)), cluster, config.shape, peers);
         let backlog = Arc::new(Mutex::new(backlog));
         let listen = move || {
             let backlog = backlog.clone();

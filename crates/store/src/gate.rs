@@ -6,12 +6,16 @@
 //! that are at or above all it may have promised. It then takes entries only from
 //! leaders at or above that vote, and campaigns only once it has that position.
 //!
+//! An old disk also has an old idea of who its peers are. So whom to ask is
+//! taken from the reports themselves: see [`witnesses`].
+//!
 //! This module only decides. `replica::start` gathers the reports and obeys.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::chart::{Nodes, Seating};
 use crate::consensus::{Leadership, LogId, Vote};
 use crate::shape::NodeIndex;
 
@@ -39,7 +43,7 @@ impl Standing {
 }
 
 /// What a replica says of itself. It counts only if it was asked for since this start.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     /// Durable, and includes every entry that the replica has sent to anyone.
     pub standing: Standing,
@@ -49,7 +53,15 @@ pub(crate) struct Report {
     pub open: bool,
     /// What it leads as, if it does.
     pub leading: Option<Leadership>,
+    /// The last seating in its log, which may never be committed.
+    pub seating: Seating,
+    /// The last that its node knows to be committed.
+    pub charted: Seating,
+    /// Whether its node is about to stop, and so should not be made leader.
+    pub stopping: bool,
 }
+
+pub(crate) type Reports = BTreeMap<NodeIndex, Report>;
 
 /// An upper bound on what a replica may have promised before it started.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -94,34 +106,51 @@ impl Gate {
     }
 }
 
+/// The last seating that any reporter knows to be committed.
+fn charted(reports: &Reports) -> Seating {
+    let charted = reports.values().map(|report| &report.charted);
+    charted.max_by_key(|seating| seating.since).cloned().unwrap_or_default()
+}
+
+/// Whose reports count: the nodes of the last committed seating, and of any after it.
+/// Each seating is in the logs of a majority of the one before, so asking leads on to
+/// the latest. Learners are included, as one may have been given a vote and won with it.
+pub(crate) fn witnesses(reports: &Reports) -> Nodes {
+    let charted = charted(reports);
+    let seatings = reports.values().map(|report| &report.seating);
+    let later = seatings.filter(|seating| seating.since > charted.since);
+    later.chain([&charted]).flat_map(Seating::nodes).collect()
+}
+
 /// Finds a floor in `reports`, which include the asker's own. An operator has
 /// given up on whatever the `excused` nodes had.
-pub(crate) fn floor(
-    replicas: &[NodeIndex],
-    reports: &BTreeMap<NodeIndex, Report>,
-    excused: &BTreeSet<NodeIndex>,
-) -> Result<Floor, Obstacle> {
-    let majority = replicas.len() / 2 + 1;
-    let leadership = reports.values().filter_map(|report| report.standing.leadership()).max();
-    let position = reports.values().filter_map(|report| report.standing.position).max();
+pub(crate) fn floor(reports: &Reports, excused: &Nodes) -> Result<Floor, Obstacle> {
+    let (charted, witnesses) = (charted(reports), witnesses(reports));
+    let heard = || reports.iter().filter(|(node, _)| witnesses.contains(node));
+    let leadership = heard().filter_map(|(_, report)| report.standing.leadership()).max();
+    // What only a learner has was never committed, and no candidate could match it.
+    let voters = heard().filter(|(node, report)| report.seating.gives_a_vote(**node));
+    let position = voters.filter_map(|(_, report)| report.standing.position).max();
 
-    let following = reports.values().filter(|report| report.standing.leadership() == leadership);
-    let confirmed = following.filter(|report| report.open).count() >= majority;
-    let led = leadership.is_some() && reports.values().any(|report| report.leading == leadership);
-    if led && confirmed {
+    let following = heard().filter(|(_, report)| report.standing.leadership() == leadership);
+    let confirming = following.filter(|(_, report)| report.open).map(|(node, _)| *node).collect();
+    let leader = heard().find(|(_, report)| leadership.is_some() && report.leading == leadership);
+    if leader.is_some_and(|(_, leader)| leader.seating.is_quorum(&confirming)) {
         return Ok(Floor { leadership, position, unanimous: false });
     }
 
-    let needed = || replicas.iter().copied().filter(|node| !excused.contains(node));
+    let needed = || witnesses.difference(excused).copied();
     let silent: Vec<_> = needed().filter(|node| !reports.contains_key(node)).collect();
     if !silent.is_empty() {
         return Err(Obstacle::Awaiting(silent));
     }
-    let bereft: Vec<_> = needed().filter(|node| reports[node].lost > position).collect();
-    if bereft.len() >= majority {
-        Err(Obstacle::Lost(bereft))
+    let bereft: Nodes = needed().filter(|node| reports[node].lost > position).collect();
+    if charted.is_quorum(&bereft) {
+        Err(Obstacle::Lost(bereft.into_iter().collect()))
     } else if position.is_none() {
         Err(Obstacle::NeverCreated)
+    } else if excused.is_empty() && position < charted.since {
+        Err(Obstacle::Lost(charted.voters.into_iter().collect()))
     } else if excused.is_empty() {
         Ok(Floor { leadership, position, unanimous: true })
     } else {
@@ -158,8 +187,48 @@ mod tests {
         Report::default()
     }
 
+    /// Of a group that has never moved.
+    fn seated(replicas: &[NodeIndex], reports: &[Report]) -> Reports {
+        let seating = Seating::founding(replicas.iter().copied());
+        let seat = |report: &Report| Report {
+            seating: seating.clone(),
+            charted: seating.clone(),
+            ..report.clone()
+        };
+        (0..).zip(reports.iter().map(seat)).collect()
+    }
+
     fn decide(replicas: &[NodeIndex], reports: &[Report]) -> Result<Floor, Obstacle> {
-        floor(replicas, &(0..).zip(reports.iter().copied()).collect(), &BTreeSet::new())
+        floor(&seated(replicas, reports), &Nodes::new())
+    }
+
+    /// Node 3 is taking the place of node 2.
+    fn joint() -> Seating {
+        let (voters, outgoing) = ([0, 1, 3].into(), [0, 1, 2].into());
+        Seating { since: position(4, 50), voters, outgoing, learners: Nodes::new() }
+    }
+
+    #[test]
+    fn one_log_that_shows_a_move_makes_the_newcomer_a_witness() {
+        let mut reports = seated(THREE, &[empty(), starting(4, 10), starting(4, 50)]);
+        reports.get_mut(&2).unwrap().seating = joint();
+        assert_eq!(floor(&reports, &Nodes::new()), Err(Obstacle::Awaiting(vec![3])));
+    }
+
+    #[test]
+    fn during_a_move_a_leader_needs_both_majorities() {
+        let mut reports = seated(THREE, &[empty(), leader(4, 90), follower(4, 90)]);
+        reports.get_mut(&1).unwrap().seating = joint();
+        assert_eq!(floor(&reports, &Nodes::new()), Err(Obstacle::Awaiting(vec![3])));
+        reports.insert(3, follower(4, 90));
+        assert!(!floor(&reports, &Nodes::new()).unwrap().unanimous);
+    }
+
+    #[test]
+    fn logs_that_all_end_before_a_committed_move_prove_a_loss() {
+        let mut reports = seated(THREE, &[empty(), starting(4, 10), starting(4, 10), empty()]);
+        reports.get_mut(&3).unwrap().charted = joint();
+        assert_eq!(floor(&reports, &Nodes::new()), Err(Obstacle::Lost(vec![0, 1, 3])));
     }
 
     #[test]
@@ -193,15 +262,15 @@ mod tests {
 
     #[test]
     fn empty_disks_are_not_a_new_cluster() {
-        assert_eq!(decide(THREE, &[empty(); 3]), Err(Obstacle::NeverCreated));
+        assert_eq!(decide(THREE, &[empty(), empty(), empty()]), Err(Obstacle::NeverCreated));
     }
 
     #[test]
     fn a_loss_that_markers_prove_needs_an_operator() {
         let wiped = Report { lost: position(4, 90), ..empty() };
-        assert!(decide(THREE, &[wiped, starting(4, 10), starting(4, 10)]).is_ok());
-        let reports = BTreeMap::from([(0, wiped), (1, wiped), (2, starting(4, 10))]);
-        assert_eq!(floor(THREE, &reports, &[].into()), Err(Obstacle::Lost(vec![0, 1])));
-        assert!(floor(THREE, &reports, &[0].into()).is_ok());
+        assert!(decide(THREE, &[wiped.clone(), starting(4, 10), starting(4, 10)]).is_ok());
+        let reports = seated(THREE, &[wiped.clone(), wiped, starting(4, 10)]);
+        assert_eq!(floor(&reports, &[].into()), Err(Obstacle::Lost(vec![0, 1])));
+        assert!(floor(&reports, &[0].into()).is_ok());
     }
 }

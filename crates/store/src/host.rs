@@ -2,30 +2,46 @@
 //!
 //! A host owns no thread, socket or file. `node` gives it real ones, and the
 //! simulation gives it false ones.
+//!
+//! Any node may come to have any group. A replica is opened once the chart gives
+//! the node a seat, or a peer asks after it. One that has moved away idles, as a
+//! Raft node that nobody counts, and is erased at the next start.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{Stream, StreamExt};
 use tokio::runtime::Handle;
+use tokio::sync::Mutex;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::disk::{Disk, Marker};
+use crate::chart::Chart;
+use crate::consensus::blocking;
+use crate::directory::Directory;
+use crate::disk::{Disk, Header, Marker};
+use crate::gate::Standing;
 use crate::log::Log;
-use crate::log::commit::Committer;
+use crate::log::commit::{Committer, Queue};
 use crate::metrics::Metrics;
-use crate::net::{Connection, Directory, Introduction, Purpose};
+use crate::net::{Connection, Introduction, Purpose, Service};
 use crate::replica::Replica;
 use crate::shape::{Group, Identity};
 use crate::status::NodeStatus;
 
 const CONNECTIONS_MAX: usize = 32 << 10;
+const SEAT_CHECK_INTERVAL: Duration = Duration::from_millis(40);
 
 /// What a node's replicas share.
 pub(crate) struct Context {
     pub name: String,
+    pub zone: Option<String>,
     pub identity: Identity,
     pub directory: Directory,
     pub disk: Arc<dyn Disk>,
@@ -36,11 +52,30 @@ pub(crate) struct Context {
     pub runtimes: Vec<Handle>,
     pub wall_ms: fn() -> u64,
     pub metrics: Metrics,
+    pub saving_chart: Arc<Mutex<()>>,
+    pub has_gossiped: AtomicBool,
+    pub is_stopping: AtomicBool,
+}
+
+impl Context {
+    fn has_seat_in(&self, group: Group) -> bool {
+        self.directory.seating(group).nodes().contains(&self.identity.index)
+    }
 }
 
 pub(crate) struct Host {
     context: Arc<Context>,
-    replicas: BTreeMap<Group, (Arc<Replica>, Handle)>,
+    queue: Queue,
+    berths: BTreeMap<Group, Berth>,
+}
+
+/// Room for one group's replica.
+struct Berth {
+    replica: OnceLock<Arc<Replica>>,
+    is_asked_after: AtomicBool,
+    /// What the marker said at the start.
+    mark: Option<Standing>,
+    runtime: Handle,
 }
 
 /// A host that has read its disk, and has not started.
@@ -53,17 +88,61 @@ pub(crate) struct Opened {
 impl Host {
     pub(crate) fn open(context: Context, marker: Option<Arc<dyn Marker>>) -> io::Result<Opened> {
         let context = Arc::new(context);
-        let Context { identity, disk, metrics, .. } = context.as_ref();
-        let (committer, queue) = Committer::new(disk.clone(), marker, metrics.clone());
-        let mut replicas = BTreeMap::new();
-        let runtimes = context.runtimes.iter().cycle();
-        for (group, runtime) in identity.shape.groups_on(identity.index).zip(runtimes) {
-            let log = Log::open(group, disk.clone(), queue.clone())?;
-            let mark = committer.marks().get(&group).copied();
-            let replica = Replica::open(context.clone(), group, log, mark)?;
-            replicas.insert(group, (Arc::new(replica), runtime.clone()));
+        let Context { identity, directory, disk, metrics, .. } = context.as_ref();
+        directory.learn(disk.chart());
+        for (group, seating) in &directory.chart().moved {
+            let has_left = !seating.nodes().contains(&identity.index);
+            if has_left && disk.header(*group)? != Header::default() {
+                tracing::info!(%group, "erasing a replica that has moved to another node");
+                disk.erase(*group)?;
+            }
         }
-        Ok(Opened { host: Arc::new(Self { context, replicas }), committer })
+        let (committer, queue) = Committer::new(disk.clone(), marker, metrics.clone());
+        let mut groups: Vec<_> = identity.shape.groups().collect();
+        // So that the groups that it has are the ones to be dealt out evenly.
+        groups.sort_by_key(|group| !context.has_seat_in(*group));
+        let runtimes = context.runtimes.iter().cloned().cycle();
+        let berths = groups.into_iter().zip(runtimes).map(|(group, runtime)| {
+            let (mark, (replica, is_asked_after)) =
+                (committer.marks().get(&group).copied(), Default::default());
+            (group, Berth { replica, is_asked_after, mark, runtime })
+        });
+        let host = Self { berths: berths.collect(), context, queue };
+        host.seats().try_for_each(|group| host.open_replica(group).map(drop))?;
+        Ok(Opened { host: Arc::new(host), committer })
+    }
+
+    fn open_replica(&self, group: Group) -> io::Result<Arc<Replica>> {
+        let berth = &self.berths[&group];
+        let log = Log::open(group, self.context.disk.clone(), self.queue.clone())?;
+        let replica = Arc::new(Replica::open(self.context.clone(), group, log, berth.mark)?);
+        Ok(berth.replica.get_or_init(|| replica).clone())
+    }
+
+    async fn run_replica(self: Arc<Self>, group: Group) -> io::Result<Infallible> {
+        let berth = &self.berths[&group];
+        if let Some(replica) = berth.replica.get() {
+            return replica.run().await;
+        }
+        while !self.context.has_seat_in(group) && !berth.is_asked_after.load(Ordering::Relaxed) {
+            sleep(SEAT_CHECK_INTERVAL).await;
+        }
+        let host = self.clone();
+        blocking(move || host.open_replica(group)).await?.run().await
+    }
+
+    fn seats(&self) -> impl Iterator<Item = Group> {
+        self.berths.keys().copied().filter(|group| self.context.has_seat_in(*group))
+    }
+
+    fn replicas(&self) -> impl Iterator<Item = &Arc<Replica>> {
+        self.berths.values().filter_map(|berth| berth.replica.get())
+    }
+
+    /// Hands every group that it leads to another node, and takes on no more.
+    pub(crate) async fn hand_over(&self) {
+        self.context.is_stopping.store(true, Ordering::Relaxed);
+        join_all(self.replicas().map(|replica| replica.hand_over())).await;
     }
 
     /// Serves `callers` until any replica fails. Raft's own tasks end only with the runtime.
@@ -72,10 +151,11 @@ impl Host {
         mut callers: impl Stream<Item = Connection> + Unpin,
     ) -> io::Error {
         let (mut replicas, mut connections) = (JoinSet::new(), JoinSet::new());
-        for (replica, runtime) in self.replicas.values() {
-            let replica = replica.clone();
-            replicas.spawn_on(async move { replica.run().await }, runtime);
+        for (group, berth) in &self.berths {
+            replicas.spawn_on(self.clone().run_replica(*group), &berth.runtime);
         }
+        let context = self.context.clone();
+        replicas.spawn(async move { context.gossip().await });
         loop {
             tokio::select! {
                 biased;
@@ -96,25 +176,40 @@ impl Host {
     }
 
     pub(crate) fn status(&self) -> NodeStatus {
-        let groups = self.replicas.values().map(|(replica, _)| replica.status()).collect();
-        NodeStatus { groups, ..NodeStatus::new(&self.context.name, self.context.identity) }
+        let Context { name, zone, identity, .. } = self.context.as_ref();
+        let is_in_touch = self.context.is_in_touch();
+        let replicas: Vec<_> =
+            self.seats().map(|group| self.berths[&group].replica.get()).collect();
+        NodeStatus {
+            knows_its_groups: is_in_touch && replicas.iter().all(Option::is_some),
+            groups: replicas.into_iter().flatten().map(|replica| replica.status()).collect(),
+            ..NodeStatus::new(name, zone.clone(), *identity)
+        }
     }
 
     async fn serve(self: Arc<Self>, mut caller: Connection) -> io::Result<()> {
         let identity = self.context.identity;
         match caller.accept(identity).await? {
             Purpose::Introduction => {
-                let peers = self.context.directory.addresses.to_vec();
-                caller.send(&Introduction { identity, peers }).await
+                let directory = &self.context.directory;
+                let (peers, chart) = (directory.given.to_vec(), Chart::clone(&directory.chart()));
+                caller.send(&Introduction { identity, peers, chart }).await
             }
+            Purpose::Chart => self.context.serve_chart(caller).await,
             Purpose::Status => caller.send(&self.status()).await,
             Purpose::GoOnWithout(node) => {
-                self.replicas.values().for_each(|(replica, _)| replica.go_on_without(node));
+                self.replicas().for_each(|replica| replica.go_on_without(node));
                 caller.send(&()).await
             }
             Purpose::Replica(group, service) => {
                 let missing = || io::Error::other(format!("this node has no replica of {group}"));
-                let (replica, runtime) = self.replicas.get(&group).ok_or_else(missing)?.clone();
+                let berth = self.berths.get(&group).ok_or_else(missing)?;
+                // A peer may know of a seat that no chart shows yet, and need this report to start.
+                berth
+                    .is_asked_after
+                    .fetch_or(matches!(service, Service::Report), Ordering::Relaxed);
+                let (replica, runtime) =
+                    (berth.replica.get().ok_or_else(missing)?.clone(), &berth.runtime);
                 let serving = async move { replica.serve(caller.moved_here()?, service).await };
                 AbortOnDropHandle::new(runtime.spawn(serving)).await?
             }

@@ -4,7 +4,8 @@
 //! Consensus is openraft's, the log is raft-engine's, the tables are RocksDB's,
 //! and the rules of each shard are in [`leaseflow_machines`]. This crate joins
 //! them, and adds the one thing that Raft lacks: a `gate` that keeps a replica
-//! with an old or empty disk from voting.
+//! with an old or empty disk from voting. Replicas can move between nodes, and a
+//! `chart` says where they are.
 //!
 //! A request travels through `client`, `net`, `host` and `replica` into the
 //! `log`, is copied by `peer`, and is answered by the `machine`. Reads take the
@@ -13,13 +14,16 @@
 //! and `node` are the real thing.
 
 mod changes;
+mod chart;
 mod client;
 mod config;
 mod consensus;
+mod directory;
 mod disk;
 mod embedded;
 mod folder;
 mod gate;
+mod gossip;
 mod host;
 mod http;
 mod log;
@@ -34,7 +38,7 @@ mod shape;
 mod simulation;
 mod status;
 
-pub use client::Client;
+pub use client::{Client, Progress};
 pub use config::{Error, NodeConfig};
 pub use embedded::Embedded;
 pub use folder::handles_panic;

@@ -5,7 +5,6 @@
 //! end has not restarted since the greeting. Nothing here waits for ever.
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -19,14 +18,17 @@ use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
 use crate::FORMAT;
-use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
+use crate::chart::Chart;
+use crate::shape::{Group, Identity, NodeIndex};
 
 /// The longest request or reply.
 pub(crate) const MESSAGE_BYTES_MAX: usize = 96 << 20;
 /// Leaves room for whatever is batched with the longest message.
 const FRAME_BYTES_MAX: usize = MESSAGE_BYTES_MAX + (8 << 20);
 const MAGIC: [u8; 8] = *b"lf-store";
-const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// For one step of a move, which may ask other nodes and wait for a commit.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(6);
 /// Frees the connections of machines that vanished.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
@@ -69,8 +71,16 @@ pub(crate) enum Purpose {
     Status,
     /// The node's starting replicas stop waiting for this one. It sends `()`.
     GoOnWithout(NodeIndex),
+    /// The caller sends its chart, and the node its own.
+    Chart,
     /// Something for the node's replica of one group.
     Replica(Group, Service),
+}
+
+impl Purpose {
+    pub(crate) fn patience(self) -> Duration {
+        if let Self::Replica(_, Service::Move) = self { MOVE_TIMEOUT } else { DIAL_TIMEOUT }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -84,6 +94,8 @@ pub(crate) enum Service {
     PreVote,
     Snapshot,
     TransferLeader,
+    /// The caller names the voters that it wants, and a leader takes one step towards them.
+    Move,
 }
 
 /// All that a client needs to know, from any one node.
@@ -91,6 +103,7 @@ pub(crate) enum Service {
 pub(crate) struct Introduction {
     pub identity: Identity,
     pub peers: Vec<String>,
+    pub chart: Chart,
 }
 
 /// Sent first and never changed, so that any two versions can tell that they differ.
@@ -184,36 +197,6 @@ impl Connection {
 
     pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         self.reader.next().await.map_err(io::Error::other)
-    }
-}
-
-/// How one process reaches each node of a store.
-#[derive(Clone)]
-pub(crate) struct Directory {
-    pub network: Arc<dyn Network>,
-    pub cluster: ClusterId,
-    pub shape: Shape,
-    pub addresses: Arc<[String]>,
-}
-
-impl Directory {
-    pub(crate) async fn dial(&self, index: NodeIndex, purpose: Purpose) -> io::Result<Connection> {
-        let address = self.addresses.get(usize::from(index));
-        let address = address.ok_or_else(|| io::Error::other(format!("no store node {index}")))?;
-        let to = Identity { cluster: self.cluster, shape: self.shape, index };
-        let dialed = Connection::dial(self.network.as_ref(), address, Some(to), purpose).await;
-        dialed
-            .map_err(|error| io::Error::other(format!("store node {index} at {address}: {error}")))
-    }
-
-    /// For the purposes that a node answers with one message.
-    pub(crate) async fn ask<T: DeserializeOwned>(
-        &self,
-        index: NodeIndex,
-        purpose: Purpose,
-    ) -> io::Result<T> {
-        let mut connection = self.dial(index, purpose).await?;
-        within(DIAL_TIMEOUT, connection.receive()).await
     }
 }
 

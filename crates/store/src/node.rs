@@ -28,6 +28,7 @@ use crate::{consensus, http};
 
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Gives each run of a node its callers. Called within that run's runtime.
@@ -81,6 +82,17 @@ impl Node {
         Ok(node)
     }
 
+    /// Hands every group that it leads to another node, so that nobody waits for an
+    /// election, and then stops. Takes a few seconds at most.
+    pub async fn shutdown(self) {
+        let host = self.watch.current.lock().expect("nothing panics while it is held").0.upgrade();
+        if let Some(host) = host
+            && tokio::time::timeout(HAND_OVER_TIMEOUT, host.hand_over()).await.is_err()
+        {
+            tracing::warn!("stopping while still a leader; the others will elect a new one");
+        }
+    }
+
     /// How the node stands now.
     pub fn status(&self) -> NodeStatus {
         self.watch.status()
@@ -88,7 +100,7 @@ impl Node {
 
     pub(crate) fn run(config: NodeConfig, folder: Folder, listen: Listen) -> Result<Self, Error> {
         folder.check_identity()?;
-        let stopped = NodeStatus::new(&config.name, config.identity());
+        let stopped = NodeStatus::new(&config.name, config.zone.clone(), config.identity());
         let current = Mutex::new((Weak::new(), stopped));
         let watch = Arc::new(Watch { current, metrics: Metrics::new() });
         let (stop, stopping) = watch::channel(false);
@@ -152,6 +164,7 @@ impl Supervisor {
         let runtimes = runtimes.collect::<io::Result<Vec<_>>>()?;
         let context = Context {
             name: self.config.name.clone(),
+            zone: self.config.zone.clone(),
             identity: self.config.identity(),
             directory: self.config.peer_directory(),
             disk: disk.clone(),
@@ -160,6 +173,9 @@ impl Supervisor {
             runtimes: runtimes.iter().map(|runtime| runtime.handle().clone()).collect(),
             wall_ms,
             metrics: self.watch.metrics.clone(),
+            saving_chart: Arc::default(),
+            has_gossiped: false.into(),
+            is_stopping: false.into(),
         };
         let Opened { host, committer } = Host::open(context, self.folder.marker())?;
         let (report_end, log_ended) = oneshot::channel::<()>();

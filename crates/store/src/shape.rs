@@ -1,4 +1,4 @@
-//! Which groups a store has, and which nodes they live on.
+//! Which groups a store has, and which nodes they first live on.
 //!
 //! Nodes are known by index, never by address: two processes may well reach
 //! the same node at different addresses.
@@ -57,7 +57,7 @@ impl TryFrom<String> for ClusterId {
 /// How a store is divided. Fixed when it is created, and the same on every node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
-    /// How many store nodes there are.
+    /// How many store nodes founded it. More may join later.
     pub nodes: u16,
     /// How many copies each group has: 1, 3 or 5.
     pub replicas: u16,
@@ -93,6 +93,12 @@ impl Shape {
         Layout::even(self.record_groups)
     }
 
+    /// How many replicas a node has, if it has its share among the founders.
+    pub(crate) fn groups_per_node(&self) -> usize {
+        (self.groups().count() * usize::from(self.replicas)).div_ceil(self.nodes.into())
+    }
+
+    #[cfg(test)]
     pub(crate) fn majority(&self) -> usize {
         usize::from(self.replicas / 2 + 1)
     }
@@ -134,7 +140,7 @@ impl Shape {
         Group::Records(Shard(key.slot() as u16 % self.record_groups))
     }
 
-    /// The nodes that have `group`. The first should lead it whenever it can.
+    /// The nodes that `group` is created on. The first should lead it.
     pub(crate) fn replicas_of(&self, group: Group) -> Vec<NodeIndex> {
         let first = match group {
             Group::Meta => 0,
@@ -148,7 +154,7 @@ impl Shape {
 impl fmt::Display for Shape {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { nodes, replicas, journal_groups, record_groups } = self;
-        write!(formatter, "{nodes} nodes, {replicas} replicas, ")?;
+        write!(formatter, "{nodes} founders, {replicas} replicas, ")?;
         write!(formatter, "{journal_groups} journal groups, {record_groups} record groups")
     }
 }

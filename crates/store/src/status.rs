@@ -9,6 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::{Raft, leader_in_touch};
+use crate::directory::Directory;
 use crate::gate::{Gate, Obstacle};
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 
@@ -20,6 +21,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 pub struct NodeStatus {
     /// For people, such as `store-0`.
     pub name: String,
+    /// What it may fail together with.
+    pub zone: Option<String>,
     /// Its place among the store's nodes.
     pub index: NodeIndex,
     /// The cluster that it belongs to.
@@ -28,6 +31,8 @@ pub struct NodeStatus {
     pub shape: Shape,
     /// Why it is not running, such as a full disk. It keeps trying.
     pub fault: Option<String>,
+    /// Whether it has heard from another node which replicas it has, and opened them.
+    pub knows_its_groups: bool,
     /// Its replicas. Empty while it is not running.
     pub groups: Vec<GroupStatus>,
 }
@@ -39,6 +44,10 @@ pub struct GroupStatus {
     pub name: String,
     /// The nodes that have this group, the preferred leader first.
     pub replicas: Vec<NodeIndex>,
+    /// Nodes that are copying the group, and have no vote yet.
+    pub joining: Vec<NodeIndex>,
+    /// Nodes that it is moving away from, which still have a vote.
+    pub leaving: Vec<NodeIndex>,
     /// How far this replica is through starting.
     pub phase: Phase,
     /// The leader, if this replica is in touch with one.
@@ -68,15 +77,16 @@ pub enum Phase {
 }
 
 impl NodeStatus {
-    pub(crate) fn new(name: &str, identity: Identity) -> Self {
+    pub(crate) fn new(name: &str, zone: Option<String>, identity: Identity) -> Self {
         let Identity { cluster, shape, index } = identity;
-        Self { name: name.into(), index, cluster, shape, fault: None, groups: Vec::new() }
+        let (name, groups) = (name.into(), Vec::new());
+        Self { name, zone, index, cluster, shape, fault: None, knows_its_groups: false, groups }
     }
 
     /// Whether each of its replicas votes, and is in touch with a leader.
     pub fn is_ready(&self) -> bool {
         let is_ready = |group: &GroupStatus| group.phase == Phase::Voting && group.leader.is_some();
-        !self.groups.is_empty() && self.groups.iter().all(is_ready)
+        self.knows_its_groups && self.groups.iter().all(is_ready)
     }
 
     /// For people, such as `ready, leads 3 of 9 groups`.
@@ -106,7 +116,7 @@ impl NodeStatus {
 impl GroupStatus {
     pub(crate) fn new(
         group: Group,
-        replicas: &[NodeIndex],
+        directory: &Directory,
         gate: &Gate,
         raft: Option<&Raft>,
     ) -> Self {
@@ -119,9 +129,15 @@ impl GroupStatus {
             Gate::Open => (Phase::Voting, None),
         };
         let obstacle = obstacle.filter(|_| leader.is_none());
+        let seating = directory.seating(group);
+        let preferred = directory.chart().preferred_leader(directory.shape, group);
+        let replicas =
+            seating.voters.iter().copied().sorted_by_key(|node| Some(*node) != preferred);
         Self {
             name: group.to_string(),
-            replicas: replicas.to_vec(),
+            replicas: replicas.collect(),
+            joining: seating.learners.iter().copied().collect(),
+            leaving: seating.outgoing.difference(&seating.voters).copied().collect(),
             phase,
             leader,
             term: metrics.map_or(0, |metrics| metrics.current_term),

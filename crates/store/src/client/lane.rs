@@ -9,21 +9,25 @@
 //! its own first copy, and a queue that was once too long would stay so for ever.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture, select_all};
+use futures::future::{BoxFuture, OptionFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::store::{PendingReply, Request, Unavailable};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, Interval, MissedTickBehavior, sleep};
 
+use crate::chart::Nodes;
 use crate::consensus::{Leadership, decode, encode, request_bytes};
+use crate::directory::Directory;
 use crate::machine::Answer;
-use crate::net::{Connection, Directory, MESSAGE_BYTES_MAX, Purpose, Service, Writer, within};
+use crate::net::{Connection, MESSAGE_BYTES_MAX, Purpose, Service, Writer, within};
 use crate::shape::{Group, NodeIndex};
 
 /// Outlasts an election, so that most calls never notice one.
@@ -33,6 +37,8 @@ const QUIET_MAX: Duration = Duration::from_millis(125);
 /// How long a leader may say that it is at work, and answer nothing.
 const BUSY_MAX: Duration = Duration::from_secs(15);
 const REDIAL_DELAY: Duration = Duration::from_millis(25);
+/// While a leader is missing, how often a client asks whether any group has moved.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
 const TICK: Duration = Duration::from_millis(25);
 /// Bounds every queue in a lane. A call beyond it fails at once.
 const QUEUED_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
@@ -58,12 +64,13 @@ struct Call {
 }
 
 impl Lane {
-    pub(super) fn new(directory: &Directory, group: Group) -> Self {
+    pub(super) fn new(directory: &Directory, surveying: Arc<Mutex<()>>, group: Group) -> Self {
         let (calls, incoming) = mpsc::unbounded_channel();
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let directory = directory.clone();
-        tokio::spawn(Driver { directory, group, incoming, waiting: VecDeque::new(), ticks }.run());
+        let waiting = VecDeque::new();
+        tokio::spawn(Driver { directory, surveying, group, incoming, waiting, ticks }.run());
         Self { group, calls, room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)) }
     }
 
@@ -93,6 +100,8 @@ struct Leader {
 
 struct Driver {
     directory: Directory,
+    /// Held by whichever of a client's lanes is surveying for them all.
+    surveying: Arc<Mutex<()>>,
     group: Group,
     incoming: mpsc::UnboundedReceiver<Call>,
     /// Unanswered, the oldest first.
@@ -182,20 +191,48 @@ impl Driver {
 
     /// Waits for any replica to say that it leads, later than `after`.
     fn seek(&self, after: Option<Leadership>) -> BoxFuture<'static, Leader> {
-        let (directory, group) = (self.directory.clone(), self.group);
-        let courting = directory.shape.replicas_of(group).into_iter().map(|node| {
-            let directory = directory.clone();
-            Box::pin(async move {
-                loop {
-                    match within(CALL_TIMEOUT, await_election(&directory, group, node)).await {
-                        Ok(leader) if Some(leader.leadership) > after => return leader,
-                        Ok(_) => sleep(QUIET_MAX).await,
-                        Err(_) => sleep(REDIAL_DELAY).await,
-                    }
+        let (directory, surveying) = (self.directory.clone(), self.surveying.clone());
+        let group = self.group;
+        async move {
+            let (mut courted, mut courting) = (Nodes::new(), FuturesUnordered::new());
+            let mut surveys = pin!(keep_surveying(&directory, &surveying));
+            loop {
+                let nodes = directory.seating(group).nodes().into_iter();
+                let unasked = nodes.filter(|node| courted.insert(*node));
+                courting.extend(unasked.map(|node| court(&directory, group, node, after)));
+                tokio::select! {
+                    biased;
+                    Some(leader) = courting.next() => return leader,
+                    () = sleep(TICK) => {}
+                    never = &mut surveys => match never {},
                 }
-            })
-        });
-        select_all(courting).map(|(leader, ..)| leader).boxed()
+            }
+        }
+        .boxed()
+    }
+}
+
+async fn keep_surveying(directory: &Directory, surveying: &Mutex<()>) -> Infallible {
+    sleep(TICK).await;
+    let _alone = surveying.lock().await;
+    loop {
+        directory.survey().await;
+        sleep(SURVEY_INTERVAL).await;
+    }
+}
+
+async fn court(
+    directory: &Directory,
+    group: Group,
+    node: NodeIndex,
+    after: Option<Leadership>,
+) -> Leader {
+    loop {
+        match within(CALL_TIMEOUT, await_election(directory, group, node)).await {
+            Ok(leader) if Some(leader.leadership) > after => return leader,
+            Ok(_) => sleep(QUIET_MAX).await,
+            Err(_) => sleep(REDIAL_DELAY).await,
+        }
     }
 }
 

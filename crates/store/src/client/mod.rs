@@ -3,6 +3,8 @@
 //! Each group has a [`lane`] of its own, so trouble in one delays no other.
 
 mod lane;
+mod plan;
+mod rearrange;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,7 +18,9 @@ use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, St
 use leaseflow_tls::Transport;
 
 use self::lane::Lane;
-use crate::net::{Connection, Directory, Introduction, Network, Purpose, within};
+pub use self::rearrange::Progress;
+use crate::directory::Directory;
+use crate::net::{Connection, Introduction, Network, Purpose, within};
 use crate::shape::{ClusterId, Group, NodeIndex, Shape};
 use crate::status::{NodeStatus, health};
 
@@ -34,8 +38,8 @@ impl Client {
     /// Learns about a store from whichever of `addresses` answers first. Fails within
     /// about a second if none does. Its tasks run on the caller's runtime.
     ///
-    /// Given the peer address of every node, in order, it uses only those. Given
-    /// fewer, it uses the addresses that the nodes have for each other.
+    /// Given the peer addresses of the first nodes in order, the founders at least, it
+    /// uses those. For the rest, it uses the addresses that the nodes have for each other.
     pub async fn connect(addresses: &[String]) -> Result<Self, Unavailable> {
         Self::connect_over(&Transport::default(), addresses).await
     }
@@ -54,28 +58,33 @@ impl Client {
             .collect();
         let mut failures = Vec::new();
         while let Some((place, address, met)) = attempts.next().await {
-            let Introduction { identity, peers } = match met {
+            let Introduction { identity, peers, chart } = match met {
                 Ok(introduction) => introduction,
                 Err(error) => {
                     failures.push(format!("{address}: {error}"));
                     continue;
                 }
             };
-            let complete = addresses.len() == peers.len();
-            if complete && identity.index != place {
+            let is_in_order = identity.index == place;
+            if addresses.len() == peers.len() && !is_in_order {
                 let index = identity.index;
                 let advice = "list the store's nodes in the order of their indexes";
                 return Err(Unavailable(format!("{address} is store node {index}; {advice}")));
             }
-            let addresses = if complete { addresses.into() } else { peers.into() };
             let (cluster, shape) = (identity.cluster, identity.shape);
-            return Ok(Self::over(Directory { network, cluster, shape, addresses }));
+            let is_complete = is_in_order && addresses.len() >= usize::from(shape.nodes);
+            let given = if is_complete { addresses.into() } else { peers.into() };
+            let directory = Directory::new(network, cluster, shape, given);
+            directory.learn(chart);
+            return Ok(Self::over(directory));
         }
         Err(Unavailable(format!("no store node answered ({})", failures.join("; "))))
     }
 
     pub(crate) fn over(directory: Directory) -> Self {
-        let lanes = directory.shape.groups().map(|group| (group, Lane::new(&directory, group)));
+        let surveying = Arc::default();
+        let lane = |group| (group, Lane::new(&directory, Arc::clone(&surveying), group));
+        let lanes = directory.shape.groups().map(lane);
         let lanes = Arc::new(lanes.collect());
         Self { layout: Arc::new(directory.shape.layout()), lanes, directory }
     }
@@ -90,31 +99,40 @@ impl Client {
         self.directory.shape
     }
 
-    /// Where it reaches each node, in the order of their indexes.
-    pub fn addresses(&self) -> &[String] {
-        &self.directory.addresses
+    /// Where it reaches a node.
+    pub fn address(&self, node: NodeIndex) -> Option<String> {
+        self.directory.address(node)
     }
 
-    /// What each node says of itself, in the order of their indexes.
-    pub async fn status(&self) -> Vec<Result<NodeStatus, Unavailable>> {
+    /// Whether a node has any replica, as far as this client has heard.
+    pub fn is_in_use(&self, node: NodeIndex) -> bool {
+        self.shape().groups().any(|group| self.directory.seating(group).nodes().contains(&node))
+    }
+
+    /// What each node says of itself.
+    pub async fn status(&self) -> BTreeMap<NodeIndex, Result<NodeStatus, Unavailable>> {
         self.ask_all(Purpose::Status).await
     }
 
     /// Tells every replica that is now waiting for `node` to give up on its data, and
     /// returns how each node took that. Writes that only `node` had are **lost**. If
     /// it returns once the store serves again, its data is set aside.
-    pub async fn go_on_without(&self, node: NodeIndex) -> Vec<Result<(), Unavailable>> {
+    pub async fn go_on_without(
+        &self,
+        node: NodeIndex,
+    ) -> BTreeMap<NodeIndex, Result<(), Unavailable>> {
         self.ask_all(Purpose::GoOnWithout(node)).await
     }
 
     async fn ask_all<T: serde::de::DeserializeOwned>(
         &self,
         purpose: Purpose,
-    ) -> Vec<Result<T, Unavailable>> {
-        let asking = (0..self.directory.shape.nodes).map(|node| async move {
-            self.directory.ask(node, purpose).await.map_err(|error| Unavailable(error.to_string()))
+    ) -> BTreeMap<NodeIndex, Result<T, Unavailable>> {
+        let asking = self.directory.nodes().into_iter().map(|node| async move {
+            let answer = self.directory.ask(node, purpose).await;
+            (node, answer.map_err(|error| Unavailable(error.to_string())))
         });
-        join_all(asking).await
+        join_all(asking).await.into_iter().collect()
     }
 }
 

@@ -46,7 +46,7 @@ impl MessageExt for Numbered {
 
 impl Logs {
     pub(super) fn open(data: &Path, node: &NodeConfig) -> io::Result<Self> {
-        let groups = node.shape.groups_on(node.index).count() as u64;
+        let groups = node.shape.groups_per_node() as u64;
         let config = Config {
             dir: data.join(DIRECTORY).to_string_lossy().into_owned(),
             target_file_size: ReadableSize(FILE_BYTES),
@@ -111,6 +111,13 @@ impl Logs {
                 batch.add_entries::<Numbered>(region, &entries)?;
                 batch.put(region, HEADER_KEY.into(), crate::consensus::encode(header))?;
             }
+            Ok(())
+        })
+    }
+
+    pub(super) fn erase(&self, group: Group) -> io::Result<()> {
+        self.write(|batch| {
+            batch.add_command(region(group), Command::Clean);
             Ok(())
         })
     }

@@ -7,10 +7,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use crate::FORMAT;
-use crate::consensus::{decode, encode};
+use super::seal;
 use crate::disk::{Marker, Marks};
 
 const FILE_BYTES_MAX: usize = 1 << 20;
@@ -21,27 +18,12 @@ impl Marker for MarkerFile {
     fn read(&self) -> Marks {
         let mut bytes = vec![0; FILE_BYTES_MAX];
         let length = self.0.read_at(&mut bytes, 0).unwrap_or(0);
-        parse(&bytes[..length]).unwrap_or_default()
+        seal::open(&bytes[..length]).unwrap_or_default()
     }
 
     fn write(&self, marks: &Marks) -> io::Result<()> {
-        self.0.write_all_at(&seal(marks), 0)
+        self.0.write_all_at(&seal::close(marks), 0)
     }
-}
-
-fn seal(marks: &Marks) -> Vec<u8> {
-    let body = encode(marks);
-    encode(&(checksum(&body), body))
-}
-
-/// Whatever follows the body is left from a longer one.
-fn parse(bytes: &[u8]) -> Option<Marks> {
-    let (expected, body): (u64, Vec<u8>) = decode(bytes).ok()?;
-    decode(&body).ok().filter(|_| checksum(&body) == expected)
-}
-
-fn checksum(body: &[u8]) -> u64 {
-    xxh3_64_with_seed(body, FORMAT.into())
 }
 
 #[cfg(test)]
@@ -66,7 +48,7 @@ mod tests {
         ) {
             let file = MarkerFile(tempfile::tempfile()?);
             file.write(&marks(old))?;
-            let bytes = seal(&marks(new));
+            let bytes = seal::close(&marks(new));
             file.0.write_all_at(&bytes[..torn_at.index(bytes.len())], 0)?;
             prop_assert!([marks(old), marks(new), Marks::new()].contains(&file.read()));
             file.write(&marks(new))?;

@@ -3,20 +3,23 @@
 //! ```text
 //! lock                   held by the running node
 //! data/identity.json     whose folder this is, and its format
+//! data/chart             which nodes have each group, as last heard
 //! data/log/              raft-engine: every group's log and vote
 //! data/tables/GROUP/N/   RocksDB: one group's table
 //! data/condemned         why all of data/ must be set aside
-//! damaged-TIME/          a data/ that was set aside; never deleted by us
+//! damaged-TIME/          a data/ that was set aside; the first and the last are kept
 //! ```
 //!
 //! Damage is never patched up in place. The node sets everything aside and
 //! starts as an empty replica, which the gate already makes safe.
 
+mod chart;
 mod identity;
 mod log;
 mod marker;
 mod prewritten;
 mod reclaim;
+mod seal;
 mod table;
 
 use std::fs::{self, File, TryLockError};
@@ -33,12 +36,16 @@ use self::log::Logs;
 pub use self::log::handles_panic;
 use self::marker::MarkerFile;
 use self::table::Tables;
+use crate::chart::Chart;
 use crate::config::{Error, NodeConfig};
 use crate::consensus::Entry;
 use crate::disk::{Disk, Header, LogWrite, Marker, Table};
 use crate::shape::{ClusterId, Group};
 
 const DATA: &str = "data";
+const DAMAGED_PREFIX: &str = "damaged-";
+/// The first may have the most data, and the last shows what keeps going wrong.
+const DAMAGED_FOLDERS_MAX: usize = 2;
 
 /// A data folder that no other process is using.
 pub(crate) struct Folder {
@@ -70,6 +77,10 @@ impl Folder {
     pub(crate) fn create(&self) -> Result<(), Error> {
         if self.data.exists() {
             return Err(Error::AlreadyCreated(self.config.directory.clone()));
+        }
+        if self.config.index >= self.config.shape.nodes {
+            let advice = "start it on an empty folder, and then add it to the store";
+            return Err(Error::Config(format!("only a founding node is created; {advice}")));
         }
         let draft = self.config.directory.join("draft");
         let create = || {
@@ -117,7 +128,7 @@ impl Folder {
         let tables = Tables::open(&self.data, &self.config)?;
         sync_directory(&self.data)?;
         sync_directory(&self.config.directory)?;
-        Ok(Arc::new(OpenFolder { logs, tables, damage }))
+        Ok(Arc::new(OpenFolder { data: self.data.clone(), logs, tables, damage }))
     }
 
     fn set_aside(&self, reason: &str) -> io::Result<()> {
@@ -129,7 +140,8 @@ impl Folder {
             )));
         }
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-        let aside = directory.join(format!("damaged-{now_ms}"));
+        let aside = directory.join(format!("{DAMAGED_PREFIX}{now_ms}"));
+        make_room_for_damaged(directory)?;
         fs::rename(&self.data, &aside)?;
         tracing::error!(
             reason,
@@ -142,6 +154,7 @@ impl Folder {
 }
 
 pub(crate) struct OpenFolder {
+    data: PathBuf,
     logs: Logs,
     tables: Tables,
     damage: Damage,
@@ -177,6 +190,19 @@ impl Disk for OpenFolder {
         self.tables.stage(group)
     }
 
+    fn erase(&self, group: Group) -> io::Result<()> {
+        self.tables.erase(group)?;
+        self.logs.erase(group)
+    }
+
+    fn chart(&self) -> Chart {
+        chart::read(&self.data)
+    }
+
+    fn save_chart(&self, chart: &Chart) -> io::Result<()> {
+        chart::write(&self.data, chart)
+    }
+
     fn condemn(&self, reason: String) -> io::Error {
         self.damage.report(reason)
     }
@@ -200,6 +226,18 @@ impl Damage {
     fn reported(&self) -> Option<String> {
         fs::read(&self.0).ok().map(|reason| String::from_utf8_lossy(&reason).into_owned())
     }
+}
+
+/// Otherwise a disk that keeps failing would fill with copies.
+fn make_room_for_damaged(directory: &Path) -> io::Result<()> {
+    let mut folders = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let time_ms = |name: &str| name.strip_prefix(DAMAGED_PREFIX)?.parse::<u128>().ok();
+        folders.extend(entry.file_name().to_str().and_then(time_ms).map(|ms| (ms, entry.path())));
+    }
+    folders.sort();
+    folders.iter().skip(DAMAGED_FOLDERS_MAX - 1).try_for_each(|(_, path)| fs::remove_dir_all(path))
 }
 
 fn lock_file(path: &Path) -> Result<File, Error> {

@@ -61,6 +61,14 @@ impl Tables {
         self.open_generation(home, next, true)
     }
 
+    pub(super) fn erase(&self, group: Group) -> io::Result<()> {
+        let home = self.root.join(group.to_string());
+        if home.exists() {
+            fs::remove_dir_all(home)?;
+        }
+        sync_directory(&self.root)
+    }
+
     fn open_generation(&self, home: PathBuf, number: u64, new: bool) -> io::Result<Arc<dyn Table>> {
         let generation = Generation { home, number };
         let mut options = self.options.clone();

@@ -9,26 +9,30 @@ pub(crate) mod vetting;
 pub(crate) mod vote;
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt, stream};
+use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use openraft::type_config::alias::WatchReceiverOf;
+use openraft::{EmptyNode, RaftMetrics, RaftNetworkFactory, RaftNetworkV2};
 
 use self::append::Pipeline;
 use self::snapshot::Transfers;
 use self::vote::Ballots;
+use crate::chart::Seating;
 use crate::consensus::{Types, Vote};
+use crate::directory::Directory;
 use crate::machine::{Contents, Snapshot};
-use crate::net::{Connection, Directory, Purpose, Service, within};
+use crate::net::{Connection, Purpose, Service, within};
 use crate::shape::{Group, NodeIndex};
 
 /// For an exchange that may wait on the peer's disk.
@@ -45,6 +49,8 @@ pub(crate) struct Peers {
     pub group: Group,
     pub ballots: Arc<Ballots>,
     pub transfers: Arc<Transfers>,
+    /// Set once Raft has started, which is before it may campaign.
+    pub metrics: Arc<OnceLock<WatchReceiverOf<Types, RaftMetrics<Types>>>>,
 }
 
 /// One of them, for one of openraft's tasks.
@@ -111,7 +117,9 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Outcome<VoteResponse<Types>> {
         let voting = async {
             let connection = self.dial(Service::Vote).await?;
-            self.peers.ballots.request(connection, &request).await
+            let metrics = self.peers.metrics.get().ok_or(io::ErrorKind::NotConnected)?;
+            let seating = Seating::of(&metrics.borrow_watched().membership_config);
+            self.peers.ballots.request((self.target, connection), &request, seating).await
         };
         Ok(within(DISK_TIMEOUT, voting).await.map_err(unreachable)?)
     }

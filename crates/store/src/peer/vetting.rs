@@ -12,14 +12,15 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendEntriesRequest;
 use openraft::type_config::alias::WatchReceiverOf;
 
+use crate::chart::Nodes;
 use crate::consensus::{LogId, Types, Vote};
 use crate::disk::Disk;
-use crate::shape::{Group, NodeIndex};
+use crate::shape::Group;
 
 pub(crate) struct Vetting {
     pub group: Group,
-    /// The group's other replicas.
-    pub others: Vec<NodeIndex>,
+    /// The store's other nodes. Any may lead, since this replica's seating may be old.
+    pub others: Nodes,
     pub metrics: WatchReceiverOf<Types, RaftMetrics<Types>>,
     pub disk: Arc<dyn Disk>,
 }

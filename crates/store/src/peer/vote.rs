@@ -7,62 +7,95 @@
 //! restarted cannot answer. Whoever restarts after that is told of the election.
 
 use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use openraft::raft::{VoteRequest, VoteResponse};
-use tokio::sync::Barrier;
+use tokio_util::sync::CancellationToken as Latch;
 
+use crate::chart::{Nodes, Seating};
 use crate::consensus::{Types, Vote};
 use crate::net::Connection;
+use crate::shape::NodeIndex;
 
 /// One replica's latest election.
+#[derive(Default)]
 pub(crate) struct Ballots {
-    /// How many votes it needs beside its own.
-    needed: usize,
     latest: Mutex<Option<Arc<Ballot>>>,
 }
 
 struct Ballot {
     vote: Vote,
-    granted: AtomicUsize,
-    together: Barrier,
+    /// Raft hears of no votes but these, so a seating that is out of date elects nobody.
+    seating: Seating,
+    /// The candidate and its voters, until they are a quorum.
+    granted: Mutex<Nodes>,
+    confirmed: Mutex<Nodes>,
+    all_granted: Latch,
+    all_confirmed: Latch,
 }
 
 impl Ballots {
-    pub(crate) fn new(majority: usize) -> Self {
-        Self { needed: majority - 1, latest: Mutex::default() }
-    }
-
     pub(super) async fn request(
         &self,
-        mut voter: Connection,
+        (node, mut voter): (NodeIndex, Connection),
         request: &VoteRequest<Types>,
+        seating: Seating,
     ) -> io::Result<VoteResponse<Types>> {
-        let ballot = self.ballot_for(request.vote);
+        let ballot = self.ballot_for(request.vote, seating);
         let response = ask(&mut voter, request).await?;
-        // A single vote and the candidate's own are held together as soon as it is granted.
-        if !response.vote_granted || self.needed == 1 {
+        if !response.vote_granted {
             return Ok(response);
         }
-        if ballot.granted.fetch_add(1, Ordering::Relaxed) >= self.needed {
-            return Err(io::Error::other("the election has votes enough"));
+        ballot.grant(node)?;
+        ballot.all_granted.cancelled().await;
+        // A single vote and the candidate's own are held together as soon as it is granted.
+        if lock(&ballot.granted).len() == 2 {
+            return Ok(response);
         }
-        ballot.together.wait().await;
         let response = ask(&mut voter, request).await?;
         if response.vote_granted {
-            ballot.together.wait().await;
+            ballot.confirm(node);
+            ballot.all_confirmed.cancelled().await;
         }
         Ok(response)
     }
 
-    fn ballot_for(&self, vote: Vote) -> Arc<Ballot> {
-        let mut latest = self.latest.lock().expect("nothing panics while it holds the ballot");
+    fn ballot_for(&self, vote: Vote, seating: Seating) -> Arc<Ballot> {
+        let mut latest = lock(&self.latest);
         let ballot = latest.take().filter(|ballot| ballot.vote == vote).unwrap_or_else(|| {
-            Arc::new(Ballot { vote, granted: 0.into(), together: Barrier::new(self.needed) })
+            let candidate = || Mutex::new([vote.leader_id.node_id].into());
+            let (granted, confirmed) = (candidate(), candidate());
+            let (all_granted, all_confirmed) = Default::default();
+            Arc::new(Ballot { vote, seating, granted, confirmed, all_granted, all_confirmed })
         });
         latest.insert(ballot).clone()
     }
+}
+
+impl Ballot {
+    fn grant(&self, node: NodeIndex) -> io::Result<()> {
+        let mut granted = lock(&self.granted);
+        if self.seating.is_quorum(&granted) {
+            return Err(io::Error::other("the election has votes enough"));
+        }
+        granted.insert(node);
+        if self.seating.is_quorum(&granted) {
+            self.all_granted.cancel();
+        }
+        Ok(())
+    }
+
+    fn confirm(&self, node: NodeIndex) {
+        let mut confirmed = lock(&self.confirmed);
+        confirmed.insert(node);
+        if *confirmed == *lock(&self.granted) {
+            self.all_confirmed.cancel();
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds a ballot")
 }
 
 pub(super) async fn ask(
@@ -93,19 +126,23 @@ mod tests {
         Connection::over(near)
     }
 
-    /// How many votes reach Raft in a group of five.
-    async fn votes_counted(voters: [Connection; 2]) -> usize {
-        let (ballots, request) = (Ballots::new(3), VoteRequest::new(Vote::new(7, 0), None));
+    /// How many votes reach Raft at node 0, from nodes 2 and 3.
+    async fn votes_counted(seating: &Seating, voters: [Connection; 2]) -> usize {
+        let (ballots, request) = (Ballots::default(), VoteRequest::new(Vote::new(7, 0), None));
         let patience = std::time::Duration::from_secs(1);
-        let asking = voters.map(|voter| {
-            crate::net::within(patience, ballots.request(voter, &request)).map(|vote| vote.is_ok())
+        let asking = (2..).zip(voters).map(|voter| {
+            let asking = ballots.request(voter, &request, seating.clone());
+            crate::net::within(patience, asking).map(|vote| vote.is_ok())
         });
         futures::future::join_all(asking).await.into_iter().filter(|counted| *counted).count()
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_voter_that_restarts_during_an_election_spoils_it() {
-        assert_eq!(votes_counted([voter(2), voter(2)]).await, 2);
-        assert_eq!(votes_counted([voter(1), voter(2)]).await, 0);
+        let moving = Seating { outgoing: [0, 1, 2].into(), ..Seating::founding([0, 1, 3]) };
+        for seating in [Seating::founding(0..5), moving] {
+            assert_eq!(votes_counted(&seating, [voter(2), voter(2)]).await, 2);
+            assert_eq!(votes_counted(&seating, [voter(1), voter(2)]).await, 0);
+        }
     }
 }

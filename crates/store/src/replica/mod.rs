@@ -3,20 +3,24 @@
 //! Raft does not run until the replica has a floor, and every message that could
 //! make it a voter or a leader passes the gate here.
 
+mod moves;
 mod proposer;
 mod requests;
 mod start;
 mod upkeep;
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, OnceLock};
 
+use openraft::StorageHelper;
 use openraft::raft::VoteRequest;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{OnceCell, Semaphore, mpsc};
 
+pub(crate) use self::moves::Stepped;
 use self::proposer::{SUBMITTED_BYTES_MAX, Submission};
+use crate::chart::{Chart, Nodes, Seating};
 use crate::consensus::{Leadership, Raft, Types, Vote, blocking};
 use crate::gate::{Gate, Obstacle, Report, Standing};
 use crate::host::Context;
@@ -24,7 +28,6 @@ use crate::log::Log;
 use crate::machine::Machine;
 use crate::net::{Connection, Service};
 use crate::peer::vetting::Vetting;
-use crate::peer::vote::Ballots;
 use crate::peer::{Peers, append, snapshot};
 use crate::shape::{Group, NodeIndex};
 use crate::status::GroupStatus;
@@ -32,15 +35,15 @@ use crate::status::GroupStatus;
 pub(crate) struct Replica {
     context: Arc<Context>,
     group: Group,
-    /// The nodes that have this group, the preferred leader first.
-    members: Vec<NodeIndex>,
+    /// The last seating in its log, until Raft runs.
+    first_seating: OnceCell<Seating>,
     peers: Peers,
     log: Log,
     machine: Machine,
     /// What the marker said of this group at the start.
     mark: Option<Standing>,
     gate: Mutex<Gate>,
-    excused: Mutex<BTreeSet<NodeIndex>>,
+    excused: Mutex<Nodes>,
     /// Set once the gate is no longer closed.
     raft: OnceLock<Raft>,
     /// Room for requests that Raft has not finished with, in bytes.
@@ -57,25 +60,24 @@ impl Replica {
         log: Log,
         mark: Option<Standing>,
     ) -> io::Result<Self> {
-        let shape = context.identity.shape;
         let (machine, applied) = Machine::open(group, &context)?;
         if !log.header().continues(applied) {
             return Err(context.disk.condemn(format!("the log of {group} does not fit its table")));
         }
-        let members = shape.replicas_of(group);
-        let others = members.iter().copied().filter(|node| *node != context.identity.index);
+        let others = &context.directory.seating(group).nodes() - &[context.identity.index].into();
         let (submissions, submitted) = mpsc::unbounded_channel();
         Ok(Self {
-            gate: Mutex::new(Gate::Closed(Obstacle::Awaiting(others.collect()))),
+            gate: Mutex::new(Gate::Closed(Obstacle::Awaiting(others.into_iter().collect()))),
             peers: Peers {
                 directory: context.directory.clone(),
                 group,
-                ballots: Arc::new(Ballots::new(shape.majority())),
                 transfers: Arc::default(),
+                ballots: Arc::default(),
+                metrics: Arc::default(),
             },
             context,
             group,
-            members,
+            first_seating: OnceCell::new(),
             log,
             machine,
             mark,
@@ -99,6 +101,7 @@ impl Replica {
             biased;
             failure = self.propose(raft) => failure,
             failure = living => failure,
+            failure = self.chart_moves(raft) => failure,
             failure = self.bound_log(raft) => failure,
         }
     }
@@ -108,6 +111,7 @@ impl Replica {
             (Service::Report, _) => caller.send(&self.report().await?).await,
             (_, None) => Err(io::Error::other("the gate is closed")),
             (Service::Requests, Some(raft)) => self.serve_requests(caller, raft).await,
+            (Service::Move, Some(raft)) => self.serve_move(caller, raft).await,
             (Service::Append, Some(raft)) => append::serve(caller, raft, self.vetting(raft)).await,
             (Service::Vote, Some(raft)) => loop {
                 let response = raft.vote(self.hear_candidate(&mut caller).await?).await;
@@ -130,7 +134,7 @@ impl Replica {
             }
             (Service::TransferLeader, Some(raft)) => {
                 let request = caller.receive().await?;
-                if self.gate() != Gate::Open {
+                if self.gate() != Gate::Open || self.is_stopping() {
                     return Err(io::Error::other("this replica may not campaign yet"));
                 }
                 let response = raft.handle_transfer_leader(request).await;
@@ -141,20 +145,20 @@ impl Replica {
 
     /// Stops waiting for `node`, for this start only.
     pub(crate) fn go_on_without(&self, node: NodeIndex) {
-        if self.members.contains(&node) && self.gate() != Gate::Open {
+        if self.gate() != Gate::Open && (self.is_awaiting(node) || self.has_seat(node)) {
             tracing::warn!(group = %self.group, node, "an operator gave up on a node's data");
             self.excused.lock().expect("nothing panics while it is held").insert(node);
         }
     }
 
     pub(crate) fn status(&self) -> GroupStatus {
-        GroupStatus::new(self.group, &self.members, &self.gate(), self.raft.get())
+        GroupStatus::new(self.group, &self.context.directory, &self.gate(), self.raft.get())
     }
 
     async fn hear_candidate(&self, caller: &mut Connection) -> io::Result<VoteRequest<Types>> {
         let request: VoteRequest<Types> = caller.receive().await?;
         let Vote { leader_id, committed } = request.vote;
-        let is_candidate = !committed && self.others().any(|node| node == leader_id.node_id);
+        let is_candidate = !committed && self.context.other_nodes().contains(&leader_id.node_id);
         if !is_candidate || !self.gate().hears_candidate(request.last_log_id) {
             return Err(io::Error::other("this replica may not vote for that candidate"));
         }
@@ -165,12 +169,24 @@ impl Replica {
         self.gate.lock().expect("nothing panics while it holds the gate").clone()
     }
 
-    fn others(&self) -> impl Iterator<Item = NodeIndex> {
-        self.members.iter().copied().filter(|node| *node != self.context.identity.index)
+    fn is_awaiting(&self, node: NodeIndex) -> bool {
+        self.status().awaiting.contains(&node)
+    }
+
+    fn has_seat(&self, node: NodeIndex) -> bool {
+        self.context.directory.seating(self.group).nodes().contains(&node)
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.context.is_stopping.load(Ordering::Relaxed)
+    }
+
+    fn preferred_leader(&self) -> Option<NodeIndex> {
+        self.context.directory.chart().preferred_leader(self.context.identity.shape, self.group)
     }
 
     fn vetting(&self, raft: &Raft) -> Vetting {
-        let (others, disk) = (self.others().collect(), self.context.disk.clone());
+        let (others, disk) = (self.context.other_nodes(), self.context.disk.clone());
         Vetting { group: self.group, others, metrics: raft.metrics(), disk }
     }
 
@@ -179,8 +195,27 @@ impl Replica {
     }
 
     async fn report(&self) -> io::Result<Report> {
-        let (open, leading) = (self.gate() == Gate::Open, self.leading());
+        let (open, stopping) = (self.gate() == Gate::Open, self.is_stopping());
         let lost = self.mark.and_then(|mark| mark.position).filter(|_| !open);
-        Ok(Report { standing: self.log.standing().await?, lost, open, leading })
+        // In this order, so that the seating is at least as late as the standing.
+        let (standing, seating) = (self.log.standing().await?, self.seating().await?);
+        let (leading, charted) = (self.leading(), self.context.directory.seating(self.group));
+        Ok(Report { standing, lost, open, leading, seating, charted, stopping })
+    }
+
+    /// The last seating in its log.
+    async fn seating(&self) -> io::Result<Seating> {
+        if let Some(raft) = self.raft.get() {
+            let read = raft.with_raft_state(|raft| Seating::of(raft.membership_state.effective()));
+            return read.await.map_err(io::Error::other);
+        }
+        let reading = self.first_seating.get_or_try_init(async || {
+            let (mut log, mut machine) = (self.log.clone(), self.machine.clone());
+            let found = StorageHelper::new(&mut log, &mut machine).get_membership().await;
+            let found = found.map_err(io::Error::other)?;
+            self.context.learn(Chart::of_group(self.group, Seating::of(found.committed()))).await?;
+            Ok(Seating::of(found.effective()))
+        });
+        reading.await.cloned()
     }
 }

@@ -1,17 +1,15 @@
 //! Taking a replica through its gate: from closed, through catching up, to open.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::Replica;
+use crate::chart::Nodes;
 use crate::consensus::{self, Raft};
-use crate::gate::{self, Floor, Gate, Obstacle};
-use crate::net::{Purpose, Service};
+use crate::gate::{self, Floor, Gate, Obstacle, Reports};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
 
@@ -37,6 +35,7 @@ impl Replica {
             Raft::new(index, config, self.peers.clone(), self.log.clone(), self.machine.clone())
                 .await;
         let raft = raft.map_err(io::Error::other)?;
+        self.peers.metrics.get_or_init(|| raft.metrics());
         Ok(self.raft.get_or_init(|| raft))
     }
 
@@ -63,7 +62,7 @@ impl Replica {
             }
         }
         raft.runtime_config().elect(true);
-        if self.members[0] == self.context.identity.index {
+        if self.preferred_leader() == Some(self.context.identity.index) {
             raft.trigger().elect(true).await.map_err(io::Error::other)?;
         }
         Ok(())
@@ -94,16 +93,27 @@ impl Replica {
 
     async fn find_floor(&self) -> io::Result<Result<Floor, Obstacle>> {
         let me = self.context.identity.index;
-        let purpose = Purpose::Replica(self.group, Service::Report);
-        let asking = self.others().map(|node| async move {
-            let report = self.context.directory.ask(node, purpose).await;
-            let report = report.inspect_err(|error| tracing::debug!(%error, "no report"));
-            Some((node, report.ok()?))
-        });
-        let mut reports: BTreeMap<_, _> = join_all(asking).await.into_iter().flatten().collect();
-        reports.insert(me, self.report().await?);
-        let excused = self.excused.lock().expect("nothing panics while it is held");
-        Ok(gate::floor(&self.members, &reports, &excused))
+        // This also charts what its own log shows to be committed.
+        self.seating().await?;
+        while !self.has_seat(me) {
+            sleep(POLL_INTERVAL).await;
+        }
+        let mut reports = Reports::from([(me, self.report().await?)]);
+        let mut asked = Nodes::from([me]);
+        while let unasked = &gate::witnesses(&reports) - &asked
+            && !unasked.is_empty()
+        {
+            reports.extend(self.ask_for_reports(&unasked).await);
+            asked.extend(unasked);
+        }
+        let excused = self.excused.lock().expect("nothing panics while it is held").clone();
+        if gate::floor(&reports, &excused).is_ok_and(|floor| floor.unanimous) {
+            // With no leader to vouch for them, these may all be nodes that the group has left.
+            self.context.exchange_charts(&(&self.context.other_nodes() - &asked)).await?;
+            let charted = self.context.directory.seating(self.group);
+            reports.entry(me).and_modify(|own| own.charted = charted);
+        }
+        Ok(gate::floor(&reports, &excused))
     }
 
     fn set_gate(&self, gate: Gate) {

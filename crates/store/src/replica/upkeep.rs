@@ -1,6 +1,7 @@
-//! A replica's chores: keeping its log short, and its group's leader where it belongs.
+//! A replica's chores: keeping its log short, its group's leader where it belongs, and
+//! its node's chart up to date.
 //!
-//! Neither affects what is correct.
+//! None affects what is correct.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -13,9 +14,8 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Replica;
+use crate::chart::{Chart, Seating};
 use crate::consensus::{Raft, encode};
-use crate::gate::Report;
-use crate::net::{Purpose, Service};
 
 const LOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds how much of the log is applied again after a crash.
@@ -72,16 +72,19 @@ impl Replica {
 
     /// Hands the group back to its preferred leader, once that keeps up.
     pub(super) async fn balance_leaders(&self, raft: &Raft) -> io::Result<Infallible> {
-        let preferred = self.members[0];
+        let me = self.context.identity.index;
         let (mut steady_checks, mut last_before) = (0, None);
         loop {
             sleep(BALANCE_INTERVAL).await;
+            // A replica that was moved away is not told by the log, and would campaign for ever.
+            raft.runtime_config().elect(self.has_seat(me) && !self.is_stopping());
+            let preferred = self.preferred_leader().unwrap_or(me);
             let matched = raft.metrics().borrow_watched().replication.clone();
-            let keeps_up = preferred != self.context.identity.index
+            let keeps_up = preferred != me
                 && matched.is_some_and(|matched| matched.get(&preferred) >= Some(&last_before));
             last_before = self.log.header().last;
             steady_checks =
-                if keeps_up && self.is_open_at_preferred().await { steady_checks + 1 } else { 0 };
+                if keeps_up && self.can_lead_at(preferred).await { steady_checks + 1 } else { 0 };
             if steady_checks == STEADY_CHECKS {
                 raft.trigger().transfer_leader(preferred).await.map_err(io::Error::other)?;
                 steady_checks = 0;
@@ -89,9 +92,13 @@ impl Replica {
         }
     }
 
-    async fn is_open_at_preferred(&self) -> bool {
-        let purpose = Purpose::Replica(self.group, Service::Report);
-        let report = self.context.directory.ask::<Report>(self.members[0], purpose).await;
-        report.is_ok_and(|report| report.open)
+    pub(super) async fn chart_moves(&self, raft: &Raft) -> io::Result<Infallible> {
+        loop {
+            let committed = raft.metrics().borrow_watched().committed_membership_config.clone();
+            if *committed.log_id() > self.context.directory.seating(self.group).since {
+                self.context.learn(Chart::of_group(self.group, Seating::of(&committed))).await?;
+            }
+            sleep(LOG_CHECK_INTERVAL).await;
+        }
     }
 }

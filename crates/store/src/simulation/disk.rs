@@ -12,6 +12,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::changes::{Change, settle};
+use crate::chart::Chart;
 use crate::consensus::Entry;
 use crate::disk::{Cursor, Disk, Header, LogWrite, Marker, Marks, Table};
 use crate::machine::is_forgotten_row;
@@ -24,9 +25,14 @@ type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 pub(super) struct Durable {
     logs: BTreeMap<Group, (Header, BTreeMap<u64, Entry>)>,
     tables: BTreeMap<Group, Rows>,
+    pub chart: Chart,
 }
 
 impl Durable {
+    pub(super) fn has_a_log(&self) -> bool {
+        !self.logs.is_empty()
+    }
+
     pub(super) fn apply<'a>(&mut self, writes: impl IntoIterator<Item = &'a LogWrite>) {
         for write in writes {
             let (header, entries) = self.logs.entry(write.group).or_default();
@@ -125,6 +131,22 @@ impl Disk for SimulatedDisk {
 
     fn stage_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
         Ok(Arc::new(self.table(group, Rows::new())))
+    }
+
+    fn erase(&self, group: Group) -> io::Result<()> {
+        let mut state = self.writable()?;
+        state.durable.tables.remove(&group);
+        state.durable.logs.remove(&group);
+        Ok(())
+    }
+
+    fn chart(&self) -> Chart {
+        self.state().durable.chart.clone()
+    }
+
+    fn save_chart(&self, chart: &Chart) -> io::Result<()> {
+        self.writable()?.durable.chart = chart.clone();
+        Ok(())
     }
 
     fn condemn(&self, reason: String) -> io::Error {

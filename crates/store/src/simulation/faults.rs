@@ -14,10 +14,11 @@ use rand::{Rng, SeedableRng};
 use super::disk::Durable;
 use super::workload::{Knowledge, Workload};
 use super::world::World;
-use crate::shape::Shape;
+use crate::chart::Chart;
+use crate::shape::{NodeIndex, Shape};
 use crate::status::{NodeStatus, Phase};
 
-const FAULTS: usize = 16;
+pub(super) const FAULTS: usize = 16;
 
 /// What a run went through. Equal seeds must give equal ones.
 #[derive(Debug, PartialEq)]
@@ -27,41 +28,52 @@ pub(super) struct Story {
     pub reached: BTreeSet<&'static str>,
 }
 
-struct Run {
-    world: World,
+pub(super) struct Run {
+    pub world: World,
     random: SmallRng,
-    knowledge: Rc<RefCell<Knowledge>>,
+    pub knowledge: Rc<RefCell<Knowledge>>,
     backups: Vec<Durable>,
     /// Nodes that lost their disk, and have not been seen voting since.
     amnesiac: BTreeSet<usize>,
+    /// All that any node has ever charted.
+    chart: Chart,
     reached: BTreeSet<&'static str>,
 }
 
 pub(super) fn run(seed: u64) -> Story {
-    let mut random = SmallRng::seed_from_u64(seed);
-    let replicas = if random.random_ratio(1, 3) { 5 } else { 3 };
-    let shape = Shape { nodes: replicas, replicas, journal_groups: 1, record_groups: 2 };
-    let mut world = World::new(seed, shape, 1 << random.random_range(10..20));
-    let knowledge = Rc::new(RefCell::new(Knowledge::default()));
-    for _ in 0..2 {
-        let (knowledge, seed) = (knowledge.clone(), random.random());
-        world.add_client(move |client| Workload::new(client, knowledge, seed).run());
-    }
-    let backups = world.nodes.iter().map(|node| node.disk.state().durable.clone()).collect();
-    let (amnesiac, reached) = Default::default();
-    let mut run = Run { world, random, knowledge, backups, amnesiac, reached };
-    run.world.run_until("started", World::is_ready);
+    let mut run = Run::start(seed, 0);
     for _ in 0..FAULTS {
         run.inject();
         run.pass_time();
     }
     run.heal_a_majority();
     run.heal_all(seed);
-    Story { knowledge: run.knowledge.take(), reached: run.reached }
+    run.into_story()
 }
 
 impl Run {
-    fn inject(&mut self) {
+    pub(super) fn start(seed: u64, joiners: NodeIndex) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let replicas = if random.random_ratio(1, 3) { 5 } else { 3 };
+        let shape = Shape { nodes: replicas, replicas, journal_groups: 1, record_groups: 2 };
+        let mut world = World::with_joiners(seed, shape, 1 << random.random_range(10..20), joiners);
+        let knowledge = Rc::new(RefCell::new(Knowledge::default()));
+        for _ in 0..2 {
+            let (knowledge, seed) = (knowledge.clone(), random.random());
+            world.add_client(move |client| Workload::new(client, knowledge, seed).run());
+        }
+        let backups = world.nodes.iter().map(|node| node.disk.state().durable.clone()).collect();
+        let (amnesiac, chart, reached) = Default::default();
+        let mut run = Run { world, random, knowledge, backups, amnesiac, chart, reached };
+        run.world.run_until("started", World::is_ready);
+        run
+    }
+
+    pub(super) fn into_story(self) -> Story {
+        Story { knowledge: self.knowledge.take(), reached: self.reached }
+    }
+
+    pub(super) fn inject(&mut self) {
         let mut nodes = self.shuffled_nodes();
         let (all, node) = (nodes.clone(), nodes[0]);
         nodes.truncate(self.random.random_range(1..=all.len()));
@@ -82,12 +94,18 @@ impl Run {
         }
     }
 
-    fn pass_time(&mut self) {
+    pub(super) fn pass_time(&mut self) {
         let ms_max = if self.random.random() { 100 } else { 1500 };
         for _ in 0..=self.random.random_range(0..ms_max) / 20 {
             self.world.run_for(20);
+            for node in &self.world.nodes {
+                self.chart.merge(node.disk.state().durable.chart.clone());
+            }
             for status in self.world.statuses() {
-                if is_voting(&status) {
+                if status.groups.iter().any(|group| !group.leaving.is_empty()) {
+                    self.reached.insert("old and new voters decided together");
+                }
+                if is_voting(&status) && self.has_all_its_groups(&status) {
                     self.amnesiac.remove(&status.index.into());
                 }
                 if status.groups.iter().any(|group| group.phase == Phase::CatchingUp) {
@@ -95,6 +113,16 @@ impl Run {
                 }
             }
         }
+    }
+
+    /// A node that has lost its disk has also lost its chart.
+    fn has_all_its_groups(&self, status: &NodeStatus) -> bool {
+        let shape = self.world.shape;
+        let mut groups = shape.groups();
+        groups.all(|group| {
+            !self.chart.seating(shape, group).nodes().contains(&status.index)
+                || status.groups.iter().any(|had| had.name == group.to_string())
+        })
     }
 
     fn shuffled_nodes(&mut self) -> Vec<usize> {
@@ -181,7 +209,7 @@ impl Run {
         others.iter().for_each(|other| self.world.sim.release(name.as_str(), other.as_str()));
     }
 
-    fn mend(&mut self, nodes: &[usize]) {
+    pub(super) fn mend(&mut self, nodes: &[usize]) {
         self.world.heal();
         for &node in nodes {
             if std::mem::take(&mut self.world.nodes[node].disk.state().full) {
@@ -223,9 +251,13 @@ impl Run {
         let all = self.shuffled_nodes();
         self.mend(&all);
         self.world.run_until("became ready", World::is_ready);
+        self.audit(seed);
+    }
+
+    pub(super) fn audit(&mut self, seed: u64) {
         let (knowledge, audited) = (self.knowledge.clone(), Rc::new(Cell::new(false)));
         let done = audited.clone();
-        self.world.add_client(async move |client| {
+        self.world.add_informed_client(async move |client| {
             Workload::new(client, knowledge, !seed).audit().await;
             done.set(true);
         });

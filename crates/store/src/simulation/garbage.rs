@@ -31,6 +31,7 @@ const SERVICES: &[Service] = &[
     Service::PreVote,
     Service::Snapshot,
     Service::TransferLeader,
+    Service::Move,
 ];
 
 /// Mostly small bytes, which get further into a decoder than uniform ones.

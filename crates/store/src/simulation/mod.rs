@@ -3,13 +3,14 @@
 //! A seed replays exactly. To run others, or to watch one:
 //!
 //! ```text
-//! STORE_SEEDS=0..5000 cargo test --release -p leaseflow-store --lib seeded_faults
+//! STORE_SEEDS=0..5000 cargo test --release -p leaseflow-store --lib seeded_
 //! STORE_SEEDS=7..8 RUST_LOG=leaseflow_store=debug cargo test ... -- --nocapture
 //! ```
 
 mod disk;
 mod faults;
 mod garbage;
+mod moves;
 pub(crate) mod runtime;
 mod scripts;
 mod workload;
@@ -21,25 +22,36 @@ use std::sync::Mutex;
 use std::thread;
 
 const SEEDS: Range<u64> = 0..48;
+const MOVING_SEEDS: Range<u64> = 0..16;
 
-fn seeds() -> Range<u64> {
-    let Ok(seeds) = std::env::var("STORE_SEEDS") else { return SEEDS };
+fn seeds(usual: Range<u64>) -> Range<u64> {
+    let Ok(seeds) = std::env::var("STORE_SEEDS") else { return usual };
     let (start, end) = seeds.split_once("..").expect("STORE_SEEDS is a range, such as 0..100");
     start.parse().unwrap()..end.parse().unwrap()
 }
 
 #[test]
 fn seeded_faults_never_cost_a_right_answer() {
+    run_seeds(seeds(SEEDS), faults::run, SEEDS, 7);
+}
+
+#[test]
+fn seeded_moves_never_cost_a_right_answer() {
+    run_seeds(seeds(MOVING_SEEDS), moves::run, MOVING_SEEDS, 6);
+}
+
+/// As many seeds as `usual` must between them reach so many rare things.
+fn run_seeds(seeds: Range<u64>, run: fn(u64) -> faults::Story, usual: Range<u64>, rare: usize) {
     let filter = tracing_subscriber::EnvFilter::from_default_env();
     tracing_subscriber::fmt().with_env_filter(filter).without_time().try_init().ok();
-    let (seeds, outcomes) = (Mutex::new(seeds()), Mutex::new(Vec::new()));
+    let (seeds, outcomes) = (Mutex::new(seeds), Mutex::new(Vec::new()));
     let next_seed = || seeds.lock().unwrap().next();
     thread::scope(|scope| {
         for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
             scope.spawn(|| {
                 while let Some(seed) = next_seed() {
                     let named = thread::Builder::new().name(format!("seed {seed}"));
-                    let run = named.spawn(move || faults::run(seed).reached).unwrap().join();
+                    let run = named.spawn(move || run(seed).reached).unwrap().join();
                     outcomes.lock().unwrap().push(run.map_err(|_| seed));
                 }
             });
@@ -49,7 +61,7 @@ fn seeded_faults_never_cost_a_right_answer() {
     let failed: BTreeSet<_> = outcomes.iter().filter_map(|run| run.as_ref().err()).collect();
     assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
     let reached: BTreeSet<_> = outcomes.iter().flatten().flatten().collect();
-    assert!(outcomes.len() < SEEDS.count() || reached.len() == 7, "only reached {reached:#?}");
+    assert!(outcomes.len() < usual.count() || reached.len() == rare, "only reached {reached:#?}");
 }
 
 #[test]
@@ -57,4 +69,5 @@ fn a_seed_replays_exactly() {
     for seed in 0..2 {
         assert!(faults::run(seed) == faults::run(seed), "seed {seed} ran in two ways");
     }
+    assert!(moves::run(0) == moves::run(0), "a seed with moves ran in two ways");
 }

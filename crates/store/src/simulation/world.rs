@@ -16,10 +16,11 @@ use turmoil::net::{TcpListener, TcpStream};
 use super::disk::SimulatedDisk;
 use super::runtime::NEXT_SEED;
 use crate::client::Client;
+use crate::directory::Directory;
 use crate::disk::LogWrite;
 use crate::host::{Context, Host, Opened};
 use crate::metrics::Metrics;
-use crate::net::{Connection, Directory, Network};
+use crate::net::{Connection, Network};
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
 use crate::status::NodeStatus;
 
@@ -53,13 +54,28 @@ impl Network for Turmoil {
 }
 
 pub(super) fn directory(shape: Shape) -> Directory {
-    let addresses = (0..shape.nodes).map(|index| format!("store-{index}")).collect();
-    Directory { network: Arc::new(Turmoil), cluster: CLUSTER, shape, addresses }
+    directory_of(shape.nodes, shape)
+}
+
+/// Has the addresses of only so many nodes.
+fn directory_of(count: NodeIndex, shape: Shape) -> Directory {
+    let addresses = (0..count).map(|index| format!("store-{index}")).collect();
+    Directory::new(Arc::new(Turmoil), CLUSTER, shape, addresses)
 }
 
 impl World {
     /// A cluster that has been created, and is starting.
     pub(super) fn new(seed: u64, shape: Shape, log_retained_bytes: u64) -> Self {
+        Self::with_joiners(seed, shape, log_retained_bytes, 0)
+    }
+
+    /// With more nodes, which start empty and have no replicas.
+    pub(super) fn with_joiners(
+        seed: u64,
+        shape: Shape,
+        log_retained_bytes: u64,
+        joiners: NodeIndex,
+    ) -> Self {
         NEXT_SEED.set(seed << 32);
         let sim = turmoil::Builder::new()
             .rng_seed(seed)
@@ -69,10 +85,10 @@ impl World {
             .ephemeral_ports(PORT + 1..=u16::MAX - 1)
             .tcp_capacity(1 << 12)
             .build();
-        let names = directory(shape).addresses.to_vec();
+        let names = directory_of(shape.nodes + joiners, shape).given.to_vec();
         let (nodes, metrics, cuts) = (Vec::new(), Metrics::new(), Vec::new());
         let mut world = Self { sim, shape, nodes, metrics, names, cuts };
-        for index in 0..shape.nodes {
+        for index in 0..shape.nodes + joiners {
             world.add_node(index, seed, log_retained_bytes);
         }
         world
@@ -89,14 +105,18 @@ impl World {
         self.sim.host(name.clone(), move || {
             let context = Context {
                 name: name.clone(),
+                zone: None,
                 identity,
-                directory: directory(identity.shape),
+                directory: directory_of(identity.shape.nodes.max(index + 1), identity.shape),
                 disk: Arc::new(node.disk.clone()),
                 log_retained_bytes,
                 buffer_bytes_max: log_retained_bytes as usize / 2,
                 runtimes: Vec::new(),
                 wall_ms: || turmoil::elapsed().as_millis() as u64,
                 metrics: metrics.clone(),
+                saving_chart: Arc::default(),
+                has_gossiped: false.into(),
+                is_stopping: false.into(),
             };
             let node = node.clone();
             async move {
@@ -116,7 +136,26 @@ impl World {
     where
         F: Future<Output = ()> + 'static,
     {
-        let (place, directory) = (self.names.len(), directory(self.shape));
+        self.add_client_with(directory(self.shape), work)
+    }
+
+    /// One that is given the address of every node.
+    pub(super) fn add_informed_client<F>(&mut self, work: impl FnOnce(Client) -> F + 'static)
+    where
+        F: Future<Output = ()> + 'static,
+    {
+        self.add_client_with(directory_of(self.nodes.len() as NodeIndex, self.shape), work);
+    }
+
+    fn add_client_with<F>(
+        &mut self,
+        directory: Directory,
+        work: impl FnOnce(Client) -> F + 'static,
+    ) -> usize
+    where
+        F: Future<Output = ()> + 'static,
+    {
+        let place = self.names.len();
         self.names.push(format!("client-{place}"));
         self.sim.client(self.names[place].as_str(), async move {
             work(Client::over(directory)).await;

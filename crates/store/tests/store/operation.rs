@@ -43,7 +43,7 @@ async fn status_is_served_over_http_and_to_clients() {
     cluster.stop([1]);
     let client = cluster.client().await;
     assert_eq!(client.cluster(), status.cluster);
-    let answered: Vec<_> = client.status().await.iter().map(Result::is_ok).collect();
+    let answered: Vec<_> = client.status().await.values().map(Result::is_ok).collect();
     assert_eq!(answered, [true, false, true]);
 }
 
@@ -60,7 +60,7 @@ async fn a_client_never_takes_one_node_for_another() {
     cluster.configs[0].cluster = ClusterId(1);
     cluster.start([0]).await;
     cluster.until(|| !cluster.status(0).groups.is_empty()).await;
-    assert!(client.status().await.remove(0).unwrap_err().0.contains("check the addresses"));
+    assert!(client.status().await[&0].as_ref().unwrap_err().0.contains("check the addresses"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,130 @@
+//! An operator's side of adding and removing store nodes.
+//!
+//! One replica moves at a time. Nothing is remembered here, and no step leaves a
+//! group with fewer voters, so this can be stopped at any moment and run again.
+
+use std::time::Duration;
+
+use futures::future::select_ok;
+use leaseflow_protocol::store::Unavailable;
+use tokio::time::sleep;
+
+use super::Client;
+use super::plan::{self, Placement, Zones};
+use crate::chart::{Chart, Nodes};
+use crate::net::{Purpose, Service};
+use crate::replica::Stepped;
+use crate::shape::{Group, NodeIndex};
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// How far [`Client::rearrange`] has got.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// A replica begins to move.
+    Moving {
+        /// Which move this is, from 1.
+        number: usize,
+        /// How many there are.
+        count: usize,
+        /// Such as `records-3`.
+        group: String,
+        /// The node that has it.
+        from: NodeIndex,
+        /// The node that gets it.
+        to: NodeIndex,
+    },
+    /// Why a group is waiting. Given again only when that changes.
+    Waiting(String),
+}
+
+impl Client {
+    /// Spreads the replicas evenly, and across zones, over the nodes that have some now,
+    /// with `added` and without `removed`. All but the removed must be running.
+    ///
+    /// It waits for as long as a move takes. Once it returns, the removed can be stopped.
+    pub async fn rearrange(
+        &self,
+        added: &[NodeIndex],
+        removed: &[NodeIndex],
+        mut report: impl FnMut(Progress),
+    ) -> Result<(), Unavailable> {
+        self.directory.survey().await;
+        let placement = self.placement();
+        let nodes = placement.values().flatten().chain(added).copied();
+        let zones = self.zones(&nodes.filter(|node| !removed.contains(node)).collect()).await?;
+        loop {
+            let mut placement = self.placement();
+            let moves = plan::moves(placement.clone(), &zones);
+            for (number, next) in (1..).zip(&moves) {
+                let (count, group) = (moves.len(), next.group.to_string());
+                report(Progress::Moving { number, count, group, from: next.from, to: next.to });
+                let target = next.applied_to(&placement[&next.group]);
+                self.seat(next.group, &target, &mut report).await;
+                placement.insert(next.group, target);
+            }
+            if moves.is_empty() {
+                // The chart may be behind, and an earlier run may have left a move half done.
+                for (group, voters) in &placement {
+                    self.seat(*group, voters, &mut report).await;
+                }
+                return Ok(());
+            }
+        }
+    }
+
+    fn placement(&self) -> Placement {
+        let groups = self.directory.shape.groups();
+        groups.map(|group| (group, self.directory.seating(group).voters)).collect()
+    }
+
+    async fn zones(&self, nodes: &Nodes) -> Result<Zones, Unavailable> {
+        let replicas = self.directory.shape.replicas;
+        if nodes.len() < usize::from(replicas) {
+            let advice = "add another node in its place";
+            return Err(Unavailable(format!("{replicas} replicas need as many nodes; {advice}")));
+        }
+        let mut statuses = self.status().await;
+        let zone = |node: &NodeIndex| match statuses.remove(node) {
+            Some(Ok(status)) => Ok((*node, status.zone)),
+            Some(Err(Unavailable(why))) => Err(format!("{why}; start that node, or remove it")),
+            None => Err(format!("no node has heard from store node {node}; start it first")),
+        };
+        nodes.iter().map(zone).collect::<Result<_, _>>().map_err(Unavailable)
+    }
+
+    /// Returns once the group's leader says that it has these voters, and no other replica.
+    async fn seat(&self, group: Group, target: &Nodes, report: &mut impl FnMut(Progress)) {
+        let mut reported = String::new();
+        loop {
+            match self.step(group, target).await {
+                Ok(seating) => {
+                    let is_done = seating.voters == *target && seating.nodes() == *target;
+                    self.directory.learn(Chart::of_group(group, seating));
+                    if is_done {
+                        return;
+                    }
+                }
+                Err(reason) => {
+                    if reason != reported {
+                        report(Progress::Waiting(format!("{group}: {reason}")));
+                        reported = reason;
+                    }
+                    sleep(RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn step(&self, group: Group, target: &Nodes) -> Stepped {
+        let purpose = Purpose::Replica(group, Service::Move);
+        let nodes = &self.directory.seating(group).nodes() | target;
+        let asking =
+            nodes.iter().map(|node| Box::pin(self.directory.converse(*node, purpose, target)));
+        if let Ok((stepped, _)) = select_ok(asking).await {
+            return stepped;
+        }
+        self.directory.survey().await;
+        Err("it has no leader".into())
+    }
+}

@@ -1,0 +1,106 @@
+//! How one process finds and reaches each node of a store.
+//!
+//! An address that the process was given always wins over one that it has heard,
+//! since two processes may well reach the same node in different ways.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::chart::{Chart, Nodes, Seating};
+use crate::net::{Connection, DIAL_TIMEOUT, Network, Purpose, within};
+use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
+
+/// Clones learn together.
+#[derive(Clone)]
+pub(crate) struct Directory {
+    network: Arc<dyn Network>,
+    pub cluster: ClusterId,
+    pub shape: Shape,
+    /// By index, from 0. Nodes that joined later may be missing.
+    pub given: Arc<[String]>,
+    chart: Arc<Mutex<Arc<Chart>>>,
+}
+
+impl Directory {
+    pub(crate) fn new(
+        network: Arc<dyn Network>,
+        cluster: ClusterId,
+        shape: Shape,
+        given: Arc<[String]>,
+    ) -> Self {
+        Self { network, cluster, shape, given, chart: Arc::default() }
+    }
+
+    pub(crate) fn chart(&self) -> Arc<Chart> {
+        self.chart.lock().expect("nothing panics while it holds the chart").clone()
+    }
+
+    pub(crate) fn learn(&self, news: Chart) {
+        let mut chart = self.chart.lock().expect("nothing panics while it holds the chart");
+        Arc::make_mut(&mut chart).merge(news);
+    }
+
+    pub(crate) fn seating(&self, group: Group) -> Seating {
+        self.chart().seating(self.shape, group)
+    }
+
+    /// Every node that it has an address for, whether or not that has any replica.
+    pub(crate) fn nodes(&self) -> Nodes {
+        let given = (0..=NodeIndex::MAX).take(self.given.len());
+        given.chain(self.chart().addresses.keys().copied()).collect()
+    }
+
+    pub(crate) fn address(&self, node: NodeIndex) -> Option<String> {
+        let heard = || Some(self.chart().addresses.get(&node)?.text.clone());
+        self.given.get(usize::from(node)).cloned().or_else(heard)
+    }
+
+    pub(crate) async fn dial(&self, index: NodeIndex, purpose: Purpose) -> io::Result<Connection> {
+        let address = self.address(index);
+        let address = address.ok_or_else(|| io::Error::other(format!("no store node {index}")))?;
+        let to = Identity { cluster: self.cluster, shape: self.shape, index };
+        let dialed = Connection::dial(self.network.as_ref(), &address, Some(to), purpose).await;
+        dialed
+            .map_err(|error| io::Error::other(format!("store node {index} at {address}: {error}")))
+    }
+
+    /// For the purposes that a node answers with one message.
+    pub(crate) async fn ask<T: DeserializeOwned>(
+        &self,
+        index: NodeIndex,
+        purpose: Purpose,
+    ) -> io::Result<T> {
+        let mut connection = self.dial(index, purpose).await?;
+        within(DIAL_TIMEOUT, connection.receive()).await
+    }
+
+    /// For the purposes that take one message, and give one.
+    pub(crate) async fn converse<T: DeserializeOwned>(
+        &self,
+        index: NodeIndex,
+        purpose: Purpose,
+        message: &impl Serialize,
+    ) -> io::Result<T> {
+        let mut connection = self.dial(index, purpose).await?;
+        within(purpose.patience(), async {
+            connection.send(message).await?;
+            connection.receive().await
+        })
+        .await
+    }
+
+    pub(crate) async fn swap_charts(&self, node: NodeIndex, ours: &Chart) -> io::Result<Chart> {
+        self.converse(node, Purpose::Chart, ours).await
+    }
+
+    /// For a client, whose chart is only in memory. Learns from each node as it answers.
+    pub(crate) async fn survey(&self) {
+        let asking = self.nodes().into_iter().map(async |node| {
+            self.learn(self.swap_charts(node, &Chart::default()).await.unwrap_or_default());
+        });
+        futures::future::join_all(asking).await;
+    }
+}

@@ -1,0 +1,84 @@
+//! How a node keeps its chart: on its disk, and level with every other node's.
+//!
+//! News is durable before it is acted on or passed on. So a node that has said
+//! that it knows of its seat in a group will open that replica at every start.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use crate::chart::{Address, Chart, Nodes};
+use crate::consensus::blocking;
+use crate::host::Context;
+use crate::net::Connection;
+
+const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
+/// Until any node has answered, since this one is not ready before that.
+const FIRST_GOSSIP_INTERVAL: Duration = Duration::from_millis(40);
+
+impl Context {
+    /// Runs until the disk fails.
+    pub(crate) async fn gossip(&self) -> io::Result<Infallible> {
+        loop {
+            self.announce().await?;
+            self.exchange_charts(&self.other_nodes()).await?;
+            sleep(if self.is_in_touch() { GOSSIP_INTERVAL } else { FIRST_GOSSIP_INTERVAL }).await;
+        }
+    }
+
+    /// Whether it has seen another node's chart since it started, if there is another.
+    pub(crate) fn is_in_touch(&self) -> bool {
+        self.has_gossiped.load(Ordering::Relaxed) || self.other_nodes().is_empty()
+    }
+
+    pub(crate) fn other_nodes(&self) -> Nodes {
+        &self.directory.nodes() - &[self.identity.index].into()
+    }
+
+    /// A node that does not answer is passed over.
+    pub(crate) async fn exchange_charts(&self, nodes: &Nodes) -> io::Result<()> {
+        let exchanges = nodes.iter().map(async |node| {
+            if let Ok(theirs) = self.directory.swap_charts(*node, &self.directory.chart()).await {
+                self.learn(theirs).await?;
+                self.has_gossiped.store(true, Ordering::Relaxed);
+            }
+            Ok(())
+        });
+        try_join_all(exchanges).await.map(drop)
+    }
+
+    pub(crate) async fn serve_chart(&self, mut caller: Connection) -> io::Result<()> {
+        self.learn(caller.receive().await?).await?;
+        caller.send(self.directory.chart().as_ref()).await
+    }
+
+    pub(crate) async fn learn(&self, news: Chart) -> io::Result<()> {
+        let (saving, directory) = (self.saving_chart.clone().lock_owned().await, &self.directory);
+        let mut chart = Chart::clone(&directory.chart());
+        if !chart.merge(news) {
+            return Ok(());
+        }
+        let (disk, directory) = (self.disk.clone(), directory.clone());
+        blocking(move || {
+            let _saving = saving;
+            disk.save_chart(&chart).map(|()| directory.learn(chart))
+        })
+        .await
+    }
+
+    async fn announce(&self) -> io::Result<()> {
+        let me = self.identity.index;
+        let Some(text) = self.directory.address(me) else { return Ok(()) };
+        let revision = match self.directory.chart().addresses.get(&me) {
+            Some(known) if known.text == text => return Ok(()),
+            Some(known) => known.revision.saturating_add(1),
+            None => 0,
+        };
+        let addresses = [(me, Address { revision, text })].into();
+        self.learn(Chart { addresses, ..Chart::default() }).await
+    }
+}

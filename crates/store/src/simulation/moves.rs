@@ -1,0 +1,125 @@
+//! The same faults, while an operator who keeps changing their mind moves replicas about.
+//!
+//! The founders and the clients are told only of the founders. In the end some nodes
+//! are removed and stopped for good, and all that was ever known must be on the rest.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use tokio::time::{sleep, timeout};
+
+use super::disk::Durable;
+use super::faults::{FAULTS, Run, Story};
+use super::world::World;
+use crate::client::Client;
+use crate::shape::NodeIndex;
+use crate::status::Phase;
+
+const JOINERS: NodeIndex = 3;
+
+pub(super) fn run(seed: u64) -> Story {
+    let mut run = Run::start(seed, JOINERS);
+    let (count, replicas) = (run.world.nodes.len(), usize::from(run.world.shape.replicas));
+    let (is_over, mut random) = (Rc::new(Cell::new(false)), SmallRng::seed_from_u64(!seed));
+    let (kept, removed) = choose(count, replicas, &mut random);
+    let over = is_over.clone();
+    let operator = run.world.add_client(async move |client| {
+        while !over.get() {
+            let (added, removed) = choose(count, replicas, &mut random);
+            let patience = Duration::from_millis(random.random_range(0..3000));
+            timeout(patience, client.rearrange(&added, &removed, drop)).await.ok();
+            sleep(Duration::from_millis(20)).await;
+        }
+    });
+    for _ in 0..2 * FAULTS {
+        run.inject();
+        run.pass_time();
+    }
+    is_over.set(true);
+    run.mend(&(0..count).collect::<Vec<_>>());
+    run.world.run_until("became ready", World::is_ready);
+    while run.world.sim.is_host_running(run.world.names[operator].as_str()) {
+        run.world.run_for(10);
+    }
+
+    rearrange(&mut run.world, &kept, &removed);
+    run.world.kill(&removed.iter().copied().map(usize::from).collect::<Vec<_>>());
+    let (knowledge, before) = (&run.knowledge, run.knowledge.borrow().replies.clone());
+    run.world.run_until("served the first clients", |_| {
+        before.iter().all(|(group, count)| knowledge.borrow().replies[group] > *count)
+    });
+    run.audit(seed);
+    run.into_story()
+}
+
+/// Nodes to keep, and nodes to do without.
+fn choose(count: usize, replicas: usize, random: &mut SmallRng) -> (Vec<u16>, Vec<u16>) {
+    let mut kept: Vec<NodeIndex> = (0..).take(count).collect();
+    kept.shuffle(random);
+    let removed = kept.split_off(random.random_range(replicas..count));
+    (kept, removed)
+}
+
+fn rearrange(world: &mut World, added: &[NodeIndex], removed: &[NodeIndex]) {
+    let (added, removed, moves) = (added.to_vec(), removed.to_vec(), Rc::new(Cell::new(Some(0))));
+    let begun = moves.clone();
+    world.add_informed_client(async move |client: Client| {
+        let count = |progress| {
+            if let crate::Progress::Moving { .. } = progress {
+                begun.set(begun.get().map(|moves| moves + 1));
+            }
+        };
+        client.rearrange(&added, &removed, count).await.unwrap();
+        begun.set(None);
+    });
+    while let before @ Some(_) = moves.get() {
+        world.run_until("moved a replica", |_| moves.get() != before);
+    }
+}
+
+/// Node 2 misses everything, and then two more founders forget it. Between them they
+/// are the whole of the first seating, and only a newcomer knows that it is history.
+#[test]
+fn the_nodes_that_a_group_has_left_do_not_revive_it() {
+    let mut run = Run::start(THREE_REPLICAS, JOINERS);
+    assert_eq!(run.world.shape.replicas, 3);
+    run.world.run_for(500);
+    run.world.kill(&[2]);
+    rearrange(&mut run.world, &[3, 4, 5], &[0, 1, 2]);
+    run.world.run_for(1000);
+    run.world.kill(&[0, 1, 3, 4, 5]);
+    for node in 0..2 {
+        let mut disk = run.world.nodes[node].disk.state();
+        (disk.durable, disk.marks) = (Durable::default(), Default::default());
+    }
+    [3, 0, 1, 2].into_iter().for_each(|node| run.world.start(node));
+    for _ in 0..300 {
+        run.world.run_for(10);
+        let founders = (0..2).filter_map(|node| run.world.status(node));
+        assert!(founders.flat_map(|status| status.groups).all(|g| g.phase == Phase::Waiting));
+    }
+    run.mend(&[4, 5]);
+    run.audit(0);
+}
+
+#[test]
+fn a_replica_that_has_moved_away_is_erased_at_the_next_start() {
+    let mut run = Run::start(THREE_REPLICAS, JOINERS);
+    rearrange(&mut run.world, &[3], &[0]);
+    run.world.run_until("heard", |world| world.status(0).unwrap().groups.is_empty());
+    assert!(run.world.nodes[0].disk.state().durable.has_a_log());
+    run.world.kill(&[0]);
+    run.world.start(0);
+    run.world.run_until("became ready", World::is_ready);
+    assert!(!run.world.nodes[0].disk.state().durable.has_a_log());
+    rearrange(&mut run.world, &[0], &[1]);
+    run.world.kill(&[1, 2]);
+    run.audit(0);
+}
+
+/// A seed that draws them.
+const THREE_REPLICAS: u64 = 1;
