@@ -5,14 +5,18 @@
 //! token with the right scope, or for a node's certificate, which allows everything:
 //! its holder could write to the store directly. That is how the first token is made.
 //! Neither kind of node obeys a web page from another origin.
+//!
+//! The metrics that workers and store nodes have in common are here too.
 
 mod browsers;
 mod guard;
 mod keyring;
+mod process;
 mod serve;
 pub mod tokens;
 
 pub use browsers::Hosts;
 pub use guard::{Caller, guard};
 pub use keyring::{Keyring, Rights};
+pub use process::{Usage, register_process};
 pub use serve::{Gate, serve};

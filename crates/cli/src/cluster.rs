@@ -7,6 +7,7 @@ use anyhow::{Result, bail};
 use leaseflow_cluster::{Cluster, Role, Spec};
 
 use crate::process::stop_requested;
+use crate::stores::{self, Access};
 
 const WORKERS_DEFAULT: usize = 4;
 const STORES_DEFAULT: usize = 3;
@@ -27,7 +28,7 @@ pub(crate) enum Command {
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct UpArgs {
-    /// The cluster's folder. If it has a cluster already, that keeps its shape.
+    /// The cluster's folder. If it has a cluster already, that can only grow.
     #[arg(long, default_value = DIR_DEFAULT)]
     dir: PathBuf,
     /// How many workers. [default: 4]
@@ -68,9 +69,14 @@ async fn up(args: UpArgs) -> Result<()> {
     if args.tls && Cluster::exists(&args.dir) && !Cluster::open(&args.dir)?.is_secured() {
         bail!("the cluster in {} was made without --tls; pass a new --dir", args.dir.display());
     }
+    if Cluster::exists(&args.dir) {
+        let mut cluster = Cluster::open(&args.dir)?;
+        cluster.grow(Role::Worker, args.workers.unwrap_or(0)).await?;
+        cluster.grow(Role::Store, args.stores.unwrap_or(0)).await?;
+    }
     if Cluster::exists(&args.dir) && !fits(&args, &Cluster::open(&args.dir)?) {
         eprintln!(
-            "warning: the cluster in {} keeps its size, ports and flags; for others, pass a new --dir",
+            "warning: the cluster in {} keeps its nodes, ports and flags; for others, pass a new --dir",
             args.dir.display()
         );
     }
@@ -93,6 +99,12 @@ async fn up(args: UpArgs) -> Result<()> {
         cluster = Cluster::up(&spec) => cluster?,
         () = stop => bail!("interrupted; the nodes that this command started are stopped"),
     };
+    if args.stores.is_some() && !cluster.joined_stores().is_empty() {
+        let stores = cluster.with_role(Role::Store).map(|node| node.peer_address.to_string());
+        let tls_dir = cluster.is_secured().then(|| cluster.operator_dir());
+        let access = Access { stores: stores.collect(), tls_dir };
+        stores::rearrange(&access, &cluster.joined_stores(), &[]).await?;
+    }
     for node in cluster.nodes() {
         writeln!(io::stdout(), "{:<12} {}", node.name, node.url)?;
     }

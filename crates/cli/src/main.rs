@@ -24,6 +24,7 @@ mod run;
 mod settings;
 mod status;
 mod store;
+mod stores;
 mod testbed;
 mod tokens;
 mod worker;
@@ -77,6 +78,9 @@ enum Command {
     Restore(restore::Args),
     /// Show or set how long ids are kept.
     IdWindow(id_window::Args),
+    /// Add, remove and replace store nodes while the cluster serves.
+    #[command(subcommand)]
+    Stores(stores::Command),
     /// Give up on the data of a store node that is awaited and will never return.
     GoOnWithout(go_on_without::Args),
     /// Make and revoke the certificates that secure a cluster.
@@ -163,6 +167,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Deployments(remote) => deployments::list(remote).await?,
             Command::Rollback(args) => deployments::roll_back(args).await?,
             Command::Status(args) => status::run(args).await?,
+            Command::Stores(command) => stores::run(command).await?,
             Command::GoOnWithout(args) => go_on_without::run(args).await?,
             Command::Cluster(command) => cluster::run(command).await?,
             Command::Certs(args) => certs::run(args)?,

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use leaseflow_cluster::ProcessLock;
-use leaseflow_store::{ClusterId, Node, NodeConfig, NodeIndex};
+use leaseflow_store::{ClusterId, Node, NodeConfig, NodeIndex, Shape};
 
 use crate::process::stop_requested;
 
@@ -16,7 +16,8 @@ pub(crate) struct Args {
     /// Up to 16 hexadecimal digits, chosen at random once, and the same on every node.
     #[arg(long, value_name = "HEX")]
     cluster_id: ClusterId,
-    /// Every store node's peer address, separated by commas, in the same order on every node.
+    /// The store nodes' peer addresses, separated by commas, in the order of their indexes.
+    /// Those that joined after this one may be left out.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
     stores: Vec<String>,
     /// This node's place in --stores, from 0.
@@ -25,7 +26,13 @@ pub(crate) struct Args {
     /// Its data folder. On an empty one, the node copies its data from its peers.
     #[arg(long)]
     dir: PathBuf,
-    /// Make the folder part of a new cluster, and exit. Do this once for each node.
+    /// How many nodes the store was created on. Needed once --stores has more than those.
+    #[arg(long, value_name = "N")]
+    founders: Option<u16>,
+    /// What it may fail together with, such as a rack. See `leaseflow stores balance`.
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
+    /// Make the folder part of a new cluster, and exit. Do this once for each founder.
     #[arg(long)]
     create: bool,
     /// For people. [default: store-INDEX]
@@ -40,10 +47,10 @@ pub(crate) struct Args {
     /// Copies of everything: 1, 3 or 5. [default: 3, or 1 with fewer nodes]
     #[arg(long, value_name = "N")]
     replicas: Option<u16>,
-    /// Raft groups for journals. [default: one for each node]
+    /// Raft groups for journals. [default: one for each founder]
     #[arg(long, value_name = "N")]
     journal_groups: Option<u16>,
-    /// Raft groups for records. [default: two for each node]
+    /// Raft groups for records. [default: two for each founder]
     #[arg(long, value_name = "N")]
     record_groups: Option<u16>,
     /// Threads for Raft and the network. [default: 2]
@@ -66,6 +73,8 @@ impl Args {
     fn into_config(self) -> NodeConfig {
         let Self { cluster_id, index, dir, stores, peer_listen, listen, .. } = self;
         let mut config = NodeConfig::new(cluster_id, index, dir, stores, peer_listen, listen);
+        config.zone = self.zone;
+        config.shape = self.founders.map_or(config.shape, Shape::for_nodes);
         let shape = &mut config.shape;
         shape.replicas = self.replicas.unwrap_or(shape.replicas);
         shape.journal_groups = self.journal_groups.unwrap_or(shape.journal_groups);
@@ -93,7 +102,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         eprintln!("created {}; start it by the same command without --create", config.name);
         return Ok(());
     }
-    let _node = Node::start(config.clone()).await?;
+    let node = Node::start(config.clone()).await?;
     tracing::info!(
         "{} is listening at {}://{}",
         config.name,
@@ -102,5 +111,6 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     );
     stop.await;
     tracing::info!("stopping");
+    node.shutdown().await;
     Ok(())
 }

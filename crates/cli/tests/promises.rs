@@ -135,3 +135,13 @@ async fn on_postgresql_a_worker_killed_stopped_or_cut_off_or_a_standby_killed() 
 async fn on_postgresql_a_primary_restarted_replaced_or_deposed() {
     others_take_over_in("restart-primary,promote-standby,depose-primary", "--postgres 2").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn growing_the_store_to_six_replacing_a_node_and_restarting_each_in_turn() {
+    others_take_over_in("reshape-store,rolling-restart", "--spare-stores 4").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_crash_while_replicas_move() {
+    others_take_over_in("crash-in-move", "--spare-stores 1").await;
+}

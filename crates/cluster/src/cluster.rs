@@ -28,7 +28,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The nodes in one folder. Dropping this leaves them running.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cluster {
-    nodes: Vec<Node>,
+    pub(crate) nodes: Vec<Node>,
     #[serde(skip)]
     pub(crate) dir: PathBuf,
 }
@@ -171,7 +171,8 @@ impl Cluster {
         if cluster.is_secured() {
             cluster.issue_certificates()?;
         }
-        for node in cluster.nodes.iter().filter(|node| !node.is_postgres()) {
+        let founders = &cluster.nodes[..cluster.nodes.len() - spec.spare_stores];
+        for node in founders.iter().filter(|node| !node.is_postgres()) {
             node.create().await?;
         }
         for shard in cluster.postgres_shards() {
@@ -182,7 +183,7 @@ impl Cluster {
     }
 
     /// Replaces the manifest whole, so that neither a reader nor a crash finds half of it.
-    fn save(&self) -> Result<()> {
+    pub(crate) fn save(&self) -> Result<()> {
         let path = self.dir.join(MANIFEST);
         let draft = path.with_extension(format!("{}.draft", std::process::id()));
         let text = serde_json::to_string_pretty(self)?;
@@ -198,7 +199,7 @@ impl Cluster {
 }
 
 /// Without this, another cluster's node could answer in `node`'s place that it is ready.
-async fn wait_for_ports(node: &Node) -> Result<()> {
+pub(crate) async fn wait_for_ports(node: &Node) -> Result<()> {
     let deadline = Instant::now() + PORT_TIMEOUT;
     while let Some(port) = node.ports().into_iter().find(|port| !ports::is_free(*port)) {
         ensure!(

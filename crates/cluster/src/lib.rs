@@ -26,6 +26,7 @@
 //! ```
 
 mod cluster;
+mod grow;
 mod lock;
 mod node;
 mod ports;

@@ -106,9 +106,13 @@ impl Node {
 
     /// Ends its process as a crash would, and blocks until that is gone.
     pub fn kill(&self) -> Result<()> {
+        self.end(self.crash_signal())
+    }
+
+    fn end(&self, signal: Signal) -> Result<()> {
         let holder = lock::holder(&self.lock).ok().flatten();
         let process = holder.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
-        self.signal(self.crash_signal())?;
+        self.signal(signal)?;
         ensure!(self.wait_until_gone(Instant::now() + KILL_TIMEOUT), "{} will not die", self.name);
         // A dying process gives up its lock before its ports and its folder, which a restart needs.
         if let Some(process) = process {
@@ -116,6 +120,11 @@ impl Node {
             retry_on_intr(|| poll(&mut [PollFd::new(&process, PollFlags::IN)], Some(&timeout)))?;
         }
         Ok(())
+    }
+
+    /// Asks its process to stop, as a service manager would, and blocks until it has.
+    pub fn stop(&self) -> Result<()> {
+        self.end(self.stop_signal())
     }
 
     /// Freezes its process.

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use leaseflow_client::{Client, Credentials, Grant, Scope};
 use leaseflow_tls::Authority;
 
-use crate::Cluster;
+use crate::{Cluster, Node};
 
 /// Has a node's certificate, but no process.
 const OPERATOR: &str = "operator";
@@ -47,11 +47,14 @@ impl Cluster {
     }
 
     pub(crate) fn issue_certificates(&self) -> Result<()> {
-        let (authority, hosts) = (authority(&self.dir), HOSTS.map(String::from));
         for node in self.nodes().iter().filter(|node| !node.is_postgres()) {
-            authority.issue(&node.name, &hosts, CERTIFICATE_DAYS)?;
+            self.issue_certificate(node)?;
         }
-        Ok(authority.issue(OPERATOR, &[], CERTIFICATE_DAYS)?)
+        Ok(authority(&self.dir).issue(OPERATOR, &[], CERTIFICATE_DAYS)?)
+    }
+
+    pub(crate) fn issue_certificate(&self, node: &Node) -> Result<()> {
+        Ok(authority(&self.dir).issue(&node.name, &HOSTS.map(String::from), CERTIFICATE_DAYS)?)
     }
 
     pub(crate) async fn make_first_token(&self) -> Result<()> {

@@ -41,6 +41,8 @@ pub struct Spec {
     pub workers: usize,
     /// How many store nodes.
     pub stores: usize,
+    /// How many of those, the last, start with no replicas.
+    pub spare_stores: usize,
     /// What they are.
     pub store_kind: StoreKind,
     /// The first of [`Spec::port_count`] ports.
@@ -79,6 +81,7 @@ impl Spec {
             dir: dir.into(),
             workers,
             stores,
+            spare_stores: 0,
             store_kind: StoreKind::BuiltIn,
             base_port,
             worker_flags: Vec::new(),
@@ -104,7 +107,7 @@ impl Spec {
     /// Every node, none of them started.
     pub(crate) fn plan(&self) -> Result<Vec<Node>> {
         let port_count = Self::port_count(self.workers, self.stores);
-        ensure!(self.stores > 0, "a cluster needs a store node");
+        ensure!(self.stores > self.spare_stores, "a cluster needs a store node");
         // PostgreSQL is of use by itself, to test or to compare against.
         ensure!(
             self.workers > 0 || self.store_kind == StoreKind::Postgres,
@@ -192,10 +195,12 @@ impl Spec {
                 site.machine.worker_share(self.workers)
             }
             Role::Store => {
+                let founders = self.stores - self.spare_stores;
+                flag("--founders", &founders);
                 flag("--index", &index);
                 flag("--dir", &node.dir.display());
                 // Whoever asks for five nodes expects to be able to lose two.
-                if self.stores == 5 {
+                if founders == 5 {
                     flag("--replicas", &5);
                 }
                 if let Some(marker_dir) = &node.marker_dir {

@@ -100,6 +100,13 @@ impl Engine {
         self.membership.hurry();
     }
 
+    /// The worker is about to stop. Each hot key goes to another worker when it is next used.
+    pub fn handle_leaving(&mut self, now_ms: u64) {
+        if let Some(life) = self.life_at(now_ms) {
+            life.leave();
+        }
+    }
+
     /// A call to the store is over.
     pub fn handle_store(&mut self, now_ms: u64, call: Call, reply: Result<Reply, Unavailable>) {
         self.life_at(now_ms);

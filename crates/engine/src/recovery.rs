@@ -46,7 +46,7 @@ impl Settlement {
     }
 
     /// Seals the journal first, and retires the tenure afterwards.
-    pub(crate) fn recovery(tenure: Tenure, layout: Layout) -> Self {
+    pub fn recovery(tenure: Tenure, layout: Layout) -> Self {
         Self::starting_with(JournalRequest::Seal, Step::Sealing, tenure, layout)
     }
 

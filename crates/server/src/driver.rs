@@ -38,6 +38,7 @@ pub(crate) enum Input {
     Executed(Executed),
     Deployed(DeploymentId),
     Report(oneshot::Sender<Report>),
+    Leave,
     Stop,
 }
 
@@ -164,6 +165,7 @@ impl Driver {
                 engine.handle_deployed(deployment);
             }
             Input::Report(reply) => drop(reply.send(self.report())),
+            Input::Leave => engine.handle_leaving(now_ms),
             Input::Stop => return ControlFlow::Break(()),
         }
         ControlFlow::Continue(())

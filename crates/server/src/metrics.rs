@@ -3,6 +3,7 @@
 //! The engine keeps its own plain counters, which are copied at each scrape.
 //! Only what the shell alone can see is counted here.
 
+use leaseflow_access::register_process;
 use leaseflow_engine::Counter as EngineCounter;
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::overview::WorkflowCounts;
@@ -147,27 +148,4 @@ fn register_hot_keys(registry: &mut Registry, hot_keys: &[HotKey]) {
     }
     let help = "The hottest keys that this worker holds, and why they are here";
     registry.register("hot_key_uses_per_second", help, uses);
-}
-
-/// What this process has used.
-#[derive(Default)]
-pub(crate) struct Usage {
-    pub(crate) cpu_seconds: f64,
-    pub(crate) resident_bytes: u64,
-}
-
-impl Usage {
-    pub(crate) fn read() -> Option<Self> {
-        let stat = procfs::process::Process::myself().and_then(|process| process.stat()).ok()?;
-        let cpu_seconds = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
-        Some(Self { cpu_seconds, resident_bytes: stat.rss * procfs::page_size() })
-    }
-}
-
-/// Under Prometheus's usual names.
-fn register_process(registry: &mut Registry) {
-    let Some(Usage { cpu_seconds, resident_bytes }) = Usage::read() else { return };
-    let resident = ConstGauge::new(resident_bytes as i64);
-    registry.register("process_cpu_seconds", "CPU time used", ConstCounter::new(cpu_seconds));
-    registry.register("process_resident_memory_bytes", "Resident memory", resident);
 }

@@ -72,15 +72,14 @@ async fn last_journaled(shell: &Shell, tenure: Tenure, key: &Key) -> Result<Reco
 pub(crate) async fn write_back_every_journal(shell: &Shell) -> Result<(), Problem> {
     // A tenure that is not in this view either is written back or has acknowledged nothing.
     let tenures = shell.current_view().await?.members.into_iter().map(|member| member.tenure);
-    let each = |tenure| write_back(shell, tenure);
+    let each = |tenure| settle(shell, Settlement::new(tenure, shell.store.layout().clone()));
     stream::iter(tenures).for_each_concurrent(SETTLEMENTS_AT_ONCE_MAX, each).await;
     Ok(())
 }
 
-async fn write_back(shell: &Shell, tenure: Tenure) {
+pub(crate) async fn settle(shell: &Shell, mut settlement: Settlement) {
     let origin = Instant::now();
     let now_ms = || origin.elapsed().as_millis() as u64;
-    let mut settlement = Settlement::new(tenure, shell.store.layout().clone());
     let mut calls = FuturesUnordered::new();
     while !settlement.is_done() {
         while let Some((errand, request)) = settlement.poll(now_ms()) {

@@ -1,30 +1,35 @@
 //! Starting a worker, and stopping it.
 
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
+use std::{io, mem};
 
+use leaseflow_engine::{Counter, Settlement};
 use leaseflow_protocol::roster::Profile;
 use leaseflow_protocol::store::{MetaRequest, Request, Store};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{mpsc, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::admission::Admission;
-use crate::driver::{Driver, Input};
+use crate::driver::{Driver, Input, Report};
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::queue::Queue;
 use crate::sandboxes::Slot;
 use crate::shell::Shell;
 use crate::tasks::{Tasks, spawn_thread};
-use crate::{Config, deployments, http, overview, peers};
+use crate::{Config, deployments, http, overview, peers, records};
 
 const BACKLOG_CONNECTIONS_MAX: u32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// A hot key leaves only when it is used, and other workers may never stop sending work.
+const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// With no hot key and no work for this long, the others have learned where to go instead.
+const QUIET_MIN: Duration = Duration::from_millis(50);
 const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a worker did not start.
@@ -130,11 +135,16 @@ impl Worker {
         drop(self.shell.standing.subscribe().wait_for(|standing| standing.ready).await);
     }
 
-    /// Finishes the requests that it has, and resigns, so that its keys are free
-    /// without waiting for its lease to run out. Takes a few seconds at most.
+    /// Hands its hot keys to other workers, finishes the requests that it has, and ends
+    /// its own tenure, so that nobody waits for its lease. Takes a few seconds at most.
     pub async fn shutdown(self) {
         let shell = self.shell.clone();
-        if timeout(DRAIN_TIMEOUT, shell.admission.drain()).await.is_err() {
+        shell.tell_engine(Input::Leave);
+        let (drained, _) = tokio::join!(
+            timeout(DRAIN_TIMEOUT, shell.admission.drain()),
+            timeout(HAND_OVER_TIMEOUT, fall_quiet(&shell)),
+        );
+        if drained.is_err() {
             tracing::warn!("stopping with requests unanswered; their clients will retry");
         }
         // An engine that outlived its tenure would begin another.
@@ -142,9 +152,15 @@ impl Worker {
         shell.inputs.closed().await;
         let tenure = shell.standing.borrow().tenure;
         if let Some(tenure) = tenure {
-            let resigning = shell.ask_store(Request::Meta(MetaRequest::Resign(tenure)));
+            let resigning = async {
+                shell.ask_store(Request::Meta(MetaRequest::Resign(tenure))).await;
+                let layout = shell.store.layout().clone();
+                records::settle(&shell, Settlement::recovery(tenure, layout)).await;
+            };
             if timeout(RESIGN_TIMEOUT, resigning).await.is_err() {
-                tracing::warn!("cannot reach the store to resign, so {tenure} is left to expire");
+                tracing::warn!(
+                    "the store is slow to answer, so {tenure} is left for others to end"
+                );
             }
         }
         shell.tasks.stop();
@@ -160,6 +176,18 @@ impl Drop for Worker {
         for executor in self.executors.drain(..) {
             executor.join().expect("a thread that panics stops the process");
         }
+    }
+}
+
+async fn fall_quiet(shell: &Shell) {
+    let mut counted = None;
+    while shell.standing.borrow().view.live().count() > 1 {
+        let Report { stats, gauges, hot_keys } = shell.report().await;
+        let count = Some(stats.get(Counter::Forwards) + stats.get(Counter::Finished));
+        if mem::replace(&mut counted, count) == count && gauges.jobs == 0 && hot_keys.is_empty() {
+            return;
+        }
+        sleep(QUIET_MIN).await;
     }
 }
 

@@ -1,9 +1,10 @@
 //! What a node counts, for Prometheus.
 
+use leaseflow_access::register_process;
 use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -68,15 +69,4 @@ impl Metrics {
         encode(&mut text, &root).expect("writing to a string cannot fail");
         text
     }
-}
-
-/// Adds this process's CPU time and memory under Prometheus's usual names, if `/proc` has them.
-fn register_process(registry: &mut Registry) {
-    let Ok(stat) = procfs::process::Process::myself().and_then(|process| process.stat()) else {
-        return;
-    };
-    let cpu_seconds = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
-    let resident = ConstGauge::new((stat.rss * procfs::page_size()) as i64);
-    registry.register("process_cpu_seconds", "CPU time used", ConstCounter::new(cpu_seconds));
-    registry.register("process_resident_memory_bytes", "Resident memory", resident);
 }

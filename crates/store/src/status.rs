@@ -96,7 +96,8 @@ impl NodeStatus {
         let led_by = |leader| groups.clone().filter(|group| group.leader == leader).count();
         let (state, count) = match &self.fault {
             Some(fault) => return format!("stopped: {fault}"),
-            None if self.groups.is_empty() => return "starting".to_owned(),
+            None if !self.knows_its_groups && led_by(None) == 0 => return "starting".to_owned(),
+            None if self.groups.is_empty() => return "ready, has no replicas".to_owned(),
             None if self.is_ready() => ("ready, leads", led_by(Some(self.index))),
             None if in_phase(Phase::Waiting) > 0 => ("waiting in", in_phase(Phase::Waiting)),
             None if in_phase(Phase::CatchingUp) > 0 => {

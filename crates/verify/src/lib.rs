@@ -58,6 +58,9 @@ pub struct Args {
     /// How many store nodes to start
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u8).range(3..=5))]
     stores: u8,
+    /// How many more to start with no replicas, for the faults that move them
+    #[arg(long, default_value_t = 0, conflicts_with = "postgres")]
+    spare_stores: u8,
     /// Start PostgreSQL as the store: this many shards, each a primary and two standbys
     #[arg(long, value_name = "SHARDS", conflicts_with = "stores")]
     postgres: Option<u8>,
@@ -99,6 +102,7 @@ impl Args {
 
     fn allows(&self, fault: Fault) -> bool {
         fault.suits(if self.postgres.is_some() { StoreKind::Postgres } else { StoreKind::BuiltIn })
+            && (self.spare_stores > 0 || !fault.needs_spares())
     }
 }
 

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use leaseflow_cluster::Spec;
+use leaseflow_cluster::{Role, Spec};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -22,7 +22,9 @@ use crate::{Args, Report};
 /// Loads a cluster, harms it if it is our own, and checks what it answered.
 pub async fn examine(args: &Args) -> Result<Report> {
     if let Some(fault) = args.faults().into_iter().find(|fault| !args.allows(*fault)) {
-        bail!("{fault:?} is a fault of the other kind of store; drop it, or change --postgres");
+        bail!(
+            "{fault:?} does not suit this store; drop it, or change --postgres or --spare-stores"
+        );
     }
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let dir = match &args.dir {
@@ -52,10 +54,11 @@ pub async fn examine(args: &Args) -> Result<Report> {
 async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Result<()> {
     let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let testbed = if args.url.is_empty() {
-        let (workers, stores) = (args.workers.into(), args.stores.into());
+        let (workers, spare_stores) = (args.workers.into(), usize::from(args.spare_stores));
+        let stores = usize::from(args.stores) + spare_stores;
         let base_port = args.base_port.unwrap_or(0);
         let spec = Spec::new(&binary, dir.join("cluster"), workers, stores, base_port);
-        let spec = spec.on_postgres(args.postgres);
+        let spec = Spec { spare_stores, ..spec }.on_postgres(args.postgres);
         Some(Testbed::start(Spec { worker_flags: args.worker_flags.clone(), ..spec }).await?)
     } else {
         None
@@ -76,6 +79,12 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         args,
         random,
         corrupted: None,
+        spares: testbed
+            .nodes(Role::Store)
+            .into_iter()
+            .rev()
+            .take(args.spare_stores.into())
+            .collect(),
     });
     let faults = async {
         match &mut nemesis {

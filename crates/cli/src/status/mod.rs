@@ -129,14 +129,15 @@ async fn ask_stores(
             return Ok(Vec::new());
         }
     };
-    let (addresses, statuses) = match Client::connect_over(&transport, addresses).await {
-        Ok(store) => (store.addresses().to_vec(), store.status().await),
-        Err(error) => (addresses.to_vec(), vec![Err(error); addresses.len()]),
+    let Ok(store) = Client::connect_over(&transport, addresses).await else {
+        let silent = |(index, address): (_, &String)| StoreReport::new(index, address, None);
+        return Ok((0..).zip(addresses).map(silent).collect());
     };
-    let nodes = (0..).zip(addresses.iter().zip(statuses));
-    Ok(nodes
-        .map(|(index, (address, status))| StoreReport::new(index, address, status.ok()))
-        .collect())
+    let statuses = store.status().await.into_iter();
+    // A node that was removed and stopped is no longer news.
+    let nodes = statuses.filter(|(index, status)| status.is_ok() || store.is_in_use(*index));
+    let address = |index| store.address(index).unwrap_or_default();
+    Ok(nodes.map(|(index, status)| StoreReport::new(index, &address(index), status.ok())).collect())
 }
 
 impl StoreReport {

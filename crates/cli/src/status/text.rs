@@ -6,7 +6,7 @@ use std::fmt::{self, Display, Formatter};
 use leaseflow_client::Status;
 use leaseflow_protocol::overview::HeldKey;
 use leaseflow_protocol::roster::Member;
-use leaseflow_store::NodeStatus;
+use leaseflow_store::{GroupStatus, NodeStatus};
 
 use super::Report;
 
@@ -25,13 +25,17 @@ impl Display for Report {
             writeln!(out, "Store nodes")?;
         }
         for store in &self.stores {
-            let state =
-                store.status.as_ref().map_or("does not answer".to_owned(), NodeStatus::state);
-            writeln!(out, "  {:<12} {:<24} {state}", store.name, store.address)?;
+            let state = store.status.as_ref().map_or("does not answer".to_owned(), NodeStatus::state);
+            let zone = store.status.as_ref().and_then(|status| status.zone.as_ref());
+            let zone = zone.map(|zone| format!(", in zone {zone}")).unwrap_or_default();
+            writeln!(out, "  {:<12} {:<24} {state}{zone}", store.name, store.address)?;
         }
 
         let statuses = self.stores.iter().filter_map(|store| store.status.as_ref());
         let groups = statuses.flat_map(|status| &status.groups);
+        for moving in groups.clone().flat_map(moves).collect::<BTreeSet<_>>() {
+            writeln!(out, "  {moving}")?;
+        }
         let advice: BTreeSet<_> = groups.filter_map(|group| group.advice.as_ref()).collect();
         for advice in advice {
             writeln!(out, "\nThe store says: {advice}.")?;
@@ -72,4 +76,10 @@ fn write_hot_keys(out: &mut Formatter<'_>, keys: &[HeldKey]) -> fmt::Result {
         writeln!(out, "at {holder} for {held_s} s: {}", hot.reason)?;
     }
     writeln!(out)
+}
+
+fn moves(group: &GroupStatus) -> impl Iterator<Item = String> {
+    let GroupStatus { name, joining, leaving, .. } = group;
+    let joining = joining.iter().map(move |node| format!("{name} is being copied to node {node}"));
+    joining.chain(leaving.iter().map(move |node| format!("{name} is leaving node {node}")))
 }

@@ -34,12 +34,16 @@ pub(crate) struct Place {
 
 impl Place {
     pub(crate) async fn new() -> Self {
+        Self::with_ports(Spec::port_count(WORKERS, STORES)).await
+    }
+
+    pub(crate) async fn with_ports(count: usize) -> Self {
         static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
             let cores = thread::available_parallelism().unwrap().get();
             Semaphore::new(cores.div_ceil(CORES_FOR_EACH_CLUSTER))
         });
         let turn = TURNS.acquire().await.unwrap();
-        let ports = Ports::reserve(Spec::port_count(WORKERS, STORES)).unwrap();
+        let ports = Ports::reserve(count).unwrap();
         let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         Self { base_port: ports.base(), dir, _ports: ports, _turn: turn }
     }

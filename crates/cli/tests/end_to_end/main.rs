@@ -12,6 +12,7 @@ mod harness;
 mod id_window;
 mod ids;
 mod lifecycle;
+mod operations;
 mod security;
 mod settings;
 mod transactions;

@@ -142,6 +142,13 @@ impl Life {
         }
     }
 
+    pub(crate) fn leave(&mut self) {
+        self.placement.leave(&self.view);
+        for (worker, hints) in self.placement.hints_to_send() {
+            self.send(worker, Message::Hints(hints));
+        }
+    }
+
     pub(super) fn review_placement(&mut self) {
         let deepest = &mut self.placement.strain().shard_backlog;
         *deepest = self.claims.backlogs().fold(*deepest, usize::max);

@@ -44,6 +44,7 @@ pub(super) struct Load {
     pub strain: Strain,
     pub busy_until_ms: u64,
     overloaded_reviews: u32,
+    is_leaving: bool,
 }
 
 impl Placement {
@@ -70,8 +71,30 @@ impl Placement {
         let store_has_room = strain.shard_backlog < config.shard_claims_max;
         let budget = if store_has_room { config.moves_per_second_max as f32 - spent } else { 0.0 };
         let must_shed = self.weigh(&strain, now_ms);
-        self.invite(now_ms, config, view, budget, must_shed);
+        if self.load.is_leaving {
+            self.bequeath(view);
+        } else {
+            self.invite(now_ms, config, view, budget, must_shed);
+        }
         self.hints_to_send()
+    }
+
+    /// From now on every hot key is shed, whatever the budgets, and none is offered here.
+    pub(crate) fn leave(&mut self, view: &View) {
+        (self.load.is_leaving, self.load.busy_until_ms) = (true, u64::MAX);
+        self.bequeath(view);
+    }
+
+    fn bequeath(&mut self, view: &View) {
+        let others = view.live().map(|member| member.tenure).filter(|other| *other != self.tenure);
+        let (busy, roomy): (Vec<_>, Vec<_>) = others.partition(|other| self.busy.contains(other));
+        let heirs = if roomy.is_empty() { busy } else { roomy };
+        for (key, resident) in &mut self.residents {
+            let stranger = heirs.get(key.stable_hash() as usize % heirs.len().max(1)).copied();
+            let invited = resident.invited.filter(|heir| heirs.contains(heir));
+            resident.invited = invited.or(resident.usage.busiest_of(&heirs)).or(stranger);
+            resident.is_shed = resident.invited.is_some();
+        }
     }
 
     /// Notes how busy this worker is, and says whether it should shed keys now.
@@ -131,7 +154,7 @@ impl Placement {
         }
     }
 
-    fn hints_to_send(&self) -> BTreeMap<Tenure, Vec<(Key, Pull)>> {
+    pub(crate) fn hints_to_send(&self) -> BTreeMap<Tenure, Vec<(Key, Pull)>> {
         let mut hints = BTreeMap::<_, Vec<_>>::new();
         for (key, Resident { usage, invited, .. }) in &self.residents {
             for worker in usage.workers().filter(|worker| *worker != self.tenure) {

@@ -140,3 +140,15 @@ fn a_dead_workers_hot_key_does_not_bounce_among_those_who_wait_for_it() {
     assert!(waiting.iter().all(|add| world.result(*add)[0] > 600));
     assert_eq!(world.count(Counter::Handoffs), handoffs);
 }
+
+#[test]
+fn a_worker_that_is_leaving_hands_over_even_its_hottest_key_and_is_not_missed() {
+    let mut world = World::with(|config| config.moves_per_second_max = 0);
+    drive(&mut world, 2, &[(A, &["hot"]), (A, &["hot"]), (B, &["hot"]), (C, &["hot"])]);
+    assert_eq!(world.holder("hot"), Some(A));
+    world.leave(A);
+    drive(&mut world, 1, &[(B, &["hot"]), (C, &["hot"])]);
+    world.pause(A);
+    assert_eq!([B, C].map(|worker| world.run(worker, "add", &["hot"])), [[1001], [1002]]);
+    assert_eq!(world.count(Counter::Handoffs), 1);
+}

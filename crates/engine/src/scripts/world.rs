@@ -196,6 +196,10 @@ impl World {
         self.engines.iter().map(|engine| engine.stats().get(counter)).sum()
     }
 
+    pub(super) fn leave(&mut self, worker: usize) {
+        self.engines[worker].handle_leaving(self.now_ms);
+    }
+
     pub(super) fn pause(&mut self, worker: usize) {
         self.paused.push(worker);
     }

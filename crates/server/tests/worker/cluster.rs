@@ -82,7 +82,7 @@ async fn shutting_down_finishes_what_was_admitted_and_resigns() {
     store.journals_stuck.store(false, SeqCst);
     assert!(matches!(admitted.await, Answer::Decided { .. }));
     shutdown.await.unwrap();
-    assert!(store.has_ended(tenure));
+    assert!(store.is_retired(tenure));
     assert_eq!(staying.add(&["a"]).await, [2]);
 }
 

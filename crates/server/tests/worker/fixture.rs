@@ -61,6 +61,10 @@ impl TestStore {
         })
     }
 
+    pub(crate) fn is_retired(&self, tenure: Tenure) -> bool {
+        self.memory.lock().meta().view().is_retired(tenure)
+    }
+
     pub(crate) fn has_ended(&self, tenure: Tenure) -> bool {
         self.memory.lock().meta().view().has_ended(tenure)
     }

@@ -75,7 +75,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::shape::{ClusterId, Shape};
+    use crate::{ClusterId, Node, NodeConfig, Shape};
 
     fn identity() -> Identity {
         Identity { cluster: ClusterId(7), shape: Shape::for_nodes(3), index: 1 }
@@ -85,6 +85,20 @@ mod tests {
     fn another_format_is_told_from_damage() {
         assert_eq!(parse(&seal(FORMAT, identity())), Some(Found::Node(identity())));
         assert_eq!(parse(&seal(FORMAT + 1, identity())), Some(Found::Format(FORMAT + 1)));
+    }
+
+    #[test]
+    fn a_folder_of_another_format_is_refused_and_left_alone() {
+        let (scratch, unused) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 0).into());
+        let (directory, peers) = (scratch.path().to_owned(), vec![String::new(); 3]);
+        let config = NodeConfig::new(ClusterId(7), 1, directory, peers, unused, unused);
+        let config = NodeConfig { marker_directory: None, ..config };
+        Node::create(&config).unwrap();
+        let (file, other) = (scratch.path().join("data").join(NAME), seal(99, identity()));
+        fs::write(&file, &other).unwrap();
+        let refusal = futures::executor::block_on(Node::start(config)).err().unwrap().to_string();
+        assert!(refusal.contains("in format 99") && refusal.contains("run the version"));
+        assert_eq!(fs::read(&file).unwrap(), other);
     }
 
     proptest! {

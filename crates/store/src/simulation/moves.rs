@@ -20,6 +20,8 @@ use crate::shape::NodeIndex;
 use crate::status::Phase;
 
 const JOINERS: NodeIndex = 3;
+/// A seed that draws that many, for the scripts.
+const THREE_REPLICAS: u64 = 1;
 
 pub(super) fn run(seed: u64) -> Story {
     let mut run = Run::start(seed, JOINERS);
@@ -121,5 +123,17 @@ fn a_replica_that_has_moved_away_is_erased_at_the_next_start() {
     run.audit(0);
 }
 
-/// A seed that draws them.
-const THREE_REPLICAS: u64 = 1;
+#[test]
+fn a_node_that_is_stopping_hands_over_every_group_and_takes_none_back() {
+    let mut run = Run::start(THREE_REPLICAS, 0);
+    let leads = |world: &World, node: usize| {
+        let statuses = world.statuses().flat_map(|status| status.groups);
+        statuses.filter(|group| group.leader.is_none_or(|leader| leader == node as u16)).count()
+    };
+    run.world.run_until("led a group", |world| world.is_ready() && leads(world, 0) > 0);
+    run.world.nodes[0].stopping.notify_one();
+    run.world.run_until("handed over", |world| leads(world, 0) == 0);
+    run.world.run_for(5000);
+    assert_eq!(leads(&run.world, 0), 0);
+    run.audit(0);
+}

@@ -43,6 +43,8 @@ pub(super) struct SimulatedNode {
     /// Taken on the node itself, since only there does tokio tell the simulated time.
     status: RefCell<Option<NodeStatus>>,
     killed: Notify,
+    /// Has it hand its groups over, and keep running.
+    pub stopping: Notify,
 }
 
 struct Turmoil;
@@ -98,8 +100,12 @@ impl World {
         let identity = Identity { cluster: CLUSTER, shape: self.shape, index };
         let disk = SimulatedDisk::new(seed << 8 | u64::from(index));
         disk.state().durable.apply(&LogWrite::founding(identity));
-        let node =
-            Rc::new(SimulatedNode { disk, status: RefCell::default(), killed: Notify::new() });
+        let node = Rc::new(SimulatedNode {
+            disk,
+            status: RefCell::default(),
+            killed: Notify::new(),
+            stopping: Notify::new(),
+        });
         self.nodes.push(node.clone());
         let (name, metrics) = (self.names[usize::from(index)].clone(), self.metrics.clone());
         self.sim.host(name.clone(), move || {
@@ -254,12 +260,18 @@ impl SimulatedNode {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
         };
+        let stopping = async {
+            self.stopping.notified().await;
+            host.hand_over().await;
+            std::future::pending().await
+        };
         tokio::select! {
             biased;
             () = self.killed.notified() => Ok(()),
             fault = committer.run() => fault,
             fault = host.clone().run(callers.boxed_local()) => Err(fault),
             never = reporting => never,
+            never = stopping => never,
         }
     }
 }

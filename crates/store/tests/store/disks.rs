@@ -175,6 +175,21 @@ async fn a_damaged_identity_is_repaired() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn only_the_first_and_the_last_damaged_folders_are_kept() {
+    let mut cluster = Cluster::up(3, |_| ()).await;
+    for round in ["first", "second", "third", "last"] {
+        cluster.stop([0]);
+        fs::write(cluster.directory(0).join("data/condemned"), round).unwrap();
+        cluster.start([0]).await;
+        cluster.ready().await;
+    }
+    let notes = files(cluster.directory(0)).into_iter().filter(|path| path.ends_with("condemned"));
+    let mut notes: Vec<_> = notes.map(|path| fs::read_to_string(path).unwrap()).collect();
+    notes.sort();
+    assert_eq!(notes, ["first", "last"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_only_replica_is_never_set_aside() {
     let directory = tempfile::tempdir().unwrap();
     write(Embedded::open(directory.path()).await.unwrap().client(), 0..5).await;

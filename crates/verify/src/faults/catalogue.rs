@@ -75,6 +75,12 @@ pub enum Fault {
     StaleBesideEmpty,
     /// Start a replica that missed writes beside one whose disk is old, and no other
     StaleBesideOld,
+    /// Stop and start every node in turn, as for an upgrade
+    RollingRestart,
+    /// Grow the store onto all its spares but one, kill a leader, and replace it with that one
+    ReshapeStore,
+    /// Kill store nodes while one is being replaced, and then finish replacing it
+    CrashInMove,
     /// Kill a PostgreSQL standby
     KillStandby,
     /// Kill a PostgreSQL primary, and start it again
@@ -86,6 +92,10 @@ pub enum Fault {
 }
 
 impl Fault {
+    pub(crate) fn needs_spares(self) -> bool {
+        matches!(self, Self::ReshapeStore | Self::CrashInMove)
+    }
+
     /// Whether it can happen to a cluster with this kind of store.
     pub(crate) fn suits(self, store: StoreKind) -> bool {
         use Fault::*;
@@ -125,6 +135,9 @@ impl<'a> Nemesis<'a> {
             Fault::FullDisk => self.fill_disk().await,
             Fault::StaleBesideEmpty => self.stale_beside(Fault::EmptyDisk).await,
             Fault::StaleBesideOld => self.stale_beside(Fault::OldDisk).await,
+            Fault::RollingRestart => self.rolling_restart().await,
+            Fault::ReshapeStore => self.reshape_store().await,
+            Fault::CrashInMove => self.crash_in_move().await,
             Fault::KillStandby => self.kill_standby().await,
             Fault::RestartPrimary => self.restart_primary().await,
             Fault::PromoteStandby => self.promote_standby().await,

@@ -9,6 +9,7 @@ mod catalogue;
 mod disk;
 mod disk_faults;
 mod network;
+mod operations;
 mod postgres;
 mod testbed;
 
@@ -44,6 +45,8 @@ pub(crate) struct Nemesis<'a> {
     pub random: StdRng,
     /// A store node whose disk may still have damage that it has not found.
     pub corrupted: Option<&'a Node>,
+    /// The store nodes that have no replicas.
+    pub spares: Vec<&'a Node>,
 }
 
 /// What a fault has done to the cluster.

@@ -39,7 +39,7 @@ impl Testbed {
         self.cluster.worker_urls()
     }
 
-    pub(super) fn nodes(&self, role: Role) -> Vec<&Node> {
+    pub(crate) fn nodes(&self, role: Role) -> Vec<&Node> {
         self.cluster.with_role(role).collect()
     }
 
@@ -66,6 +66,14 @@ impl Testbed {
             tokio::task::spawn_blocking(move || node.kill())
         });
         futures::future::try_join_all(deaths).await?.into_iter().collect()
+    }
+
+    /// Lets it hand its work over first.
+    pub(super) async fn stop(&self, node: &Node) -> Result<()> {
+        let stopping = node.clone();
+        tokio::task::spawn_blocking(move || stopping.stop()).await??;
+        self.network.mark_dead(&node.name);
+        Ok(())
     }
 
     pub(super) async fn revive(&self, nodes: &[&Node]) -> Result<()> {

@@ -1,0 +1,31 @@
+//! What every node's `/metrics` says of its own process.
+
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+/// What this process has used.
+#[derive(Default)]
+pub struct Usage {
+    /// Since it started.
+    pub cpu_seconds: f64,
+    /// Now.
+    pub resident_bytes: u64,
+}
+
+impl Usage {
+    /// `None` without `/proc`.
+    pub fn read() -> Option<Self> {
+        let stat = procfs::process::Process::myself().and_then(|process| process.stat()).ok()?;
+        let cpu_seconds = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
+        Some(Self { cpu_seconds, resident_bytes: stat.rss * procfs::page_size() })
+    }
+}
+
+/// Adds its [`Usage`] under Prometheus's usual names.
+pub fn register_process(registry: &mut Registry) {
+    let Some(Usage { cpu_seconds, resident_bytes }) = Usage::read() else { return };
+    let resident = ConstGauge::new(resident_bytes as i64);
+    registry.register("process_cpu_seconds", "CPU time used", ConstCounter::new(cpu_seconds));
+    registry.register("process_resident_memory_bytes", "Resident memory", resident);
+}

@@ -1,0 +1,86 @@
+//! What an operator does to a cluster that is serving. None of it may cost an answer.
+//!
+//! Replicas are moved by the same command that an operator would use.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use leaseflow_cluster::{Node, Role};
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tokio::process::Command;
+use tokio::time::{sleep, timeout};
+
+use super::catalogue::names;
+use super::{Injury, Nemesis, RECOVERY_TIMEOUT};
+
+/// A crash comes within this long of the start of a change, to land in some move.
+const MOVES_WINDOW: Duration = Duration::from_millis(2500);
+
+impl<'a> Nemesis<'a> {
+    /// Shrinks the store first, if it has grown before.
+    pub(super) async fn reshape_store(&mut self) -> Result<Injury<'a>> {
+        let mut steps = Vec::new();
+        let founders = usize::from(self.args.stores);
+        let mut in_use = self.others(Role::Store, &self.spares);
+        if in_use.len() > founders {
+            in_use.shuffle(&mut self.random);
+            let removed = in_use.split_off(founders);
+            self.change_stores("remove", &removed).await?;
+            steps.push(format!("shrink the store to {founders} nodes"));
+            self.spares.extend(removed);
+        }
+        let added = self.spares.split_off(1);
+        if !added.is_empty() {
+            self.change_stores("add", &added).await?;
+            steps.push(format!("grow the store to {} nodes", founders + added.len()));
+        }
+        let old = self.aim(Role::Store).await?;
+        let new = std::mem::replace(&mut self.spares[0], old);
+        steps.push(self.kill(&[old]).await?);
+        self.change_stores("replace", &[old, new]).await?;
+        Ok(Injury::to(vec![old], format!("{}, replace it with {}", steps.join(", "), new.name)))
+    }
+
+    /// The command is killed too, and run again once the nodes are back.
+    pub(super) async fn crash_in_move(&mut self) -> Result<Injury<'a>> {
+        let old = self.aim(Role::Store).await?;
+        let change = [old, std::mem::replace(&mut self.spares[0], old)];
+        let patience = MOVES_WINDOW.mul_f64(self.random.random());
+        timeout(patience, self.change_stores("replace", &change)).await.unwrap_or(Ok(()))?;
+        let mut victims = self.testbed.nodes(Role::Store);
+        victims.shuffle(&mut self.random);
+        victims.truncate(self.random.random_range(1..=victims.len()));
+        let killed = self.kill(&victims).await?;
+        sleep(patience).await;
+        self.testbed.heal().await?;
+        self.change_stores("replace", &change).await?;
+        let description = format!("{killed} amid a move between {}", names(&change));
+        Ok(Injury { description, ..Injury::default() })
+    }
+
+    pub(super) async fn rolling_restart(&mut self) -> Result<Injury<'a>> {
+        for node in self.testbed.cluster.nodes().iter().rev() {
+            self.testbed.stop(node).await?;
+            self.testbed.heal().await?;
+        }
+        Ok(Injury { description: "restart every node in turn".into(), ..Injury::default() })
+    }
+
+    async fn change_stores(&self, change: &str, nodes: &[&Node]) -> Result<()> {
+        let stores = self.testbed.nodes(Role::Store);
+        let indexes = nodes.iter().filter_map(|node| {
+            stores.iter().position(|store| store.name == node.name).map(|index| index.to_string())
+        });
+        let addresses: Vec<_> = stores.iter().map(|store| store.peer_address.to_string()).collect();
+        let mut command = Command::new(&stores[0].command[0]);
+        command.args(["stores", change]).args(indexes).args(["--stores", &addresses.join(",")]);
+        let running = command.stdin(Stdio::null()).kill_on_drop(true).output();
+        let late = || format!("`leaseflow stores {change}` took over {RECOVERY_TIMEOUT:?}");
+        let output = timeout(RECOVERY_TIMEOUT, running).await.with_context(late)??;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "cannot {change} {}: {}", names(nodes), complaint.trim());
+        Ok(())
+    }
+}
