@@ -26,9 +26,9 @@ use crate::{Config, deployments, http, overview, peers, records};
 
 const BACKLOG_CONNECTIONS_MAX: u32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
-/// A hot key leaves only when it is used, and other workers may never stop sending work.
+/// Other workers may never stop sending work, as when they are all leaving too.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(1500);
-/// With no hot key and no work for this long, the others have learned where to go instead.
+/// With no work for this long, the others have taken the hot keys that they use.
 const QUIET_MIN: Duration = Duration::from_millis(50);
 const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -182,9 +182,10 @@ impl Drop for Worker {
 async fn fall_quiet(shell: &Shell) {
     let mut counted = None;
     while shell.standing.borrow().view.live().count() > 1 {
-        let Report { stats, gauges, hot_keys } = shell.report().await;
-        let count = Some(stats.get(Counter::Forwards) + stats.get(Counter::Finished));
-        if mem::replace(&mut counted, count) == count && gauges.jobs == 0 && hot_keys.is_empty() {
+        let Report { stats, gauges, .. } = shell.report().await;
+        let count =
+            Some([Counter::Forwards, Counter::Finished, Counter::Sheds].map(|it| stats.get(it)));
+        if mem::replace(&mut counted, count) == count && gauges.jobs == 0 {
             return;
         }
         sleep(QUIET_MIN).await;

@@ -89,15 +89,16 @@ impl Host {
     pub(crate) fn open(context: Context, marker: Option<Arc<dyn Marker>>) -> io::Result<Opened> {
         let context = Arc::new(context);
         let Context { identity, directory, disk, metrics, .. } = context.as_ref();
+        let (mut committer, queue) = Committer::new(disk.clone(), marker, metrics.clone());
         directory.learn(disk.chart());
         for (group, seating) in &directory.chart().moved {
             let has_left = !seating.nodes().contains(&identity.index);
             if has_left && disk.header(*group)? != Header::default() {
                 tracing::info!(%group, "erasing a replica that has moved to another node");
                 disk.erase(*group)?;
+                committer.unmark(*group);
             }
         }
-        let (committer, queue) = Committer::new(disk.clone(), marker, metrics.clone());
         let mut groups: Vec<_> = identity.shape.groups().collect();
         // So that the groups that it has are the ones to be dealt out evenly.
         groups.sort_by_key(|group| !context.has_seat_in(*group));

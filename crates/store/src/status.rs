@@ -1,10 +1,11 @@
 //! What a node tells people about itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use itertools::Itertools;
 use leaseflow_protocol::overview::StoreHealth;
+use leaseflow_protocol::store::Unavailable;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 
@@ -153,22 +154,24 @@ impl GroupStatus {
     }
 }
 
-/// `statuses` are in the order of `addresses`, with `None` for a node that did not answer.
-pub(crate) fn health(addresses: &[String], statuses: &[Option<NodeStatus>]) -> Vec<StoreHealth> {
-    let awaited: BTreeSet<_> = statuses.iter().flatten().flat_map(NodeStatus::awaiting).collect();
-    let describe = |(index, (address, status)): (NodeIndex, (&String, &Option<NodeStatus>))| {
-        let status = status.as_ref();
+pub(crate) fn health(
+    directory: &Directory,
+    statuses: &BTreeMap<NodeIndex, Result<NodeStatus, Unavailable>>,
+) -> Vec<StoreHealth> {
+    let awaited: BTreeSet<_> = statuses.values().flatten().flat_map(NodeStatus::awaiting).collect();
+    let describe = |(&index, status): (&NodeIndex, &Result<NodeStatus, Unavailable>)| {
+        let status = status.as_ref().ok();
         let groups = status.iter().flat_map(|status| &status.groups);
         StoreHealth {
             name: status.map_or_else(|| format!("store-{index}"), |status| status.name.clone()),
-            address: address.clone(),
+            address: directory.address(index).unwrap_or_default(),
             is_ready: status.is_some_and(NodeStatus::is_ready),
             state: status.map(NodeStatus::state),
             is_awaited: awaited.contains(&index),
             advice: groups.filter_map(|group| group.advice.clone()).unique().collect(),
         }
     };
-    (0..).zip(addresses.iter().zip(statuses)).map(describe).collect()
+    statuses.iter().map(describe).collect()
 }
 
 fn advice(obstacle: &Obstacle) -> Option<String> {

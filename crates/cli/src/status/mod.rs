@@ -133,9 +133,7 @@ async fn ask_stores(
         let silent = |(index, address): (_, &String)| StoreReport::new(index, address, None);
         return Ok((0..).zip(addresses).map(silent).collect());
     };
-    let statuses = store.status().await.into_iter();
-    // A node that was removed and stopped is no longer news.
-    let nodes = statuses.filter(|(index, status)| status.is_ok() || store.is_in_use(*index));
+    let nodes = store.status().await.into_iter();
     let address = |index| store.address(index).unwrap_or_default();
     Ok(nodes.map(|(index, status)| StoreReport::new(index, &address(index), status.ok())).collect())
 }

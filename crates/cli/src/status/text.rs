@@ -25,7 +25,8 @@ impl Display for Report {
             writeln!(out, "Store nodes")?;
         }
         for store in &self.stores {
-            let state = store.status.as_ref().map_or("does not answer".to_owned(), NodeStatus::state);
+            let state =
+                store.status.as_ref().map_or("does not answer".to_owned(), NodeStatus::state);
             let zone = store.status.as_ref().and_then(|status| status.zone.as_ref());
             let zone = zone.map(|zone| format!(", in zone {zone}")).unwrap_or_default();
             writeln!(out, "  {:<12} {:<24} {state}{zone}", store.name, store.address)?;

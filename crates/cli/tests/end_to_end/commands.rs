@@ -36,8 +36,8 @@ async fn an_unknown_outcome_says_how_to_ask_again() {
     assert_eq!((unknown.code, unknown.stdout.as_str()), (Some(4), ""), "{unknown:?}");
 
     majority.iter().for_each(|node| node.resume().unwrap());
-    let id = unknown.stderr.trim_end().rsplit_once("--id ").unwrap().1;
-    let printed = test.worker(1).command(&[&run[..], &["--id", id]].concat()).succeeds();
+    let flags = unknown.stderr.trim_end().rsplit_once("repeat with ").unwrap().1.split(' ');
+    let printed = test.worker(1).command(&Vec::from_iter(run.into_iter().chain(flags))).succeeds();
     assert_eq!(parse(&printed)["result"], json!([1]));
 }
 

@@ -146,9 +146,10 @@ fn a_worker_that_is_leaving_hands_over_even_its_hottest_key_and_is_not_missed() 
     let mut world = World::with(|config| config.moves_per_second_max = 0);
     drive(&mut world, 2, &[(A, &["hot"]), (A, &["hot"]), (B, &["hot"]), (C, &["hot"])]);
     assert_eq!(world.holder("hot"), Some(A));
+    let handoffs = world.count(Counter::Handoffs);
     world.leave(A);
     drive(&mut world, 1, &[(B, &["hot"]), (C, &["hot"])]);
     world.pause(A);
     assert_eq!([B, C].map(|worker| world.run(worker, "add", &["hot"])), [[1001], [1002]]);
-    assert_eq!(world.count(Counter::Handoffs), 1);
+    assert_eq!(world.count(Counter::Handoffs), handoffs + 1);
 }

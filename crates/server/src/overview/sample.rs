@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use leaseflow_access::Usage;
 use leaseflow_engine::Counter;
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::overview::{LatestAbort, Vitals, WorkflowCounts};
@@ -14,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::driver::Report;
-use crate::metrics::Usage;
 use crate::shell::Shell;
 use crate::waits::WaitCounts;
 

@@ -109,9 +109,12 @@ impl Client {
         self.shape().groups().any(|group| self.directory.seating(group).nodes().contains(&node))
     }
 
-    /// What each node says of itself.
+    /// What each node says of itself. One that is silent and has no replicas is left out.
     pub async fn status(&self) -> BTreeMap<NodeIndex, Result<NodeStatus, Unavailable>> {
-        self.ask_all(Purpose::Status).await
+        let (mut statuses, ()) =
+            future::join(self.ask_all(Purpose::Status), self.directory.survey()).await;
+        statuses.retain(|node, status| status.is_ok() || self.is_in_use(*node));
+        statuses
     }
 
     /// Tells every replica that is now waiting for `node` to give up on its data, and
@@ -151,10 +154,7 @@ impl Store for Client {
     }
 
     fn health(&self) -> PendingHealth<'_> {
-        Box::pin(async {
-            let statuses: Vec<_> = self.status().await.into_iter().map(Result::ok).collect();
-            health(self.addresses(), &statuses)
-        })
+        Box::pin(async { health(&self.directory, &self.status().await) })
     }
 }
 

@@ -88,7 +88,7 @@ impl Client {
         let zone = |node: &NodeIndex| match statuses.remove(node) {
             Some(Ok(status)) => Ok((*node, status.zone)),
             Some(Err(Unavailable(why))) => Err(format!("{why}; start that node, or remove it")),
-            None => Err(format!("no node has heard from store node {node}; start it first")),
+            None => Err(format!("cannot reach store node {node}; start it first")),
         };
         nodes.iter().map(zone).collect::<Result<_, _>>().map_err(Unavailable)
     }

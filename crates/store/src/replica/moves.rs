@@ -82,7 +82,7 @@ impl Replica {
         let (reports, end) = (self.ask_for_reports(target).await, self.log.header().last);
         for &node in &now.learners {
             let unfit = |why| Err(io::Error::other(format!("store node {node} {why}")));
-            let Some(report) = reports.get(&node) else { return unfit("does not answer") };
+            let Some(report) = reports.get(&node) else { return unfit("has not reported") };
             let keeping_up = async {
                 while matched(raft, node) < end {
                     sleep(POLL_INTERVAL).await;
