@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use leaseflow_protocol::Tenure;
 use leaseflow_protocol::request::Code;
 use leaseflow_protocol::roster::{DeploymentId, View};
 use leaseflow_protocol::store::{Layout, Reply, Request, Unavailable};
+use leaseflow_protocol::{Key, Record, Tenure};
 
 use crate::action::Purpose;
 use crate::forgetting::Forgetting;
@@ -223,6 +223,11 @@ impl Engine {
     /// How full it is.
     pub fn gauges(&self) -> Gauges {
         self.life.as_ref().map(Life::gauges).unwrap_or_default()
+    }
+
+    /// The state of `key` that workflows here would read under a read lease, if there is one.
+    pub fn share_of(&self, key: &Key) -> Option<&Record> {
+        self.life.as_ref()?.share_of(key)
     }
 
     /// The hottest keys whose home is here, hottest first.

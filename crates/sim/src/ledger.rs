@@ -16,6 +16,7 @@ use leaseflow_protocol::{Fact, Key, Record, Space, Tenure};
 use crate::Tally;
 use crate::history::{Cell, History, Receipt, Writer};
 use crate::violation::{Checked, require, violated};
+use crate::worker::Worker;
 
 #[derive(Default)]
 pub(crate) struct Ledger {
@@ -31,6 +32,7 @@ impl Ledger {
         &mut self,
         request: &Request,
         reply: &Reply,
+        workers: &[Worker],
         tally: &mut Tally,
     ) -> Checked {
         match (request, reply) {
@@ -46,7 +48,10 @@ impl Ledger {
                 if self.ends.insert(*tenure, *end).unwrap_or_default() < *end {
                     require!(!is_sealed, Fencing, "the sealed journal of {tenure} took {end:?}");
                     let facts = Entry::decode(entry).expect("the engine wrote it").into_facts();
-                    facts.into_iter().try_for_each(|fact| self.journaled(*tenure, fact))?;
+                    for fact in facts {
+                        self.check_recalled(&fact, workers)?;
+                        self.journaled(*tenure, fact)?;
+                    }
                 }
             }
             (Request::Records(_, RecordRequest::WriteBack(facts)), _) => {
@@ -89,6 +94,17 @@ impl Ledger {
     fn check_durable(&self, fact: &Fact) -> Checked {
         let is_durable = self.has_been(&fact.key, &fact.record);
         require!(is_durable, Invariant, "{fact:?} was written back, but is in no journal");
+        Ok(())
+    }
+
+    /// A client would have to read at just the right worker, and at just the right time.
+    fn check_recalled(&self, Fact { key, record }: &Fact, workers: &[Worker]) -> Checked {
+        for engine in workers.iter().filter_map(Worker::engine) {
+            if let Some((tenure, share)) = engine.tenure().zip(engine.share_of(key)) {
+                let is_harmless = share.value == record.value || self.sealed.contains(&tenure);
+                require!(is_harmless, Invariant, "{tenure} could read {share:?} after {record:?}");
+            }
+        }
         Ok(())
     }
 

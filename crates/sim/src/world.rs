@@ -145,7 +145,7 @@ impl World {
         let reply =
             self.store.apply(request.clone(), wall_ms).expect("keys go to their own shards");
         debug!("{} store serves {request:?} -> {reply:?}", self.now_us());
-        self.ledger.observe(&request, &reply, &mut self.tally)?;
+        self.ledger.observe(&request, &reply, &self.workers, &mut self.tally)?;
         Ok(reply)
     }
 

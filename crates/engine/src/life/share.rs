@@ -11,7 +11,7 @@ use leaseflow_protocol::{Key, Record, Stamp, Tenure};
 use super::Life;
 use super::commit::Waiter;
 use crate::Counter;
-use crate::cache::Slot;
+use crate::cache::{Lease, Slot};
 use crate::message::{Ask, AskReply, Message};
 
 /// A holder's wait for its sharers. The record does not change meanwhile.
@@ -22,6 +22,11 @@ pub(crate) struct Recall {
 }
 
 impl Life {
+    pub(crate) fn share_of(&self, key: &Key) -> Option<&Record> {
+        let entry = &self.cache[self.cache.find(key)?];
+        (entry.lease() == Lease::Shared).then(|| entry.record())
+    }
+
     pub(super) fn share(&mut self, slot: Slot, ask: Ask) {
         self.stats.count(Counter::Shares);
         let sharers = self.cache[slot].record().sharers().iter().copied();
