@@ -42,6 +42,9 @@ These were chosen by argument. No alternative was built unless it says so.
   snapshot: a cursor, streamed in 1 MiB chunks into a new table. The log after a snapshot
   is kept while that is being sent, or a long transfer would be obsolete when it ended. At
   first the whole log was kept, so a receiver that always failed made its leader's grow for ever.
+  So did a replica that answered in time but took entries more slowly than they came: openraft
+  purges nothing while it streams old entries. Such a stream is now broken once it has lost as
+  much ground as the log retains. Waiting for its lag to double kept 750 entries where 64 were meant.
 - **A client calls on every replica, and the one that wins answers.** There are no
   redirects and no polling delay, and nobody passes an address around.
 - **A node has one way to stop.** A full disk, a damaged file and a crash all drop

@@ -9,6 +9,7 @@ pub(crate) mod vetting;
 pub(crate) mod vote;
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -23,14 +24,15 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::WatchReceiverOf;
-use openraft::{EmptyNode, RaftMetrics, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{EmptyNode, LogIdOptionExt, RaftMetrics, RaftNetworkFactory, RaftNetworkV2};
 
 use self::append::Pipeline;
 use self::snapshot::Transfers;
 use self::vote::Ballots;
 use crate::chart::Seating;
-use crate::consensus::{Types, Vote};
+use crate::consensus::{LogId, Types, Vote};
 use crate::directory::Directory;
+use crate::log::Log;
 use crate::machine::{Contents, Snapshot};
 use crate::net::{Connection, Purpose, Service, within};
 use crate::shape::{Group, NodeIndex};
@@ -51,6 +53,25 @@ pub(crate) struct Peers {
     pub transfers: Arc<Transfers>,
     /// Set once Raft has started, which is before it may campaign.
     pub metrics: Arc<OnceLock<WatchReceiverOf<Types, RaftMetrics<Types>>>>,
+    pub log: Log,
+    /// The entries before this have been kept for long enough.
+    pub obsolete_end: Arc<AtomicU64>,
+}
+
+impl Peers {
+    /// openraft drops no entry at all while it is streaming obsolete ones to a replica. That
+    /// lets one catch up after a long snapshot. But one that loses ground would fill our disk.
+    /// Once it has lost as much as the log retains, its stream is broken, and it gets a snapshot.
+    fn check_pace(&self, matched: Option<LogId>, least_lag: &mut u64) -> io::Result<()> {
+        let end = self.log.header().last.next_index();
+        let lag = end.saturating_sub(matched.next_index());
+        *least_lag = lag.min(*least_lag);
+        let retained = end.saturating_sub(self.obsolete_end.load(Ordering::Relaxed));
+        if lag - *least_lag > retained {
+            return Err(io::Error::other("a replica keeps falling further behind"));
+        }
+        Ok(())
+    }
 }
 
 /// One of them, for one of openraft's tasks.
@@ -105,7 +126,14 @@ impl RaftNetworkV2<Types> for Peer {
                 None => Pipeline::new(self.dial(Service::Append).await.map_err(unreachable)?),
             };
             let results = self.pipeline.insert(pipeline).send(requests, self.append_timeout);
-            Ok(results.map(|result| Ok(result.map_err(unreachable)?)).boxed())
+            let (peers, mut least_lag) = (&self.peers, u64::MAX);
+            let check = move |result: io::Result<AppendResult<Types>>| {
+                if let Ok(Ok(matched)) = result {
+                    peers.check_pace(matched, &mut least_lag).map_err(unreachable)?;
+                }
+                Ok(result.map_err(unreachable)?)
+            };
+            Ok(results.map(check).boxed())
         }
         .boxed()
     }

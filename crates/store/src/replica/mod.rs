@@ -74,6 +74,8 @@ impl Replica {
                 transfers: Arc::default(),
                 ballots: Arc::default(),
                 metrics: Arc::default(),
+                log: log.clone(),
+                obsolete_end: Arc::default(),
             },
             context,
             group,

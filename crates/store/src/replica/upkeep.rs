@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
@@ -65,6 +66,7 @@ impl Replica {
                 appended_bytes - *bytes >= retained_bytes && *index < saved_end
             };
             while let Some((_, index)) = checkpoints.pop_front_if(is_old) {
+                self.peers.obsolete_end.store(index + 1, Ordering::Relaxed);
                 raft.trigger().purge_log(index).await.map_err(io::Error::other)?;
             }
         }

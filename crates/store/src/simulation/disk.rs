@@ -48,6 +48,8 @@ pub(super) struct State {
     pub durable: Durable,
     pub marks: Marks,
     pub sync_ms_max: u64,
+    /// What each entry adds to a sync.
+    pub entry_ms: u64,
     /// Makes every write fail.
     pub full: bool,
     /// Makes every snapshot that it is sent fail at the end.
@@ -69,6 +71,7 @@ impl SimulatedDisk {
             durable: Durable::default(),
             marks: Marks::new(),
             sync_ms_max: 4,
+            entry_ms: 0,
             full: false,
             has_no_room_for_snapshots: false,
             condemned: None,
@@ -87,10 +90,10 @@ impl SimulatedDisk {
         if state.full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(state) }
     }
 
-    async fn take_time(&self) {
+    async fn take_time(&self, entries: usize) {
         let ms = {
             let state = &mut *self.state();
-            state.random.random_range(1..=state.sync_ms_max)
+            state.random.random_range(1..=state.sync_ms_max) + state.entry_ms * entries as u64
         };
         tokio::time::sleep(Duration::from_millis(ms)).await;
     }
@@ -115,9 +118,9 @@ impl Disk for SimulatedDisk {
     fn commit<'a>(&'a self, writes: &'a [&LogWrite]) -> BoxFuture<'a, io::Result<()>> {
         Box::pin(async move {
             // A crash may come before the writes are durable, or before anyone is told.
-            self.take_time().await;
+            self.take_time(writes.iter().map(|write| write.entries.len()).sum()).await;
             self.writable()?.durable.apply(writes.iter().copied());
-            self.take_time().await;
+            self.take_time(0).await;
             Ok(())
         })
     }

@@ -10,6 +10,7 @@
 mod disk;
 mod faults;
 mod garbage;
+mod laggards;
 mod moves;
 pub(crate) mod runtime;
 mod scripts;

@@ -7,14 +7,13 @@ use leaseflow_protocol::store::{
     JournalRequest, RecordRequest, Reply, Request, Sequence, Shard, Store, Unavailable,
 };
 use leaseflow_protocol::{Key, Tenure};
-use openraft::LogIdOptionExt;
 
 use super::disk::Durable;
 use super::world::World;
-use crate::disk::{Disk, Header};
-use crate::shape::{Group, Shape};
+use crate::shape::Shape;
 
-const SHAPE: Shape = Shape { nodes: 3, replicas: 3, journal_groups: 1, record_groups: 1 };
+pub(super) const SHAPE: Shape =
+    Shape { nodes: 3, replicas: 3, journal_groups: 1, record_groups: 1 };
 
 /// Node 0 leads every group.
 fn settled() -> World {
@@ -23,7 +22,7 @@ fn settled() -> World {
     world
 }
 
-fn leads_all(world: &World, node: usize) -> bool {
+pub(super) fn leads_all(world: &World, node: usize) -> bool {
     let status = world.status(node).unwrap();
     status.groups.iter().all(|group| group.leader == Some(status.index))
 }
@@ -172,33 +171,4 @@ fn a_leader_that_is_only_slow_is_not_asked_twice() {
         call(&mut world, &[0, 1, 2], append(sequence)).unwrap();
     }
     assert_eq!(last_index(&world), before + 10);
-}
-
-#[test]
-fn a_replica_that_can_never_take_a_snapshot_does_not_fill_its_leaders_disk() {
-    const RETAINED_BYTES: u64 = 64 << 10;
-    let mut world = World::new(2, SHAPE, RETAINED_BYTES);
-    world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
-    world.add_client(async |client| {
-        loop {
-            client.call(claim(1)).await.ok();
-        }
-    });
-    let group = Group::Records(Shard(0));
-    let header = |world: &World, node: usize| world.nodes[node].disk.header(group).unwrap();
-    let length = |world: &World| {
-        let Header { purged, last, .. } = header(world, 0);
-        last.next_index() - purged.next_index()
-    };
-    world.kill(&[2]);
-    world.run_until("left it behind", |world| header(world, 0).purged > header(world, 2).last);
-    let usual_length = length(&world);
-
-    world.nodes[2].disk.state().has_no_room_for_snapshots = true;
-    world.start(2);
-    world.run_for(60_000);
-    assert!(length(&world) < 3 * usual_length, "{} entries, from {usual_length}", length(&world));
-
-    world.nodes[2].disk.state().has_no_room_for_snapshots = false;
-    world.run_until("caught up", |world| header(world, 2).last > header(world, 0).purged);
 }
