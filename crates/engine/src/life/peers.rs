@@ -55,6 +55,10 @@ impl Life {
         (reach.silent().filter(|_| !on_probation).collect(), reach.gone().collect())
     }
 
+    pub(super) fn is_silent(&self, tenure: Tenure) -> bool {
+        self.peers.reach.silent().any(|silent| silent == tenure)
+    }
+
     pub(super) fn send(&mut self, to: Tenure, message: Message) {
         if self.view.member(to).is_some() {
             if message.is_question() {

@@ -163,7 +163,12 @@ impl Life {
                     let has_ended = self.view.has_ended(to);
                     if is_repeatable && (has_ended || self.now_ms >= sent_ms + forward_timeout_ms) {
                         self.stats.count(Counter::ForwardsRepeated);
-                        self.route(id);
+                        // Routed afresh, it might take keys from the copy that is only slow.
+                        if has_ended || self.is_silent(to) {
+                            self.route(id);
+                        } else {
+                            self.forward(id, to);
+                        }
                     } else if has_ended {
                         self.give_up(
                             id,

@@ -103,6 +103,23 @@ fn a_forward_that_is_repeated_to_a_slow_worker_makes_no_more_work() {
 }
 
 #[test]
+fn nor_does_its_sender_compete_with_it_for_keys_when_it_has_no_room_for_the_hint() {
+    let mut world = World::with(|config| {
+        config.hot_keys_max = usize::from(config.profile.name == A.to_string());
+    });
+    drive(&mut world, 1, &[(A, &["hot"])]);
+    world.hold(A, Kind::Results);
+    let slow = world.submit(B, "add", &["hot", "cold"], Some("id"));
+    world.wait(500);
+    let asks = world.count(Counter::Asks);
+    world.wait(3000);
+    assert!(world.count(Counter::ForwardsRepeated) > 0);
+    assert_eq!(world.count(Counter::Asks), asks);
+    world.release(A, Kind::Results);
+    assert_eq!(world.result(slow), [101, 1]);
+}
+
+#[test]
 fn cold_keys_are_let_go_when_their_hot_key_moves_away() {
     let mut world = World::new();
     drive(&mut world, 3, &[(A, &["hot"])]);
