@@ -55,6 +55,15 @@ impl Run {
     pub(super) fn start(seed: u64, joiners: NodeIndex) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let replicas = if random.random_ratio(1, 3) { 5 } else { 3 };
+        Self::with_replicas(seed, random, replicas, joiners)
+    }
+
+    pub(super) fn with_replicas(
+        seed: u64,
+        mut random: SmallRng,
+        replicas: u16,
+        joiners: NodeIndex,
+    ) -> Self {
         let shape = Shape { nodes: replicas, replicas, journal_groups: 1, record_groups: 2 };
         let mut world = World::with_joiners(seed, shape, 1 << random.random_range(10..20), joiners);
         let knowledge = Rc::new(RefCell::new(Knowledge::default()));

@@ -24,6 +24,7 @@ use std::thread;
 
 const SEEDS: Range<u64> = 0..48;
 const MOVING_SEEDS: Range<u64> = 0..16;
+const UNREPLICATED_SEEDS: Range<u64> = 0..8;
 
 fn seeds(usual: Range<u64>) -> Range<u64> {
     let Ok(seeds) = std::env::var("STORE_SEEDS") else { return usual };
@@ -39,6 +40,11 @@ fn seeded_faults_never_cost_a_right_answer() {
 #[test]
 fn seeded_moves_never_cost_a_right_answer() {
     run_seeds(seeds(MOVING_SEEDS), moves::run, MOVING_SEEDS, 6);
+}
+
+#[test]
+fn seeded_moves_of_a_single_replica_never_cost_a_right_answer() {
+    run_seeds(seeds(UNREPLICATED_SEEDS), moves::run_unreplicated, UNREPLICATED_SEEDS, 4);
 }
 
 /// As many seeds as `usual` must between them reach so many rare things.

@@ -24,7 +24,15 @@ const JOINERS: NodeIndex = 3;
 const THREE_REPLICAS: u64 = 1;
 
 pub(super) fn run(seed: u64) -> Story {
-    let mut run = Run::start(seed, JOINERS);
+    rearrange_amid_faults(Run::start(seed, JOINERS), seed)
+}
+
+/// Here it is always the leader that moves, and no disk may be lost.
+pub(super) fn run_unreplicated(seed: u64) -> Story {
+    rearrange_amid_faults(Run::with_replicas(seed, SmallRng::seed_from_u64(seed), 1, JOINERS), seed)
+}
+
+fn rearrange_amid_faults(mut run: Run, seed: u64) -> Story {
     let (count, replicas) = (run.world.nodes.len(), usize::from(run.world.shape.replicas));
     let (is_over, mut random) = (Rc::new(Cell::new(false)), SmallRng::seed_from_u64(!seed));
     let (kept, removed) = choose(count, replicas, &mut random);
@@ -99,10 +107,16 @@ fn the_nodes_that_a_group_has_left_do_not_revive_it() {
         (disk.durable, disk.marks) = (Durable::default(), Default::default());
     }
     [3, 0, 1, 2].into_iter().for_each(|node| run.world.start(node));
-    for _ in 0..300 {
+    // The founders hear from each other well before they hear from it.
+    let founders = ["store-0", "store-1", "store-2"];
+    founders.into_iter().for_each(|founder| run.world.sim.hold("store-3", founder));
+    for step in 0..300 {
+        if step == 50 {
+            founders.into_iter().for_each(|founder| run.world.sim.release("store-3", founder));
+        }
         run.world.run_for(10);
-        let founders = (0..2).filter_map(|node| run.world.status(node));
-        assert!(founders.flat_map(|status| status.groups).all(|g| g.phase == Phase::Waiting));
+        let emptied = (0..2).filter_map(|node| run.world.status(node));
+        assert!(emptied.flat_map(|status| status.groups).all(|g| g.phase == Phase::Waiting));
     }
     run.mend(&[4, 5]);
     run.audit(0);

@@ -1,0 +1,95 @@
+# Changing the store's nodes while it serves
+
+## The problem
+
+A store's nodes were fixed at creation, so it could not grow, and a dead machine could
+only be replaced at its own address. openraft changes membership soundly for disks that
+keep their promises. But [the start-up rule](start-up-rule.md) exists for those that do
+not, and it asked "every replica" from a fixed list. An old disk has an old list.
+
+## What moves
+
+| Way | Verdict |
+|---|---|
+| Keep Raft's members fixed, and move a *seat* as if its disk had been emptied | No new consensus. But a group is a copy short for the whole transfer, and a restored disk puts two nodes in one seat. |
+| Raft's joint consensus, with a learner first | Chosen. A group never has fewer voters. |
+| Also split record groups, and move slots between them | **Not built.** It needs a freeze, a copy with the retired set and the token floor, and a layout that changes under the engine, recovery and cuts. |
+
+Only the second was tried. So groups move whole, and their number is fixed: three founders
+make ten groups, which can use six nodes well and ten at most as leaders. A store that is to
+grow further should be created with more.
+
+The operator's command keeps no state. It names the voters that it wants, and the leader
+takes the one step that its log calls for. That is what makes it safe to interrupt.
+
+## Who knows where a group is
+
+Keeping that in the meta group would be circular, since the meta group moves too, and a
+starting replica must find its peers when nothing serves. Instead each node keeps a *chart*
+of committed seatings on its disk, and swaps it with the others each second. A client asks
+for one only when it misses a leader. A chart can be behind, but it cannot be wrong.
+
+## The gate
+
+- **Whom to ask comes from the answers.** Each report has the last seating in that log. A
+  seating is committed by a majority of the one before, so asking leads on to the latest.
+- **Learners are asked too.** One may have been given a vote by an entry that only it still
+  has, and be leading. But what only a learner has does not raise the floor, or no
+  candidate could reach it.
+- **A leader is confirmed by a quorum of its own seating**, both halves in mid-move. The
+  second asking of votes, once needed only with five replicas, follows the same quorum.
+- **A node with no replica opens one when it is asked for a report.** Otherwise a restart
+  just after a learner was named, and before any chart showed it, would wait for ever.
+- **The nodes that a group has left can look like the whole of it.** So before a replica
+  trusts a floor with no leader behind it, it asks every other node for its chart.
+
+A replica that has moved away idles until its node next starts, and is erased then.
+Stopping one Raft among many would have been a second way to stop, and seldom run.
+
+## Stopping
+
+At SIGTERM a store node hands each group to its most advanced voter. A worker sheds every hot
+key by the path that overload already uses, waits until no work has come for 50 ms, and then
+recovers its own tenure. At first it also waited until it had no hot keys. But a key moves only
+when another worker uses it, so the drains that we timed took the whole 1.5 s allowed. Without
+that, one worker's five restarts took 0.3 to 0.9 s.
+
+## How it is tested
+
+The store's simulation gains three nodes and an operator who changes their mind, under all
+the faults that it had. 1,000 seeds passed, and 80 more with a single replica. None ever
+failed, so we planted bugs to see whether any could. Of the usual 16 seeds:
+
+| Planted bug | Seeds that failed | Also caught by |
+|---|---|---|
+| Only the founders are asked | 11 | Three short tests |
+| A report does not wake a replica | 2 | |
+| Either majority will do in mid-move | 1 | Two short tests |
+| Seatings that are not yet committed are ignored | 0 | Two short tests |
+| Other nodes' charts are not asked for | 0 | A script, once it held the news back: at first gossip won the race |
+
+On real processes, at 1,000 jobs a second, on a machine that was busy with other work:
+
+```sh
+leaseflow verify --seconds 150 --seed 1 --spare-stores 4 --faults reshape-store,rolling-restart,crash-in-move
+```
+
+| Fault | Times | Longest wait |
+|---|---|---|
+| Grow from 3 nodes to 6, kill a leader, and replace it | 4 | 0.30 to 0.65 s |
+| Restart all 11 nodes in turn | 5 | 1.29 to 1.90 s |
+| Kill from three to all seven store nodes in mid-move | 5 | 0.74 to 3.96 s |
+
+Every promise was kept, over 111,486 commits. In the rolling restart that we looked into, no
+single call took 0.4 s: the waits are those of jobs that were retried. An earlier run kept
+every promise too, but fell to a quarter of its rate for its last 30 s, just as a whole test
+suite started beside it. That did not recur. The groups were small: no large one has been moved.
+
+## Limits
+
+If a majority of some *past* seating lose their disks at once, the rest of it missed the
+move, and none of them can reach any node that knows better, they can revive the group as it
+was. Deleting the folder of a removed node, and leaving it stopped, keeps it out of that.
+
+Giving up on a majority's data may lose a committed move, and the charts are then ahead of the
+log. That has not been tested, and restoring a backup is the way out.
