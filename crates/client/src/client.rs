@@ -68,6 +68,14 @@ impl Client {
         Self { timeout: timeout.min(TIMEOUT_MAX), ..self.clone() }
     }
 
+    /// A client that starts `places` further along the list of workers, and moves on by itself.
+    /// This is how work with no keys in common is spread over a cluster.
+    pub fn shifted(&self, places: usize) -> Self {
+        let preferred = self.preferred.load(Ordering::Relaxed);
+        let count = self.pool.connections().len();
+        Self { preferred: Arc::new(((preferred + places % count) % count).into()), ..self.clone() }
+    }
+
     /// Runs a workflow on JSON `arguments`, under a new id. To learn its fate
     /// even after [`Error::Unknown`], use [`Client::run_with_id`].
     pub async fn run(&self, workflow: &str, arguments: impl Into<Value>) -> Result<Outcome, Error> {

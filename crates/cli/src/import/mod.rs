@@ -1,11 +1,12 @@
 //! `leaseflow import`: JSON lines into keys, in bounded memory.
 //!
-//! Lines are dealt into lanes by key. Lanes run in parallel, and each commits
-//! one batch before it sends the next, so of two lines with one key the later
-//! wins. At a bad line, every line before it is imported and none after it.
+//! Lines are dealt into lanes by key. Lanes run in parallel, spread over the workers,
+//! and each commits one batch before it sends the next, so of two lines with one key
+//! the later wins. At a bad line, every line before it is imported and none after it.
 
 mod lines;
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -13,7 +14,7 @@ use std::{mem, thread};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use leaseflow_client::{Client, Value};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX};
@@ -22,6 +23,8 @@ use tokio::sync::{mpsc, oneshot};
 use crate::remote::Remote;
 use lines::{BadLine, Lines};
 
+const LANES_PER_WORKER: usize = 8;
+const LANES_MAX: usize = 256;
 const LANE_QUEUED_BATCHES_MAX: usize = 2;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -29,9 +32,9 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 pub(crate) struct Args {
     /// JSON lines of {"key", "value"}, or - for standard input.
     file: PathBuf,
-    /// How many batches to have in flight.
-    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
-    parallel: u16,
+    /// How many batches to have in flight [default: 8 for each URL]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=LANES_MAX as i64))]
+    parallel: Option<u16>,
     #[command(flatten)]
     remote: Remote,
 }
@@ -39,31 +42,47 @@ pub(crate) struct Args {
 type Batch = Vec<(String, Value)>;
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let input = open(&args.file)?;
+    let (input, progress) = open(&args.file)?;
     let client = args.remote.connect().await?;
-    let style = ProgressStyle::with_template("{spinner} {human_pos} keys, {per_sec:0}, {elapsed}")?;
-    let progress = ProgressBar::no_length().with_style(style);
+    let lane_count = args.parallel.map_or(LANES_PER_WORKER * args.remote.urls.len(), usize::from);
 
-    let (lanes, queues): (Vec<_>, Vec<_>) = (0..args.parallel).map(|_| Lane::new()).unzip();
+    let (lanes, queues): (Vec<_>, Vec<_>) =
+        (0..lane_count.min(LANES_MAX)).map(|_| Lane::new()).unzip();
     let (dealt_sender, dealt) = oneshot::channel();
     // Not joined: after a failure it may be waiting on a terminal for ever.
     thread::spawn(move || dealt_sender.send(deal(Lines::new(input), lanes)));
-    let sent = try_join_all(queues.into_iter().map(|queue| send(&client, queue, &progress))).await;
+    let imported = Cell::new(0);
+    let report = |keys: u64| {
+        imported.update(|imported| imported + keys);
+        progress.set_message(HumanCount(imported.get()).to_string());
+    };
+    let sends = queues.into_iter().zip(0..);
+    let sent =
+        try_join_all(sends.map(|(queue, lane)| send(client.shifted(lane), queue, report))).await;
     progress.finish_and_clear();
 
     sent.context("the import is incomplete; run it again from the start")?;
     dealt.await??;
-    eprintln!("imported {} keys in {:.1?}", progress.position(), progress.elapsed());
+    eprintln!("imported {} keys in {:.1?}", imported.get(), progress.elapsed());
     Ok(())
 }
 
-fn open(path: &Path) -> Result<impl BufRead + Send + use<>> {
-    let input: Box<dyn io::Read + Send> = if path == "-" {
-        Box::new(io::stdin())
+/// The bar follows the bytes that are read, which are never far ahead of those imported.
+fn open(path: &Path) -> Result<(impl BufRead + Send + use<>, ProgressBar)> {
+    let (input, bytes): (Box<dyn io::Read + Send>, u64) = if path == "-" {
+        (Box::new(io::stdin()), 0)
     } else {
-        Box::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?)
+        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let bytes = file.metadata()?.len();
+        (Box::new(file), bytes)
     };
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, input))
+    let template = match bytes {
+        0 => "{spinner} {msg} keys, {bytes_per_sec}, {elapsed}",
+        _ => "{bar} {msg} keys, {bytes_per_sec}, {eta} left",
+    };
+    let style = ProgressStyle::with_template(template)?;
+    let progress = ProgressBar::new(bytes).with_style(style).with_message("0");
+    Ok((BufReader::with_capacity(READ_BUFFER_BYTES, progress.wrap_read(input)), progress))
 }
 
 fn deal(mut lines: Lines<impl BufRead>, mut lanes: Vec<Lane>) -> Result<(), BadLine> {
@@ -79,14 +98,14 @@ fn deal(mut lines: Lines<impl BufRead>, mut lanes: Vec<Lane>) -> Result<(), BadL
 }
 
 async fn send(
-    client: &Client,
+    client: Client,
     mut queue: mpsc::Receiver<Batch>,
-    progress: &ProgressBar,
+    report: impl Fn(u64),
 ) -> Result<()> {
     while let Some(batch) = queue.recv().await {
         let keys = batch.len() as u64;
         client.import(batch).await?;
-        progress.inc(keys);
+        report(keys);
     }
     Ok(())
 }
