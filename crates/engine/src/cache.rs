@@ -9,16 +9,15 @@ use std::ops::{Index, IndexMut};
 
 use hashbrown::HashTable;
 use leaseflow_protocol::store::Sequence;
-use leaseflow_protocol::{Key, Record, Space, Tenure};
-use slab::Slab;
+use leaseflow_protocol::{Key, Record, Space, Tenure, Value};
 
 use crate::job::JobId;
 use crate::life::{Acquisition, QueuedAsk, Recall};
+use crate::pages::Pages;
 use crate::placement::{Escort, Heat};
 
-/// What a key costs beyond its name and value: the entry, its place in the
-/// index, and the headers of two allocations.
-const OVERHEAD_BYTES: usize = size_of::<Cached>() + 8 + 2 * 16;
+/// A key's entry, and its share of an index that has just grown and of the tables left behind.
+const ENTRY_BYTES: usize = size_of::<Cached>() + 20;
 
 /// An entry's place. It is stable while the entry has any [`Activity`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -122,8 +121,16 @@ impl Cached {
         if self.lease == Lease::None {
             return 0;
         }
-        OVERHEAD_BYTES + self.key.encoded().len() + self.record.value_bytes()
+        let past = self.record.past().and_then(|past| past.value.as_ref());
+        let values = self.record.value.iter().chain(past).map(|value| allocated_bytes(value));
+        ENTRY_BYTES + allocated_bytes(self.key.encoded()) + values.sum::<usize>()
     }
+}
+
+/// What a [`Value`] really takes. The allocator's sizes come in four steps to each doubling.
+fn allocated_bytes(contents: &[u8]) -> usize {
+    let bytes = Value::HEADER_BYTES + contents.len();
+    bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(16))
 }
 
 /// The index is split so that growing it never stalls the engine for long.
@@ -131,7 +138,7 @@ const INDEX_PARTS: usize = 256;
 
 pub(crate) struct Cache {
     tenure: Tenure,
-    entries: Slab<Cached>,
+    entries: Pages<Cached>,
     index: Vec<HashTable<Slot>>,
     resident_bytes: usize,
     hand: usize,
@@ -140,7 +147,7 @@ pub(crate) struct Cache {
 impl Cache {
     pub(crate) fn new(tenure: Tenure) -> Self {
         let index = vec![HashTable::new(); INDEX_PARTS];
-        Self { tenure, entries: Slab::new(), index, resident_bytes: 0, hand: 0 }
+        Self { tenure, entries: Pages::new(), index, resident_bytes: 0, hand: 0 }
     }
 
     pub(crate) fn len(&self) -> usize {

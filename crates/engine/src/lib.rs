@@ -24,6 +24,7 @@ mod journal;
 mod life;
 mod membership;
 mod message;
+mod pages;
 mod placement;
 mod reach;
 mod recovery;

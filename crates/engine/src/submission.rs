@@ -170,7 +170,7 @@ fn check_import(pairs: &[(String, Value)]) -> Result<(), Problem> {
     for (name, value) in pairs {
         check_size("a key", name.len(), KEY_BYTES_MAX)?;
         check_size("a value", value.len(), VALUE_BYTES_MAX)?;
-        serde_json::from_slice::<serde_json::Value>(value).map_err(|error| {
+        Fingerprint::of(name, value).map_err(|error| {
             Problem::new(Code::BadRequest, format!("the value of {name:?} is not JSON: {error}"))
         })?;
     }

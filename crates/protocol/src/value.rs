@@ -2,13 +2,24 @@
 
 use std::fmt;
 use std::ops::Deref;
-use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use triomphe::Arc;
 
 /// Immutable bytes that are cheap to clone. Whatever a user sees is JSON text.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Value(Arc<[u8]>);
+
+impl Value {
+    /// What is allocated beside the bytes: one count, where the standard `Arc` has two.
+    pub const HEADER_BYTES: usize = size_of::<usize>();
+}
+
+impl Default for Value {
+    fn default() -> Self {
+        "".into()
+    }
+}
 
 impl Deref for Value {
     type Target = [u8];
