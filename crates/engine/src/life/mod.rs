@@ -218,8 +218,11 @@ impl Life {
         self.review_jobs();
         self.review_placement();
         self.ping();
-        self.evict_idle(self.now_ms - self.ticked_ms);
-        self.evict_orphans();
+        // These can wait, and would keep new work turned away.
+        if !self.journal.is_congested(&self.config) {
+            self.evict_idle(self.now_ms - self.ticked_ms);
+            self.evict_orphans();
+        }
         self.runaways.forgive(self.now_ms);
         // A rest or a reservation may have run out.
         (self.queue_changed, self.looks_far) = (true, true);
