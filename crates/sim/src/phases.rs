@@ -25,8 +25,8 @@ use crate::world::{Event, World};
 
 /// How long a cluster with no faults may take over anything that it is waited for.
 const PATIENCE_US: u64 = 30_000 * MS;
-/// A second in which fewer requests than this end is *slow*. The tightest limits that
-/// a seed can draw allow one append for each request, and about 50 appends a second.
+/// A second in which fewer requests than this end is *slow*. With one append in flight
+/// and one workflow in each, the slowest network still allows about 50.
 const ENDINGS_PER_SECOND_MIN: u64 = 20;
 /// A wait for clients may outlast the patience only if no more of its seconds were slow.
 const SLOW_SECONDS_MAX: u64 = 10;

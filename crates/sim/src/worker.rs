@@ -57,18 +57,12 @@ impl Worker {
         let lease_timeout_ms = dice.pick(&[2000, 2000, 1000, 500]);
         let tightness = dice.pick(&[0.0, 0.1, 0.1, 0.3, 0.7]);
         let slowness = dice.pick(&[0.0, 0.0, 0.5]);
-        // With the usual threshold, a key is seldom shared again once it has been written.
-        let shares_eagerly = dice.chance(0.25);
         let count = dice.pick(&[1, 2, 2, 3, 3, 3, 4, 5, 7]);
         let draw = |index: u64| {
             let (name, peer_address) = (format!("worker-{index}"), index.to_string());
             let profile = Profile { name, url: String::new(), peer_address, lease_timeout_ms };
-            let mut config = draw_config(dice, profile, tightness);
-            if shares_eagerly {
-                config.uses_per_write_min = dice.pick(&[0, 0, 2]);
-            }
             Self {
-                config,
+                config: draw_config(dice, profile, tightness),
                 process: None,
                 refuses: false,
                 paused_until_us: 0,

@@ -70,6 +70,10 @@ impl Workload {
         }
     }
 
+    pub(crate) fn dwell_on_tariffs(&mut self) {
+        (self.kinds, self.tariff_write_chance) = (vec![Kind::ReadMostly], 0.2);
+    }
+
     /// Makes up request number `request`. If it is a workflow, it uses `reused_id`.
     pub(crate) fn operation(
         &mut self,

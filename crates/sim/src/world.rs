@@ -67,7 +67,7 @@ impl World {
         let mut agenda = Agenda::new();
         let workers = Worker::draw_all(&mut dice);
         (0..workers.len()).for_each(|worker| agenda.after(0, Event::Start(worker)));
-        Self {
+        let mut world = Self {
             agenda,
             network: Network::draw(&mut dice),
             workers,
@@ -82,6 +82,21 @@ impl World {
             store_calls: 0,
             events: 0,
             dice,
+        };
+        if world.dice.chance(0.2) {
+            world.share_eagerly();
+        }
+        world
+    }
+
+    /// With the usual threshold, a key is seldom shared again once it has been written.
+    /// The races of read leases need many recalls, close together.
+    fn share_eagerly(&mut self) {
+        for worker in &mut self.workers {
+            worker.config.uses_per_write_min = self.dice.pick(&[0, 0, 2]);
+        }
+        if self.dice.chance(0.6) {
+            self.clients.workload.dwell_on_tariffs();
         }
     }
 
