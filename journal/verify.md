@@ -83,9 +83,12 @@ of 60 s, and with a 250 ms lease and no cache. The longest run was 270 s.
 - **In the checker**: a job that lost the race for its id was given the winner's time of
   answer, and so seemed to end before it began. A hand-made history caught it.
 
-Two false alarms. At a load average of 350, three tests failed their demand for proof (no
-commit before the fault, or no takeover in 30 s), with every promise kept. Those demands
-were left as they were. And a paused node "died by itself" when the shell that had put
+At a load average of 350, three tests failed their demand for proof (no commit before the
+fault, or no takeover in 30 s), with every promise kept. Those demands were left as they
+were, and the tests passed later. The cause was never found: starvation is likely, but the
+engine then had bugs of progress that have since been fixed.
+
+One false alarm: a paused node "died by itself" when the shell that had put
 `verify` in the background ended. A stopped `sleep` died the same way.
 
 ## Waits

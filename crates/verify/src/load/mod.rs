@@ -168,9 +168,12 @@ impl Load {
             Manner::Get(key) => _ = self.caller.call(first, &Request::Get { key }).await,
             Manner::Once(job) => _ = self.caller.call(first, &Request::Run { id: None, job }).await,
             Manner::Hasty(job) => {
-                let timeout = race_delay().max(Duration::from_millis(1));
-                let hasty = Envelope { purpose: Purpose::Probe, timeout, ..first };
-                self.caller.call(hasty, &Request::Run { id: None, job }).await;
+                self.caller.call(hasty(first), &Request::Run { id: None, job }).await;
+            }
+            Manner::Impatient(job) => {
+                let request = Request::Run { id: Some(id), job: job.clone() };
+                self.caller.call(hasty(first), &request).await;
+                self.run_with_id(elsewhere, job).await;
             }
             Manner::Retried(job) => self.run_with_id(first, job).await,
             Manner::Private(job) => {
@@ -242,6 +245,11 @@ impl Load {
         let worker = (envelope.worker + rand::random_range(1..count.max(2))) % count;
         Envelope { worker, ..envelope }
     }
+}
+
+fn hasty(envelope: Envelope) -> Envelope {
+    let timeout = race_delay().max(Duration::from_millis(1));
+    Envelope { purpose: Purpose::Probe, timeout, ..envelope }
 }
 
 fn race_delay() -> Duration {

@@ -37,6 +37,8 @@ pub(crate) enum Manner {
     Hasty(Job),
     /// With an id, and again at other workers until it has an outcome.
     Retried(Job),
+    /// With an id, and first with a timeout so short that it races with the commit.
+    Impatient(Job),
     /// With an id, and only ever to this worker.
     Private(Job),
     /// With an id, to several workers at once.
@@ -73,7 +75,8 @@ impl Mix {
             40..48 => Manner::Once(self.private_update(worker)),
             48..55 => Manner::Private(self.private_update(worker)),
             55..58 => Manner::Retried(self.read_only()),
-            58..80 => Manner::Retried(self.write()),
+            58..76 => Manner::Retried(self.write()),
+            76..80 => Manner::Impatient(self.write()),
             80..88 => Manner::Copied(self.write()),
             88..93 => Manner::Cancelled(self.write()),
             93..97 => Manner::Watched(self.write()),
