@@ -87,6 +87,32 @@ about probation, since fixed, and three that are still open.
   then caught, but the two about read leases only once and twice in 3,000 seeds. Read leases
   are the thinnest part of the coverage.
 
+## Read leases, again
+
+Clients see a stale share only if they read at the right worker at the right time. So the
+ledger now checks, at each durable write, that no unsealed tenure still shares the old value.
+One seed in five also shares keys at a far lower threshold. Failures in 3,000 seeds:
+
+| Planted bug | Before | After |
+|---|---|---|
+| A share that its recall overtook is used | 90 | 466 |
+| A verdict on a sharer ends the recall | 2 | 12 |
+| A late answer to one recall ends the next | 2 | 2 |
+
+The last needs a repeated message and a lost one within a few milliseconds. A script guards it.
+
+## 100,000 more
+
+At f56f545 none broke a promise, and eight broke progress.
+
+- Four spun on a share whose key's home had died.
+- In 56672 a worker with no room for a hint gave up on a slow forward, took keys from its own
+  forwarded copy, and was sent back there, for ever. It now repeats a forward to a worker that answers pings.
+- 14377 and 42105 pass under the rule for long queues, with no change to the engine.
+- 77623 is a long queue too, which that rule does not excuse: entries of 21 bytes and a cache of
+  7 KB cost five appends for each request, so only 14 ended each second. Idle keys now wait while the
+  journal is congested, but a full cache cannot, so such a seed may fail again.
+
 ## What it leaves out
 
 Raft, the start-up rule and disks: each shard is taken to be linearizable and durable. Also the

@@ -45,6 +45,39 @@ fn a_write_waits_until_a_silent_sharer_is_retired() {
 }
 
 #[test]
+fn a_verdict_on_a_sharer_is_not_enough_until_its_journal_is_sealed() {
+    let mut world = with_a_read_mostly_key();
+    world.run(B, "read", &["tariff"]);
+    world.pause(B);
+    [A, C].into_iter().for_each(|worker| world.hold(worker, Kind::Seal));
+    let write = world.start(A, "add", &["tariff"]);
+    world.wait(FAILOVER_MS);
+    assert_eq!(world.answer(write), None);
+    world.release(A, Kind::Seal);
+    world.wait(500);
+    assert_eq!(world.result(write), [2]);
+}
+
+#[test]
+fn a_late_answer_to_one_recall_does_not_end_the_next() {
+    let mut world = with_a_read_mostly_key();
+    world.run(B, "read", &["tariff"]);
+    world.hold(A, Kind::Released);
+    world.start(A, "add", &["tariff"]);
+    let released = world.intercept(A, Kind::Released);
+    world.inject(released.clone());
+    world.release(A, Kind::Released);
+
+    assert_eq!(world.run(B, "read", &["tariff"]), [2]);
+    world.hold(B, Kind::Recall);
+    let write = world.start(A, "add", &["tariff"]);
+    world.inject(released);
+    assert_eq!(world.answer(write), None);
+    world.release(B, Kind::Recall);
+    assert_eq!(world.result(write), [3]);
+}
+
+#[test]
 fn a_share_that_its_recall_overtook_is_not_used() {
     let mut world = with_a_read_mostly_key();
     world.hold(B, Kind::Share);

@@ -23,9 +23,12 @@ pub(super) enum Kind {
     Claim,
     ClaimReply,
     WriteBack,
+    Seal,
     Roster,
     Grant,
     Share,
+    Recall,
+    Released,
     Pong,
     Results,
     Other,
@@ -316,6 +319,7 @@ fn request_kind(request: &Request) -> Kind {
         Request::Journal(_, JournalRequest::Append { .. }) => Kind::Append,
         Request::Records(_, RecordRequest::Claim { .. }) => Kind::Claim,
         Request::Records(_, RecordRequest::WriteBack(_)) => Kind::WriteBack,
+        Request::Journal(_, JournalRequest::Seal) => Kind::Seal,
         Request::Meta(_) => Kind::Roster,
         _ => Kind::Other,
     }
@@ -325,6 +329,8 @@ fn message_kind(envelope: &Envelope) -> Kind {
     match &envelope.message {
         Message::Reply(.., reply) if matches!(**reply, AskReply::Grant(_)) => Kind::Grant,
         Message::Reply(.., reply) if matches!(**reply, AskReply::Share(_)) => Kind::Share,
+        Message::Recall(..) => Kind::Recall,
+        Message::Released(..) => Kind::Released,
         Message::Pong => Kind::Pong,
         _ => Kind::Other,
     }
