@@ -6,7 +6,7 @@ use leaseflow_protocol::limits::{
 };
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use leaseflow_protocol::workflow::{Invocation, Runner};
-use leaseflow_protocol::{Fingerprint, Key, Value};
+use leaseflow_protocol::{Fingerprint, Key, Value, check_json};
 use serde::{Deserialize, Serialize};
 
 use crate::execute::Decision;
@@ -170,7 +170,7 @@ fn check_import(pairs: &[(String, Value)]) -> Result<(), Problem> {
     for (name, value) in pairs {
         check_size("a key", name.len(), KEY_BYTES_MAX)?;
         check_size("a value", value.len(), VALUE_BYTES_MAX)?;
-        Fingerprint::of(name, value).map_err(|error| {
+        check_json(value).map_err(|error| {
             Problem::new(Code::BadRequest, format!("the value of {name:?} is not JSON: {error}"))
         })?;
     }

@@ -14,7 +14,7 @@ use crate::limits::{DEPLOYMENT_BYTES_MAX, IMPORT_BYTES_MAX};
 use crate::{IdWindow, Value};
 
 /// The first line. Its number rises with any change to the sections or to an id's value.
-const FORMAT: &[u8; 19] = b"leaseflow backup 1\n";
+const FORMAT: &[u8; 19] = b"leaseflow backup 2\n";
 const SECTION_BYTES_MAX: usize = DEPLOYMENT_BYTES_MAX + IMPORT_BYTES_MAX;
 
 /// One part of a backup.

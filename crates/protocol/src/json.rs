@@ -1,12 +1,20 @@
 //! Telling whether two requests are the same, as JSON rather than as bytes.
+//!
+//! The hash must resist an attacker. Whoever can make two requests match can run
+//! one, and have the sender of the other told that it committed.
 
 use std::fmt;
 
 use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess};
 use serde::{Deserialize, Deserializer, Serialize};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use sha2::{Digest, Sha256};
 
 use crate::Value;
+
+/// Ends a string or an array. It is no part of any UTF-8, and begins no value.
+const END: u8 = 0xff;
+/// Enough that the usual arguments need one allocation.
+const USUAL_BYTES: usize = 512;
 
 /// A digest of a workflow's name and arguments. Spacing, the order of an
 /// object's members and the spelling of numbers and strings do not change it.
@@ -14,96 +22,119 @@ use crate::Value;
 pub struct Fingerprint([u8; 16]);
 
 impl Fingerprint {
-    /// Fails if `arguments` is not one well-formed JSON value.
+    /// Fails as [`check_json`] does.
     pub fn of(workflow: &str, arguments: &[u8]) -> serde_json::Result<Self> {
-        let mut parser = serde_json::Deserializer::from_slice(arguments);
-        let arguments = Digest.deserialize(&mut parser)?;
-        parser.end()?;
-        Ok(Self(pair(digest(b's', workflow.as_bytes()), arguments).to_le_bytes()))
+        let name = Sha256::new_with_prefix(b"w").chain_update(workflow).chain_update([END]);
+        Ok(Self::finish(name.chain_update(canonical(arguments)?)))
     }
 
     /// A digest of a batch of names and values, byte for byte.
     pub fn of_pairs(pairs: &[(String, Value)]) -> Self {
-        let digests = pairs
-            .iter()
-            .map(|(name, value)| pair(digest(b's', name.as_bytes()), digest(b'v', value)));
-        Self(digests.fold(0, pair).to_le_bytes())
+        let mut hasher = Sha256::new_with_prefix(b"p");
+        for part in pairs.iter().flat_map(|(name, value)| [name.as_bytes(), value]) {
+            hasher.update((part.len() as u64).to_le_bytes());
+            hasher.update(part);
+        }
+        Self::finish(hasher)
+    }
+
+    fn finish(hasher: Sha256) -> Self {
+        Self(*hasher.finalize().first_chunk().expect("SHA-256 gives 32 bytes"))
     }
 }
 
-fn digest(kind: u8, bytes: &[u8]) -> u128 {
-    xxh3_128_with_seed(bytes, kind.into())
+/// Fails unless `text` is one JSON value that a workflow can read. Parsing it as a
+/// `serde_json::Value` or `RawValue` would not do: they reserve a member's name.
+pub fn check_json(text: &[u8]) -> serde_json::Result<()> {
+    canonical(text).map(drop)
 }
 
-fn pair(first: u128, second: u128) -> u128 {
-    digest(b'p', [first.to_le_bytes(), second.to_le_bytes()].as_flattened())
+fn canonical(text: &[u8]) -> serde_json::Result<Vec<u8>> {
+    let mut parser = serde_json::Deserializer::from_slice(text);
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    Canonical(&mut bytes).deserialize(&mut parser)?;
+    parser.end().map(|()| bytes)
 }
 
-/// Digests a value while it is parsed, without building it.
-struct Digest;
+/// Appends a value as it is parsed, in a form that only an equal value has or begins with.
+struct Canonical<'a>(&'a mut Vec<u8>);
 
-impl<'de> DeserializeSeed<'de> for Digest {
-    type Value = u128;
+impl Canonical<'_> {
+    fn push<E>(self, kind: u8, contents: &[u8]) -> Result<(), E> {
+        self.0.push(kind);
+        self.0.extend_from_slice(contents);
+        Ok(())
+    }
+}
 
-    fn deserialize<D: Deserializer<'de>>(self, parser: D) -> Result<u128, D::Error> {
+impl<'de> DeserializeSeed<'de> for Canonical<'_> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, parser: D) -> Result<(), D::Error> {
         parser.deserialize_any(self)
     }
 }
 
-impl<'de> de::Visitor<'de> for Digest {
-    type Value = u128;
+impl<'de> de::Visitor<'de> for Canonical<'_> {
+    type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("JSON")
     }
 
-    fn visit_unit<E>(self) -> Result<u128, E> {
-        Ok(digest(b'0', &[]))
+    fn visit_unit<E>(self) -> Result<(), E> {
+        self.push(b'0', &[])
     }
 
-    fn visit_bool<E>(self, value: bool) -> Result<u128, E> {
-        Ok(digest(b'b', &[value.into()]))
+    fn visit_bool<E>(self, value: bool) -> Result<(), E> {
+        self.push(b'b', &[value.into()])
     }
 
-    fn visit_i64<E>(self, value: i64) -> Result<u128, E> {
-        Ok(digest(b'i', &i128::from(value).to_le_bytes()))
+    fn visit_i64<E>(self, value: i64) -> Result<(), E> {
+        self.push(b'i', &i128::from(value).to_le_bytes())
     }
 
-    fn visit_u64<E>(self, value: u64) -> Result<u128, E> {
-        Ok(digest(b'i', &i128::from(value).to_le_bytes()))
+    fn visit_u64<E>(self, value: u64) -> Result<(), E> {
+        self.push(b'i', &i128::from(value).to_le_bytes())
     }
 
-    fn visit_f64<E>(self, value: f64) -> Result<u128, E> {
-        Ok(if value.fract() == 0.0 && value.abs() < 1e30 {
-            digest(b'i', &(value as i128).to_le_bytes())
+    fn visit_f64<E>(self, value: f64) -> Result<(), E> {
+        if value.fract() == 0.0 && value.abs() < 1e30 {
+            self.push(b'i', &(value as i128).to_le_bytes())
         } else {
-            digest(b'f', &value.to_le_bytes())
-        })
-    }
-
-    fn visit_str<E>(self, value: &str) -> Result<u128, E> {
-        Ok(digest(b's', value.as_bytes()))
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<u128, A::Error> {
-        let mut whole = digest(b'[', &[]);
-        while let Some(item) = items.next_element_seed(Digest)? {
-            whole = pair(whole, item);
+            self.push(b'f', &value.to_le_bytes())
         }
-        Ok(whole)
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<u128, A::Error> {
-        let mut members = Vec::new();
-        while let Some(member) = object.next_entry_seed(Digest, Digest)? {
-            members.push(member);
+    fn visit_str<E>(self, value: &str) -> Result<(), E> {
+        Canonical(self.0).push(b's', value.as_bytes())?;
+        self.push(END, &[])
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
+        self.0.push(b'[');
+        while items.next_element_seed(Canonical(self.0))?.is_some() {}
+        self.push(END, &[])
+    }
+
+    /// An object becomes its hash, or sorting would move the deepest bytes once for each level.
+    fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<(), A::Error> {
+        let (start, mut members) = (self.0.len(), Vec::new());
+        let mut next = start;
+        while object.next_key_seed(Canonical(self.0))?.is_some() {
+            let name = next..self.0.len();
+            object.next_value_seed(Canonical(self.0))?;
+            members.push((name, next..self.0.len()));
+            next = self.0.len();
         }
         // Of two members with one name the last counts, as it does for the workflow.
         members.reverse();
-        members.sort_by_key(|(name, _)| *name);
-        members.dedup_by_key(|(name, _)| *name);
-        let start = digest(b'{', &[]);
-        Ok(members.into_iter().fold(start, |whole, (name, value)| pair(whole, pair(name, value))))
+        members.sort_by_key(|(name, _)| &self.0[name.clone()]);
+        members.dedup_by_key(|(name, _)| &self.0[name.clone()]);
+        let mut hasher = Sha256::new();
+        members.into_iter().for_each(|(_, whole)| hasher.update(&self.0[whole]));
+        self.0.truncate(start);
+        self.push(b'{', &hasher.finalize())
     }
 }
 
@@ -130,7 +161,23 @@ mod tests {
             }
         }
         assert_ne!(of(r#"{"a":1,"b":2}"#), of(r#"{"a":2,"b":1}"#));
+        assert_ne!(of(r#"["a","b"]"#), of(r#"["asb"]"#));
+        assert_ne!(of("[[1],2]"), of("[[1,2]]"));
         assert_ne!(of("1"), Fingerprint::of("refund", b"1").unwrap());
+    }
+
+    #[test]
+    fn it_stays_the_same_since_outcomes_keep_it() {
+        let Fingerprint(bytes) = of(r#"{"to":["bo",null],"cents":250}"#);
+        assert_eq!(u128::from_be_bytes(bytes), 0x92ceeb4e_1abdc49e_68f1b336_91eebbfe);
+    }
+
+    #[test]
+    fn a_collision_of_a_fast_hash_is_none_here() {
+        // These swap the factors of one of xxh3's multiplications.
+        let [first, second] = ["A\u{e0}A\u{20001}b=MT$%f#", "@\u{e0}A\u{20001}c=MT$%f#"]
+            .map(|start| of(&format!(r#""{start} and so it ends.""#)));
+        assert_ne!(first, second);
     }
 
     #[test]

@@ -22,7 +22,7 @@ mod value;
 pub mod workflow;
 
 pub use id::{Id, IdWindow};
-pub use json::Fingerprint;
+pub use json::{Fingerprint, check_json};
 pub use key::{Key, SLOT_COUNT, Space};
 pub use record::{Cut, Extras, Fact, Past, Record, Stamp, Tenure, Token, Version};
 pub use value::Value;
