@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, Write};
 use anyhow::Result;
 
 use crate::remote::Remote;
+use crate::terminal::printable;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -13,7 +14,7 @@ pub(crate) struct Args {
     /// Stop after this many.
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
-    /// Print each name as a JSON string, since one may have a line break in it.
+    /// Print each name as a JSON string, which is exact even if it has control characters.
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -29,7 +30,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     while let Some(start) = next.filter(|_| wanted > 0) {
         let page = client.keys(&prefix, &start).await?;
         for key in page.keys.into_iter().take(wanted) {
-            writeln!(out, "{}", if args.json { serde_json::to_string(&key)? } else { key })?;
+            let name = if args.json { serde_json::to_string(&key)? } else { printable(&key) };
+            writeln!(out, "{name}")?;
             wanted -= 1;
         }
         out.flush()?;

@@ -25,6 +25,7 @@ mod settings;
 mod status;
 mod store;
 mod stores;
+mod terminal;
 mod testbed;
 mod tokens;
 mod worker;

@@ -7,11 +7,10 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use leaseflow_client::{Error, Id, Outcome, new_id};
-use serde::Serialize;
 use serde::de::IgnoredAny;
-use serde_json::value::RawValue;
 
 use crate::remote::Remote;
+use crate::terminal::printable;
 
 const EXIT_ABORTED: u8 = 3;
 const EXIT_UNKNOWN: u8 = 4;
@@ -31,14 +30,6 @@ pub(crate) struct Args {
     first_sent: Option<u64>,
     #[command(flatten)]
     remote: Remote,
-}
-
-/// An outcome as HTTP spells it.
-#[derive(Serialize)]
-#[serde(tag = "status", rename_all = "snake_case")]
-enum Printed<'a> {
-    Committed { result: &'a RawValue },
-    Aborted { code: &'a str, message: &'a str },
 }
 
 pub(crate) async fn run(args: Args) -> Result<ExitCode> {
@@ -64,17 +55,22 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     Ok(match outcome {
         Outcome::Committed { .. } => ExitCode::SUCCESS,
         Outcome::Aborted { code, message } => {
-            eprintln!("error: {} aborted with no effects: {code}: {message}", args.name);
+            let reason = printable(&format!("{code}: {message}"));
+            eprintln!("error: {} aborted with no effects: {reason}", args.name);
             ExitCode::from(EXIT_ABORTED)
         }
     })
 }
 
+/// As HTTP spells it. The result is JSON already, and not a byte of it is changed.
 fn to_json(outcome: &Outcome) -> Result<String> {
-    Ok(serde_json::to_string(&match outcome {
+    Ok(match outcome {
         Outcome::Committed { result } => {
-            Printed::Committed { result: serde_json::from_slice(result)? }
+            format!(r#"{{"status":"committed","result":{}}}"#, str::from_utf8(result)?)
         }
-        Outcome::Aborted { code, message } => Printed::Aborted { code, message },
-    })?)
+        Outcome::Aborted { code, message } => {
+            let (code, message) = (serde_json::to_string(code)?, serde_json::to_string(message)?);
+            format!(r#"{{"status":"aborted","code":{code},"message":{message}}}"#)
+        }
+    })
 }

@@ -5,9 +5,9 @@
 use std::io::{BufRead, Read};
 
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use leaseflow_protocol::{Fingerprint, Value};
+use leaseflow_protocol::{Value, check_json};
 use serde::Deserialize;
-use serde_json::value::RawValue;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
 /// Room for the largest key and value, however they are spaced and escaped.
 const LINE_BYTES_MAX: usize = 2 * VALUE_BYTES_MAX;
@@ -20,10 +20,10 @@ pub(super) struct BadLine {
 }
 
 #[derive(Deserialize)]
-struct Pair<'a> {
+struct Pair {
     key: String,
-    #[serde(borrow)]
-    value: &'a RawValue,
+    #[serde(rename = "value")]
+    _value: IgnoredAny,
 }
 
 /// The names and values in `input`. Blank lines are skipped.
@@ -65,9 +65,9 @@ impl<R: BufRead> Iterator for Lines<R> {
 }
 
 fn parse(line: &[u8]) -> Result<(String, Value), String> {
-    let Pair { key, value } = serde_json::from_slice(line)
+    let Pair { key, .. } = serde_json::from_slice(line)
         .map_err(|error| format!(r#"it is not {{"key": …, "value": …}}: {}"#, cause(&error)))?;
-    let value = value.get();
+    let value = value_text(line).ok_or("it is not an object")?;
     if key.len() > KEY_BYTES_MAX {
         return Err(format!("the key has {} bytes, over the limit of {KEY_BYTES_MAX}", key.len()));
     }
@@ -75,10 +75,30 @@ fn parse(line: &[u8]) -> Result<(String, Value), String> {
         let bytes = value.len();
         return Err(format!("the value has {bytes} bytes, over the limit of {VALUE_BYTES_MAX}"));
     }
-    // A raw value is only skimmed, which lets through numbers and nesting that nothing can hold.
-    Fingerprint::of(&key, value.as_bytes())
-        .map_err(|error| format!("the value cannot be stored: {}", cause(&error)))?;
+    // It has only been skimmed, which lets through numbers and nesting that nothing can hold.
+    check_json(value).map_err(|error| format!("the value cannot be stored: {}", cause(&error)))?;
     Ok((key, value.into()))
+}
+
+/// The member `value`, as it is spelled. `RawValue` would refuse some that a workflow can write.
+fn value_text(line: &[u8]) -> Option<&[u8]> {
+    let mut rest = line.trim_ascii_start().strip_prefix(b"{")?;
+    loop {
+        let (name, _) = take::<String>(&mut rest)?;
+        let (IgnoredAny, text) = take(&mut rest)?;
+        if name == "value" {
+            return Some(text);
+        }
+    }
+}
+
+/// Takes a name or a value with its text from well-formed JSON, and the mark that follows it.
+fn take<'a, T: DeserializeOwned>(rest: &mut &'a [u8]) -> Option<(T, &'a [u8])> {
+    let mut items = serde_json::Deserializer::from_slice(rest).into_iter();
+    let item = items.next()?.ok()?;
+    let (text, after) = rest.split_at(items.byte_offset());
+    *rest = after.trim_ascii_start().get(1..)?;
+    Some((item, text.trim_ascii_start()))
 }
 
 /// The parser's message without its position, whose "line 1" would mislead.
@@ -96,6 +116,12 @@ mod tests {
         let input = "{\"key\":\"a\",\"value\":null}\r\n\n{\"value\":[1], \"key\":\"\\u0062\"}";
         let pairs: Result<Vec<_>, _> = Lines::new(input.as_bytes()).collect();
         assert_eq!(pairs, Ok(vec![("a".into(), "null".into()), ("b".into(), "[1]".into())]));
+    }
+
+    #[test]
+    fn a_value_keeps_its_spelling_wherever_it_stands() {
+        let line = br#" { "x": {"value": 1}, "v\u0061lue" : 1.50 , "key": "value" }"#;
+        assert_eq!(parse(line), Ok(("value".into(), "1.50".into())));
     }
 
     #[test]

@@ -16,7 +16,7 @@ const ACCOUNTS: usize = 40;
 const CLIENTS: usize = 16;
 
 /// One worker and one store node, with nothing deployed.
-async fn small_cluster(test: &TestCluster) -> (Api, Guard, Ports) {
+pub(crate) async fn small_cluster(test: &TestCluster) -> (Api, Guard, Ports) {
     let ports = Ports::reserve(Spec::port_count(1, 1)).unwrap();
     let spec = Spec::new(BINARY, test.place.path("small"), 1, 1, ports.base());
     let cluster = Cluster::up(&spec).await.unwrap().down_on_drop();

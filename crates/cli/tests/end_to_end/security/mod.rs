@@ -1,5 +1,6 @@
 //! What a secured cluster turns away, and what even an open one does.
 
+mod data;
 mod endpoints;
 mod ports;
 mod tokens;
