@@ -2,8 +2,9 @@
 //!
 //! It has a checksum, so that a damaged file is not mistaken for a stranger's.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,8 @@ use super::sync_directory;
 use crate::FORMAT;
 use crate::shape::Identity;
 
+/// The folder that begins with this file goes on to hold every key, in the clear.
+const OWNER_ONLY: u32 = 0o700;
 const NAME: &str = "identity.json";
 
 /// The same in every format.
@@ -42,7 +45,7 @@ pub(super) fn read(data: &Path) -> io::Result<Found> {
 }
 
 pub(super) fn write(data: &Path, identity: Identity) -> io::Result<()> {
-    fs::create_dir_all(data)?;
+    DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(data)?;
     let mut file = File::create(data.join(NAME))?;
     file.write_all(&seal(FORMAT, identity))?;
     file.sync_all()?;

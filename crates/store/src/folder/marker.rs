@@ -3,9 +3,13 @@
 //! It outlives the process but not the machine, and no backup of the disk has
 //! it. One that cannot be read counts as gone, which is always safe.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+
+use rustix::fs::{Mode, OFlags};
+use rustix::process::geteuid;
 
 use super::seal;
 use crate::disk::{Marker, Marks};
@@ -13,6 +17,18 @@ use crate::disk::{Marker, Marks};
 const FILE_BYTES_MAX: usize = 1 << 20;
 
 pub(super) struct MarkerFile(pub File);
+
+/// Any user can make files in shared memory. One who made this could vouch for an old
+/// disk, or point the node's writes at another file.
+pub(super) fn open(path: &Path) -> io::Result<File> {
+    let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let is_own = |found: fs::Metadata| found.uid() == geteuid().as_raw() && found.nlink() == 1;
+    match rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR).map(File::from) {
+        Ok(file) if is_own(file.metadata()?) => Ok(file),
+        Err(error) if !path.is_symlink() => Err(error.into()),
+        _ => Err(io::Error::other("it is a link, or belongs to another user; remove it")),
+    }
+}
 
 impl Marker for MarkerFile {
     fn read(&self) -> Marks {

@@ -67,8 +67,8 @@ impl Folder {
     pub(crate) fn lock(config: &NodeConfig) -> Result<Self, Error> {
         let directory = &config.directory;
         fs::create_dir_all(directory).map_err(Error::at(directory))?;
-        let lock = lock_file(&directory.join("lock"))?;
-        let marker = config.marker_path().map(|path| lock_file(&path)).transpose()?;
+        let lock = lock_file(&directory.join("lock"), open_for_lock)?;
+        let marker = config.marker_path().map(|path| lock_file(&path, marker::open)).transpose()?;
         let marker = marker.map(|file| Arc::new(MarkerFile(file)));
         Ok(Self { config: config.clone(), data: directory.join(DATA), marker, _lock: lock })
     }
@@ -240,9 +240,12 @@ fn make_room_for_damaged(directory: &Path) -> io::Result<()> {
     folders.iter().skip(DAMAGED_FOLDERS_MAX - 1).try_for_each(|(_, path)| fs::remove_dir_all(path))
 }
 
-fn lock_file(path: &Path) -> Result<File, Error> {
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
-    let file = file.map_err(Error::at(path))?;
+fn open_for_lock(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).open(path)
+}
+
+fn lock_file(path: &Path, open: fn(&Path) -> io::Result<File>) -> Result<File, Error> {
+    let file = open(path).map_err(Error::at(path))?;
     match file.try_lock() {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => Err(Error::Locked(path.into())),

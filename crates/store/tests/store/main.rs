@@ -4,6 +4,7 @@ mod cluster;
 mod disks;
 mod forgetting;
 mod operation;
+mod privacy;
 mod replication;
 
 mod replicated {
