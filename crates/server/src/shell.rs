@@ -19,6 +19,7 @@ use crate::driver::{Input, Report};
 use crate::http::Turns;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
+use crate::outbox::Backlog;
 use crate::overview::Lookout;
 use crate::queue::Queue;
 use crate::tasks::Tasks;
@@ -30,6 +31,8 @@ pub(crate) struct Shell {
     pub(crate) store: Arc<dyn Store>,
     pub(crate) tasks: Tasks,
     pub(crate) admission: Admission,
+    /// Of the answers that clients have not read.
+    pub(crate) backlog: Backlog,
     pub(crate) turns: Turns,
     pub(crate) metrics: Metrics,
     pub(crate) lookout: Lookout,

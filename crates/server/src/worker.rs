@@ -18,6 +18,7 @@ use crate::admission::Admission;
 use crate::driver::{Driver, Input, Report};
 use crate::intake::Intake;
 use crate::metrics::Metrics;
+use crate::outbox::Backlog;
 use crate::queue::Queue;
 use crate::sandboxes::Slot;
 use crate::shell::Shell;
@@ -101,6 +102,7 @@ impl Worker {
             store,
             tasks: Tasks::default(),
             admission: Admission::new(),
+            backlog: Backlog::default(),
             turns: http::Turns::new(),
             metrics: Metrics::new(),
             lookout: overview::Lookout::default(),

@@ -25,8 +25,8 @@ use crate::outbox::Outbox;
 use crate::request::{Asker, Request, Route};
 use crate::shell::Shell;
 
-/// Requests that reach the engine together. It need not wait for more than these.
-const GROUP_REQUESTS_MAX: usize = 64;
+/// Calls that reach the engine together. Refused ones count, since each adds to the outbox.
+const GROUP_CALLS_MAX: usize = 64;
 
 pub(super) async fn upgrade(
     State(shell): State<Arc<Shell>>,
@@ -44,7 +44,7 @@ pub(super) async fn upgrade(
     shell.tasks.clone().spawn(async move {
         let Ok(stream) = upgraded.await else { return };
         let (source, sink) = tokio::io::split(TokioIo::new(stream));
-        let outbox = Arc::new(Outbox::default());
+        let outbox = Arc::new(Outbox::sharing(shell.backlog.clone()));
         let error = tokio::select! {
             biased;
             Err(error) = outbox.write_to(sink) => error.into(),
@@ -69,6 +69,7 @@ async fn read(
         let mut next = Some(reader.next().await?);
         let (admitted, rights) = (Instant::now(), caller.rights());
         let may_read = rights.allow(Need::Read);
+        let mut calls = 0;
         while let Some(Call { number, timeout_ms, operation }) = next {
             let route = Route::Batch { outbox: outbox.clone(), number };
             let allowed = rights.check(Need::of(&operation));
@@ -85,12 +86,12 @@ async fn read(
                     route.send(answer, None, &shell.metrics);
                 }
             }
-            next = if group.len() < GROUP_REQUESTS_MAX { reader.buffered()? } else { None };
+            calls += 1;
+            next = if calls < GROUP_CALLS_MAX { reader.buffered()? } else { None };
         }
-        let is_cut_short = group.len() == GROUP_REQUESTS_MAX;
         intake::submit(shell, group.drain(..));
         // Otherwise a client that never pauses would keep its own answers from being written.
-        if is_cut_short {
+        if calls == GROUP_CALLS_MAX {
             tokio::task::yield_now().await;
         }
     }
