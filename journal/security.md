@@ -27,7 +27,7 @@ A node that cannot poll must choose between refusing everybody and honouring a r
 - *The workflow's name in each outcome* adds bytes to every commit of every cluster, and still says nothing of an id that has no outcome yet, which is the one that a cancel harms.
 - **Looking up needs `read`, and cancelling needs `run` too.** A narrow token repeats its request instead, which shows that it knows the workflow and the arguments.
 
-What is left: a narrow token can take an id that it can guess. And requests are compared by a 128-bit xxh3, which is not built to resist an attacker. One who knew both a victim's id and its whole request might craft a match, and so read that outcome. We have not tried to.
+What is left: a narrow token can take an id that it can guess. Requests were first compared by xxh3, which [the review](#an-independent-review) broke.
 
 ## Who is a node
 
@@ -62,3 +62,26 @@ The median with TLS is 4% higher, but runs of one kind differ by up to 13%, so t
 `verify --url` ran against three secured workers while the authority was replaced. Every promise was kept, and the longest wait was 0.28 s, about when the old authority was retired. A second run killed and restarted a worker and a store node, and kept them too.
 
 Six bugs were put in at once, by hand, and each failed the test that is meant for it: no check of the node's name, no second look at an open connection, `original` shown to all, rights fixed when a batched connection opens, `read` enough for an unlisted route, and any `Host` accepted.
+
+## An independent review
+
+Somebody who wrote none of this followed the tutorial and the guides, and then read the sandbox and the API and attacked them on loopback. The tutorial worked as written. Each finding was shown to fail before it was fixed.
+
+| Found | Fixed by |
+|---|---|
+| **Two requests with one fingerprint.** xxh3 multiplies two words of its input, each masked by a public constant, so swapping the factors makes a collision with no search. Under one id, the second request never ran, and was told that it had committed. | SHA-256, cut to the same 128 bits |
+| **One value made every backup impossible to restore.** With `raw_value`, serde_json reserves the member name `$serde_json::private::RawValue`. Any workflow that stores a caller's object could write it. The backup was saved whole, and then `restore` and `import` refused it. | Checking JSON with our own visitor, and keeping users' values away from `Value` and `RawValue` |
+| **Unread answers were bounded only for each connection.** 60 connections sent 264 KB in all and read nothing, and the worker grew from 38 MiB to 1,470. | A bound that all share. The same test reaches 410 MiB. |
+| The store's files could be read by every user of the machine. | Mode 700 on `data` |
+| The marker in `/dev/shm` was opened through links, whoever owned it. Another user could have vouched for an old disk. | Refusing a link, or another's file |
+| `leaseflow keys` and `run` passed control characters to the terminal. | Spelling them out |
+
+The fear about SHA-256 was its cost, since every request pays it. But one hash for each object replaced three for each member. For 130 bytes of arguments, the best of 300 rounds was 748 ns before and 709 ns after, on a busy machine that has SHA instructions. Without them it will be slower, and that was not measured. A keyed fast hash was not tried: its key would have to be kept secret, and travel with every backup.
+
+What held:
+
+- 29 calls and odd paths, each with no token, a wrong one, a revoked one and two narrow ones. Both peer ports, with no certificate and with another authority's.
+- About 25 hostile workflows, which tried to hide an abort or a limit, re-enter the host from error hooks and getters, run for ever inside a built-in, and read an earlier call's memory through resized buffers.
+- Two wrong guesses: that names could be made to collide in QuickJS's tables, which are seeded, and that an abort's code could add lines to `/metrics`, which escapes it.
+
+Requests with a foreign `Origin` or `Host` were refused. The dashboard was only read, since its own tests already feed it markup. What is left is in [the guide's limits](../docs/operations/security.md#what-this-does-not-cover). Of those, the unfinished frames, the slow bodies and the crowding of keys come from reading, and were not measured.
