@@ -53,8 +53,7 @@ pub(crate) struct Proposal {
 
 impl Proposal {
     pub(crate) fn size_bytes(&self) -> usize {
-        let rows = self.found.iter().flat_map(|found| &found.rows);
-        let found_bytes: usize = rows.map(|row| size_of::<Value>() + row.len()).sum();
+        let found_bytes = self.found.as_ref().map_or(0, |found| found.rows.len());
         found_bytes + self.requests.iter().map(request_bytes).sum::<usize>()
     }
 }

@@ -107,7 +107,7 @@ pub(crate) trait Table: Send + Sync + 'static {
     fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor;
 
     /// Makes all of `changes` at once. They are in the order of their keys.
-    fn write(&self, changes: &mut dyn Iterator<Item = (&[u8], Change<'_>)>) -> io::Result<()>;
+    fn write(&self, changes: &[(&[u8], Change<'_>)]) -> io::Result<()>;
 
     fn flush(&self) -> io::Result<()>;
 

@@ -32,8 +32,9 @@ use crate::shape::{Group, NodeIndex};
 
 /// Outlasts an election, so that most calls never notice one.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a leader may owe a reply before the lane looks for a later one.
-const QUIET_MAX: Duration = Duration::from_millis(125);
+/// How long a leader may owe a reply before the lane looks for a later one. Half of
+/// what an election takes: any sooner, and a leader that is only slow gets a crowd of callers.
+const QUIET_MAX: Duration = Duration::from_millis(250);
 /// How long a leader may say that it is at work, and answer nothing.
 const BUSY_MAX: Duration = Duration::from_secs(15);
 const REDIAL_DELAY: Duration = Duration::from_millis(25);
@@ -189,12 +190,13 @@ impl Driver {
         while self.waiting.pop_front_if(|call| call.deadline <= now).is_some() {}
     }
 
-    /// Waits for any replica to say that it leads, later than `after`.
+    /// Waits for any replica to say that it leads, other than `after` and later than it.
     fn seek(&self, after: Option<Leadership>) -> BoxFuture<'static, Leader> {
         let (directory, surveying) = (self.directory.clone(), self.surveying.clone());
         let group = self.group;
         async move {
-            let (mut courted, mut courting) = (Nodes::new(), FuturesUnordered::new());
+            let mut courted: Nodes = after.iter().map(|quiet| quiet.node_id).collect();
+            let mut courting = FuturesUnordered::new();
             let mut surveys = pin!(keep_surveying(&directory, &surveying));
             loop {
                 let nodes = directory.seating(group).nodes().into_iter();

@@ -11,7 +11,8 @@ use std::sync::Arc;
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator, Env,
-    ErrorKind, MergeOperands, Options, ReadOptions, WriteBatch, WriteOptions,
+    ErrorKind, IngestExternalFileOptions, MergeOperands, Options, ReadOptions, SstFileWriter,
+    WriteBatch, WriteOptions,
 };
 
 use super::reclaim::{Horizon, Reclaimer};
@@ -22,6 +23,9 @@ use crate::disk::{Cursor, Table};
 use crate::shape::Group;
 
 const ADOPTED: &str = "adopted";
+const NEXT_RUN: &str = "next-run";
+/// Fewer changes than this gather in a memtable, rather than make a file of their own.
+const RUN_ROWS_MIN: usize = 32 << 10;
 /// For each table, which has at most three.
 const MEMTABLE_BYTES: usize = 32 << 20;
 
@@ -77,14 +81,17 @@ impl Tables {
         options.set_compaction_filter_factory(horizon.clone());
         let opened = DB::open(&options, generation.path());
         let database = Arc::new(opened.map_err(|error| explain(&self.damage, &error))?);
-        let reclaimer = Reclaimer::new(database.clone(), horizon);
-        Ok(Arc::new(RocksTable { reclaimer, database, generation, damage: self.damage.clone() }))
+        let (reclaimer, damage) = (Reclaimer::new(database.clone(), horizon), self.damage.clone());
+        Ok(Arc::new(RocksTable { reclaimer, database, options, generation, damage }))
     }
 }
 
 fn options(node: &NodeConfig) -> Result<Options, rocksdb::Error> {
     let mut blocks = BlockBasedOptions::default();
     blocks.set_block_cache(&Cache::new_lru_cache(node.block_cache_bytes()));
+    if crate::knob("HCC", 0) == 1 {
+        blocks.set_block_cache(&Cache::new_hyper_clock_cache(node.block_cache_bytes(), 0));
+    }
     // Most claims are of keys that are new, and should read nothing.
     blocks.set_bloom_filter(10.0, false);
     // Filters and indexes grow with the data, so they are paged through the cache too.
@@ -105,12 +112,27 @@ fn options(node: &NodeConfig) -> Result<Options, rocksdb::Error> {
     let (mut environment, threads) = (Env::new()?, node.threads.max(2) as i32 * 2);
     environment.set_low_priority_background_threads(threads);
     environment.set_high_priority_background_threads(threads);
+    if crate::knob("NICE", 0) == 1 {
+        environment.lower_thread_pool_cpu_priority();
+    }
     options.set_env(&environment);
     options.set_max_background_jobs(threads);
     // Many small syncs, rather than a large one for the log to wait behind.
     options.set_bytes_per_sync(1 << 20);
     // With one writer, each insert of a sorted run starts where the last one ended.
     options.set_allow_concurrent_memtable_write(false);
+    if crate::knob("UNI", 0) > 0 {
+        options.set_compaction_style(rocksdb::DBCompactionStyle::Universal);
+        options.set_level_zero_file_num_compaction_trigger(crate::knob("UNI", 0) as i32);
+        let mut universal = rocksdb::UniversalCompactOptions::default();
+        universal.set_size_ratio(20);
+        universal.set_min_merge_width(4);
+        options.set_universal_compaction_options(&universal);
+    }
+    if crate::knob("SSTLZ", 1) == 0 {
+        options.set_compression_type(DBCompressionType::None);
+        options.set_bottommost_compression_type(DBCompressionType::Lz4);
+    }
     options.set_keep_log_file_num(4);
     Ok(options)
 }
@@ -173,11 +195,52 @@ struct RocksTable {
     reclaimer: Reclaimer,
     /// Before `generation`, so that it is closed before its files are deleted.
     database: Arc<DB>,
+    options: Options,
     generation: Generation,
     damage: Damage,
 }
 
 impl RocksTable {
+    fn insert(&self, changes: &[(&[u8], Change<'_>)]) -> Result<(), rocksdb::Error> {
+        let mut batch = WriteBatch::default();
+        for (key, change) in changes {
+            match change {
+                Change::Put([]) => batch.delete(key),
+                Change::Put(row) => batch.put(key, row),
+                Change::Offer(row) => batch.merge(key, row),
+            }
+        }
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        self.database.write_opt(batch, &options)
+    }
+
+    /// Makes the file that a flush would, without the two copies on the way to it.
+    fn ingest(&self, changes: &[(&[u8], Change<'_>)]) -> Result<(), rocksdb::Error> {
+        // Only an insert waits while compaction is too far behind.
+        self.insert(&[])?;
+        // RocksDB keeps a link to the last one, which must not be written over.
+        let path = self.generation.path().join(NEXT_RUN);
+        fs::remove_file(&path).ok();
+        let mut run = SstFileWriter::create(&self.options);
+        run.open(&path)?;
+        for (key, change) in changes {
+            match change {
+                Change::Put([]) => run.delete(key)?,
+                Change::Put(row) => run.put(key, row)?,
+                Change::Offer(row) => run.merge(key, row)?,
+            }
+        }
+        run.finish()?;
+        // The writer drops its file from the page cache, and the next claims would wait for it.
+        if crate::knob("WARM", 1) == 1 {
+            File::open(&path).and_then(|mut file| io::copy(&mut file, &mut io::sink())).ok();
+        }
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        self.database.ingest_external_file_opts(&options, vec![path])
+    }
+
     fn check<T>(&self, result: Result<T, rocksdb::Error>) -> io::Result<T> {
         result.map_err(|error| explain(&self.damage, &error))
     }
@@ -199,18 +262,9 @@ impl Table for RocksTable {
         Box::new(rows.filter(|row| !matches!(row, Ok((_, row)) if row.is_empty())))
     }
 
-    fn write(&self, changes: &mut dyn Iterator<Item = (&[u8], Change<'_>)>) -> io::Result<()> {
-        let mut batch = WriteBatch::default();
-        for (key, change) in changes {
-            match change {
-                Change::Put([]) => batch.delete(key),
-                Change::Put(row) => batch.put(key, row),
-                Change::Offer(row) => batch.merge(key, row),
-            }
-        }
-        let mut options = WriteOptions::default();
-        options.disable_wal(true);
-        self.check(self.database.write_opt(batch, &options))
+    fn write(&self, changes: &[(&[u8], Change<'_>)]) -> io::Result<()> {
+        let is_run = changes.len() >= RUN_ROWS_MIN && crate::knob("INGEST", 1) == 1;
+        self.check(if is_run { self.ingest(changes) } else { self.insert(changes) })
     }
 
     fn flush(&self) -> io::Result<()> {

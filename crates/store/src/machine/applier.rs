@@ -3,16 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use leaseflow_machines::{Journals, Meta, Records};
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
-use leaseflow_protocol::{Key, Value};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
 use super::buffer::Buffer;
-use super::lookup::keys_read;
-use super::records::Rows;
+use super::lookup::{Found, keys_read};
+use super::records::{Bases, Rows};
 use super::saved::{self, Applied, Saved};
 use crate::changes::Changes;
 use crate::consensus::{Proposal, decode, encode};
@@ -45,11 +43,29 @@ pub(super) struct Applier {
 /// A proposal, as far as this replica has to carry it out.
 pub(super) struct Work {
     wall_ms: u64,
-    /// `None` where a request makes no sense here, or only reads and nobody is waiting.
+    /// `None` where a request makes no sense.
     requests: Vec<Option<Request>>,
-    bases: HashMap<Key, Value>,
+    found: Option<Found>,
+    /// Whether anyone waits for the answers. If not, reads are skipped.
+    is_awaited: bool,
+}
+
+impl Work {
     /// Whether it can be done without the table, and so without waiting for a disk.
-    pub is_in_memory: bool,
+    pub(super) fn is_in_memory(&self) -> bool {
+        let requests = || self.requests.iter().flatten();
+        let has_bases = self.found.is_some() || requests().flat_map(keys_read).next().is_none();
+        has_bases && !(self.is_awaited && requests().any(is_read))
+    }
+
+    fn bases(&self) -> Bases<'_> {
+        let Some(Found { next_index, rows }) = &self.found else { return Bases::default() };
+        let rows: Vec<&[u8]> = postcard::from_bytes(rows).unwrap_or_default();
+        let mut bases = Bases { next_index: *next_index, ..Bases::default() };
+        bases.rows.reserve(rows.len());
+        bases.rows.extend(self.requests.iter().flatten().flat_map(keys_read).zip(rows));
+        bases
+    }
 }
 
 /// A request that is answered from the table, once that has all of the request's entry.
@@ -94,43 +110,38 @@ impl Applier {
         }
     }
 
-    pub(super) fn prepare(&self, proposal: Proposal, shape: Shape, is_awaited: bool) -> Work {
-        let mut requests: Vec<_> =
-            proposal.requests.iter().map(|bytes| decode(bytes).ok()).collect();
+    pub(super) fn prepare(&self, proposal: Proposal, is_awaited: bool) -> Work {
+        let requests = proposal.requests.iter().map(|bytes| decode(bytes).ok()).collect();
         let found = proposal.found.filter(|found| self.buffer.covers(found.next_index));
-        let keys = || requests.iter().flatten().flat_map(keys_read);
-        let mut is_in_memory = found.is_some() || keys().next().is_none();
-        let rows = found.map(|found| found.rows).unwrap_or_default();
-        let mut bases = HashMap::with_capacity_and_hasher(rows.len(), Default::default());
-        bases.extend(keys().cloned().zip(rows));
-        for request in &mut requests {
-            request.take_if(|request| !shape.owns(self.group, request));
-            request.take_if(|request| is_read(request) && !is_awaited);
-            is_in_memory &= !request.as_ref().is_some_and(is_read);
-        }
-        Work { wall_ms: proposal.wall_ms, requests, bases, is_in_memory }
+        Work { wall_ms: proposal.wall_ms, requests, found, is_awaited }
     }
 
     /// Returns an answer for each request, which for a scan only keeps its place.
-    pub(super) fn apply(&mut self, work: Work) -> io::Result<(Vec<Answer>, Vec<Scan>)> {
+    pub(super) fn apply(
+        &mut self,
+        work: &Work,
+        shape: Shape,
+    ) -> io::Result<(Vec<Answer>, Vec<Scan>)> {
         let (table, buffer) = (&self.table, &mut self.buffer);
-        let mut rows = Rows { table, buffer, bases: work.bases, scratch: Vec::new() };
+        let mut rows = Rows { table, buffer, bases: work.bases(), scratch: Vec::new() };
         let (mut answers, mut scans) = (Vec::with_capacity(work.requests.len()), Vec::new());
         self.is_torn = true;
-        for (place, request) in work.requests.into_iter().enumerate() {
+        for (place, request) in work.requests.iter().enumerate() {
+            let request = request.as_ref().filter(|request| shape.owns(self.group, request));
             answers.push(match (&mut self.state, request) {
+                (_, Some(request)) if is_read(request) && !work.is_awaited => Ok(Reply::Done),
                 (State::Meta(meta), Some(Request::Meta(request))) => {
-                    Ok(meta.apply(request, work.wall_ms))
+                    Ok(meta.apply(request.clone(), work.wall_ms))
                 }
                 (State::Journals(journals), Some(Request::Journal(tenure, request))) => {
-                    Ok(journals.apply(tenure, request))
+                    Ok(journals.apply(*tenure, request.clone()))
                 }
-                (_, Some(Request::Records(_, request))) if is_scan(&request) => {
-                    scans.push(Scan { place, request });
+                (_, Some(Request::Records(_, request))) if is_scan(request) => {
+                    scans.push(Scan { place, request: request.clone() });
                     Ok(Reply::Done)
                 }
                 (State::Records(records), Some(Request::Records(_, request))) => {
-                    Ok(records.apply(&mut rows, &request)?)
+                    Ok(records.apply(&mut rows, request)?)
                 }
                 _ => Err(format!("this is not a request for {}", self.group)),
             });
@@ -144,7 +155,7 @@ impl Applier {
             unreachable!("only a record group owns a scan")
         };
         let (table, buffer) = (&self.table, &mut self.buffer);
-        let mut rows = Rows { table, buffer, bases: HashMap::default(), scratch: Vec::new() };
+        let mut rows = Rows { table, buffer, bases: Bases::default(), scratch: Vec::new() };
         records.apply(&mut rows, &scan.request)
     }
 
@@ -165,7 +176,9 @@ impl Applier {
 impl Frozen {
     pub(super) fn write(&self) -> io::Result<()> {
         let saved = saved::changes(self.table.as_ref(), &self.applied, &encode(&self.state))?;
-        self.table.write(&mut saved.sorted().into_iter().chain(self.changes.sorted()))
+        let mut changes = self.changes.sorted();
+        changes.splice(..0, saved.sorted());
+        self.table.write(&changes)
     }
 }
 

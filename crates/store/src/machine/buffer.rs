@@ -7,7 +7,6 @@
 //! Together the halves have every change since some entry of the log. So a row as
 //! it was at that entry, or at any later one, is as good a base as the table's.
 
-use std::io;
 use std::sync::Arc;
 
 use crate::changes::{Change, Changes, settle};
@@ -27,16 +26,6 @@ pub(super) enum Buffered<'a> {
     Offers([&'a [u8]; 2]),
 }
 
-impl<'a> Buffered<'a> {
-    /// The row as it is now. Asks for its base only if it must.
-    pub(super) fn over(self, base: impl FnOnce() -> io::Result<&'a [u8]>) -> io::Result<&'a [u8]> {
-        match self {
-            Self::Whole(row) => Ok(row),
-            Self::Offers(offers) => Ok(offers.into_iter().fold(base()?, settle)),
-        }
-    }
-}
-
 impl Buffer {
     /// For a table that has applied the entries before `next_index`.
     pub(super) fn new(next_index: u64, half_bytes: usize) -> Self {
@@ -54,13 +43,14 @@ impl Buffer {
         self.frozen_since <= index
     }
 
-    pub(super) fn get(&self, key: &[u8]) -> Buffered<'_> {
+    /// Enough to bring up to date a base that shows the entries before `next_index`.
+    pub(super) fn get(&self, key: &[u8], next_index: u64) -> Buffered<'_> {
         let newer = match self.fresh.get(key) {
             Some(Change::Put(row)) => return Buffered::Whole(row),
             Some(Change::Offer(offer)) => offer,
             None => &[],
         };
-        match self.frozen.get(key) {
+        match (next_index < self.fresh_since).then(|| self.frozen.get(key)).flatten() {
             Some(Change::Put(row)) => Buffered::Whole(settle(row, newer)),
             Some(Change::Offer(older)) => Buffered::Offers([older, newer]),
             None => Buffered::Offers([&[], newer]),

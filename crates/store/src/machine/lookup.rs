@@ -19,7 +19,7 @@ use super::Machine;
 use super::buffer::Buffered;
 use super::records::row_key;
 use crate::changes::settle;
-use crate::consensus::{blocking, decode};
+use crate::consensus::{blocking, decode, encode};
 use crate::disk::Table;
 use crate::shape::Group;
 
@@ -34,8 +34,8 @@ const READERS_MAX: usize = 8;
 pub(crate) struct Found {
     /// They show every entry before this one, and perhaps some more.
     pub next_index: u64,
-    /// In the order of [`keys_read`].
-    pub rows: Vec<Value>,
+    /// In the order of [`keys_read`]. Left encoded, since an entry is copied many times.
+    pub rows: Value,
 }
 
 /// A row that is in the table, but for these offers.
@@ -63,7 +63,7 @@ impl Machine {
         let (mut rows, mut unread, mut bytes) = (Vec::new(), Vec::new(), 0);
         let applier = self.applier.lock().await;
         for (place, key) in requests.iter().flat_map(keys_read).map(row_key).enumerate() {
-            match applier.buffer.get(&key) {
+            match applier.buffer.get(&key, 0) {
                 Buffered::Whole(row) => {
                     bytes += row.len();
                     rows.push(row.into());
@@ -81,7 +81,11 @@ impl Machine {
         let (table, next_index) = (applier.table.clone(), applier.applied.last_log_id.next_index());
         drop(applier);
 
-        let share = unread.len().div_ceil(READERS_MAX).max(READER_KEYS_MIN);
+        let share = unread.len().div_ceil(READERS_MAX).max({
+            static M: std::sync::LazyLock<usize> =
+                std::sync::LazyLock::new(|| crate::knob("RK", READER_KEYS_MIN));
+            *M
+        });
         let shares = std::iter::from_fn(|| {
             (!unread.is_empty()).then(|| unread.split_off(unread.len().saturating_sub(share)))
         });
@@ -90,7 +94,7 @@ impl Machine {
             bytes += row.len();
             rows[place] = row;
         }
-        Ok((bytes <= FOUND_BYTES_MAX).then_some(Found { next_index, rows }))
+        Ok((bytes <= FOUND_BYTES_MAX).then(|| Found { next_index, rows: encode(&rows).into() }))
     }
 }
 

@@ -10,6 +10,8 @@ mod buffer;
 mod lookup;
 mod records;
 mod saved;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::sync::Arc;
@@ -28,7 +30,6 @@ pub(crate) use self::records::is_forgotten_row;
 pub(crate) use self::saved::{Applied, Saved};
 use crate::consensus::{Entry, LogId, Types, blocking, encode};
 use crate::disk::{Cursor, Table};
-use crate::host::Context;
 use crate::net::MESSAGE_BYTES_MAX;
 use crate::shape::{Group, Shape};
 
@@ -55,14 +56,18 @@ pub(crate) struct Machine {
 
 impl Machine {
     /// Also says how much of the log it has applied.
-    pub(crate) fn open(group: Group, context: &Context) -> io::Result<(Self, Option<LogId>)> {
-        let applier =
-            Applier::load(group, context.disk.open_table(group)?, context.buffer_bytes_max)?;
+    pub(crate) fn over(
+        table: Arc<dyn Table>,
+        group: Group,
+        shape: Shape,
+        buffer_bytes_max: usize,
+    ) -> io::Result<(Self, Option<LogId>)> {
+        let applier = Applier::load(group, table, buffer_bytes_max)?;
         let applied = applier.applied.last_log_id;
         let machine = Self {
             group,
-            shape: context.identity.shape,
-            buffer_bytes_max: context.buffer_bytes_max,
+            shape,
+            buffer_bytes_max,
             applier: Arc::new(Mutex::new(applier)),
             is_written: Arc::new(Mutex::new(true)),
         };
@@ -81,7 +86,7 @@ impl Machine {
         let mut applier = self.applier.clone().lock_owned().await;
         applier.applied.last_log_id = Some(entry.log_id);
         let work = match entry.payload {
-            EntryPayload::Normal(proposal) => applier.prepare(proposal, self.shape, is_awaited),
+            EntryPayload::Normal(proposal) => applier.prepare(proposal, is_awaited),
             EntryPayload::Blank => return Ok(Vec::new()),
             EntryPayload::Membership(membership) => {
                 applier.applied.last_membership =
@@ -89,10 +94,12 @@ impl Machine {
                 return Ok(Vec::new());
             }
         };
-        let is_in_memory = work.is_in_memory;
+        let (is_in_memory, shape) = (work.is_in_memory(), self.shape);
         let apply = move || {
-            let applied = applier.apply(work)?;
-            Ok((applied, applier.buffer.fresh_bytes()))
+            let applied = applier.apply(&work, shape)?;
+            let fresh_bytes = applier.buffer.fresh_bytes();
+            drop(applier);
+            Ok((applied, fresh_bytes))
         };
         let ((mut answers, scans), fresh_bytes) =
             if is_in_memory { apply()? } else { blocking(apply).await? };

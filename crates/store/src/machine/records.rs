@@ -10,19 +10,26 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use itertools::Itertools;
 use leaseflow_protocol::id::forgettable_date_ms;
-use leaseflow_protocol::{Fact, Key, Record, SLOT_COUNT, Space, Stamp, Value};
+use leaseflow_protocol::{Fact, Key, Record, SLOT_COUNT, Space, Stamp};
 
-use super::buffer::Buffer;
-use crate::changes::Change;
+use super::buffer::{Buffer, Buffered};
+use crate::changes::{Change, settle};
 use crate::consensus::decode;
 use crate::disk::Table;
+
+/// Rows as they were once the entries before `next_index` were applied, or later.
+#[derive(Default)]
+pub(super) struct Bases<'a> {
+    pub next_index: u64,
+    pub rows: HashMap<&'a Key, &'a [u8]>,
+}
 
 /// A table as it is now: seen through its buffer.
 pub(super) struct Rows<'a> {
     pub table: &'a Arc<dyn Table>,
     pub buffer: &'a mut Buffer,
     /// Rows that need not be read from the table.
-    pub bases: HashMap<Key, Value>,
+    pub bases: Bases<'a>,
     pub scratch: Vec<u8>,
 }
 
@@ -49,11 +56,16 @@ impl leaseflow_machines::Table for Rows<'_> {
     type Error = io::Error;
 
     fn get(&self, key: &Key) -> io::Result<Option<Record>> {
-        let (row_key, mut stored) = (row_key(key), None);
-        let row = self.buffer.get(&row_key).over(|| match self.bases.get(key) {
-            Some(base) => Ok(base),
-            None => Ok(stored.insert(self.table.get(&row_key)?.unwrap_or_default())),
-        })?;
+        let (row_key, base, mut stored) = (row_key(key), self.bases.rows.get(key), Vec::new());
+        let row = match self.buffer.get(&row_key, base.map_or(0, |_| self.bases.next_index)) {
+            Buffered::Whole(row) => row,
+            Buffered::Offers(offers) => {
+                if base.is_none() {
+                    stored = self.table.get(&row_key)?.unwrap_or_default();
+                }
+                offers.into_iter().fold(base.map_or(&*stored, |base| base), settle)
+            }
+        };
         (!row.is_empty()).then(|| record_of(row)).transpose()
     }
 

@@ -98,7 +98,9 @@ pub(crate) async fn receive(
         }
         let table = staged.clone();
         blocking(move || {
-            table.write(&mut chunk.iter().map(|(key, row)| (&**key, Change::Put(row))))
+            let changes: Vec<_> =
+                chunk.iter().map(|(key, row)| (&**key, Change::Put(row))).collect();
+            table.write(&changes)
         })
         .await?;
     }

@@ -60,7 +60,8 @@ impl Replica {
         log: Log,
         mark: Option<Standing>,
     ) -> io::Result<Self> {
-        let (machine, applied) = Machine::open(group, &context)?;
+        let (table, shape) = (context.disk.open_table(group)?, context.identity.shape);
+        let (machine, applied) = Machine::over(table, group, shape, context.buffer_bytes_max)?;
         if !log.header().continues(applied) {
             return Err(context.disk.condemn(format!("the log of {group} does not fit its table")));
         }

@@ -185,8 +185,8 @@ impl Table for SimulatedTable {
         Box::new(self.rows.lock().unwrap().clone().split_off(from).into_iter().map(Ok))
     }
 
-    fn write(&self, changes: &mut dyn Iterator<Item = (&[u8], Change<'_>)>) -> io::Result<()> {
-        for (key, change) in changes {
+    fn write(&self, changes: &[(&[u8], Change<'_>)]) -> io::Result<()> {
+        for &(key, change) in changes {
             let mut rows = self.rows.lock().unwrap();
             let stored = rows.remove(key).unwrap_or_default();
             let row = match change {

@@ -1,0 +1,127 @@
+//! Replicas on real tables answer as a map in memory does, whenever each of them
+//! writes its buffer or restarts, and however old the rows that their leader found.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use leaseflow_machines::{MemoryTable, Records};
+use leaseflow_protocol::store::{RecordRequest, Request, Shard};
+use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Token, Version};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::consensus::{Leadership, Proposal};
+use crate::disk::Disk;
+use crate::folder::Folder;
+use crate::{ClusterId, NodeConfig};
+
+const GROUP: Group = Group::Records(Shard(0));
+const SHAPE: Shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_groups: 1 };
+
+struct Replicas {
+    /// The first leads.
+    machines: Vec<Machine>,
+    model: (Records, MemoryTable),
+    proposed: VecDeque<(RecordRequest, Proposal)>,
+    next_index: u64,
+    _scratch: tempfile::TempDir,
+}
+
+impl Replicas {
+    fn new() -> Self {
+        let (scratch, unused) = (tempfile::tempdir().unwrap(), SocketAddr::from(([0; 4], 0)));
+        let machines = (0..2).map(|number| {
+            let directory = scratch.path().join(number.to_string());
+            let mut config = NodeConfig::new(ClusterId(1), 0, directory, vec![], unused, unused);
+            (config.shape, config.marker_directory) = (SHAPE, None);
+            let table = Folder::lock(&config).unwrap().open().unwrap().open_table(GROUP).unwrap();
+            Machine::over(table, GROUP, SHAPE, 64 << 20).unwrap().0
+        });
+        let (machines, model, proposed) = (machines.collect(), Default::default(), VecDeque::new());
+        Self { machines, model, proposed, next_index: 0, _scratch: scratch }
+    }
+
+    async fn propose(&mut self, request: RecordRequest) {
+        let requests = vec![encode(&Request::Records(Shard(0), request.clone())).into()];
+        let found = self.machines[0].look_up(&requests).await.unwrap();
+        self.proposed.push_back((request, Proposal { wall_ms: 0, requests, found }));
+    }
+
+    async fn apply_next(&mut self) {
+        let Some((request, proposal)) = self.proposed.pop_front() else { return };
+        let Ok(expected) = self.model.0.apply(&mut self.model.1, &request);
+        let log_id = LogId::new(Leadership { term: 1, node_id: 0 }, self.next_index);
+        self.next_index += 1;
+        for machine in &self.machines {
+            let entry = Entry { log_id, payload: EntryPayload::Normal(proposal.clone()) };
+            let answers = machine.apply_entry(entry, true).await.unwrap();
+            assert!(answers == [Ok(expected.clone())], "entry {log_id} got the wrong answer");
+        }
+    }
+
+    async fn call(&mut self, request: RecordRequest) {
+        self.propose(request).await;
+        self.apply_next().await;
+    }
+
+    async fn checkpoint(&mut self, number: usize, restarts: bool) {
+        let table = self.machines[number].write_buffer().await.unwrap();
+        if restarts {
+            self.machines[number] = Machine::over(table, GROUP, SHAPE, 64 << 20).unwrap().0;
+        }
+    }
+}
+
+fn any_request(random: &mut SmallRng, model: &MemoryTable) -> RecordRequest {
+    let space = if random.random() { Space::User } else { Space::Id };
+    let key = Key::new(space, &random.random_range(0..6).to_string());
+    let stored = model.get(&key).cloned().unwrap_or_default();
+    let record = Record {
+        value: random.random_bool(0.7).then(|| "x".repeat(random.random_range(1..9)).into()),
+        holder: random.random_bool(0.3).then_some(Tenure(1)),
+        token: Token((stored.token.0 + random.random_range(0..3)).saturating_sub(1)),
+        version: Version(random.random_range(0..4)),
+        ..Record::default()
+    };
+    let (keys, facts) = (vec![key.clone()], vec![Fact { key, record }]);
+    match random.random_range(0..8) {
+        0 => RecordRequest::Read(keys),
+        1 => RecordRequest::Claim { tenure: Tenure(1), keys, known: facts },
+        2..4 => RecordRequest::Claim { tenure: Tenure(2), keys, known: Vec::new() },
+        _ => RecordRequest::WriteBack(facts),
+    }
+}
+
+#[tokio::test]
+async fn checkpoints_and_stale_lookups_change_no_answer() {
+    let (mut replicas, mut random) = (Replicas::new(), SmallRng::seed_from_u64(1));
+    for _ in 0..100_000 {
+        match random.random_range(0..100) {
+            0..45 if replicas.proposed.len() < 12 => {
+                replicas.propose(any_request(&mut random, &replicas.model.1)).await;
+            }
+            0..90 => replicas.apply_next().await,
+            _ => replicas.checkpoint(random.random_range(0..2), random.random_ratio(1, 8)).await,
+        }
+    }
+}
+
+#[tokio::test]
+async fn large_runs_hold_claims_offers_and_removals() {
+    let mut replicas = Replicas::new();
+    let keys: Vec<_> = (0..40_000).map(|number| Key::user(&number.to_string())).collect();
+    let claimed = keys[1000..].to_vec();
+    replicas.call(RecordRequest::Claim { tenure: Tenure(1), keys: claimed, known: vec![] }).await;
+    for round in 0..3 {
+        replicas.checkpoint(0, true).await;
+        let facts = keys.iter().zip(0..).map(|(key, number)| {
+            let value = (number % 7 != round).then(|| round.to_string().into());
+            let token = Token((number + round) % 4);
+            Fact { key: key.clone(), record: Record { value, token, ..Record::default() } }
+        });
+        replicas.call(RecordRequest::WriteBack(facts.collect())).await;
+    }
+    replicas.checkpoint(0, true).await;
+    replicas.call(RecordRequest::Read(keys)).await;
+}
