@@ -74,7 +74,7 @@ impl Config {
             appends_in_flight_max: 2,
             claims_in_flight_max: 2,
             call_keys_max: 256,
-            write_back_interval_ms: std::env::var("WB").map_or(50, |v| v.parse().unwrap()),
+            write_back_interval_ms: 50,
             patience_ms: 20,
             ask_timeout_ms: 250,
             hot_keys_max: 1 << 14,

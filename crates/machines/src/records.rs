@@ -16,8 +16,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{PAGE_BYTES, Table};
 
-static KEEP: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("NOKEEP").is_err());
 /// Bounds the work of one page of a scan or a listing, which the shard's claims wait behind.
 const SCAN_RECORDS_MAX: usize = 2 << 10;
 
@@ -122,9 +120,9 @@ impl Records {
         // Only a forged fact could have used up the tokens.
         if record.holder.is_none() && record.token.0 < u64::MAX {
             record.pass_to(Some(taker));
-            table.put(key, &record);
-        } else if record.holder.is_some() && *KEEP {
-            // Changes nothing, but a key that is fought over is not read from a disk each time.
+        }
+        // Even if it has not changed, so that a key that is fought over stays in memory.
+        if record.holder.is_some() {
             table.put(key, &record);
         }
         Ok(record)

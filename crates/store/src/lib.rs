@@ -46,8 +46,5 @@ pub use node::Node;
 pub use shape::{ClusterId, NodeIndex, Shape};
 pub use status::{GroupStatus, NodeStatus, Phase};
 
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
-}
 /// The version of all that the store puts on a disk or on the wire.
 const FORMAT: u32 = 5;

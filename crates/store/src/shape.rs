@@ -71,12 +71,7 @@ impl Shape {
     /// Three replicas if there are nodes enough, and an equal share of leaders for each node.
     pub fn for_nodes(nodes: u16) -> Self {
         let replicas = if nodes < 3 { 1 } else { 3 };
-        Self {
-            nodes,
-            replicas,
-            journal_groups: nodes,
-            record_groups: nodes * crate::knob("RG", 2) as u16,
-        }
+        Self { nodes, replicas, journal_groups: nodes, record_groups: nodes.saturating_mul(2) }
     }
 
     pub(crate) fn check(&self) -> Result<(), String> {

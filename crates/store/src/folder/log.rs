@@ -52,7 +52,6 @@ impl Logs {
             target_file_size: ReadableSize(FILE_BYTES),
             // Beyond this, idle groups' entries are moved so that old files can go.
             purge_threshold: ReadableSize(FILE_BYTES + groups * node.log_retained_bytes),
-            batch_compression_threshold: ReadableSize(crate::knob("LOGLZ", 8192) as u64),
             ..Config::default()
         };
         let damage = Damage::in_folder(data);

@@ -89,9 +89,6 @@ impl Tables {
 fn options(node: &NodeConfig) -> Result<Options, rocksdb::Error> {
     let mut blocks = BlockBasedOptions::default();
     blocks.set_block_cache(&Cache::new_lru_cache(node.block_cache_bytes()));
-    if crate::knob("HCC", 0) == 1 {
-        blocks.set_block_cache(&Cache::new_hyper_clock_cache(node.block_cache_bytes(), 0));
-    }
     // Most claims are of keys that are new, and should read nothing.
     blocks.set_bloom_filter(10.0, false);
     // Filters and indexes grow with the data, so they are paged through the cache too.
@@ -112,27 +109,12 @@ fn options(node: &NodeConfig) -> Result<Options, rocksdb::Error> {
     let (mut environment, threads) = (Env::new()?, node.threads.max(2) as i32 * 2);
     environment.set_low_priority_background_threads(threads);
     environment.set_high_priority_background_threads(threads);
-    if crate::knob("NICE", 0) == 1 {
-        environment.lower_thread_pool_cpu_priority();
-    }
     options.set_env(&environment);
     options.set_max_background_jobs(threads);
     // Many small syncs, rather than a large one for the log to wait behind.
     options.set_bytes_per_sync(1 << 20);
     // With one writer, each insert of a sorted run starts where the last one ended.
     options.set_allow_concurrent_memtable_write(false);
-    if crate::knob("UNI", 0) > 0 {
-        options.set_compaction_style(rocksdb::DBCompactionStyle::Universal);
-        options.set_level_zero_file_num_compaction_trigger(crate::knob("UNI", 0) as i32);
-        let mut universal = rocksdb::UniversalCompactOptions::default();
-        universal.set_size_ratio(20);
-        universal.set_min_merge_width(4);
-        options.set_universal_compaction_options(&universal);
-    }
-    if crate::knob("SSTLZ", 1) == 0 {
-        options.set_compression_type(DBCompressionType::None);
-        options.set_bottommost_compression_type(DBCompressionType::Lz4);
-    }
     options.set_keep_log_file_num(4);
     Ok(options)
 }
@@ -233,9 +215,7 @@ impl RocksTable {
         }
         run.finish()?;
         // The writer drops its file from the page cache, and the next claims would wait for it.
-        if crate::knob("WARM", 1) == 1 {
-            File::open(&path).and_then(|mut file| io::copy(&mut file, &mut io::sink())).ok();
-        }
+        File::open(&path).and_then(|mut file| io::copy(&mut file, &mut io::sink())).ok();
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         self.database.ingest_external_file_opts(&options, vec![path])
@@ -263,7 +243,7 @@ impl Table for RocksTable {
     }
 
     fn write(&self, changes: &[(&[u8], Change<'_>)]) -> io::Result<()> {
-        let is_run = changes.len() >= RUN_ROWS_MIN && crate::knob("INGEST", 1) == 1;
+        let is_run = changes.len() >= RUN_ROWS_MIN;
         self.check(if is_run { self.ingest(changes) } else { self.insert(changes) })
     }
 

@@ -81,11 +81,7 @@ impl Machine {
         let (table, next_index) = (applier.table.clone(), applier.applied.last_log_id.next_index());
         drop(applier);
 
-        let share = unread.len().div_ceil(READERS_MAX).max({
-            static M: std::sync::LazyLock<usize> =
-                std::sync::LazyLock::new(|| crate::knob("RK", READER_KEYS_MIN));
-            *M
-        });
+        let share = unread.len().div_ceil(READERS_MAX).max(READER_KEYS_MIN);
         let shares = std::iter::from_fn(|| {
             (!unread.is_empty()).then(|| unread.split_off(unread.len().saturating_sub(share)))
         });

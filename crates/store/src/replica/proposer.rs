@@ -33,7 +33,7 @@ pub(super) struct Submission {
 impl Replica {
     pub(super) async fn propose(&self, raft: &Raft) -> io::Result<Infallible> {
         let mut submitted = self.submitted.lock().await;
-        let turns = Arc::new(Semaphore::new(crate::knob("FLY", PROPOSALS_IN_FLIGHT_MAX)));
+        let turns = Arc::new(Semaphore::new(PROPOSALS_IN_FLIGHT_MAX));
         loop {
             let turn = turns.clone().acquire_owned().await.map_err(io::Error::other)?;
             let mut next = Some(submitted.recv().await.expect("the replica has the sender"));
