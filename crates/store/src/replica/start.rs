@@ -109,7 +109,14 @@ impl Replica {
         let excused = self.excused.lock().expect("nothing panics while it is held").clone();
         if gate::floor(&reports, &excused).is_ok_and(|floor| floor.unanimous) {
             // With no leader to vouch for them, these may all be nodes that the group has left.
-            self.context.exchange_charts(&(&self.context.other_nodes() - &asked)).await?;
+            // An empty disk knows only the founders, whose charts may name others to ask.
+            let mut consulted = Nodes::new();
+            while let unconsulted = &self.context.other_nodes() - &consulted
+                && !unconsulted.is_empty()
+            {
+                self.context.exchange_charts(&unconsulted).await?;
+                consulted.extend(unconsulted);
+            }
             let charted = self.context.directory.seating(self.group);
             reports.entry(me).and_modify(|own| own.charted = charted);
         }
