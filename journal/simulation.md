@@ -113,6 +113,10 @@ At f56f545 none broke a promise, and eight broke progress.
   7 KB cost five appends for each request, so only 14 ended each second. Idle keys now wait while the
   journal is congested, but a full cache cannot, so such a seed may fail again.
 
+One did: 110554, the only failure of seeds 100,000 to 129,999 at c4fc2b4. It has a cache of 52
+bytes and entries of 13, and ended 12 requests a second on 57 appends. Not evicting from a full
+cache while the journal is congested let that seed pass, but at the same rate, so we dropped it.
+
 ## What it leaves out
 
 Raft, the start-up rule and disks: each shard is taken to be linearizable and durable. Also the
