@@ -4,14 +4,25 @@ The engine has no I/O, so something must carry its inputs and actions. That shou
 
 ## The shape
 
-One thread owns the engine, takes everything that has arrived, and polls once. Sockets are tokio tasks. `keys` runs on intake threads, and `run` on executors. No other shape was built, so these are reasons and not measurements:
+One thread has the engine, and the connections to peers and to the store. It takes everything that has arrived, and polls once. Intake threads read clients' requests and call `keys`, and executors call `run`. These are reasons and not measurements:
 
-- `keys` on an I/O thread would save a wake-up, but an endless loop in it would stall every connection on that thread, the store's included.
+- An endless loop in `keys` stalls the clients on its thread until its limit, but never a renewal or a peer.
 - `keys` on the executors would save two threads, but the engine closes a batch when it believes that an executor is free.
 - Answers and peer messages are encoded straight into the socket's outbox. That makes the bound exact in bytes, and needs no task or channel for each request.
 - One budget bounds requests in both count and bytes, by charging each 2 KiB beyond its size.
 
+At first the engine had a thread to itself, all sockets shared a pool, and `keys` had threads of its own. Commit 00d5105 changed that, to save wake-ups. On an 8-core virtual machine at 8,000 settles a second, with the store as the bottleneck, three alternating runs gave:
+
+| Shape | µs a commit | p99 ms |
+|---|---|---|
+| First | 135, 150, 158 | 124, 127, 38 |
+| Now | 149, 146, 141 | 56, 48, 35 |
+
+So no gain in CPU was shown. The tail was shorter in these runs.
+
 ## What it costs
+
+These figures are for the first shape. [Later ones](worker-speed.md) are for the present one.
 
 One worker on an in-memory store that answers after 0.3 ms. Each request has an id and adds to four of 20,000 keys. Closed loop, 4 s each, on a shared 32-core machine with a load average of 17 to 20. CPU is in µs a request.
 
@@ -39,4 +50,4 @@ A sender probes each second, and replaces a connection that does not echo within
 
 ## Left open
 
-A runaway `keys` is skipped for two seconds after it first hits its limit, since it is only a hint. A runaway `run` cannot be skipped. With 1, 8 and 64 of them always in flight at a worker, a bystander there waited about 0.01, 0.3 to 0.6, and 0.5 to 0.8 s. Fair shares of the executors for each workflow would have to come from the engine.
+A runaway `keys` is skipped for two seconds after it first hits its limit, since it is only a hint. A runaway `run` cannot be skipped. With 1, 8 and 64 of them always in flight at a worker, a bystander there at first waited about 0.01, 0.3 to 0.6, and 0.5 to 0.8 s. So the engine now [batches such a workflow apart](../crates/engine/src/life/runaways.rs), on one executor at most. Workflows that are slow but within their limits still get no fair shares.
