@@ -85,6 +85,12 @@ single call took 0.4 s: the waits are those of jobs that were retried. An earlie
 every promise too, but fell to a quarter of its rate for its last 30 s, just as a whole test
 suite started beside it. That did not recur. The groups were small: no large one has been moved.
 
+Running all of `verify`'s faults on a store that had grown failed once, with no answers for
+100 s, and the fault was at fault. `stale-beside-old` killed "half of the other nodes", now three
+of seven and a majority of some groups, and then demanded service. It now picks among the
+replicas of one group, which on three or five nodes are the same nodes as before. With the same
+seed, all 28 faults then kept every promise.
+
 ## Limits
 
 If a majority of some *past* seating lose their disks at once, the rest of it missed the

@@ -34,7 +34,7 @@ impl<'a> Nemesis<'a> {
     pub(super) async fn stale_beside(&mut self, damage: Fault) -> Result<Injury<'a>> {
         self.replace_corrupted_disk().await?;
         let damaged = self.aim(Role::Store).await?;
-        let others = self.others(Role::Store, &[damaged]);
+        let others = self.fellow_replicas(damaged).await?;
         let (stale, witnesses) = others.split_at(others.len() / 2);
         if damage == Fault::OldDisk {
             self.keep_copy(damaged).await?;
@@ -48,6 +48,19 @@ impl<'a> Nemesis<'a> {
         self.testbed.revive(&starting).await?;
         let description = format!("{first}, write, {second}, {damage}, start {}", names(&starting));
         Ok(Injury { description, is_outage: true, ..Injury::default() })
+    }
+
+    /// The other nodes of one of its groups. In a store that has not grown, that is all of them.
+    async fn fellow_replicas(&self, store: &Node) -> Result<Vec<&'a Node>> {
+        let groups = self.testbed.groups_on(store).await?;
+        let group = groups.iter().min().with_context(|| format!("{} has no group", store.name))?;
+        let mut fellows = Vec::new();
+        for other in self.others(Role::Store, &[store]) {
+            if self.testbed.groups_on(other).await?.contains(group) {
+                fellows.push(other);
+            }
+        }
+        Ok(fellows)
     }
 
     /// Returns once the node has acknowledged writes that the copy lacks.

@@ -51,11 +51,20 @@ impl Testbed {
 
     /// The groups that `store` says that it leads.
     pub(super) async fn groups_led_by(&self, store: &Node) -> Result<Vec<String>> {
+        self.groups_where("leader", store).await
+    }
+
+    /// The groups in which `store` says that it has a replica that has started.
+    pub(super) async fn groups_on(&self, store: &Node) -> Result<Vec<String>> {
+        self.groups_where("voting", store).await
+    }
+
+    async fn groups_where(&self, gauge: &str, store: &Node) -> Result<Vec<String>> {
         let metrics = self.http.get(format!("{}/metrics", store.url)).send().await?.text().await?;
-        let led = metrics.lines().filter_map(|line| {
-            line.strip_prefix("leaseflow_store_leader{group=\"")?.strip_suffix("\"} 1")
-        });
-        Ok(led.map(String::from).collect())
+        let prefix = format!("leaseflow_store_{gauge}{{group=\"");
+        let groups =
+            metrics.lines().filter_map(|line| line.strip_prefix(&prefix)?.strip_suffix("\"} 1"));
+        Ok(groups.map(String::from).collect())
     }
 
     /// Kills them all at once.
