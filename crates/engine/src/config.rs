@@ -9,8 +9,6 @@ pub struct Config {
     pub profile: Profile,
     /// How many [`Part`](crate::Part)s can run at once.
     pub executors: usize,
-    /// Which design for placement to use.
-    pub policy: Policy,
     /// What the cached keys may take, overhead included.
     pub cache_bytes_max: usize,
     /// A key that is unused for this long is handed to nobody.
@@ -65,7 +63,6 @@ impl Config {
         Self {
             profile,
             executors: 2,
-            policy: Policy::Affinity,
             cache_bytes_max: 1 << 30,
             idle_timeout_ms: 600_000,
             jobs_max: 1 << 17,
@@ -96,50 +93,3 @@ impl Config {
 
 /// The pause before a failed call to the store is made again.
 pub(crate) const RETRY_PAUSE_MS: u64 = 20;
-
-/// The rival designs for placement, here only to be measured.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Policy {
-    /// The design that is described everywhere else.
-    Affinity,
-    /// Hot keys that are used together gather on one worker, instead of being lent.
-    Gather,
-    /// Every key goes to whoever asks for it.
-    MoveOnMiss,
-    /// Optional moves have no budget and no least stay.
-    NoBudgets,
-    /// Each key has a home chosen by hash, and is only ever lent.
-    Pinned,
-    /// A key is handed to nobody as soon as no workflow needs it.
-    NoCache,
-    /// Cold keys are always kept.
-    AlwaysKeep,
-    /// Cold keys are let go unless nearly all are used here again.
-    SeldomKeep,
-    /// Each batch runs on one executor, and the next waits for it.
-    Serial,
-}
-
-impl Config {
-    /// Switches to the policy called `name`.
-    pub fn with_policy(mut self, name: &str) -> Self {
-        use Policy::*;
-        let all = [
-            Affinity, Gather, MoveOnMiss, NoBudgets, Pinned, NoCache, AlwaysKeep, SeldomKeep,
-            Serial,
-        ];
-        self.policy =
-            all.into_iter().find(|policy| format!("{policy:?}") == name).expect("no such policy");
-        match self.policy {
-            NoBudgets => {
-                (self.moves_per_second_max, self.shard_claims_max, self.least_stay_ms) =
-                    (u32::MAX, usize::MAX, 0)
-            }
-            Pinned => self.moves_per_second_max = 0,
-            MoveOnMiss | NoCache => self.hot_keys_max = 0,
-            Serial => self.executors = 1,
-            Affinity | Gather | AlwaysKeep | SeldomKeep => {}
-        }
-        self
-    }
-}

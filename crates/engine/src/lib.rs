@@ -35,7 +35,7 @@ mod submission;
 mod write_back;
 
 pub use action::{Action, Call, Ticket};
-pub use config::{Config, Policy};
+pub use config::Config;
 pub use engine::Engine;
 pub use errands::Errand;
 pub use execute::{Executed, Part, Split};

@@ -81,8 +81,6 @@ impl Driver {
             cache_bytes_max: shell.config.cache_bytes,
             ..leaseflow_engine::Config::new(profile)
         };
-        let config =
-            config.with_policy(&std::env::var("LEASEFLOW_POLICY").unwrap_or("Affinity".into()));
         Self {
             engine: Engine::new(config, shell.store.layout().clone(), rand::random()),
             origin: Instant::now(),

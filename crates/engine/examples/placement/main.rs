@@ -54,12 +54,7 @@ impl Cluster {
         let engine = |index: usize| {
             let (name, url, peer_address) = (index.to_string(), String::new(), index.to_string());
             let profile = Profile { name, url, peer_address, lease_timeout_ms: 2000 };
-            Engine::new(
-                Config::new(profile)
-                    .with_policy(&std::env::var("LEASEFLOW_POLICY").unwrap_or("Affinity".into())),
-                layout.clone(),
-                (index as u64) << 32,
-            )
+            Engine::new(Config::new(profile), layout.clone(), (index as u64) << 32)
         };
         Self {
             engines: (0..workers).map(engine).collect(),

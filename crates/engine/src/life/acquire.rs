@@ -110,9 +110,7 @@ impl Life {
             // A loan's return is tended once its grant has left, too.
             return;
         }
-        let home =
-            self.pinned_home(slot).filter(|home| *home != self.tenure && acquisition.backoffs == 0);
-        let holder = home.or(acquisition.lead.holder).filter(|holder| *holder != self.tenure);
+        let holder = acquisition.lead.holder.filter(|holder| *holder != self.tenure);
         let live_holder = holder.filter(|holder| !self.view.has_ended(*holder));
         let is_recovering =
             live_holder.is_none() && holder.is_some_and(|holder| !self.view.is_retired(holder));
@@ -153,11 +151,6 @@ impl Life {
         };
         acquisition.step = Step::Asking { sent: terms, until_ms };
         let ask = Ask { from, attempt: acquisition.attempt, token: acquisition.lead.token, terms };
-        let is_home = self.pinned_home(slot) == Some(holder);
-        let ask = Ask {
-            token: if is_home { leaseflow_protocol::Token(u64::MAX) } else { ask.token },
-            ..ask
-        };
         self.stats.count(Counter::Asks);
         self.send(holder, Message::Ask(self.cache[slot].key.clone(), ask));
         self.stir_at(until_ms, slot);

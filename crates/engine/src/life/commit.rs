@@ -67,9 +67,7 @@ impl Life {
         for need in &job.needs {
             let entry = &mut self.cache[need.slot];
             entry.heat.add(1.0, self.now_ms);
-            let counts = self.config.policy != crate::Policy::SeldomKeep
-                || job.priority().seed.is_multiple_of(50);
-            if counts && entry.credit > 0 && !entry.heat.is_hot(self.now_ms) {
+            if entry.credit > 0 && !entry.heat.is_hot(self.now_ms) {
                 self.placement.retention.record_reuse(&entry.key, self.now_ms);
             }
             (entry.credit, entry.escort) = ((entry.credit + 1).min(CREDIT_MAX), job.escort);
@@ -97,18 +95,6 @@ impl Life {
             && activity.asks.is_empty()
             && match key.space() {
                 Space::Id => true,
-                Space::User if self.config.policy == crate::Policy::NoCache => true,
-                Space::User
-                    if !is_newborn
-                        && [
-                            crate::Policy::Pinned,
-                            crate::Policy::AlwaysKeep,
-                            crate::Policy::MoveOnMiss,
-                        ]
-                        .contains(&self.config.policy) =>
-                {
-                    false
-                }
                 Space::User => {
                     is_first_use && !self.placement.retention.keeps(&key, is_newborn, self.now_ms)
                 }

@@ -69,17 +69,6 @@ impl Life {
         }
     }
 
-    pub(super) fn pinned_home(&self, slot: Slot) -> Option<Tenure> {
-        let key = &self.cache[slot].key;
-        if self.config.policy != crate::Policy::Pinned
-            || key.space() != leaseflow_protocol::Space::User
-        {
-            return None;
-        }
-        let place = (key.stable_hash() >> 12) as usize % self.view.members.len().max(1);
-        self.view.members.get(place).map(|member| member.tenure)
-    }
-
     /// Answers the asks for a held key, as far as local jobs allow.
     pub(super) fn serve_asks(&mut self, slot: Slot) {
         let entry = &self.cache[slot];
@@ -92,13 +81,7 @@ impl Life {
         let mut asks = mem::take(&mut self.cache[slot].activity_mut().asks).into_iter();
         let mut waiting = Vec::new();
         while let Some(queued @ QueuedAsk { ask, .. }) = asks.next() {
-            let is_home = self.pinned_home(slot) == Some(self.tenure) && !ask.terms.is_lender;
-            let ruling = match self.placement.rule(&self.cache[slot].key, &ask) {
-                Ruling::Give if is_home => Ruling::Lend,
-                Ruling::Lend if self.config.policy == crate::Policy::Gather => Ruling::Give,
-                ruling => ruling,
-            };
-            match ruling {
+            match self.placement.rule(&self.cache[slot].key, &ask) {
                 _ if self.view.has_ended(ask.from) => {}
                 Ruling::Stay(pull) => {
                     self.stats.count(Counter::Stays);
