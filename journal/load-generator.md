@@ -12,7 +12,7 @@ Each sender draws the whole Poisson stream and keeps what enters at its own work
 
 ## How many senders
 
-My guess was one for every eight cores. But the cost is in wake-ups and system calls, not in requests:
+Our guess was one for every eight cores. But the cost is in wake-ups and system calls, not in requests:
 
 | Rides a second | Workers | Senders | CPU µs a ride |
 |---|---|---|---|
@@ -30,11 +30,11 @@ So the count now follows the rate: one sender for each 100,000 a second.
 
 ## A generator that fell over
 
-The first loop chose fairly between new arrivals and answers. At 400,000 a second on two senders it fell behind and never caught up: 183,000 a second, at 50 µs each. I saw two causes in the code, and fixed both at once, so I do not know their shares. A turn took up to 256 arrivals but only one answer. And once tokio's budget for a task is spent, every ready answer is polled in vain.
+The first loop chose fairly between new arrivals and answers. At 400,000 a second on two senders it fell behind and never caught up: 183,000 a second, at 50 µs each. We saw two causes in the code, and fixed both at once, so we do not know their shares. A turn took up to 256 arrivals but only one answer. And once tokio's budget for a task is spent, every ready answer is polled in vain.
 
 Now answers come first, outside that budget. The same run holds 400,000, and one sender that is offered 600,000 carries 512,000 and is only late.
 
-That loop still took one release a turn, beside any number of resends. On a starved machine (load average 130 to 175) with most requests being resent, new ones went out 5 s late. It now takes every queued release, and they went out 2.4 s late. Under that load 200,000 a second cost 4.6 µs each, but the one overwhelmed sender carried only 169,000. I could not tell the change's part in that from the machine's.
+That loop still took one release a turn, beside any number of resends. On a starved machine (load average 130 to 175) with most requests being resent, new ones went out 5 s late. It now takes every queued release, and they went out 2.4 s late. Under that load 200,000 a second cost 4.6 µs each, but the one overwhelmed sender carried only 169,000. We could not tell the change's part in that from the machine's.
 
 ## Checking in little memory
 
@@ -46,7 +46,7 @@ Keeping each ride and each name would take gigabytes. Drawing the rides again fo
 
 Recording and auditing 42 million accounts and 30 million receipts took 8.7 s and 522 MiB at the peak, without parsing an export.
 
-## Choices that the job's description left open
+## Choices that Kestrel's job leaves open
 
 - **A city's population is in proportion to its rides.** With equal cities, the busiest would have few riders who are always cached, and a fifth of all riders would take far more than four fifths of all rides. This is the harder reading.
 - **Clients give up.** After 30 s at twice the sustainable rate, clients that retried for ever would need another minute to work off their own backlog, whatever the cluster did. In `overload` they stop after 2 s, and those requests count as infinitely late.

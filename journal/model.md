@@ -93,7 +93,7 @@ with no violation so far.
   several entries land back to back.
 - **Late acknowledgements from the store**, which are the same as a slow worker.
 - **Two keys on one shard.** Their shared floor would only make new tokens higher.
-- **Client ids**, which are ordinary keys, and scans.
+- **Client ids** and counters' portions, which are ordinary keys; scans, cuts and the id window.
 - **The code.** The model shares none with the engine, so only review and simulation tie them.
 
 The ledger demands one particular serial order, which is more than strict serializability does.

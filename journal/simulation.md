@@ -65,7 +65,7 @@ contend are still slow: a key moves for one workflow at a time.
 
 At commit 18ebd22, seeds 0 to 99,999 took 16 minutes on 8 threads and 56 ms of CPU each, on a
 busy machine (load 60 to 125 on 32 cores). None broke a promise. Five broke progress: the two
-about probation, since fixed, and three that are still open.
+about probation, since fixed, and these three.
 
 - 59214 and 66725 have one worker, one append in flight and about one workflow in each entry.
   Its journal never rests, at 50 to 70 appends a second, and the final read does not fit in

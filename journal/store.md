@@ -90,9 +90,9 @@ another were stopped, unfinished, after 100 and 200 s.
 process one thread for flushes, and it sleeps for a second after any flush fails, so
 one table's trouble held up all the rest. It now has several.
 
-## Not done
+## Since then, and not done
 
-Every replica reads each record before it writes it, which the prototypes put at about
-160 µs a ride over three replicas, against 35-55 with buffered runs and reads on the
-leader only. Nodes and groups are fixed at creation. A client that can reach a follower
-but not the leader is not forwarded.
+At first every replica read each record before it wrote it, and a store's nodes were fixed.
+[Making the store fast](store-speed.md) and [changing its nodes](membership.md) tell how both
+ended. The number of groups is still fixed at creation, and a client that can reach a
+follower but not the leader is not forwarded.

@@ -46,7 +46,7 @@ A sender probes each second, and replaces a connection that does not echo within
 
 - We assumed that the engine would wait for the current deployment. It knows nothing of code, so a worker that had just joined could run a workflow before it had any. The driver now holds back work until it has loaded what was current when its tenure began.
 - A deploy first waited for live workers only. One that the roster has given up on can commit until it is sealed, so the deploy now waits for those too.
-- Several tests assumed that writing a new key leaves its lease with the writer. The engine lets such a key go at once, so they had no lease to fight over. They now check who holds the key before the fault.
+- Several tests assumed that writing a new key leaves its lease with the writer. The engine then let every such key go at once, so they had no lease to fight over. They now check who holds the key before the fault.
 
 ## Left open
 

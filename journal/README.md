@@ -1,0 +1,42 @@
+# The journal
+
+One entry for each design decision: the problem, the options, the figures, and what we got
+wrong. An entry tells how things stood when it was written, and says when its figures are
+from a busy machine. [The architecture](../docs/architecture.md) is how they stand now.
+
+**The protocol**
+
+- [One append commits; sealing fences](commit-protocol.md). Start here.
+- [Counters](counters.md): one key that outruns one thread
+- [A consistent cut](consistent-cut.md), without stopping commits
+- [Forgetting ids](id-window.md), with no trust in clocks
+
+**The store**
+
+- [What it is built on](store.md), and its shape
+- [Starting a replica whose disk may be old](start-up-rule.md)
+- [Changing its nodes while it serves](membership.md)
+- [Making it fast](store-speed.md)
+- [Listing keys by prefix](listing-keys.md)
+- [PostgreSQL as the store](postgresql-store.md)
+
+**The worker**
+
+- [Rust for the system, TypeScript for its users](language.md)
+- [Running workflows](function-runtime.md): a heap that is rolled back
+- [The shell](worker-shell.md) around the engine, and [its CPU and memory](worker-speed.md)
+
+**What users hold**
+
+- [The SDKs and the testbed](sdks.md)
+- [TLS, tokens and settings](security.md)
+- [The dashboard](dashboard.md)
+- [The local cluster](local-cluster.md), and what 300 workers showed
+
+**Checking and measuring**
+
+- [A model check](model.md) of the lease protocol
+- [Seeded simulation](simulation.md)
+- [Checking the promises from outside](verify.md)
+- [The load generator](load-generator.md) and its checks
+- [Writing the job for PostgreSQL and Redis](peers.md)
