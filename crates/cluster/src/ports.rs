@@ -3,15 +3,20 @@
 //! Ports are reserved in blocks, by binding each block's first number for UDP.
 //! That leaves every TCP port to the nodes, holds while a node is down, and ends
 //! with the process that reserved them.
+//!
+//! Outgoing connections take their ports from a range that each machine sets for
+//! itself, and could take a dead node's. Ports below that range are tried first.
 
+use std::fs;
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 
 use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
 
 const PORT_MIN: u16 = 10_000;
-/// Outgoing connections take their ports from here up, and could take a dead node's.
-const EPHEMERAL_PORT_MIN: u16 = 32_768;
+/// Where Linux's ephemeral ports begin, unless it is told otherwise.
+const PORT_END: u16 = 32_768;
+const EPHEMERAL_RANGE_PATH: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 const BLOCK_PORTS: usize = 50;
 
 /// A range of loopback ports, reserved until this is dropped.
@@ -24,8 +29,7 @@ pub struct Ports {
 impl Ports {
     /// Reserves `count` free ports in a row.
     pub fn reserve(count: usize) -> Result<Self> {
-        let mut bases: Vec<u16> = (PORT_MIN..EPHEMERAL_PORT_MIN).step_by(BLOCK_PORTS).collect();
-        bases.shuffle(&mut rand::rng());
+        let bases = bases_to_try(count, ephemeral_port_min().unwrap_or(PORT_END));
         bases.into_iter().find_map(|base| Self::reserve_at(base, count)).with_context(|| {
             format!("cannot find {count} free ports in a row; stop some other clusters")
         })
@@ -38,7 +42,7 @@ impl Ports {
 
     fn reserve_at(base: u16, count: usize) -> Option<Self> {
         let end = base.checked_add(count.try_into().ok()?)?;
-        if end > EPHEMERAL_PORT_MIN {
+        if end > PORT_END {
             return None;
         }
         let blocks = (base..end)
@@ -47,6 +51,18 @@ impl Ports {
             .collect::<Option<_>>()?;
         (base..end).all(is_free).then_some(Self { base, _blocks: blocks })
     }
+}
+
+/// In a random order, but with those whose range reaches the ephemeral ports last.
+fn bases_to_try(count: usize, ephemeral_port_min: u16) -> Vec<u16> {
+    let mut bases: Vec<u16> = (PORT_MIN..PORT_END).step_by(BLOCK_PORTS).collect();
+    bases.shuffle(&mut rand::rng());
+    bases.sort_by_key(|&base| count > ephemeral_port_min.saturating_sub(base).into());
+    bases
+}
+
+fn ephemeral_port_min() -> Option<u16> {
+    fs::read_to_string(EPHEMERAL_RANGE_PATH).ok()?.split_whitespace().next()?.parse().ok()
 }
 
 pub(crate) fn is_free(port: u16) -> bool {
@@ -62,6 +78,13 @@ mod tests {
         let ports = Ports::reserve(2 * BLOCK_PORTS).unwrap();
         assert!(Ports::reserve_at(ports.base(), 1).is_none());
         assert!(Ports::reserve_at(ports.base() + BLOCK_PORTS as u16, 1).is_none());
+    }
+
+    #[test]
+    fn ranges_below_the_ephemeral_ports_are_tried_first() {
+        let mut bases = bases_to_try(100, 10_200);
+        bases[..3].sort_unstable();
+        assert_eq!(bases[..3], [10_000, 10_050, 10_100]);
     }
 
     #[test]
