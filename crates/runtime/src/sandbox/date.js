@@ -15,10 +15,31 @@ function parse(text) {
   return parseLocal(/\dT\d/.test(text) ? `${text}Z` : `${text} GMT`);
 }
 
+const { getTime } = prototype;
+const isPrimitive = (value) => Object(value) !== value;
+
+// What the system's `Date` would make of `value`, before parsing any text in the machine's zone.
+function primitiveOf(value) {
+  if (isPrimitive(value)) return value;
+  try {
+    return getTime.call(value);
+  } catch {
+    // It is not a date.
+  }
+  const convert = value[Symbol.toPrimitive];
+  const primitive =
+    convert == null
+      ? prototype[Symbol.toPrimitive].call(value, "number")
+      : convert.call(value, "default");
+  if (isPrimitive(primitive)) return primitive;
+  throw new TypeError("cannot convert this object to a date");
+}
+
 function timeOf(parts) {
   if (parts.length === 0) return host.now();
   if (parts.length > 1) return UTC(...parts);
-  return typeof parts[0] === "string" ? parse(parts[0]) : parts[0];
+  const time = primitiveOf(parts[0]);
+  return typeof time === "string" ? parse(time) : time;
 }
 
 globalThis.Date = function Date(...parts) {

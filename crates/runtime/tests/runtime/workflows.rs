@@ -1,5 +1,6 @@
 //! What a workflow can do, and how it can end.
 
+use std::process::Command;
 use std::sync::mpsc;
 
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner};
@@ -175,6 +176,12 @@ fn the_clock_is_the_invocations_and_the_zone_is_utc() {
         "1970, 0, 1, 1",
         "3600000",
         "new Date(3600000)",
+        "new Number(3600000)",
+        "new String('1970-01-01T01:00')",
+        "['1970-01-01T01:00']",
+        "{ valueOf: () => '1970-01-01T01:00' }",
+        "{ [Symbol.toPrimitive]: () => '1970-01-01T01:00' }",
+        "Object.setPrototypeOf(new Date(3600000), null)",
         "'1970-01-01T01:00'",
         "'1970-01-01 01:00:00'",
         "'1970-01-01T01:00:00.000Z'",
@@ -189,6 +196,15 @@ fn the_clock_is_the_invocations_and_the_zone_is_utc() {
             "{one_am}"
         );
     }
+}
+
+/// A process has one zone, and on most machines that run tests it is UTC already.
+#[test]
+fn the_machines_own_zone_makes_no_difference() {
+    let mut in_another_zone = Command::new(std::env::current_exe().unwrap());
+    in_another_zone.env("TZ", "IST-5:30").arg("the_zone_is_utc");
+    let report = String::from_utf8(in_another_zone.output().unwrap().stdout).unwrap();
+    assert!(report.contains("ok. 1 passed"), "{report}");
 }
 
 #[test]
