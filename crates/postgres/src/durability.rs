@@ -24,8 +24,8 @@ impl Durability {
             Self::Majority if !fsync => "fsync is off; turn it on".to_owned(),
             Self::Majority if awaits_majority(standbys, own_name) => return Ok(()),
             Self::Majority => format!(
-                "a commit waits for the standbys '{standbys}', which is no majority; set \
-                 synchronous_standby_names to something like 'ANY 1 (first, second)'"
+                "a commit waits for the standbys '{standbys}', which may be no majority; name \
+                 each in synchronous_standby_names, as in 'ANY 1 (first, second)'"
             ),
         };
         Err(Error::Refused(format!(
@@ -36,6 +36,7 @@ impl Durability {
 
 /// The setting is `ANY n (names)`, `FIRST n (names)`, `n (names)`, or just names.
 /// Servers often share one list, so the primary's own name does not count.
+/// A `*` may stand for any number, even of standbys that are not connected now.
 fn awaits_majority(standbys: &str, own_name: &str) -> bool {
     let (awaited, names) = match standbys.split_once('(') {
         Some((method, names)) => {
@@ -45,8 +46,9 @@ fn awaits_majority(standbys: &str, own_name: &str) -> bool {
         None => (usize::from(!standbys.trim().is_empty()), standbys),
     };
     let names = names.split(',').map(|name| name.trim().trim_matches('"'));
+    let has_wildcard = names.clone().any(|name| name == "*");
     let named = names.filter(|name| !name.eq_ignore_ascii_case(own_name)).count();
-    awaited > 0 && awaited >= named.div_ceil(2)
+    !has_wildcard && awaited > 0 && awaited >= named.div_ceil(2)
 }
 
 #[cfg(test)]
@@ -63,6 +65,13 @@ mod tests {
             assert!(!awaits_majority(standbys, "me"), "{standbys}");
         }
         assert!(!awaits_majority("", ""));
+    }
+
+    #[test]
+    fn a_wildcard_may_stand_for_any_number_of_standbys() {
+        for standbys in ["*", "ANY 1 (*)", "ANY 2 (a, \"*\")"] {
+            assert!(!awaits_majority(standbys, "me"), "{standbys}");
+        }
     }
 
     #[test]
