@@ -1,10 +1,13 @@
 //! Read leases never let a committed workflow see an old value.
 
+use leaseflow_protocol::Key;
 use leaseflow_protocol::request::Answer;
 
 use super::world::{Kind, World};
 use super::{A, B, C, FAILOVER_MS};
 use crate::Counter;
+use crate::message::Message;
+use crate::placement::Pull;
 
 /// A holds the tariff, and has read it often enough to share it with whoever asks.
 fn with_a_read_mostly_key() -> World {
@@ -95,6 +98,26 @@ fn whoever_succeeds_a_dead_holder_recalls_its_sharers() {
     world.wait(FAILOVER_MS);
     assert_eq!(world.run(C, "add", &["tariff"]), [2]);
     assert_eq!(world.run(B, "read", &["tariff"]), [2]);
+}
+
+#[test]
+fn a_sharer_of_a_hot_key_goes_on_working_when_its_home_dies() {
+    let mut world = with_a_read_mostly_key();
+    world.hold(B, Kind::Share);
+    world.start(B, "read", &["tariff"]);
+    let share = world.intercept(B, Kind::Share);
+    world.inject(share.clone());
+    // From before the key was read-mostly, when work was sent to it.
+    world.inject(share.carrying(Message::Hints(vec![(Key::user("tariff"), Pull(100))])));
+    world.pause(A);
+    world.wait(FAILOVER_MS);
+    let reruns = world.count(Counter::Reruns);
+    world.hold(B, Kind::Results);
+    let read = world.start(B, "read", &["tariff", "ride"]);
+    let results = world.intercept(B, Kind::Results);
+    world.inject(results);
+    assert_eq!(world.count(Counter::Reruns), reruns, "it would go on missing for ever");
+    assert_eq!(world.result(read), [1, 0]);
 }
 
 #[test]
