@@ -16,6 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use leaseflow_protocol::id::{encode_date, split_date};
+use leaseflow_protocol::limits::{VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
 use leaseflow_protocol::{Cut, Fingerprint, Id, IdWindow, Key, Space, Tenure, Value};
@@ -30,6 +31,8 @@ use crate::job::{JobId, Want};
 use crate::submission::Priority;
 
 const LIMIT_EXCEEDED: &str = "limit_exceeded";
+/// An import has many more keys than a workflow, and may make no larger an entry with their pasts.
+const IMPORT_RECORD_BYTES_MAX: usize = WORKFLOW_KEYS_MAX * 2 * VALUE_BYTES_MAX;
 
 /// Workflows that one executor runs back to back.
 #[derive(Debug)]
@@ -41,6 +44,8 @@ pub struct Part {
     pub(crate) has_suspects: bool,
     /// The latest cut that its workflows are after.
     pub(crate) cut: Cut,
+    /// That cut is still open, so their writes keep the old values too.
+    pub(crate) keeps_pasts: bool,
     pub(crate) id_window: IdWindow,
     pub(crate) runs: Vec<Run>,
     pub(crate) cells: Vec<Cell>,
@@ -93,6 +98,16 @@ impl Part {
         let mut journaled_bytes = 0;
         for run in &mut self.runs {
             let indexes = &self.cell_indexes[run.cells.clone()];
+            let record_bytes = indexes.iter().map(|index| self.cells[*index].record_bytes);
+            if self.keeps_pasts
+                && matches!(run.submission.operation, Operation::Import { .. })
+                && record_bytes.sum::<usize>() > IMPORT_RECORD_BYTES_MAX
+            {
+                let reason = "this batch replaces too much to run during a backup or an export; \
+                              try again when that has ended";
+                run.end = RunEnd::Answered(run.submission.not_run(Code::Overloaded, reason));
+                continue;
+            }
             let mut transaction = Transaction::new(&mut self.cells, indexes, self.owner);
             let answer = perform(&run.submission, self.id_window, &mut transaction, runner);
             run.end = match answer {

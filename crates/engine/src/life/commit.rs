@@ -30,8 +30,8 @@ pub(super) enum Waiter {
 }
 
 impl Life {
-    /// Puts all of a part in one entry, so that no workflow spans two (rule 10).
-    pub(crate) fn commit(&mut self, part: Part) {
+    /// Puts all of a part's writes in one entry, so that no workflow spans two (rule 10).
+    pub(crate) fn commit(&mut self, mut part: Part) {
         self.parts_running -= 1;
         self.pace.record(&part, self.now_ms);
         self.runaways.is_running &= !part.has_suspects;
@@ -53,10 +53,15 @@ impl Life {
                 }
             }
         }
-        let written = part.cells.into_iter().filter(|cell| cell.writable);
+        let written = part.cells.extract_if(.., |cell| cell.writes > 0);
         written.for_each(|cell| self.apply(cell, part.cut));
         self.handle_part_journaled(part.cut);
         self.journal.boundary(&self.config);
+        // These may be let go, which journals their values, but in any entry.
+        for unwritten in part.cells.into_iter().filter(|cell| cell.writable) {
+            self.apply(unwritten, part.cut);
+            self.journal.boundary(&self.config);
+        }
         missed.into_iter().for_each(|(job, wants)| self.rerun(job, wants));
     }
 

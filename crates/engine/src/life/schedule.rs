@@ -109,6 +109,7 @@ impl Life {
             has_suspects,
             owner: self.placement.owner(),
             cut: self.cuts.entered,
+            keeps_pasts: !self.view.has_cut_ended(self.cuts.entered),
             id_window: self.view.id_window,
             runs: Vec::with_capacity(jobs.len()),
             cells: Vec::with_capacity(cells_expected),

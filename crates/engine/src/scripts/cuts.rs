@@ -1,5 +1,6 @@
 //! A cut has whole workflows, all that they read from, and all that was acknowledged.
 
+use leaseflow_protocol::request::{Answer, Operation};
 use leaseflow_protocol::roster::CutStanding;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::{Cut, Key};
@@ -128,6 +129,30 @@ fn small_writes_over_large_pasts_do_not_make_an_entry_that_the_store_would_refus
     world.settle();
     assert!(adds.into_iter().all(|add| world.result(add) == [2]));
     assert!(world.largest_entry_bytes < 3 * ENTRY_BYTES_MAX, "{}", world.largest_entry_bytes);
+}
+
+#[test]
+fn an_import_that_would_keep_too_many_large_pasts_waits_for_the_cut_to_end() {
+    let mut world = World::new();
+    let keys: Vec<String> = (0..200).map(|number| number.to_string()).collect();
+    keys.iter().for_each(|key| drop(world.run(A, "bloat", &[key])));
+    let import = |world: &mut World, id: &str, keys: &[String]| {
+        let pairs = keys.iter().map(|key| (key.clone(), "7".into())).collect();
+        let ticket = world.submit_operation(B, Operation::Import { id: id.into(), pairs });
+        world.wait(RENEWAL_MS);
+        world.answer(ticket).cloned()
+    };
+    world.hold_cut(1);
+    world.wait(RENEWAL_MS);
+    assert!(matches!(import(&mut world, "few", &keys[..10]), Some(Answer::Decided { .. })));
+    assert!(matches!(import(&mut world, "all", &keys), Some(Answer::Unknown(_))));
+    assert_eq!((world.stored("0"), world.stored("199")), (7, 1));
+
+    world.ask(Request::Meta(MetaRequest::EndCut { nonce: 1 }));
+    world.wait(RENEWAL_MS);
+    assert!(matches!(import(&mut world, "all", &keys), Some(Answer::Decided { .. })));
+    assert_eq!(world.stored("199"), 7);
+    assert!(world.largest_entry_bytes < 2 << 20, "{}", world.largest_entry_bytes);
 }
 
 #[test]

@@ -131,9 +131,12 @@ impl World {
         keys: &[&str],
         id: Option<Id>,
     ) -> Ticket {
-        self.tickets += 1;
         let arguments = serde_json::to_vec(keys).unwrap().into();
-        let operation = Operation::Run { workflow: workflow.into(), arguments, id };
+        self.submit_operation(worker, Operation::Run { workflow: workflow.into(), arguments, id })
+    }
+
+    pub(super) fn submit_operation(&mut self, worker: usize, operation: Operation) -> Ticket {
+        self.tickets += 1;
         let seed = if self.ties_priorities { 0 } else { self.tickets };
         let submission = Submission::new(operation, 10_000, self.now_ms, seed, &mut Workflows);
         self.engines[worker].handle_request(self.now_ms, Ticket(self.tickets), submission.unwrap());
