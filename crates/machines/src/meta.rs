@@ -66,6 +66,7 @@ impl Meta {
             }
             MetaRequest::Code(id) => self.code(id),
             MetaRequest::Deployments => self.deployments(),
+            MetaRequest::Heard(revision) => Reply::Heard(self.roster.is_heard(revision)),
             MetaRequest::Tokens { known } => self.tokens_unless(known),
             MetaRequest::ReplaceTokens(list) => {
                 if list.revision == self.tokens.revision {
@@ -93,6 +94,7 @@ impl Meta {
             MetaRequest::View => Some(Reply::View(self.view())),
             MetaRequest::Code(id) => Some(self.code(*id)),
             MetaRequest::Deployments => Some(self.deployments()),
+            MetaRequest::Heard(revision) => Some(Reply::Heard(self.roster.is_heard(*revision))),
             MetaRequest::Tokens { known } => Some(self.tokens_unless(*known)),
             _ => None,
         }

@@ -59,6 +59,11 @@ impl Seat {
     }
 }
 
+/// A member that was given up on still counts: it can commit until it is sealed.
+fn all_have_heard(seats: &BTreeMap<Tenure, Seat>, revision: u64) -> bool {
+    seats.values().all(|seat| seat.revision >= revision)
+}
+
 impl Roster {
     pub(crate) fn revision(&self) -> u64 {
         self.revision
@@ -84,9 +89,12 @@ impl Roster {
         self.clock_ms += wall_ms.saturating_sub(self.last_wall_ms).min(CLOCK_STEP_MS_MAX);
         self.last_wall_ms = wall_ms;
         self.change_cuts(Cuts::expire);
-        // A member that was given up on still counts: it can commit until it is sealed.
-        let has_seen = |revision| self.seats.values().all(|seat| seat.revision >= revision);
+        let has_seen = |revision| all_have_heard(&self.seats, revision);
         self.horizon.advance((wall_ms, self.clock_ms), has_seen, &mut self.revision);
+    }
+
+    pub(crate) fn is_heard(&self, revision: u64) -> bool {
+        all_have_heard(&self.seats, revision)
     }
 
     pub(crate) fn set_id_window(&mut self, window: IdWindow, seen: u64) {

@@ -142,6 +142,8 @@ pub enum MetaRequest {
     /// Makes this list the next revision, unless its own is no longer the latest.
     /// → [`Reply::Tokens`], replaced or not
     ReplaceTokens(TokenList),
+    /// Asks whether every member has heard of the view with this revision. → [`Reply::Heard`]
+    Heard(u64),
 }
 
 /// A position in a journal. The first entry is number 1.
@@ -289,4 +291,6 @@ pub enum Reply {
     Deployments(Vec<Deployment>),
     /// The access tokens.
     Tokens(TokenList),
+    /// Whether no member will run anything more on an older view.
+    Heard(bool),
 }

@@ -21,7 +21,7 @@ use crate::sandboxes::{self, Slot};
 use crate::shell::{Shell, misfit};
 
 const RELOAD_PAUSE: Duration = Duration::from_secs(1);
-const ROLLOUT_POLL_INTERVAL: Duration = Duration::from_millis(25);
+pub(crate) const ROLLOUT_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// What this worker serves.
 #[derive(Clone, Default)]

@@ -3,14 +3,22 @@
 use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
+use tokio::time::sleep;
 
+use crate::deployments::ROLLOUT_POLL_INTERVAL;
 use crate::shell::{Shell, misfit};
 
-/// Gives the window as it then stands, which is another's if two were set at once.
+/// Waits until every worker enforces the window, and gives it as it then stands,
+/// which is another's if two were set at once.
 pub(crate) async fn set(shell: &Shell, window: IdWindow) -> Result<IdWindow, Problem> {
     let revision = shell.current_view().await?.revision;
-    match shell.ask_store(Request::Meta(MetaRequest::SetIdWindow { window, revision })).await {
-        Reply::View(view) => Ok(view.id_window),
-        _ => Err(misfit()),
+    let request = Request::Meta(MetaRequest::SetIdWindow { window, revision });
+    let Reply::View(view) = shell.ask_store(request).await else { return Err(misfit()) };
+    loop {
+        match shell.ask_store(Request::Meta(MetaRequest::Heard(view.revision))).await {
+            Reply::Heard(true) => return Ok(view.id_window),
+            Reply::Heard(false) => sleep(ROLLOUT_POLL_INTERVAL).await,
+            _ => return Err(misfit()),
+        }
     }
 }

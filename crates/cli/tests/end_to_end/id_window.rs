@@ -23,6 +23,10 @@ async fn an_id_replays_until_it_expires_and_never_runs_again() {
     assert!(test.worker(0).command(&["id-window"]).succeeds().contains("for ever"));
     test.worker(0).command(&["id-window", "10ms"]).fails_saying("at least");
     test.worker(0).command(&["id-window", "1s"]).succeeds();
+    for worker in &test.workers {
+        let undated = worker.run_as("new", "increment", r#"{"keys": ["count"]}"#).await;
+        assert!(undated.message(400, "refused", "bad_request").contains("Leaseflow-First-Sent"));
+    }
 
     let mut turn = 0;
     eventually("the id to be forgotten", async || {

@@ -156,7 +156,8 @@ pub(super) async fn set_id_window(
         let message = "that horizon is in this worker's future; check both machines' clocks";
         return Err(reading::malformed(message).into());
     }
-    let setting = by(deadline(&head.headers)?, STORE_IS_LATE, id_window::set(&shell, window));
+    let late = "the window has not reached every worker yet; check the status, and set it again";
+    let setting = by(deadline(&head.headers)?, late, id_window::set(&shell, window));
     Ok(Json(setting.await.map_err(Failure::Unknown)?))
 }
 
