@@ -5,7 +5,7 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use leaseflow_client::{Error, Id, Outcome, new_id};
 use serde::de::IgnoredAny;
 
@@ -21,6 +21,7 @@ pub(crate) struct Args {
     name: String,
     /// Its arguments.
     #[arg(value_name = "JSON", default_value = "{}", allow_negative_numbers = true)]
+    #[arg(value_parser = json)]
     arguments: String,
     /// Run at most once for this id. A repeat prints the first outcome.
     #[arg(long)]
@@ -32,9 +33,13 @@ pub(crate) struct Args {
     remote: Remote,
 }
 
+fn json(text: &str) -> Result<String, String> {
+    serde_json::from_str::<IgnoredAny>(text).map(|_| text.to_owned()).map_err(|error| {
+        format!(r#"the arguments are not JSON, such as '{{"cents": 5}}': {error}"#)
+    })
+}
+
 pub(crate) async fn run(args: Args) -> Result<ExitCode> {
-    serde_json::from_str::<IgnoredAny>(&args.arguments)
-        .context(r#"the arguments are not JSON, such as '{"cents": 5}'"#)?;
     let id = args.id.map_or_else(new_id, |name| Id { name, first_sent_ms: args.first_sent });
     let client = args.remote.connect().await?;
     let outcome = match client.run_with_id(&args.name, args.arguments, id.clone()).await {

@@ -22,7 +22,9 @@ async fn run_and_get_print_json_and_exit_by_the_outcome() {
     assert_eq!((aborted.code, &parse(&aborted.stdout)["code"]), (Some(3), &json!("no_thanks")));
     command(&["get", "key"]).fails_saying("has no value");
     command(&["run", "increment", "{}", "--id", "once"]).fails_saying("id_reused");
-    command(&["run", "increment", "{"]).fails_saying("not JSON");
+    let malformed = command(&["run", "increment", "{"]);
+    assert_eq!(malformed.code, Some(2));
+    malformed.fails_saying("not JSON");
     command(&["run", "absent", "{}"]).fails_saying("absent");
 }
 
