@@ -7,6 +7,8 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 **The protocol**
 
 - [One append commits; sealing fences](commit-protocol.md). Start here.
+- [Placement](placement.md): whether keys or work should travel, against its rivals
+- [Two quorum writes where one might do](new-keys.md): the next thing to build
 - [Counters](counters.md): one key that outruns one thread
 - [A consistent cut](consistent-cut.md), without stopping commits
 - [Forgetting ids](id-window.md), with no trust in clocks
@@ -38,5 +40,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [A model check](model.md) of the lease protocol
 - [Seeded simulation](simulation.md)
 - [Checking the promises from outside](verify.md)
+- [Separate machines](separate-machines.md): power loss, partitions and scale
+- [The baseline](baseline.md) that later versions are measured against
 - [The load generator](load-generator.md) and its checks
 - [Writing the job for PostgreSQL and Redis](peers.md)

@@ -13,6 +13,7 @@ mod id_window;
 mod ids;
 mod lifecycle;
 mod operations;
+mod readme;
 mod security;
 mod settings;
 mod transactions;
