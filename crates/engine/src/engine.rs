@@ -10,7 +10,8 @@ use leaseflow_protocol::{Key, Record, Tenure};
 use crate::action::Purpose;
 use crate::forgetting::Forgetting;
 use crate::life::Life;
-use crate::membership::{Membership, Recoveries};
+use crate::membership::Membership;
+use crate::recovery::Recoveries;
 use crate::{
     Action, Call, Config, Counter, Envelope, Executed, Gauges, HotKey, Stats, Submission, Ticket,
 };

@@ -7,6 +7,7 @@
 //! All of this is advice, learned from traffic alone and kept in bounded
 //! memory. Wrong advice costs a hop or a handoff, never a right answer.
 
+mod report;
 mod retention;
 mod review;
 mod usage;
@@ -14,11 +15,12 @@ mod usage;
 use std::collections::BTreeSet;
 
 use leaseflow_protocol::{Key, Tenure};
-use serde::{Deserialize, Serialize};
 
+pub use self::report::HotKey;
+pub(crate) use self::report::Reason;
 pub(crate) use self::retention::Escort;
 use self::retention::Retention;
-use self::review::{Load, Strain};
+use self::review::Load;
 pub(crate) use self::usage::{Heat, Pull, Usage};
 use crate::execute::Owner;
 use crate::message::Ask;
@@ -28,43 +30,6 @@ use crate::{Config, Map, Split};
 const MERGED_MS_MIN: u64 = 100;
 /// A key is contended when it has this spread over workers.
 const CONTENDED_WORKERS_MIN: f32 = 1.5;
-
-/// A hot key that this worker holds, for operators.
-#[derive(Clone, Debug)]
-pub struct HotKey {
-    /// Which key.
-    pub key: Key,
-    /// How many workflows use it each second.
-    pub uses_per_second: f32,
-    /// How many workers those enter at, weighted by their shares.
-    pub workers: f32,
-    /// How long it has been hot here.
-    pub held_ms: u64,
-    /// Why it is here.
-    pub reason: &'static str,
-}
-
-/// Why a hot key is where it is.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Reason {
-    BecameHot,
-    Affinity,
-    Shed,
-    Demand,
-    Inherited,
-}
-
-impl Reason {
-    fn explain(self) -> &'static str {
-        match self {
-            Self::BecameHot => "it became hot here",
-            Self::Affinity => "most of its workflows enter here",
-            Self::Shed => "its last holder was overloaded",
-            Self::Inherited => "its last holder failed",
-            Self::Demand => "it is used with a hotter key here",
-        }
-    }
-}
 
 /// The hot key that decides where a workflow runs.
 #[derive(Clone, Copy)]
@@ -315,32 +280,5 @@ impl Placement {
         } else {
             Ruling::Give
         }
-    }
-
-    pub(crate) fn strain(&mut self) -> &mut Strain {
-        &mut self.load.strain
-    }
-
-    pub(crate) fn is_busy(&self, now_ms: u64) -> bool {
-        now_ms < self.load.busy_until_ms
-    }
-
-    /// Notes what another worker last said about its load.
-    pub(crate) fn handle_load(&mut self, worker: Tenure, is_busy: bool) {
-        if is_busy {
-            self.busy.insert(worker);
-        } else {
-            self.busy.remove(&worker);
-        }
-    }
-
-    pub(crate) fn hot_keys(&self, now_ms: u64) -> impl Iterator<Item = HotKey> {
-        self.residents.iter().map(move |(key, resident)| HotKey {
-            key: key.clone(),
-            uses_per_second: resident.usage.uses_per_second(),
-            workers: resident.usage.spread(),
-            held_ms: now_ms - resident.since_ms,
-            reason: resident.reason.explain(),
-        })
     }
 }

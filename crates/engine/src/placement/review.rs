@@ -48,6 +48,23 @@ pub(super) struct Load {
 }
 
 impl Placement {
+    pub(crate) fn strain(&mut self) -> &mut Strain {
+        &mut self.load.strain
+    }
+
+    pub(crate) fn is_busy(&self, now_ms: u64) -> bool {
+        now_ms < self.load.busy_until_ms
+    }
+
+    /// Notes what another worker last said about its load.
+    pub(crate) fn handle_load(&mut self, worker: Tenure, is_busy: bool) {
+        if is_busy {
+            self.busy.insert(worker);
+        } else {
+            self.busy.remove(&worker);
+        }
+    }
+
     /// Now and then, ages the statistics and chooses the keys that should move.
     /// Gives the hints to send, to those workers alone that use the keys.
     pub(crate) fn review(

@@ -5,7 +5,8 @@ use leaseflow_protocol::roster::CutStanding;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::{Cut, Key};
 
-use super::world::{Kind, World};
+use super::packet::Kind;
+use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 use crate::Counter;
 

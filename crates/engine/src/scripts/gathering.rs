@@ -2,7 +2,8 @@
 
 use leaseflow_protocol::request::{Answer, Code};
 
-use super::world::{Kind, World};
+use super::packet::Kind;
+use super::world::World;
 use super::{A, B, C};
 use crate::Counter;
 

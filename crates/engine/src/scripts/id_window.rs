@@ -4,7 +4,8 @@ use leaseflow_protocol::request::{Answer, Code};
 use leaseflow_protocol::store::{MetaRequest, Request};
 use leaseflow_protocol::{Id, IdWindow, Key};
 
-use super::world::{Kind, World};
+use super::packet::Kind;
+use super::world::World;
 use super::{A, B};
 
 /// Short enough that a worker could miss all of it and keep its tenure.

@@ -5,6 +5,7 @@ mod counters;
 mod cuts;
 mod gathering;
 mod id_window;
+mod packet;
 mod placement;
 mod rejoining;
 mod rules;

@@ -1,6 +1,7 @@
 //! Cold keys follow the work, hot keys stay, and idle keys go to nobody.
 
-use super::world::{Kind, World};
+use super::packet::Kind;
+use super::world::World;
 use super::{A, B, C};
 use crate::Counter;
 

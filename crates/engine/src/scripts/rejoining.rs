@@ -3,7 +3,8 @@
 use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::{Key, Stamp};
 
-use super::world::{Kind, World};
+use super::packet::Kind;
+use super::world::World;
 use super::{A, FAILOVER_MS};
 use crate::message::Message;
 

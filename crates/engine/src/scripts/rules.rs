@@ -2,7 +2,8 @@
 
 use leaseflow_protocol::request::Answer;
 
-use super::world::{Kind, World};
+use super::packet::Kind;
+use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 
 /// A still has x = 1 in its cache, and has not heard that B has taken over and made it 2.

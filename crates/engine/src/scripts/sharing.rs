@@ -3,7 +3,8 @@
 use leaseflow_protocol::Key;
 use leaseflow_protocol::request::Answer;
 
-use super::world::{Kind, World};
+use super::packet::Kind;
+use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 use crate::Counter;
 use crate::message::Message;

@@ -1,6 +1,5 @@
 //! Three workers and a store, joined by a network that does as it is told.
 
-use std::cell::RefCell;
 use std::collections::HashMap;
 use std::rc::Rc;
 
@@ -10,53 +9,10 @@ use leaseflow_protocol::roster::Profile;
 use leaseflow_protocol::store::{JournalRequest, Layout, RecordRequest, Reply, Request};
 use leaseflow_protocol::{Id, Key, Record};
 
+use super::packet::{Body, Kind, Packet, message_kind, request_kind};
 use super::workflows::Workflows;
 use crate::engine::TICK_MS;
-use crate::message::{AskReply, Message};
-use crate::{Action, Call, Config, Counter, Engine, Envelope, Executed, Submission, Ticket};
-
-/// What a script can hold up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Kind {
-    Append,
-    AppendReply,
-    Claim,
-    ClaimReply,
-    WriteBack,
-    Seal,
-    Roster,
-    Grant,
-    Share,
-    Recall,
-    Released,
-    Pong,
-    Results,
-    Other,
-}
-
-/// A call that a worker made, or something on its way to that worker.
-#[derive(Clone)]
-pub(super) struct Packet {
-    worker: usize,
-    kind: Kind,
-    body: Body,
-}
-
-impl Packet {
-    /// The same envelope, with another message in it.
-    pub(super) fn carrying(self, message: Message) -> Self {
-        let Body::Peer(envelope) = self.body else { panic!("this packet is not from a peer") };
-        Self { body: Body::Peer(Envelope { message, ..envelope }), ..self }
-    }
-}
-
-#[derive(Clone)]
-enum Body {
-    Call(Call, Request),
-    Reply(Call, Reply),
-    Peer(Envelope),
-    Results(Rc<RefCell<Option<Executed>>>),
-}
+use crate::{Action, Config, Counter, Engine, Submission, Ticket};
 
 pub(super) struct World {
     /// Makes claims arrive without their leads, which are only a shortcut.
@@ -314,27 +270,5 @@ impl World {
             }
             Body::Peer(envelope) => self.engines[worker].handle_peer(self.now_ms, envelope),
         }
-    }
-}
-
-fn request_kind(request: &Request) -> Kind {
-    match request {
-        Request::Journal(_, JournalRequest::Append { .. }) => Kind::Append,
-        Request::Records(_, RecordRequest::Claim { .. }) => Kind::Claim,
-        Request::Records(_, RecordRequest::WriteBack(_)) => Kind::WriteBack,
-        Request::Journal(_, JournalRequest::Seal) => Kind::Seal,
-        Request::Meta(_) => Kind::Roster,
-        _ => Kind::Other,
-    }
-}
-
-fn message_kind(envelope: &Envelope) -> Kind {
-    match &envelope.message {
-        Message::Reply(.., reply) if matches!(**reply, AskReply::Grant(_)) => Kind::Grant,
-        Message::Reply(.., reply) if matches!(**reply, AskReply::Share(_)) => Kind::Share,
-        Message::Recall(..) => Kind::Recall,
-        Message::Released(..) => Kind::Released,
-        Message::Pong => Kind::Pong,
-        _ => Kind::Other,
     }
 }

@@ -4,11 +4,14 @@
 //! it. Anyone may do that, at the same time as anyone else. The cost follows
 //! the tail, never the number of keys held.
 
+mod turns;
+
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{
     JournalRequest, Layout, MetaRequest, RecordRequest, Reply, Request, Sequence, Unavailable,
 };
 
+pub(crate) use self::turns::Recoveries;
 use crate::errands::{Errands, Facts, WRITE_BACK_KEYS_MAX};
 use crate::{Entry, Errand};
 

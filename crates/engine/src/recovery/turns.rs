@@ -1,0 +1,135 @@
+//! Dividing the recovery of ended tenures among the workers.
+//!
+//! Workers line up in another order for each tenure, and the first begins at once.
+//! The others step in for one tenure at a time. Otherwise a full restart would have
+//! every worker recover every tenure.
+
+use std::collections::BTreeMap;
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::roster::View;
+use leaseflow_protocol::store::{Layout, Reply, Unavailable};
+
+use crate::action::Purpose;
+use crate::{Action, Call, Errand, Settlement};
+
+/// How long each worker leaves a recovery to the one before it in line.
+const RECOVERY_STAGGER_MS: u64 = 150;
+/// From this place in line all workers step in together, so many dead ones delay nothing.
+const RECOVERY_PLACES_MAX: usize = 8;
+
+/// The ended tenures that are not retired yet, and when this worker steps in.
+#[derive(Default)]
+pub(crate) struct Recoveries {
+    waiting: BTreeMap<Tenure, Turn>,
+    running: BTreeMap<Tenure, Settlement>,
+    next_step_in_ms: u64,
+}
+
+struct Turn {
+    ended_ms: u64,
+    /// This worker's place in line, from 0.
+    place: usize,
+}
+
+impl Turn {
+    fn due_ms(&self) -> u64 {
+        self.ended_ms + self.place.min(RECOVERY_PLACES_MAX) as u64 * RECOVERY_STAGGER_MS
+    }
+}
+
+impl Recoveries {
+    pub(crate) fn handle_view(&mut self, now_ms: u64, view: &View, own: Option<Tenure>) {
+        self.waiting.retain(|tenure, _| !view.is_retired(*tenure));
+        self.running.retain(|tenure, _| !view.is_retired(*tenure));
+        let live_count = view.live().count().max(1);
+        let rank = view.live().position(|member| Some(member.tenure) == own).unwrap_or(0);
+        let ended = view.members.iter().filter(|member| member.verdict.is_some());
+        for member in ended.filter(|member| !self.running.contains_key(&member.tenure)) {
+            let place = (rank + member.tenure.0 as usize) % live_count;
+            self.waiting.entry(member.tenure).or_insert(Turn { ended_ms: now_ms, place }).place =
+                place;
+        }
+    }
+
+    /// Says whether this completed the recovery.
+    pub(crate) fn handle_store(
+        &mut self,
+        now_ms: u64,
+        tenure: Tenure,
+        errand: Errand,
+        reply: Result<Reply, Unavailable>,
+    ) -> bool {
+        let Some(settlement) = self.running.get_mut(&tenure) else { return false };
+        let was_done = settlement.is_done();
+        settlement.handle(now_ms, errand, reply);
+        settlement.is_done() && !was_done
+    }
+
+    pub(crate) fn poll(&mut self, now_ms: u64, layout: &Layout, actions: &mut Vec<Action>) {
+        while let Some(tenure) = self.take_turn(now_ms) {
+            self.running.insert(tenure, Settlement::recovery(tenure, layout.clone()));
+        }
+        for (tenure, settlement) in &mut self.running {
+            while let Some((errand, request)) = settlement.poll(now_ms) {
+                actions.push(Action::Store(Call(Purpose::Recover(*tenure, errand)), request));
+            }
+        }
+    }
+
+    /// The next tenure to begin recovering, if it is time for one.
+    fn take_turn(&mut self, now_ms: u64) -> Option<Tenure> {
+        let due = self.waiting.iter().filter(|(_, turn)| turn.due_ms() <= now_ms);
+        let (&tenure, turn) = due.min_by_key(|(_, turn)| turn.place)?;
+        if turn.place > 0 {
+            if now_ms < self.next_step_in_ms {
+                return None;
+            }
+            self.next_step_in_ms = now_ms + RECOVERY_STAGGER_MS;
+        }
+        self.waiting.remove(&tenure);
+        Some(tenure)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use leaseflow_protocol::roster::{DeploymentId, Member, Profile, Verdict};
+
+    use super::*;
+
+    const WORKERS: u32 = 100;
+
+    /// The tenures that every worker has begun to recover by `now_ms`, after a full restart.
+    fn begun_by(now_ms: u64) -> Vec<Tenure> {
+        let (name, url, peer_address) = Default::default();
+        let profile = Profile { name, url, peer_address, lease_timeout_ms: 2000 };
+        let member = |number| Member {
+            tenure: Tenure(number),
+            profile: profile.clone(),
+            verdict: (number <= WORKERS).then_some(Verdict::Replaced),
+            serving: DeploymentId::default(),
+        };
+        let members = (1..=2 * WORKERS).map(member).collect();
+        let view = View { members, tenures_begun: 2 * WORKERS, ..View::default() };
+        let begun_at = |own: &Member| {
+            let mut recoveries = Recoveries::default();
+            recoveries.handle_view(0, &view, Some(own.tenure));
+            for now_ms in (0..=now_ms).step_by(50) {
+                recoveries.poll(now_ms, &Layout::even(1), &mut Vec::new());
+            }
+            recoveries.running.into_keys()
+        };
+        view.live().flat_map(begun_at).collect()
+    }
+
+    #[test]
+    fn after_a_full_restart_workers_divide_the_recoveries() {
+        let at_once = begun_by(0);
+        assert_eq!(at_once.len(), WORKERS as usize);
+        assert_eq!(BTreeSet::from_iter(at_once).len(), WORKERS as usize);
+        assert_eq!(begun_by(20 * RECOVERY_STAGGER_MS).len(), 21 * WORKERS as usize);
+    }
+}

@@ -1,0 +1,74 @@
+//! What is in flight, sorted into the kinds that a script can hold up.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request};
+
+use crate::message::{AskReply, Message};
+use crate::{Call, Envelope, Executed};
+
+/// What a script can hold up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    Append,
+    AppendReply,
+    Claim,
+    ClaimReply,
+    WriteBack,
+    Seal,
+    Roster,
+    Grant,
+    Share,
+    Recall,
+    Released,
+    Pong,
+    Results,
+    Other,
+}
+
+/// A call that a worker made, or something on its way to that worker.
+#[derive(Clone)]
+pub(super) struct Packet {
+    pub worker: usize,
+    pub kind: Kind,
+    pub body: Body,
+}
+
+impl Packet {
+    /// The same envelope, with another message in it.
+    pub(super) fn carrying(self, message: Message) -> Self {
+        let Body::Peer(envelope) = self.body else { panic!("this packet is not from a peer") };
+        Self { body: Body::Peer(Envelope { message, ..envelope }), ..self }
+    }
+}
+
+#[derive(Clone)]
+pub(super) enum Body {
+    Call(Call, Request),
+    Reply(Call, Reply),
+    Peer(Envelope),
+    Results(Rc<RefCell<Option<Executed>>>),
+}
+
+pub(super) fn request_kind(request: &Request) -> Kind {
+    match request {
+        Request::Journal(_, JournalRequest::Append { .. }) => Kind::Append,
+        Request::Records(_, RecordRequest::Claim { .. }) => Kind::Claim,
+        Request::Records(_, RecordRequest::WriteBack(_)) => Kind::WriteBack,
+        Request::Journal(_, JournalRequest::Seal) => Kind::Seal,
+        Request::Meta(_) => Kind::Roster,
+        _ => Kind::Other,
+    }
+}
+
+pub(super) fn message_kind(envelope: &Envelope) -> Kind {
+    match &envelope.message {
+        Message::Reply(.., reply) if matches!(**reply, AskReply::Grant(_)) => Kind::Grant,
+        Message::Reply(.., reply) if matches!(**reply, AskReply::Share(_)) => Kind::Share,
+        Message::Recall(..) => Kind::Recall,
+        Message::Released(..) => Kind::Released,
+        Message::Pong => Kind::Pong,
+        _ => Kind::Other,
+    }
+}
