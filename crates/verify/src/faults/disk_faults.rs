@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use leaseflow_cluster::{Node, Role};
 use tokio::time::sleep;
 
-use super::catalogue::names;
+use super::victims::names;
 use super::{CALM, Fault, Injury, Nemesis, disk};
 
 impl<'a> Nemesis<'a> {

@@ -9,9 +9,11 @@ mod catalogue;
 mod disk;
 mod disk_faults;
 mod network;
+mod node_faults;
 mod operations;
 mod postgres;
 mod testbed;
+mod victims;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
-use super::catalogue::names;
+use super::victims::names;
 use super::{Injury, Nemesis, RECOVERY_TIMEOUT};
 
 /// A crash comes within this long of the start of a change, to land in some move.
