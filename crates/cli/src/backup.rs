@@ -7,7 +7,6 @@ use std::fmt;
 use std::fs::File;
 use std::io::{BufReader, Write};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
@@ -16,6 +15,7 @@ use leaseflow_protocol::backup::{Ending, Reader, Section};
 use tempfile::NamedTempFile;
 
 use crate::remote::Remote;
+use crate::terminal::time;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -72,13 +72,6 @@ impl fmt::Display for Contents {
         let Self { keys, ids, ending } = self;
         write!(formatter, "{keys} keys and {ids} ids as of {}", time(ending.taken_unix_ms))
     }
-}
-
-/// A time for people. One that no calendar has is shown as the last that does.
-pub(crate) fn time(unix_ms: u64) -> impl fmt::Display {
-    const YEAR_9999_UNIX_MS: u64 = 253_370_764_800_000;
-    let since_epoch = Duration::from_millis(unix_ms.min(YEAR_9999_UNIX_MS));
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + since_epoch)
 }
 
 pub(crate) fn open(path: &Path) -> Result<Reader<BufReader<File>>> {

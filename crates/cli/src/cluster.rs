@@ -66,19 +66,8 @@ pub(crate) async fn run(command: Command) -> Result<()> {
 }
 
 async fn up(args: UpArgs) -> Result<()> {
-    if args.tls && Cluster::exists(&args.dir) && !Cluster::open(&args.dir)?.is_secured() {
-        bail!("the cluster in {} was made without --tls; pass a new --dir", args.dir.display());
-    }
     if Cluster::exists(&args.dir) {
-        let mut cluster = Cluster::open(&args.dir)?;
-        cluster.grow(Role::Worker, args.workers.unwrap_or(0)).await?;
-        cluster.grow(Role::Store, args.stores.unwrap_or(0)).await?;
-    }
-    if Cluster::exists(&args.dir) && !fits(&args, &Cluster::open(&args.dir)?) {
-        eprintln!(
-            "warning: the cluster in {} keeps its nodes, ports and flags; for others, pass a new --dir",
-            args.dir.display()
-        );
+        grow(&args).await?;
     }
     let spec = Spec {
         worker_flags: args.worker_flags,
@@ -116,6 +105,22 @@ async fn up(args: UpArgs) -> Result<()> {
         eprintln!("    LEASEFLOW_TOKEN=$(cat {})", token.display());
     }
     eprintln!("Stop it with: leaseflow cluster down --dir {dir}");
+    Ok(())
+}
+
+/// Does to a cluster that exists as much as can be done of what the flags ask.
+async fn grow(args: &UpArgs) -> Result<()> {
+    let (mut cluster, dir) = (Cluster::open(&args.dir)?, args.dir.display());
+    if args.tls && !cluster.is_secured() {
+        bail!("the cluster in {dir} was made without --tls; pass a new --dir");
+    }
+    cluster.grow(Role::Worker, args.workers.unwrap_or(0)).await?;
+    cluster.grow(Role::Store, args.stores.unwrap_or(0)).await?;
+    if !fits(args, &Cluster::open(&args.dir)?) {
+        eprintln!(
+            "warning: the cluster in {dir} keeps its nodes, ports and flags; for others, pass a new --dir"
+        );
+    }
     Ok(())
 }
 

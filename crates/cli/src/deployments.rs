@@ -1,12 +1,12 @@
 //! `leaseflow deployments` and `leaseflow rollback`: what has been served, and going back to it.
 
 use std::io::{self, Write};
-use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 
 use crate::deploy::announce;
 use crate::remote::Remote;
+use crate::terminal::time;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct RollbackArgs {
@@ -21,14 +21,13 @@ pub(crate) async fn list(remote: Remote) -> Result<()> {
     let mut out = io::stdout();
     writeln!(out, "NUMBER  DEPLOYED              DIGEST            CODE")?;
     for (index, deployment) in listed.deployments.iter().enumerate() {
-        let time = UNIX_EPOCH + Duration::from_millis(deployment.deployed_unix_ms);
-        let time = humantime::format_rfc3339_seconds(time);
+        let deployed = time(deployment.deployed_unix_ms);
         let code = match (index, deployment.has_code) {
             (0, _) => "current",
             (_, true) => "kept",
             (_, false) => "gone",
         };
-        writeln!(out, "{:<6}  {time}  {}  {code}", deployment.id.0, deployment.digest)?;
+        writeln!(out, "{:<6}  {deployed}  {}  {code}", deployment.id.0, deployment.digest)?;
     }
     Ok(())
 }

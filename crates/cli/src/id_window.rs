@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use humantime::{format_duration, parse_duration};
 
-use crate::backup::time;
 use crate::remote::Remote;
+use crate::terminal::time;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {

@@ -7,8 +7,6 @@ use anyhow::{Result, bail};
 use leaseflow_access::Hosts;
 use leaseflow_tls::Transport;
 
-use crate::process::LogFormat;
-
 #[derive(Debug, clap::Args)]
 #[group(skip)]
 pub(crate) struct Args {
@@ -28,6 +26,14 @@ pub(crate) struct Args {
     /// How to write each line of the log.
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     pub(crate) log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub(crate) enum LogFormat {
+    /// For people.
+    Text,
+    /// One object a line, with `timestamp`, `level`, `target` and `message`.
+    Json,
 }
 
 impl Args {

@@ -8,17 +8,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::node;
+use crate::node::{self, LogFormat};
 
 const LOG_VARIABLE: &str = "LEASEFLOW_LOG";
-
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-pub(crate) enum LogFormat {
-    /// For people.
-    Text,
-    /// One object a line, with `timestamp`, `level`, `target` and `message`.
-    Json,
-}
 
 /// A panic is a broken invariant. Going on without the thread that met it could
 /// give a wrong answer, whereas the cluster is built to survive a crash.

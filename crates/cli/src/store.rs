@@ -56,7 +56,7 @@ pub(crate) struct Args {
     /// Threads for Raft and the network. [default: 2]
     #[arg(long, value_name = "N")]
     threads: Option<usize>,
-    /// Memory for caching records. [default: 256]
+    /// Memory for caching records, and for gathering changes to them. [default: 256]
     #[arg(long, value_name = "MIB")]
     cache_mib: Option<usize>,
     /// A memory-backed folder, for proof that the disk is current. [default: /dev/shm]

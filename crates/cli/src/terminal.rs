@@ -1,4 +1,7 @@
-//! Showing text that a workflow's callers may have chosen.
+//! Showing people text and times that others may have chosen.
+
+use std::fmt;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// Spells out control characters, which could command a terminal or begin a false line.
 pub(crate) fn printable(text: &str) -> String {
@@ -11,4 +14,11 @@ pub(crate) fn printable(text: &str) -> String {
         }
     }
     shown
+}
+
+/// A time for people. One that no calendar has is shown as the last that does.
+pub(crate) fn time(unix_ms: u64) -> impl fmt::Display {
+    const YEAR_9999_UNIX_MS: u64 = 253_370_764_800_000;
+    let since_epoch = Duration::from_millis(unix_ms.min(YEAR_9999_UNIX_MS));
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + since_epoch)
 }

@@ -32,7 +32,7 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 pub(crate) struct Args {
     /// JSON lines of {"key", "value"}, or - for standard input.
     file: PathBuf,
-    /// How many batches to have in flight [default: 8 for each URL]
+    /// How many batches to have in flight. [default: 8 for each URL]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=LANES_MAX as i64))]
     parallel: Option<u16>,
     #[command(flatten)]
