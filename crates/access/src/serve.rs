@@ -54,6 +54,13 @@ impl Gate {
     }
 }
 
+/// HTTP with the bounds that every node's port has.
+pub fn bounded_http() -> http1::Builder {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES_MAX);
+    http
+}
+
 /// Serves a port that only reports, such as a store node's, until it is dropped.
 pub async fn serve(listener: TcpListener, transport: Transport, hosts: Hosts, router: Router) {
     let callers = stream::unfold(listener, async |listener| {
@@ -73,9 +80,7 @@ pub async fn serve(listener: TcpListener, transport: Transport, hosts: Hosts, ro
 async fn answer(stream: Stream, hosts: Hosts, router: Router) {
     let gate = Gate::new(router, hosts, &stream);
     let service = service_fn(move |request| gate.call(request));
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(HEAD_BYTES_MAX);
-    if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
+    if let Err(error) = bounded_http().serve_connection(TokioIo::new(stream), service).await {
         tracing::debug!("an HTTP connection ended: {error}");
     }
 }

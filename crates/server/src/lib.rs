@@ -17,6 +17,7 @@
 mod admission;
 mod config;
 mod deployments;
+mod door;
 mod driver;
 mod http;
 mod id_window;

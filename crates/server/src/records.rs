@@ -1,7 +1,7 @@
 //! Reading records for operators, without moving a lease.
 //!
-//! A record lags its holder's journal by a round of write-back, so both calls
-//! here look at journals first.
+//! A record lags its holder's journal by a round of write-back. So a reader either
+//! looks in that journal too, or first has every journal written back.
 
 use std::time::{Duration, Instant};
 

@@ -14,29 +14,24 @@ mod tokens;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
 use axum::response::Response;
 use axum::routing::{delete, get, post, put};
-use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use leaseflow_access::{Gate, Keyring, guard};
+use hyper_util::rt::TokioIo;
+use leaseflow_access::{Gate, Keyring, bounded_http, guard};
 use leaseflow_tls::Port;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
 
 pub(crate) use self::admin::Turns;
 use crate::Config;
+use crate::door::Door;
 use crate::shell::Shell;
-use crate::tasks::Door;
 
 const CONNECTIONS_MAX: usize = 16 << 10;
-const HEAD_BYTES_MAX: usize = 64 << 10;
-/// Longer than clients' pools keep a connection, so that they are the ones to close it.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A connection's place at the door, which it keeps if it is upgraded.
 type Place = Arc<OwnedSemaphorePermit>;
@@ -74,9 +69,8 @@ async fn converse(
         }
         gate.call(request)
     });
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
-    http.max_buf_size(HEAD_BYTES_MAX).half_close(true).title_case_headers(true);
+    let mut http = bounded_http();
+    http.half_close(true).title_case_headers(true);
     let connection = http.serve_connection(TokioIo::new(stream), service).with_upgrades();
     connection.await.map_err(io::Error::other)
 }

@@ -10,7 +10,7 @@ mod tally;
 
 use std::mem;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use futures::future::{join, join_all};
@@ -22,7 +22,7 @@ use tokio::sync::{Mutex, watch};
 pub(crate) use self::sample::{Sample, keep_sampling};
 pub(crate) use self::tally::{FAULT_CODES, Tally, WorkflowSlot};
 use crate::peers::Line;
-use crate::shell::{Shell, Standing};
+use crate::shell::{Shell, Standing, unix_ms};
 
 /// A little under a second, so that a page that asks each second always gets news.
 const FRESH_TIME: Duration = Duration::from_millis(800);
@@ -102,8 +102,4 @@ impl Survey {
 fn introduce(Member { tenure, profile, verdict, .. }: &Member) -> WorkerHealth {
     let (name, url) = (profile.name.clone(), profile.url.clone());
     WorkerHealth { name, url, tenure: Some(*tenure), verdict: *verdict, vitals: None }
-}
-
-fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -11,7 +11,7 @@ use leaseflow_protocol::overview::{LatestAbort, WorkflowCounts};
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use slotmap::{SlotMap, new_key_type};
 
-use super::unix_ms;
+use crate::shell::unix_ms;
 
 const WORKFLOWS_MAX: usize = 256;
 const CODES_MAX: usize = 16;

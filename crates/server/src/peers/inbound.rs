@@ -12,9 +12,9 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::{Echo, FORMAT_VERSION, FRAME_BYTES_MAX, Frame, Hello, PATIENCE, Welcome};
+use crate::door::Door;
 use crate::driver::Input;
 use crate::shell::Shell;
-use crate::tasks::Door;
 
 const CONNECTIONS_MAX: usize = 4096;
 /// Reads of one connection that the engine has not yet seen. Beyond them, the
