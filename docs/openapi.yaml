@@ -202,7 +202,7 @@ paths:
       x-scope: admin
       summary: The access tokens that are good, without their secrets
       responses:
-        "200": { $ref: "#/components/responses/Grants" }
+        "200": { $ref: "#/components/responses/TokenSpecs" }
         default: { $ref: "#/components/responses/NoOutcome" }
     post:
       operationId: createToken
@@ -210,7 +210,7 @@ paths:
       summary: Make an access token
       requestBody:
         required: true
-        content: { application/json: { schema: { $ref: "#/components/schemas/Grant" } } }
+        content: { application/json: { schema: { $ref: "#/components/schemas/TokenSpec" } } }
       responses:
         "200":
           description: Its secret, which is never shown again.
@@ -228,7 +228,7 @@ paths:
         - { name: name, in: path, required: true, schema: { type: string } }
         - $ref: "#/components/parameters/Timeout"
       responses:
-        "200": { $ref: "#/components/responses/Grants" }
+        "200": { $ref: "#/components/responses/TokenSpecs" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/status:
@@ -373,14 +373,14 @@ components:
     Deployed:
       description: Every live worker serves it.
       content: { application/json: { schema: { $ref: "#/components/schemas/Deployed" } } }
-    Grants:
+    TokenSpecs:
       description: The oldest first.
       content:
         application/json:
           schema:
             type: object
             required: [tokens]
-            properties: { tokens: { type: array, items: { $ref: "#/components/schemas/Grant" } } }
+            properties: { tokens: { type: array, items: { $ref: "#/components/schemas/TokenSpec" } } }
     Text:
       description: A line for people.
       content: { text/plain: { schema: { type: string } } }
@@ -442,7 +442,7 @@ components:
       properties:
         code: { const: not_found }
         message: { type: string }
-    Grant:
+    TokenSpec:
       type: object
       required: [name, scopes]
       properties:

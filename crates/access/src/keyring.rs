@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leaseflow_protocol::access::{Grant, Need, TokenHash, TokenList};
+use leaseflow_protocol::access::{Need, TokenHash, TokenList, TokenSpec};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 use tokio::sync::{Notify, watch};
@@ -34,7 +34,7 @@ pub struct Keyring {
 #[derive(Default)]
 struct Known {
     revision: u64,
-    grants: HashMap<TokenHash, Arc<Grant>>,
+    specs: HashMap<TokenHash, Arc<TokenSpec>>,
     /// When the last question that the store answered was sent.
     confirmed: Option<Instant>,
 }
@@ -44,8 +44,8 @@ pub struct Rights(pub(crate) Basis);
 
 pub(crate) enum Basis {
     Everything,
-    Fresh(Arc<Grant>),
-    Stale(Arc<Grant>),
+    Fresh(Arc<TokenSpec>),
+    Stale(Arc<TokenSpec>),
     Unknown,
 }
 
@@ -68,8 +68,8 @@ impl Keyring {
         self.known.send_modify(|known| {
             known.confirmed = Some(asked);
             if let Some(TokenList { revision, tokens }) = changed {
-                let grants = tokens.into_iter().map(|(hash, grant)| (hash, Arc::new(grant)));
-                (known.revision, known.grants) = (revision, grants.collect());
+                let specs = tokens.into_iter().map(|(hash, spec)| (hash, Arc::new(spec)));
+                (known.revision, known.specs) = (revision, specs.collect());
             }
         });
     }
@@ -85,9 +85,9 @@ impl Keyring {
     pub(crate) fn rights(&self, hash: &TokenHash) -> Rights {
         let known = self.known.borrow();
         let is_fresh = known.confirmed.is_some_and(|confirmed| confirmed.elapsed() < TRUSTED_FOR);
-        Rights(match known.grants.get(hash).cloned() {
-            Some(grant) if is_fresh => Basis::Fresh(grant),
-            Some(grant) => Basis::Stale(grant),
+        Rights(match known.specs.get(hash).cloned() {
+            Some(spec) if is_fresh => Basis::Fresh(spec),
+            Some(spec) => Basis::Stale(spec),
             None => Basis::Unknown,
         })
     }
@@ -98,9 +98,9 @@ impl Rights {
     pub fn allow(&self, need: Need<'_>) -> bool {
         match &self.0 {
             Basis::Everything => true,
-            Basis::Fresh(grant) => need.is_met_by(&grant.scopes),
-            Basis::Stale(grant) => {
-                matches!(need, Need::Token | Need::Monitor) && need.is_met_by(&grant.scopes)
+            Basis::Fresh(spec) => need.is_met_by(&spec.scopes),
+            Basis::Stale(spec) => {
+                matches!(need, Need::Token | Need::Monitor) && need.is_met_by(&spec.scopes)
             }
             Basis::Unknown => false,
         }
@@ -110,10 +110,10 @@ impl Rights {
     pub fn check(&self, need: Need<'_>) -> Result<(), Problem> {
         match &self.0 {
             _ if self.allow(need) => Ok(()),
-            Basis::Stale(grant) if need.is_met_by(&grant.scopes) => Err(cannot_check()),
-            Basis::Fresh(grant) | Basis::Stale(grant) => {
+            Basis::Stale(spec) if need.is_met_by(&spec.scopes) => Err(cannot_check()),
+            Basis::Fresh(spec) | Basis::Stale(spec) => {
                 let message =
-                    format!("the token {:?} may not do this; use one with {need}", grant.name);
+                    format!("the token {:?} may not do this; use one with {need}", spec.name);
                 Err(Problem::new(Code::Forbidden, message))
             }
             _ => {
@@ -161,8 +161,8 @@ mod tests {
         let store = Reachable(Layout::even(1), Some(MemoryStore::new(Layout::even(1))).into());
         let keyring = Keyring::default();
         let script = async {
-            let grant = Grant { name: "root".into(), scopes: vec![Scope::Admin] };
-            let hash = tokens::hash(&tokens::create(&store, grant).await.unwrap().token);
+            let spec = TokenSpec { name: "root".into(), scopes: vec![Scope::Admin] };
+            let hash = tokens::hash(&tokens::create(&store, spec).await.unwrap().token);
             let check = |need| keyring.rights(&hash).check(need).map_err(|problem| problem.code);
             keyring.catch_up().await.unwrap();
             sleep(2 * TRUSTED_FOR).await;

@@ -19,4 +19,4 @@ pub use browsers::Hosts;
 pub use guard::{Caller, guard};
 pub use keyring::{Keyring, Rights};
 pub use process::{Usage, register_process};
-pub use serve::{Gate, bounded_http, serve};
+pub use serve::{Entrance, bounded_http, serve};

@@ -27,13 +27,13 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// What each request of one connection passes through.
-pub struct Gate {
+pub struct Entrance {
     router: TowerToHyperService<Router>,
     hosts: Hosts,
     is_node: bool,
 }
 
-impl Gate {
+impl Entrance {
     /// The way from `stream` to `router`.
     pub fn new(router: Router, hosts: Hosts, stream: &Stream) -> Self {
         Self { router: TowerToHyperService::new(router), hosts, is_node: stream.is_node() }
@@ -78,8 +78,8 @@ pub async fn serve(listener: TcpListener, transport: Transport, hosts: Hosts, ro
 }
 
 async fn answer(stream: Stream, hosts: Hosts, router: Router) {
-    let gate = Gate::new(router, hosts, &stream);
-    let service = service_fn(move |request| gate.call(request));
+    let entrance = Entrance::new(router, hosts, &stream);
+    let service = service_fn(move |request| entrance.call(request));
     if let Err(error) = bounded_http().serve_connection(TokioIo::new(stream), service).await {
         tracing::debug!("an HTTP connection ended: {error}");
     }

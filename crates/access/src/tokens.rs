@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use leaseflow_protocol::access::{Grant, Grants, NewToken, TokenHash, TokenList};
+use leaseflow_protocol::access::{NewToken, TokenHash, TokenList, TokenSpec, TokenSpecs};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 use ring::digest::{SHA256, digest};
@@ -18,8 +18,8 @@ const PREFIX: &str = "leaseflow_";
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// Makes a token. Only its hash leaves this process, except in the result.
-pub async fn create(store: &dyn Store, grant: Grant) -> Result<NewToken, Problem> {
-    let Grant { name, scopes } = &grant;
+pub async fn create(store: &dyn Store, spec: TokenSpec) -> Result<NewToken, Problem> {
+    let TokenSpec { name, scopes } = &spec;
     let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_".contains(letter);
     if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.chars().all(is_plain) {
         return refuse(format!("a token's name is 1 to {NAME_BYTES_MAX} letters, digits, - or _"));
@@ -28,7 +28,7 @@ pub async fn create(store: &dyn Store, grant: Grant) -> Result<NewToken, Problem
         return refuse("a token needs at least one scope");
     }
     let token = format!("{PREFIX}{}", hex::encode(rand::random::<[u8; 32]>()));
-    let entry = (hash(&token), grant.clone());
+    let entry = (hash(&token), spec.clone());
     let mut list = read(store).await;
     while !list.tokens.contains(&entry) {
         if list.tokens.iter().any(|(_, other)| other.name == *name) {
@@ -45,14 +45,14 @@ pub async fn create(store: &dyn Store, grant: Grant) -> Result<NewToken, Problem
 }
 
 /// Every token that is good.
-pub async fn list(store: &dyn Store) -> Grants {
-    grants(read(store).await)
+pub async fn list(store: &dyn Store) -> TokenSpecs {
+    specs(read(store).await)
 }
 
 /// Revokes the token called `name`, and gives those that are left.
-pub async fn revoke(store: &dyn Store, name: &str) -> Result<Grants, Problem> {
+pub async fn revoke(store: &dyn Store, name: &str) -> Result<TokenSpecs, Problem> {
     let mut list = read(store).await;
-    let Some(entry) = list.tokens.iter().find(|(_, grant)| grant.name == name).cloned() else {
+    let Some(entry) = list.tokens.iter().find(|(_, spec)| spec.name == name).cloned() else {
         return refuse("no token has that name; see `leaseflow tokens list`");
     };
     while list.tokens.contains(&entry) {
@@ -60,7 +60,7 @@ pub async fn revoke(store: &dyn Store, name: &str) -> Result<Grants, Problem> {
         list = replace(store, list).await;
     }
     tracing::info!("revoked the token {name}");
-    Ok(grants(list))
+    Ok(specs(list))
 }
 
 /// A token has 256 random bits, so a slow or salted hash would add nothing.
@@ -68,8 +68,8 @@ pub(crate) fn hash(token: &str) -> TokenHash {
     digest(&SHA256, token.as_bytes()).as_ref().try_into().expect("SHA-256 gives 32 bytes")
 }
 
-fn grants(list: TokenList) -> Grants {
-    Grants { tokens: list.tokens.into_iter().map(|(_, grant)| grant).collect() }
+fn specs(list: TokenList) -> TokenSpecs {
+    TokenSpecs { tokens: list.tokens.into_iter().map(|(_, spec)| spec).collect() }
 }
 
 fn refuse<T>(message: impl Into<String>) -> Result<T, Problem> {

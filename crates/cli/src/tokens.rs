@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use leaseflow_client::{Grant, Scope};
+use leaseflow_client::{Scope, TokenSpec};
 
 use crate::remote::Remote;
 
@@ -33,11 +33,11 @@ pub(crate) enum Command {
 pub(crate) async fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { name, scopes, remote } => {
-            let token = remote.connect().await?.create_token(&Grant { name, scopes }).await?;
+            let token = remote.connect().await?.create_token(&TokenSpec { name, scopes }).await?;
             writeln!(io::stdout(), "{token}")?;
         }
         Command::List(remote) => {
-            for Grant { name, scopes } in remote.connect().await?.tokens().await? {
+            for TokenSpec { name, scopes } in remote.connect().await?.tokens().await? {
                 let scopes: Vec<String> = scopes.into_iter().map(String::from).collect();
                 writeln!(io::stdout(), "{name:<24} {}", scopes.join(","))?;
             }

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
-use leaseflow_protocol::access::{Grant, Grants, NewToken};
+use leaseflow_protocol::access::{NewToken, TokenSpec, TokenSpecs};
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response};
@@ -102,16 +102,16 @@ impl Client {
     }
 
     /// Makes an access token, and gives its secret. Nothing can show that again.
-    pub async fn create_token(&self, grant: &Grant) -> Result<String, Error> {
-        let body = serde_json::to_vec(grant).expect("a grant can be encoded");
+    pub async fn create_token(&self, spec: &TokenSpec) -> Result<String, Error> {
+        let body = serde_json::to_vec(spec).expect("a spec can be encoded");
         let response = self.request(Method::POST, "/v1/tokens", body.into()).await?;
         Ok(parse::<NewToken>(response).await?.token)
     }
 
     /// The name and the scopes of every token that is good.
-    pub async fn tokens(&self) -> Result<Vec<Grant>, Error> {
+    pub async fn tokens(&self) -> Result<Vec<TokenSpec>, Error> {
         let response = self.request(Method::GET, "/v1/tokens", Bytes::new()).await?;
-        Ok(parse::<Grants>(response).await?.tokens)
+        Ok(parse::<TokenSpecs>(response).await?.tokens)
     }
 
     /// Revokes the token called `name`. Nodes normally hear of it within half a second.

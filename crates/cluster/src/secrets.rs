@@ -9,7 +9,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use leaseflow_client::{Client, Credentials, Grant, Scope};
+use leaseflow_client::{Client, Credentials, Scope, TokenSpec};
 use leaseflow_tls::Authority;
 
 use crate::{Cluster, Node};
@@ -62,7 +62,7 @@ impl Cluster {
         let client = Client::connect_with(self.worker_urls().first(), &operator).await?;
         // An earlier `up` may have made one, and been stopped before it could save it.
         let name = format!("admin-{:04x}", rand::random::<u16>());
-        let token = client.create_token(&Grant { name, scopes: vec![Scope::Admin] }).await?;
+        let token = client.create_token(&TokenSpec { name, scopes: vec![Scope::Admin] }).await?;
         let path = self.token_file();
         let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
         file.and_then(|mut file| writeln!(file, "{token}"))

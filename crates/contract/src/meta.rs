@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use leaseflow_protocol::Cut;
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::access::{Grant, Scope, TokenList};
+use leaseflow_protocol::access::{Scope, TokenList, TokenSpec};
 use leaseflow_protocol::roster::{DeploymentId, Profile, Renewal, Verdict, View};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 
@@ -110,8 +110,8 @@ pub async fn deployments_are_listed_newest_first(store: &dyn Store) {
 
 /// The list of tokens is replaced only over the revision that the change was made from.
 pub async fn a_late_change_does_not_bring_a_revoked_token_back(store: &dyn Store) {
-    let grant = Grant { name: "app".into(), scopes: vec![Scope::Run("pay".into())] };
-    let with = |revision| TokenList { revision, tokens: vec![([7; 32], grant.clone())] };
+    let spec = TokenSpec { name: "app".into(), scopes: vec![Scope::Run("pay".into())] };
+    let with = |revision| TokenList { revision, tokens: vec![([7; 32], spec.clone())] };
     let without = |revision| TokenList { revision, tokens: Vec::new() };
     let replace = |list| ask(store, MetaRequest::ReplaceTokens(list));
     assert_eq!(replace(with(0)).await, Reply::Tokens(with(1)));

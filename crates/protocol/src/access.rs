@@ -131,7 +131,7 @@ impl From<Scope> for String {
 /// What may be shown of a token, and all that is needed to ask for one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Grant {
+pub struct TokenSpec {
     /// For people, and to revoke it by.
     pub name: String,
     /// What it allows.
@@ -147,14 +147,14 @@ pub struct TokenList {
     /// Rises by one with each change.
     pub revision: u64,
     /// The oldest first.
-    pub tokens: Vec<(TokenHash, Grant)>,
+    pub tokens: Vec<(TokenHash, TokenSpec)>,
 }
 
 /// The answer to `GET /v1/tokens`, and to revoking one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grants {
+pub struct TokenSpecs {
     /// The oldest first.
-    pub tokens: Vec<Grant>,
+    pub tokens: Vec<TokenSpec>,
 }
 
 /// The answer to `POST /v1/tokens`. It is not `Debug`, so that it cannot end up in a log.

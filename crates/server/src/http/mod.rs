@@ -21,7 +21,7 @@ use axum::response::Response;
 use axum::routing::{delete, get, post, put};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use leaseflow_access::{Gate, Keyring, bounded_http, guard};
+use leaseflow_access::{Entrance, Keyring, bounded_http, guard};
 use leaseflow_tls::Port;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
@@ -62,12 +62,12 @@ async fn converse(
     place: Place,
 ) -> io::Result<()> {
     let stream = config.transport.accept(Port::Http, stream).await?;
-    let gate = Gate::new(router, config.hosts, &stream);
+    let entrance = Entrance::new(router, config.hosts, &stream);
     let service = service_fn(move |mut request: hyper::Request<_>| {
         if request.uri().path() == leaseflow_protocol::batch::PATH {
             request.extensions_mut().insert(place.clone());
         }
-        gate.call(request)
+        entrance.call(request)
     });
     let mut http = bounded_http();
     http.half_close(true).title_case_headers(true);

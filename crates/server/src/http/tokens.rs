@@ -6,14 +6,14 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, Uri};
 use leaseflow_access::tokens;
-use leaseflow_protocol::access::{Grants, NewToken};
+use leaseflow_protocol::access::{NewToken, TokenSpecs};
 
 use super::admin::{STORE_IS_LATE, by, deadline};
 use super::reading;
 use super::spelling::Failure;
 use crate::shell::Shell;
 
-/// Every node keeps every grant in memory.
+/// Every node keeps every token's name and scopes in memory.
 const GRANT_BYTES_MAX: usize = 4 << 10;
 const CHANGE_IS_LATE: &str = "the store did not answer in time; list the tokens to see what it did";
 
@@ -23,9 +23,9 @@ pub(super) async fn create(
 ) -> Result<Json<NewToken>, Failure> {
     let (head, body) = request.into_parts();
     let (body, _pass) = reading::body(body, GRANT_BYTES_MAX, &shell.admission).await?;
-    let grant = serde_json::from_slice(&body);
-    let grant = grant.map_err(|error| reading::malformed(format!("the body is wrong: {error}")))?;
-    let creating = async { Ok(tokens::create(shell.store.as_ref(), grant).await) };
+    let spec = serde_json::from_slice(&body);
+    let spec = spec.map_err(|error| reading::malformed(format!("the body is wrong: {error}")))?;
+    let creating = async { Ok(tokens::create(shell.store.as_ref(), spec).await) };
     let created = by(deadline(&head.headers)?, CHANGE_IS_LATE, creating).await;
     Ok(Json(created.map_err(Failure::Unknown)??))
 }
@@ -33,7 +33,7 @@ pub(super) async fn create(
 pub(super) async fn list(
     State(shell): State<Arc<Shell>>,
     headers: HeaderMap,
-) -> Result<Json<Grants>, Failure> {
+) -> Result<Json<TokenSpecs>, Failure> {
     let listing = async { Ok(tokens::list(shell.store.as_ref()).await) };
     Ok(Json(by(deadline(&headers)?, STORE_IS_LATE, listing).await?))
 }
@@ -42,7 +42,7 @@ pub(super) async fn revoke(
     State(shell): State<Arc<Shell>>,
     uri: Uri,
     headers: HeaderMap,
-) -> Result<Json<Grants>, Failure> {
+) -> Result<Json<TokenSpecs>, Failure> {
     let name = reading::decode(reading::path_tail(&uri))?;
     let revoking = async { Ok(tokens::revoke(shell.store.as_ref(), &name).await) };
     let revoked = by(deadline(&headers)?, CHANGE_IS_LATE, revoking).await;
