@@ -3,8 +3,8 @@
 use std::fmt::{self, Display, Formatter};
 use std::ops::{Index, IndexMut};
 
-pub(crate) const MAX_TENURES: usize = 3;
-pub(crate) const MAX_KEYS: usize = 2;
+pub(crate) const TENURES_MAX: usize = 3;
+pub(crate) const KEYS_MAX: usize = 2;
 
 /// One life of a worker: A, B or C.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -67,12 +67,12 @@ impl Tenures {
     }
 
     pub(crate) fn iter(self) -> impl Iterator<Item = Tenure> {
-        (0..MAX_TENURES as u8).map(Tenure).filter(move |&tenure| self.contains(tenure))
+        (0..TENURES_MAX as u8).map(Tenure).filter(move |&tenure| self.contains(tenure))
     }
 }
 
-pub(crate) type PerTenure<T> = [T; MAX_TENURES];
-pub(crate) type PerKey<T> = [T; MAX_KEYS];
+pub(crate) type PerTenure<T> = [T; TENURES_MAX];
+pub(crate) type PerKey<T> = [T; KEYS_MAX];
 
 pub(crate) const KEYS: PerKey<Key> = [Key(0), Key(1)];
 

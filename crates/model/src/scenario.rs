@@ -6,16 +6,16 @@
 
 use clap::{Args, value_parser};
 
-use crate::record::{MAX_KEYS, MAX_TENURES};
+use crate::record::{KEYS_MAX, TENURES_MAX};
 
 /// Who takes part, and how much may happen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Args)]
 pub struct Scenario {
     /// How many tenures there are.
-    #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..=MAX_TENURES as i64))]
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..=TENURES_MAX as i64))]
     pub tenures: u8,
     /// How many keys there are, each on its own shard.
-    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=MAX_KEYS as i64))]
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=KEYS_MAX as i64))]
     pub keys: u8,
     /// How much may happen.
     #[command(flatten)]

@@ -162,7 +162,9 @@ fn sorted(keys: &[Key]) -> Vec<&[u8]> {
 
 fn newest_by_key(mut facts: Vec<Fact>) -> Result<Vec<Stored>, Error> {
     let newest_first = |fact: &Fact| Reverse(fact.record.stamp());
-    facts.sort_unstable_by(|a, b| (&a.key, newest_first(a)).cmp(&(&b.key, newest_first(b))));
+    facts.sort_unstable_by(|one, other| {
+        (&one.key, newest_first(one)).cmp(&(&other.key, newest_first(other)))
+    });
     facts.dedup_by(|older, newer| older.key == newer.key);
     facts.iter().map(Stored::new).collect()
 }

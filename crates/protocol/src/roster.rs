@@ -91,19 +91,6 @@ pub struct View {
     pub forget_ids_before_ms: u64,
 }
 
-/// How a reader stands with the cut that it asked for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CutStanding {
-    /// Another reader's cut is open.
-    Queued,
-    /// Some member has yet to enter it.
-    Entering(Cut),
-    /// Every workflow that is before it is in a journal, or never will be.
-    Entered(Cut),
-    /// It was ended, or not held in time.
-    Ended,
-}
-
 impl View {
     /// Whether `cut` is known to have ended. Once true, it stays true.
     pub fn has_cut_ended(&self, cut: Cut) -> bool {
@@ -130,6 +117,19 @@ impl View {
     pub fn has_ended(&self, tenure: Tenure) -> bool {
         self.member(tenure).map_or(self.is_retired(tenure), |member| member.verdict.is_some())
     }
+}
+
+/// How a reader stands with the cut that it asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutStanding {
+    /// Another reader's cut is open.
+    Queued,
+    /// Some member has yet to enter it.
+    Entering(Cut),
+    /// Every workflow that is before it is in a journal, or never will be.
+    Entered(Cut),
+    /// It was ended, or not held in time.
+    Ended,
 }
 
 /// A worker's sign of life, with what it has seen of the others.

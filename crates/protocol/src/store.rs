@@ -1,7 +1,8 @@
 //! All that a worker may ask of the store.
 //!
-//! The store has three kinds of shard: one *meta* shard with the roster and the
-//! deployments, *journal* shards, and *record* shards. These always hold:
+//! The store has three kinds of shard: one *meta* shard with the roster, the
+//! deployments and the access tokens, *journal* shards, and *record* shards. These
+//! always hold:
 //!
 //! - No request spans shards.
 //! - Every reply is linearizable, even to a request that changed nothing, and

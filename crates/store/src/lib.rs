@@ -1,6 +1,6 @@
 //! The replicated store behind [`leaseflow_protocol::store`].
 //!
-//! Each shard is a Raft *group*, with a *replica* on three or five *nodes*.
+//! Each shard is a Raft *group*, with a *replica* on one, three or five *nodes*.
 //! Consensus is openraft's, the log is raft-engine's, the tables are RocksDB's,
 //! and the rules of each shard are in [`leaseflow_machines`]. This crate joins
 //! them, and adds the one thing that Raft lacks: a `gate` that keeps a replica

@@ -57,9 +57,13 @@ impl Metrics {
             }
             registry.register(name, help, family);
         };
-        gauge("leader", "Whether this node leads", &|g| (g.leader == Some(status.index)).into());
+        gauge("leader", "Whether this node leads", &|group| {
+            (group.leader == Some(status.index)).into()
+        });
         gauge("has_leader", "Whether any node leads", &|group| group.leader.is_some().into());
-        gauge("voting", "Whether the replica has started", &|g| (g.phase == Phase::Voting).into());
+        gauge("voting", "Whether the replica has started", &|group| {
+            (group.phase == Phase::Voting).into()
+        });
         gauge("term", "Rises with each election", &|group| group.term);
         gauge("unapplied_entries", "Entries in the log and not yet applied", &|group| {
             group.last_index.unwrap_or(0).saturating_sub(group.applied_index.unwrap_or(0))

@@ -26,8 +26,8 @@ use crate::net::{Connection, tuned};
 use crate::status::NodeStatus;
 use crate::{consensus, http};
 
-const REOPEN_DELAY: Duration = Duration::from_secs(1);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const REOPEN_PAUSE: Duration = Duration::from_secs(1);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -153,7 +153,7 @@ impl Supervisor {
             tracing::error!(%fault, "the store node has stopped, and will start again");
             self.watch.metrics.faults.inc();
             self.watch.show(Weak::new(), Some(fault.to_string()));
-            thread::sleep(REOPEN_DELAY);
+            thread::sleep(REOPEN_PAUSE);
         }
     }
 
@@ -253,7 +253,7 @@ fn accept(
                 Ok(caller) => return Some((caller, listener)),
                 Err(error) => tracing::warn!(%error, "cannot accept a connection"),
             }
-            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            tokio::time::sleep(ACCEPT_PAUSE).await;
         }
     });
     Ok(transport.accept_all(Port::Peer, callers).map(Connection::over_tcp).boxed())

@@ -199,7 +199,8 @@ mod tests {
     fn every_node_gets_an_equal_share_of_replicas_and_leaders() {
         let shape = Shape::for_nodes(7);
         for node in 0..shape.nodes {
-            let groups: Vec<_> = shape.groups_on(node).filter(|g| *g != Group::Meta).collect();
+            let groups: Vec<_> =
+                shape.groups_on(node).filter(|group| *group != Group::Meta).collect();
             let led = groups.iter().filter(|group| shape.replicas_of(**group)[0] == node);
             assert_eq!((groups.len(), led.count()), (9, 3));
         }

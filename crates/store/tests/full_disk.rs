@@ -44,13 +44,16 @@ async fn a_full_disk_stops_acknowledgements_and_loses_nothing() {
         let full = FullDisk::at(file_bytes);
         let append = JournalRequest::Append { sequence: Sequence(1), entry: "lost".into() };
         assert!(client.call(Request::Journal(Tenure(99), append)).await.is_err());
-        cluster.until(|| (0..3).filter(|n| cluster.status(*n).fault.is_some()).count() >= 2).await;
+        cluster
+            .until(|| (0..3).filter(|node| cluster.status(*node).fault.is_some()).count() >= 2)
+            .await;
         drop(full);
         cluster.ready().await;
         assert_holds(&client, round + 20).await;
     }
     for node in 0..3 {
-        let names = fs::read_dir(cluster.directory(node)).unwrap().map(|e| e.unwrap().file_name());
+        let names =
+            fs::read_dir(cluster.directory(node)).unwrap().map(|entry| entry.unwrap().file_name());
         assert_eq!(names.filter(|name| name != "data" && name != "lock").count(), 0);
     }
 }

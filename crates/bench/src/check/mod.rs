@@ -8,9 +8,9 @@ mod audit;
 mod ledger;
 mod referee;
 
-pub(crate) use audit::{Audit, Books};
-pub(crate) use ledger::Page;
-pub(crate) use referee::{Bounds, Referee};
+pub(crate) use self::audit::{Audit, Books};
+pub(crate) use self::ledger::Page;
+pub(crate) use self::referee::{Bounds, Referee};
 
 const EXAMPLES_MAX: usize = 10;
 

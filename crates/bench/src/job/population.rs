@@ -128,7 +128,9 @@ impl Population {
     }
 
     pub(crate) fn accounts(&self) -> impl Iterator<Item = Account> {
-        Kind::ALL.into_iter().flat_map(|kind| (0..self.count(kind)).map(move |n| kind.account(n)))
+        Kind::ALL
+            .into_iter()
+            .flat_map(|kind| (0..self.count(kind)).map(move |number| kind.account(number)))
     }
 
     /// A few wallets and promos start nearly empty, so that every run has both run out.

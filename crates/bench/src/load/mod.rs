@@ -14,10 +14,10 @@ use std::sync::atomic::AtomicU64;
 use std::thread;
 use std::time::{Duration, Instant};
 
+pub(crate) use self::exchange::{Attempt, Gateway};
+pub(crate) use self::timeline::{Summary, Timeline, Waits};
 use anyhow::{Context, Result};
-pub(crate) use exchange::{Attempt, Gateway};
 use futures::future::try_join_all;
-pub(crate) use timeline::{Summary, Timeline, Waits};
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

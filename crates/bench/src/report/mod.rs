@@ -7,9 +7,9 @@ mod comparison;
 mod plot;
 mod text;
 
-pub(crate) use comparison::Comparison;
+pub(crate) use self::comparison::Comparison;
+pub(crate) use self::text::Ranges;
 use serde::Serialize;
-pub(crate) use text::Ranges;
 
 use crate::check::Books;
 use crate::load::Summary;

@@ -152,7 +152,7 @@ fn write_waits(out: &mut Formatter<'_>, label: &str, summary: &Summary) -> Resul
 
 fn write_curve(out: &mut Formatter<'_>, curve: &[Point]) -> Result {
     let mut points = curve.to_vec();
-    points.sort_by(|a, b| a.offered_per_second.total_cmp(&b.offered_per_second));
+    points.sort_by(|one, other| one.offered_per_second.total_cmp(&other.offered_per_second));
     row(out, "offered/s", WAIT_HEADINGS)?;
     for Point { offered_per_second, seconds, all } in &points {
         write_waits(out, &format!("{}, {seconds} s", number(*offered_per_second)), all)?;
@@ -178,7 +178,7 @@ fn write_costs(out: &mut Formatter<'_>, costs: &[Cost]) -> Result {
         ("peer messages", |cost| cost.peer_messages),
         ("peer bytes", |cost| cost.peer_bytes),
     ];
-    for crowd in costs.chunk_by(|a, b| a.clients == b.clients) {
+    for crowd in costs.chunk_by(|one, other| one.clients == other.clients) {
         row(out, &format!("{} at a time", crowd[0].clients), crowd.iter().map(|cost| cost.case))?;
         for (label, measure) in measures {
             row(out, label, crowd.iter().map(measure).map(number))?;
@@ -221,7 +221,7 @@ impl Display for Ranges<'_> {
         };
         let mut runs: Vec<_> = self.0.iter().filter_map(summary).collect();
         runs.sort_by_key(|(scenario, _)| *scenario as usize);
-        for runs in runs.chunk_by(|a, b| a.0 == b.0) {
+        for runs in runs.chunk_by(|one, other| one.0 == other.0) {
             let range = |figure: fn(&Summary) -> f64| {
                 let values = || runs.iter().map(|(_, all)| figure(all));
                 let [low, high] = [f64::min, f64::max].map(|pick| values().fold(f64::NAN, pick));

@@ -14,12 +14,12 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+pub(crate) use self::clients::{Clients, Protocol};
+pub(crate) use self::floors::{Floor, Floors};
+pub(crate) use self::meter::{Meter, Metric, Reading};
 use anyhow::{Context, Error, Result, anyhow, ensure};
-pub(crate) use clients::{Clients, Protocol};
-pub(crate) use floors::{Floor, Floors};
 use leaseflow_client::{Client, Credentials, Lease};
 use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec};
-pub(crate) use meter::{Meter, Metric, Reading};
 use tempfile::TempDir;
 use tokio::process::Command;
 

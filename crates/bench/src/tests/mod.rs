@@ -5,7 +5,7 @@ mod bank;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bank::{Bank, Vault, Vice};
+use self::bank::{Bank, Vault, Vice};
 
 use crate::check::{Audit, Books, Page, Referee};
 use crate::job::{Kind, Population, Ticket};

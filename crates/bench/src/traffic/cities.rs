@@ -65,7 +65,7 @@ fn deal(weights: &[f64], worker_count: usize) -> Vec<Vec<usize>> {
     let mut loads = vec![0.0_f64; worker_count];
     let mut by_load: Vec<usize> = (0..worker_count).collect();
     let deal_city = |weight: &f64| {
-        by_load.sort_by(|a, b| loads[*a].total_cmp(&loads[*b]));
+        by_load.sort_by(|one, other| loads[*one].total_cmp(&loads[*other]));
         let entries = &by_load[..(weight * worker_count as f64).ceil() as usize];
         entries.iter().for_each(|worker| loads[*worker] += weight / entries.len() as f64);
         entries.to_vec()

@@ -12,8 +12,8 @@ mod tests;
 use std::ops::Range;
 use std::time::Duration;
 
-pub(crate) use draw::Traffic;
-pub(crate) use schedule::{Schedule, Share};
+pub(crate) use self::draw::Traffic;
+pub(crate) use self::schedule::{Schedule, Share};
 
 use crate::job::Request;
 

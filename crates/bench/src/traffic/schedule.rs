@@ -64,7 +64,7 @@ impl Iterator for Schedule {
         let Self { traffic, share, random, flows } = self;
         loop {
             let flowing = flows.iter_mut().filter(|flow| flow.due_s < flow.end_s);
-            let flow = flowing.min_by(|a, b| a.due_s.total_cmp(&b.due_s))?;
+            let flow = flowing.min_by(|one, other| one.due_s.total_cmp(&other.due_s))?;
             let (source, due_s) = (flow.stream.source, flow.due_s);
             flow.advance(random);
             let origin = traffic.origin(source, due_s, random);

@@ -14,9 +14,9 @@ use leaseflow_client::Client;
 use leaseflow_server::{Config, Worker};
 use leaseflow_store::Embedded;
 
+use self::watch::Watch;
 use crate::deploy::deploy;
 use crate::process::stop_requested;
-use watch::Watch;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {

@@ -20,8 +20,8 @@ use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX};
 use tokio::sync::{mpsc, oneshot};
 
+use self::lines::{BadLine, Lines};
 use crate::remote::Remote;
-use lines::{BadLine, Lines};
 
 const LANES_PER_WORKER: usize = 8;
 const LANES_MAX: usize = 256;

@@ -180,7 +180,8 @@ impl Reply {
     pub(crate) async fn to(request: RequestBuilder) -> Self {
         let response = request.send().await.unwrap();
         let status = response.status().as_u16();
-        let replayed = response.headers().get("idempotent-replayed").is_some_and(|v| v == "true");
+        let replayed =
+            response.headers().get("idempotent-replayed").is_some_and(|value| value == "true");
         let text = response.text().await.unwrap();
         let body = serde_json::from_str(&text).unwrap_or_else(|_| panic!("{status}: {text}"));
         Self { status, replayed, text, body }

@@ -12,10 +12,10 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
+pub use self::failover::Shard;
+pub use self::programs::find_program;
+pub(crate) use self::programs::prepare_server;
 use anyhow::{Context, Result, ensure};
-pub use failover::Shard;
-pub use programs::find_program;
-pub(crate) use programs::prepare_server;
 use tokio_postgres::{NoTls, SimpleQueryMessage};
 
 use crate::Node;

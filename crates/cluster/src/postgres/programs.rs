@@ -22,7 +22,8 @@ const NOBODY: u32 = 65_534;
 /// Finds the program beside the first server on the path, or else the newest one.
 pub fn find_program(name: &str) -> Result<PathBuf> {
     let mut versions: Vec<_> = fs::read_dir(VERSIONS_DIR).into_iter().flatten().flatten().collect();
-    versions.sort_by_key(|entry| entry.file_name().to_str().and_then(|n| n.parse::<u32>().ok()));
+    versions
+        .sort_by_key(|entry| entry.file_name().to_str().and_then(|name| name.parse::<u32>().ok()));
     let path = env::var_os("PATH").unwrap_or_default();
     let newest_first = versions.iter().rev().map(|version| version.path().join("bin"));
     let mut folders = env::split_paths(&path).chain(newest_first);

@@ -1,3 +1,5 @@
+//! Journals take only their next entry, and a seal is for ever.
+
 use leaseflow_machines::{Journals, PAGE_BYTES};
 use leaseflow_protocol::store::{JournalRequest, Reply, Sequence};
 use leaseflow_protocol::{Tenure, Value};

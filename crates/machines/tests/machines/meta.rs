@@ -1,3 +1,5 @@
+//! The roster gives up on the right tenures, and deployments are kept.
+
 use leaseflow_machines::Meta;
 use leaseflow_protocol::roster::{DeploymentId, Profile, Renewal, Verdict};
 use leaseflow_protocol::store::{MetaRequest, Reply};

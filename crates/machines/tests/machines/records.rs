@@ -1,3 +1,5 @@
+//! Claims, write-backs and retirement never let a key's stamp fall.
+
 use leaseflow_machines::{MemoryStore, PAGE_BYTES};
 use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request, Shard};
 use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Value};

@@ -14,9 +14,9 @@ use std::time::Duration;
 use leaseflow_engine::Envelope;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use inbound::serve;
-pub(crate) use line::Line;
-pub(crate) use outbound::Peers;
+pub(crate) use self::inbound::serve;
+pub(crate) use self::line::Line;
+pub(crate) use self::outbound::Peers;
 
 /// Rises with any change to the frames here, or to the engine's messages.
 const FORMAT_VERSION: u32 = 3;

@@ -138,7 +138,8 @@ fn add_real_time(graph: &mut Graph<'_>, transactions: &[Transaction<'_>]) {
 /// Describes the cycle in `tangle` that has the fewest transactions.
 fn cycle(graph: &Graph<'_>, tangle: &[NodeIndex], transactions: &[Transaction<'_>]) -> String {
     let is_transaction = |node: NodeIndex| node.index() < transactions.len();
-    let closing = tangle.iter().filter(|node| is_transaction(**node)).flat_map(|n| graph.edges(*n));
+    let closing =
+        tangle.iter().filter(|node| is_transaction(**node)).flat_map(|node| graph.edges(*node));
     let cycles = closing.filter_map(|edge| {
         let cost =
             |step: petgraph::graph::EdgeReference<'_, _>| is_transaction(step.target()).into();

@@ -37,7 +37,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const QUIET_MAX: Duration = Duration::from_millis(250);
 /// How long a leader may say that it is at work, and answer nothing.
 const BUSY_MAX: Duration = Duration::from_secs(15);
-const REDIAL_DELAY: Duration = Duration::from_millis(25);
+const REDIAL_PAUSE: Duration = Duration::from_millis(25);
 /// While a leader is missing, how often a client asks whether any group has moved.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
 const TICK: Duration = Duration::from_millis(25);
@@ -233,7 +233,7 @@ async fn court(
         match within(CALL_TIMEOUT, await_election(directory, group, node)).await {
             Ok(leader) if Some(leader.leadership) > after => return leader,
             Ok(_) => sleep(QUIET_MAX).await,
-            Err(_) => sleep(REDIAL_DELAY).await,
+            Err(_) => sleep(REDIAL_PAUSE).await,
         }
     }
 }

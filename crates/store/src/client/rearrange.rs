@@ -16,7 +16,7 @@ use crate::net::{Purpose, Service};
 use crate::replica::Stepped;
 use crate::shape::{Group, NodeIndex};
 
-const RETRY_DELAY: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// How far [`Client::rearrange`] has got.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,7 +110,7 @@ impl Client {
                         report(Progress::Waiting(format!("{group}: {reason}")));
                         reported = reason;
                     }
-                    sleep(RETRY_DELAY).await;
+                    sleep(RETRY_PAUSE).await;
                 }
             }
         }

@@ -145,7 +145,8 @@ fn latest_adopted(home: &Path) -> io::Result<Option<u64>> {
 
 /// Tells damage from trouble that passes, such as a full disk.
 fn explain(damage: &Damage, error: &rocksdb::Error) -> io::Error {
-    let missing = ["No such file", "does not exist"].iter().any(|s| error.as_ref().contains(s));
+    let missing =
+        ["No such file", "does not exist"].iter().any(|sign| error.as_ref().contains(sign));
     if missing || error.kind() == ErrorKind::Corruption {
         damage.report(format!("a table is corrupt: {error}"))
     } else {

@@ -116,7 +116,9 @@ fn the_nodes_that_a_group_has_left_do_not_revive_it() {
         }
         run.world.run_for(10);
         let emptied = (0..2).filter_map(|node| run.world.status(node));
-        assert!(emptied.flat_map(|status| status.groups).all(|g| g.phase == Phase::Waiting));
+        assert!(
+            emptied.flat_map(|status| status.groups).all(|group| group.phase == Phase::Waiting)
+        );
     }
     run.mend(&[4, 5]);
     run.audit(0);

@@ -128,7 +128,7 @@ async fn is_repaired(damage: impl Fn(&Path)) {
     damage(&cluster.directory(0).join("data"));
     cluster.start([0]).await;
     for _ in 0..2 {
-        let leads = || cluster.status(0).groups.get(3).is_some_and(|g| g.leader == Some(0));
+        let leads = || cluster.status(0).groups.get(3).is_some_and(|group| group.leader == Some(0));
         cluster.until(leads).await;
         // Some damage is only found when it is read.
         assert_holds(&client, 200).await;

@@ -69,7 +69,8 @@ async fn groups_spread_over_more_nodes_and_leaders_return_home() {
     cluster.start([0]).await;
     let is_home = |node| {
         let status = cluster.status(node);
-        status.is_ready() && status.groups.iter().all(|g| g.leader == Some(g.replicas[0]))
+        status.is_ready()
+            && status.groups.iter().all(|group| group.leader == Some(group.replicas[0]))
     };
     cluster.until(|| (0..4).all(is_home)).await;
     assert_holds(&client, 10).await;

@@ -18,10 +18,10 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
+pub use self::anomaly::Promise;
+pub(crate) use self::anomaly::{Anomaly, Findings};
 use crate::history::{Call, Number, Outcome, Purpose, Reply, Request};
 use crate::workload::{Glimpse, ON_PURPOSE, Testimony};
-pub use anomaly::Promise;
-pub(crate) use anomaly::{Anomaly, Findings};
 
 /// The time of something that has not been seen to happen.
 const NEVER_US: u64 = u64::MAX;

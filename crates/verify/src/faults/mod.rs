@@ -25,12 +25,12 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::{Instant, sleep, sleep_until};
 
+pub use self::catalogue::Fault;
+pub(crate) use self::testbed::Testbed;
 use crate::deploy::Deployer;
 use crate::history::{Episode, Event, Recorder};
 use crate::load::Load;
 use crate::{Args, Reboots};
-pub use catalogue::Fault;
-pub(crate) use testbed::Testbed;
 
 /// Load alone, before each fault, so that leases settle and the last backlog drains.
 const CALM: Duration = Duration::from_millis(1500);

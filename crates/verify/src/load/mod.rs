@@ -19,9 +19,9 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
+use self::caller::{Caller, Envelope};
 use crate::history::{Number, Purpose, Recorder, Request};
 use crate::workload::{BANK_COUNT, Errand, HOT_KEYS, Job, Manner, Mix, Step};
-use caller::{Caller, Envelope};
 
 /// Errands under way. At the bound the load waits, and so stops being an open loop.
 const ERRANDS_MAX: u32 = 8192;

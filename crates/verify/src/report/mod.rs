@@ -10,10 +10,10 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 
+pub use self::waits::Impact;
+use self::waits::{Stretch, Waits};
 use crate::check::{Checker, Findings, Promise};
 use crate::history::{self, Call, Event, Number, Outcome, Reply};
-pub use waits::Impact;
-use waits::{Stretch, Waits};
 
 const TIMELINE_ROWS_MAX: u64 = 60;
 /// The history has the rest, under the same job numbers.

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::mix::{Errand, Manner, Mix};
 use crate::history::Number;
-pub(crate) use mix::{Errand, Manner, Mix};
 
 pub(crate) const SOURCE: &str = include_str!("workflows.ts");
 
