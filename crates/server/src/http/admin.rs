@@ -1,10 +1,6 @@
 //! The HTTP calls that are not transactions.
-//!
-//! They go to the store directly, past the engine's admission control, so each
-//! kind has a small bound of its own on how many run at once.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Query, Request, State};
@@ -22,39 +18,17 @@ use leaseflow_protocol::roster::DeploymentId;
 use leaseflow_protocol::store::Listing;
 use leaseflow_protocol::{IdWindow, Key, Value};
 use serde::Deserialize;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
 
 use super::reading;
 use super::spelling::Failure;
+use super::turns::{STORE_IS_LATE, by, deadline, turn};
 use crate::shell::{Shell, unix_ms};
 use crate::{deployments, id_window, listing, records};
 
-const TRIAL_LOADS_MAX: usize = 2;
-const EXPORTS_MAX: usize = 4;
-const LEASE_LOOKUPS_MAX: usize = 64;
-const LISTINGS_MAX: usize = 4;
 const LISTING_KEYS_DEFAULT: u16 = 100;
 const SETTING_BYTES_MAX: usize = 1024;
-
-/// Turns at each kind of call.
-pub(crate) struct Turns {
-    trial_loads: Arc<Semaphore>,
-    pub(super) exports: Arc<Semaphore>,
-    lease_lookups: Arc<Semaphore>,
-    listings: Arc<Semaphore>,
-}
-
-impl Turns {
-    pub(crate) fn new() -> Self {
-        Self {
-            trial_loads: Arc::new(Semaphore::new(TRIAL_LOADS_MAX)),
-            exports: Arc::new(Semaphore::new(EXPORTS_MAX)),
-            lease_lookups: Arc::new(Semaphore::new(LEASE_LOOKUPS_MAX)),
-            listings: Arc::new(Semaphore::new(LISTINGS_MAX)),
-        }
-    }
-}
 
 pub(super) async fn deploy(
     State(shell): State<Arc<Shell>>,
@@ -202,32 +176,10 @@ pub(super) async fn metrics(State(shell): State<Arc<Shell>>, caller: Caller) -> 
     ([(header::CONTENT_TYPE, content_type)], crate::metrics::render(&shell, &report))
 }
 
-pub(super) const STORE_IS_LATE: &str = "the store did not answer in time; check its status";
-
 fn check_key(key: &str) -> Result<(), Problem> {
     if key.len() > KEY_BYTES_MAX {
         let message = format!("a key is at most {KEY_BYTES_MAX} bytes");
         return Err(Problem::new(Code::TooLarge, message));
     }
     Ok(())
-}
-
-pub(super) fn deadline(headers: &HeaderMap) -> Result<Instant, Problem> {
-    Ok(Instant::now() + Duration::from_millis(reading::timeout_ms(headers)?.into()))
-}
-
-pub(super) async fn by<T>(
-    deadline: Instant,
-    if_late: &str,
-    work: impl Future<Output = Result<T, Problem>>,
-) -> Result<T, Problem> {
-    timeout_at(deadline, work).await.unwrap_or_else(|_| Err(Problem::new(Code::Timeout, if_late)))
-}
-
-pub(super) async fn turn(
-    turns: &Arc<Semaphore>,
-    deadline: Instant,
-) -> Result<OwnedSemaphorePermit, Problem> {
-    let waiting = async { Ok(turns.clone().acquire_owned().await.expect("it is never closed")) };
-    by(deadline, "too many calls of this kind are under way; try again later", waiting).await
 }

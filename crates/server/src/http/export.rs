@@ -18,8 +18,8 @@ use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::roster::DeploymentId;
 use tokio::time::Instant;
 
-use super::admin::{STORE_IS_LATE, by, deadline, turn};
 use super::spelling::{self, Failure};
+use super::turns::{STORE_IS_LATE, by, deadline, turn};
 use crate::deployments;
 use crate::shell::{Shell, unix_ms};
 use crate::snapshot::{Pairs, Snapshot};

@@ -11,6 +11,7 @@ mod operations;
 mod reading;
 mod spelling;
 mod tokens;
+mod turns;
 
 use std::io;
 use std::sync::Arc;
@@ -26,7 +27,7 @@ use leaseflow_tls::Port;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
 
-pub(crate) use self::admin::Turns;
+pub(crate) use self::turns::Turns;
 use crate::Config;
 use crate::door::Door;
 use crate::shell::Shell;

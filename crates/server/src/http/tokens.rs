@@ -8,9 +8,9 @@ use axum::http::{HeaderMap, Uri};
 use leaseflow_access::tokens;
 use leaseflow_protocol::access::{NewToken, TokenSpecs};
 
-use super::admin::{STORE_IS_LATE, by, deadline};
 use super::reading;
 use super::spelling::Failure;
+use super::turns::{STORE_IS_LATE, by, deadline};
 use crate::shell::Shell;
 
 /// Every node keeps every token's name and scopes in memory.
