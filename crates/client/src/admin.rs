@@ -103,7 +103,7 @@ impl Client {
 
     /// Makes an access token, and gives its secret. Nothing can show that again.
     pub async fn create_token(&self, spec: &TokenSpec) -> Result<String, Error> {
-        let body = serde_json::to_vec(spec).expect("a spec can be encoded");
+        let body = serde_json::to_vec(spec).expect("a name and scopes can be encoded");
         let response = self.request(Method::POST, "/v1/tokens", body.into()).await?;
         Ok(parse::<NewToken>(response).await?.token)
     }

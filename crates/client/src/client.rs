@@ -1,8 +1,8 @@
 //! A client of a whole cluster.
 //!
-//! It stays with one worker while that one answers, which keeps the keys that
-//! it uses together, and goes straight to the holders of hot keys. A request is sent again only if that cannot make it take
-//! effect twice.
+//! It stays with one worker while that one answers, which keeps the keys that it uses
+//! together, and goes straight to the holders of hot keys. A request is sent again only
+//! if that cannot make it take effect twice.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

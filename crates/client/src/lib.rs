@@ -3,6 +3,7 @@
 //! Most programs want a [`Client`], which makes ids and retries under them on
 //! other workers. A [`Connection`] is one worker and one attempt, for programs
 //! that choose workers and retry by themselves, such as a load generator.
+//! Between them, a [`Pool`] makes one attempt, by the best route that it has learned.
 //!
 //! ```no_run
 //! # async fn example() -> Result<(), leaseflow_client::Error> {

@@ -69,7 +69,8 @@ impl Pool {
         &self.connections
     }
 
-    /// Like [`Connection::call`], on connection number `worker` unless another is known to be better.
+    /// Like [`Connection::call`], on connection number `worker` unless another is known
+    /// to be better.
     pub async fn call(&self, worker: usize, operation: Operation, timeout: Duration) -> Answer {
         let learned = self.routes.choose(&operation);
         let answer = self.connections[learned.unwrap_or(worker)].call(operation, timeout).await;

@@ -41,6 +41,5 @@ pub use lock::ProcessLock;
 pub use node::{Node, Role, StoreKind};
 pub use ports::Ports;
 pub use postgres::{Shard, find_program as find_postgres_program};
-pub use sizing::{Machine, Share};
 pub use spec::{Link, Router, Spec};
 pub use usage::{Usage, UsageWatch};

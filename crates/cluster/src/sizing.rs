@@ -12,14 +12,14 @@ const THREADS_MAX: usize = 16;
 
 /// What a machine has to give.
 #[derive(Clone, Copy, Debug)]
-pub struct Machine {
+pub(crate) struct Machine {
     cores: usize,
     memory_mib: u64,
 }
 
 /// What one node may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Share {
+pub(crate) struct Share {
     /// Threads for its main work.
     pub threads: usize,
     /// The bound on its cache.
@@ -28,7 +28,7 @@ pub struct Share {
 
 impl Machine {
     /// This machine, or as much of it as this process's container allows.
-    pub fn detect() -> Self {
+    pub(crate) fn detect() -> Self {
         let mut system = System::new();
         system.refresh_memory();
         let memory_bytes =
@@ -38,12 +38,12 @@ impl Machine {
     }
 
     /// The share of each of `workers` workers.
-    pub fn worker_share(self, workers: usize) -> Share {
+    pub(crate) fn worker_share(self, workers: usize) -> Share {
         Self::share(self.cores / 2, self.memory_mib / 4, workers)
     }
 
     /// The share of each of `stores` store nodes.
-    pub fn store_share(self, stores: usize) -> Share {
+    pub(crate) fn store_share(self, stores: usize) -> Share {
         Self::share(self.cores / 2, self.memory_mib / 8, stores)
     }
 

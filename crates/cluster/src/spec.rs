@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 
-use crate::{Machine, Node, Role, StoreKind, postgres};
+use crate::sizing::Machine;
+use crate::{Node, Role, StoreKind, postgres};
 
 /// No cluster uses more ports than this.
 const PORTS_MAX: usize = 2000;

@@ -105,12 +105,7 @@ impl Submission {
 
     /// The answer when this copy certainly has not run. With an id, another may have.
     pub(crate) fn not_run(&self, code: Code, message: &str) -> Answer {
-        let problem = Problem::new(code, message);
-        if self.operation.id().is_some() {
-            Answer::Unknown(problem)
-        } else {
-            Answer::Refused(problem)
-        }
+        Answer::turned_away(self.operation.id().is_some(), Problem::new(code, message))
     }
 
     /// Roughly the memory that it takes.

@@ -47,14 +47,6 @@ impl Journals {
         }
     }
 
-    /// Answers a request that changes nothing. `None` if it must be applied.
-    pub fn query(&self, tenure: Tenure, request: &JournalRequest) -> Option<Reply> {
-        match request {
-            JournalRequest::Read { after } => Some(self.read(tenure, *after)),
-            _ => None,
-        }
-    }
-
     fn read(&self, tenure: Tenure, after: Sequence) -> Reply {
         let Some(journal) = self.journals.get(&tenure) else {
             return Reply::Entries { entries: Vec::new(), end: Sequence::default() };

@@ -4,9 +4,6 @@
 //! replication. There is no I/O, clock or thread here, so replicas that apply
 //! the same requests agree, and the simulator runs the very code that the store
 //! does. No request, however malformed, causes a panic.
-//!
-//! Each machine has an `apply` for any request, and a `query` that answers
-//! those that change nothing through a shared reference.
 
 mod cuts;
 mod horizon;

@@ -1,7 +1,7 @@
 //! A whole store in memory, which answers at once. For tests and simulation.
 
-use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request, Shard, Unavailable};
-use leaseflow_protocol::{Fact, Key, Record};
+use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request, Unavailable};
+use leaseflow_protocol::{Key, Record};
 
 use crate::{Journals, MemoryTable, Meta, Records};
 
@@ -27,7 +27,7 @@ impl MemoryStore {
             Request::Meta(request) => Ok(self.meta.apply(request, wall_ms)),
             Request::Journal(tenure, request) => Ok(self.journals.apply(tenure, request)),
             Request::Records(shard, request) => {
-                let owns_keys = self.owns_keys(shard, &request);
+                let owns_keys = request.keys().all(|key| self.layout.shard_of(key) == shard);
                 let Some((records, table)) =
                     self.shards.get_mut(usize::from(shard.0)).filter(|_| owns_keys)
                 else {
@@ -69,19 +69,5 @@ impl MemoryStore {
     /// Every record, just as it is stored.
     pub fn records(&self) -> impl Iterator<Item = (&Key, &Record)> {
         self.shards.iter().flat_map(|(_, table)| table)
-    }
-
-    fn owns_keys(&self, shard: Shard, request: &RecordRequest) -> bool {
-        let (keys, facts): (&[Key], &[Fact]) = match request {
-            RecordRequest::Claim { keys, known, .. } => (keys, known),
-            RecordRequest::WriteBack(facts) => (&[], facts),
-            RecordRequest::Read(keys) => (keys, &[]),
-            RecordRequest::Retire(_)
-            | RecordRequest::Scan { .. }
-            | RecordRequest::List(_)
-            | RecordRequest::ForgetIds { .. } => (&[], &[]),
-        };
-        let mut named = keys.iter().chain(facts.iter().map(|fact| &fact.key));
-        named.all(|key| self.layout.shard_of(key) == shard)
     }
 }

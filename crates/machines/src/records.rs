@@ -61,7 +61,8 @@ impl Records {
         }
     }
 
-    /// Once this state is saved, the table may drop [idle ids](forgettable_date_ms) dated before this.
+    /// Once this state is saved, the table may drop [idle ids](forgettable_date_ms) dated
+    /// before this.
     pub fn ids_forgotten_before_ms(&self) -> u64 {
         self.ids_forgotten_before_ms
     }
@@ -74,22 +75,6 @@ impl Records {
 
     fn get<T: Table>(&self, table: &T, key: &Key) -> Result<Option<Record>, T::Error> {
         Ok(table.get(key)?.filter(|record| !self.is_forgotten(key, record)))
-    }
-
-    /// Answers a request that changes nothing. `None` if it must be applied.
-    pub fn query<T: Table>(
-        &self,
-        table: &T,
-        request: &RecordRequest,
-    ) -> Option<Result<Reply, T::Error>> {
-        match request {
-            RecordRequest::Read(keys) => Some(self.read(table, keys)),
-            RecordRequest::Scan { space, cursor } => {
-                Some(self.scan(table, *space, cursor.as_ref()))
-            }
-            RecordRequest::List(listing) => Some(list(table, listing)),
-            _ => None,
-        }
     }
 
     /// The keys that [`Self::apply`] reads in order to change the table for `request`.

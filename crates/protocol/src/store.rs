@@ -230,6 +230,21 @@ pub enum RecordRequest {
     },
 }
 
+impl RecordRequest {
+    /// Every key that it names, all of which its shard must own.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        let (keys, facts): (&[Key], &[Fact]) = match self {
+            Self::Claim { keys, known, .. } => (keys, known),
+            Self::WriteBack(facts) => (&[], facts),
+            Self::Read(keys) => (keys, &[]),
+            Self::Retire(_) | Self::Scan { .. } | Self::List(_) | Self::ForgetIds { .. } => {
+                (&[], &[])
+            }
+        };
+        keys.iter().chain(facts.iter().map(|fact| &fact.key))
+    }
+}
+
 /// One page's worth of users' keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {

@@ -18,5 +18,5 @@ mod sandbox;
 
 pub use bundle::{Bundle, DecodeError};
 pub use compile::{CompileError, compile};
-pub use limits::{Limits, THREAD_STACK_BYTES};
+pub use limits::Limits;
 pub use sandbox::{Console, LoadError, Sandbox};

@@ -2,10 +2,6 @@
 
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, RESULT_BYTES_MAX, VALUE_BYTES_MAX};
 
-/// Enough stack for a thread that runs a [`Sandbox`](crate::Sandbox). This is
-/// Rust's default: user code runs on a stack of its own, whatever its limit.
-pub const THREAD_STACK_BYTES: usize = 2 << 20;
-
 /// What one call of user code may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {

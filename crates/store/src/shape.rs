@@ -7,8 +7,8 @@ use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
 
-use leaseflow_protocol::store::{Layout, RecordRequest, Request, Shard};
-use leaseflow_protocol::{Fact, Key, SLOT_COUNT};
+use leaseflow_protocol::store::{Layout, Request, Shard};
+use leaseflow_protocol::{Key, SLOT_COUNT};
 use serde::{Deserialize, Serialize};
 
 /// A store node's place in the list of all of them, from 0.
@@ -125,14 +125,13 @@ impl Shape {
 
     /// Whether `request`, and every key that it names, belongs to `group`.
     pub(crate) fn owns(&self, group: Group, request: &Request) -> bool {
-        let (keys, facts): (&[Key], &[Fact]) = match request {
-            Request::Records(_, RecordRequest::Claim { keys, known, .. }) => (keys, known),
-            Request::Records(_, RecordRequest::WriteBack(facts)) => (&[], facts),
-            Request::Records(_, RecordRequest::Read(keys)) => (keys, &[]),
-            _ => (&[], &[]),
+        let owns_keys = match request {
+            Request::Records(_, request) => {
+                request.keys().all(|key| self.group_of_key(key) == group)
+            }
+            Request::Meta(_) | Request::Journal(..) => true,
         };
-        let mut keys = keys.iter().chain(facts.iter().map(|fact| &fact.key));
-        self.group_of(request) == group && keys.all(|key| self.group_of_key(key) == group)
+        self.group_of(request) == group && owns_keys
     }
 
     /// Agrees with [`Self::layout`], without building it.

@@ -16,7 +16,8 @@ use crate::config::RETRY_PAUSE_MS;
 use crate::message::{Ask, AskReply, Attempt, Grant, Message, Terms};
 use crate::placement::Pull;
 
-/// The wait for an ask's reply doubles this often, so that asking again does not swamp a slow holder.
+/// The wait for an ask's reply doubles this often, so that asking again does not swamp a
+/// slow holder.
 const BACKOFFS_MAX: u32 = 2;
 
 /// The attempt in progress.

@@ -105,7 +105,8 @@ impl Life {
         self.cache[slot].activity_mut().asks = waiting;
     }
 
-    /// Whether a local job comes before the ask. If so, the key will be stirred when it no longer does.
+    /// Whether a local job comes before the ask. If so, the key will be stirred when it
+    /// no longer does.
     fn is_pinned(&mut self, slot: Slot, queued: QueuedAsk, ruling: Ruling) -> bool {
         let activity = self.cache[slot].activity_mut();
         let is_share = ruling == Ruling::Share;

@@ -15,9 +15,9 @@ fn trim(journals: &mut Journals, through: u64) {
     journals.apply(OWNER, JournalRequest::Trim { through: Sequence(through) });
 }
 
-fn read(journals: &Journals, after: u64) -> Vec<(u64, Value)> {
-    match journals.query(OWNER, &JournalRequest::Read { after: Sequence(after) }) {
-        Some(Reply::Entries { entries, .. }) => {
+fn read(journals: &mut Journals, after: u64) -> Vec<(u64, Value)> {
+    match journals.apply(OWNER, JournalRequest::Read { after: Sequence(after) }) {
+        Reply::Entries { entries, .. } => {
             entries.into_iter().map(|(sequence, entry)| (sequence.0, entry)).collect()
         }
         other => panic!("a read was answered with {other:?}"),
@@ -35,7 +35,7 @@ fn only_the_next_append_is_taken() {
     assert_eq!(append(&mut journals, 2, "early"), standing(0, false));
     assert_eq!(append(&mut journals, 1, "first"), standing(1, false));
     assert_eq!(append(&mut journals, 1, "repeat"), standing(1, false));
-    assert_eq!(read(&journals, 0), [(1, "first".into())]);
+    assert_eq!(read(&mut journals, 0), [(1, "first".into())]);
 }
 
 #[test]
@@ -65,9 +65,9 @@ fn trimming_keeps_positions_and_never_drops_later_entries() {
     append(&mut journals, 2, "b");
     append(&mut journals, 3, "c");
     trim(&mut journals, 1);
-    assert_eq!(read(&journals, 0), [(2, "b".into()), (3, "c".into())]);
-    assert_eq!(read(&journals, 2), [(3, "c".into())]);
-    assert_eq!(read(&journals, u64::MAX), []);
+    assert_eq!(read(&mut journals, 0), [(2, "b".into()), (3, "c".into())]);
+    assert_eq!(read(&mut journals, 2), [(3, "c".into())]);
+    assert_eq!(read(&mut journals, u64::MAX), []);
     assert_eq!(journals.untrimmed_bytes(), 2);
 }
 
@@ -76,6 +76,6 @@ fn a_page_is_bounded_but_holds_at_least_one_entry() {
     let mut journals = Journals::default();
     append(&mut journals, 1, vec![0; 2 * PAGE_BYTES]);
     append(&mut journals, 2, "small");
-    assert_eq!(read(&journals, 0).len(), 1);
-    assert_eq!(read(&journals, 1), [(2, "small".into())]);
+    assert_eq!(read(&mut journals, 0).len(), 1);
+    assert_eq!(read(&mut journals, 1), [(2, "small".into())]);
 }

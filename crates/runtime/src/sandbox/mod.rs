@@ -50,6 +50,7 @@ pub enum LoadError {
 /// Runs one bundle's workflows, one at a time. Each thread needs its own.
 ///
 /// A thread that has called a workflow leaves signals, such as `SIGTERM`, to other threads.
+/// It needs no larger stack than usual, since user code runs on one of its own.
 pub struct Sandbox {
     machine: Machine,
     program: Program,

@@ -92,7 +92,8 @@ impl Servers {
 
     /// Until they have all that the primary has now.
     pub(super) async fn wait_for_replicas(&self, patience: Duration) -> Result<()> {
-        // `WAIT` covers only its own connection's writes. This one is replicated, and leaves no key.
+        // `WAIT` covers only its own connection's writes. This one is replicated, and
+        // leaves no key.
         let mut pipeline = redis::pipe();
         pipeline.set("mark", 0).ignore().del("mark").ignore();
         pipeline.cmd("WAIT").arg(REPLICAS - 1).arg(patience.as_millis() as u64);
