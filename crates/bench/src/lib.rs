@@ -26,13 +26,14 @@ mod traffic;
 mod workload;
 
 use anyhow::{Result, bail, ensure};
+use tokio::signal::unix::{SignalKind, signal};
+
 pub use args::Args;
 use peers::{Isolation, Postgres, Redis};
 use report::{Comparison, Ranges, Report};
 use scenario::Scenario;
 use system::System;
 use testbed::Testbed;
-use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs the scenarios and prints their reports. Fails on a wrong answer or on books
 /// that do not balance, and never on a figure.

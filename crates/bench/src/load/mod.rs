@@ -14,13 +14,13 @@ use std::sync::atomic::AtomicU64;
 use std::thread;
 use std::time::{Duration, Instant};
 
-pub(crate) use self::exchange::{Attempt, Gateway};
-pub(crate) use self::timeline::{Summary, Timeline, Waits};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub(crate) use self::exchange::{Attempt, Gateway};
+pub(crate) use self::timeline::{Summary, Timeline, Waits};
 use crate::check::{Page, Referee};
 use crate::traffic::{Schedule, Share, Traffic};
 

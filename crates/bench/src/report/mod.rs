@@ -7,10 +7,10 @@ mod comparison;
 mod plot;
 mod text;
 
-pub(crate) use self::comparison::Comparison;
-pub(crate) use self::text::Ranges;
 use serde::Serialize;
 
+pub(crate) use self::comparison::Comparison;
+pub(crate) use self::text::Ranges;
 use crate::check::Books;
 use crate::load::Summary;
 use crate::scenario::{P99_MS_MAX, Scenario};

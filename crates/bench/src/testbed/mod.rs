@@ -14,15 +14,15 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-pub(crate) use self::clients::{Clients, Protocol};
-pub(crate) use self::floors::{Floor, Floors};
-pub(crate) use self::meter::{Meter, Metric, Reading};
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use leaseflow_client::{Client, Credentials, Lease};
 use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec};
 use tempfile::TempDir;
 use tokio::process::Command;
 
+pub(crate) use self::clients::{Clients, Protocol};
+pub(crate) use self::floors::{Floor, Floors};
+pub(crate) use self::meter::{Meter, Metric, Reading};
 use crate::args::ClusterArgs;
 
 /// The example's modules.

@@ -12,12 +12,12 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-pub use self::failover::Shard;
-pub use self::programs::find_program;
-pub(crate) use self::programs::prepare_server;
 use anyhow::{Context, Result, ensure};
 use tokio_postgres::{NoTls, SimpleQueryMessage};
 
+pub use self::failover::Shard;
+pub use self::programs::find_program;
+pub(crate) use self::programs::prepare_server;
 use crate::Node;
 
 pub(crate) const SERVERS_PER_SHARD: usize = 3;
