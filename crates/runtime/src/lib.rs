@@ -1,6 +1,6 @@
 //! Compiling workflows, and running them in isolation within limits.
 //!
-//! [`compile`] turns a TypeScript or JavaScript module and its imports into a
+//! [`compile()`] turns a TypeScript or JavaScript module and its imports into a
 //! [`Bundle`], which is what a cluster stores. A [`Sandbox`] loads a bundle
 //! into QuickJS and runs its workflows.
 //!

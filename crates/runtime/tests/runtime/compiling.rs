@@ -14,8 +14,8 @@ const PROJECT: [(&str, &str); 9] = [
         import settings from './settings.json' with { type: 'json' };
         import same from './settings.json';
         import './effect.mjs';
-        export * from '../shared/others';
-        export { other as renamed } from '../shared/others.ts';
+        export * from '../common/others';
+        export { other as renamed } from '../common/others.ts';
         export const base = 10;
         const shape: Shape | Missing = await Promise.resolve({ sides: 4 } satisfies Shape);
         export const main = workflow({ run: () => [one, two, Color.Blue, lib.inner.Money.three(),
@@ -39,7 +39,7 @@ const PROJECT: [(&str, &str); 9] = [
     ("app/settings.json", "\u{feff}{ \"five\": 5 }"),
     ("app/effect.mjs", "globalThis.effect = 6"),
     (
-        "shared/others.ts",
+        "common/others.ts",
         "import * as leaseflow from 'leaseflow';
         export const other = leaseflow.workflow({ run() { throw new Error('there') } });",
     ),
@@ -55,7 +55,7 @@ fn every_usual_import_works() {
     let mut sandbox = Sandbox::load(&bundle, Limits::default()).unwrap();
     assert_eq!(sandbox.workflows(), ["main", "other", "renamed"]);
     assert_eq!(run(&mut sandbox, "main"), committed("[1,2,7,3,4,5,true,6,10]"));
-    let thrown = aborted("exception", "Error: there (at ../shared/others.ts:2)");
+    let thrown = aborted("exception", "Error: there (at ../common/others.ts:2)");
     assert_eq!(run(&mut sandbox, "renamed"), thrown);
 }
 
