@@ -26,7 +26,7 @@ The meaning is the default `add` and `take` of `protocol::workflow::Transaction`
 - **A property test** runs 2,000 scripts by four workers against that meaning, with keys gathered or not at random.
 - **The simulator** replays the runs that took effect over plain numbers, and demands the same answers. 20,000 seeds passed, with 41,295 splits, 8,378 refills and 41,252 merges. The same seeds had 57,158 shares, 8,624 recalls and 443 keys shed.
 - **`verify`** sees only calls, so it bounds each count by what was known before it and sent before its answer.
-- **Seven planted bugs** each fail a short test. Six are also put to the simulator, which catches them.
+- **Seven planted bugs** each fail a short test. Six are also put to the simulator, which catches them. It later lost one, which needs a portion with exactly nothing in it: 4 seeds of 5,000 failed, and none of the usual 1,000. Now some adds are taken back at once, and 288 of 5,000 fail.
 
 ## What review found
 

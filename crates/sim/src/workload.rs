@@ -179,7 +179,13 @@ impl Workload {
     fn count(&self, dice: &mut Dice) -> Program {
         let step_count = dice.pick(&[1, 1, 1, 2, 3]);
         let steps = (0..step_count).map(|_| (dice.pick(&COUNTERS).into(), Step::draw(dice)));
-        let steps = steps.collect();
+        let mut steps: Vec<(String, Step)> = steps.collect();
+        // Amounts that are drawn apart would hardly ever leave a portion with exactly nothing.
+        if let (key, Step::Add(amount)) = steps[0].clone()
+            && dice.chance(0.3)
+        {
+            steps.insert(1, (key, Step::Take(amount)));
+        }
         let beside = [None, Some(self.key(dice, "list")), Some("hot/0".into())];
         Program::Count {
             steps,
