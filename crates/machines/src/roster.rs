@@ -4,6 +4,7 @@
 //! neither an outage of the store nor a jump of the wall clock expires anybody.
 //! A verdict is final, and a tenure that has one accuses nobody.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::mem;
 
@@ -20,6 +21,8 @@ use crate::horizon::Horizon;
 const CLOCK_STEP_MS_MAX: u64 = 250;
 /// A tenure that has been quiet this long has missed a renewal.
 const RENEWAL_MISSED_MS: u64 = 300;
+/// Every worker pings every suspect. If a congested network made all of them suspects, that would keep it so.
+const SUSPECTS_MAX: usize = 8;
 /// The least time between two `Unreachable` verdicts, in which reports can catch up with the first.
 const UNREACHABLE_GAP_MS: u64 = 1000;
 
@@ -70,13 +73,16 @@ impl Roster {
     }
 
     pub(crate) fn view(&self) -> View {
-        let suspects = self.live().filter(|seat| seat.accusers > 0);
+        let mut suspects: Vec<_> = self.live().filter(|seat| seat.accusers > 0).collect();
+        suspects.sort_by_key(|seat| Reverse(seat.accusers));
+        suspects.truncate(SUSPECTS_MAX);
+        suspects.sort_by_key(|seat| seat.member.tenure);
         let (cut, is_cut_open) = self.cuts.latest();
         View {
             revision: self.revision,
             members: self.seats.values().map(|seat| seat.member.clone()).collect(),
             tenures_begun: self.tenures_begun,
-            suspects: suspects.map(|seat| seat.member.tenure).collect(),
+            suspects: suspects.iter().map(|seat| seat.member.tenure).collect(),
             deployment: self.deployment,
             cut,
             is_cut_open,

@@ -77,7 +77,7 @@ pub struct View {
     pub members: Vec<Member>,
     /// How many tenures have ever begun.
     pub tenures_begun: u32,
-    /// Live tenures that somebody cannot reach. Every worker should try them.
+    /// A few live tenures that somebody cannot reach. Every worker should try them.
     pub suspects: Vec<Tenure>,
     /// The code that every worker should serve.
     pub deployment: DeploymentId,

@@ -228,3 +228,12 @@ fn a_late_setting_of_the_id_window_does_not_undo_a_newer_one() {
     cluster.apply(older);
     assert_eq!(cluster.meta.view().id_window, IdWindow { length_ms: None, horizon_ms: 7 });
 }
+
+#[test]
+fn only_the_most_accused_few_are_named_as_suspects() {
+    let mut cluster = Cluster::of(40);
+    cluster.report(1, &Vec::from_iter(2..=40), &[]);
+    cluster.report(2, &[40], &[]);
+    let suspects = cluster.meta.view().suspects;
+    assert_eq!((suspects.len(), suspects.last()), (8, Some(&Tenure(40))));
+}

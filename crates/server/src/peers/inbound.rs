@@ -21,7 +21,7 @@ const CONNECTIONS_MAX: usize = 4096;
 /// sender's outbox fills, and it is the sender that drops messages.
 const UNSEEN_READS_MAX: usize = 4;
 /// A sender probes far more often than this.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
+const SILENCE_MAX: Duration = Duration::from_secs(120);
 
 pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
     let door = Door::new(listener, CONNECTIONS_MAX);

@@ -22,6 +22,7 @@ pub(crate) use self::outbound::Peers;
 const FORMAT_VERSION: u32 = 3;
 const FRAME_BYTES_MAX: usize = 256 << 20;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(30);
 /// How long the other side has for a greeting or for the echo of a probe.
 const PATIENCE: Duration = Duration::from_secs(2);
 

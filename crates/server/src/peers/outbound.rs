@@ -3,6 +3,10 @@
 //! A link lives until its tenure is retired. When its connection closes it
 //! dials again at once, because a refusal is the first news that a process has
 //! died, well before its lease runs out.
+//!
+//! Otherwise a link with nothing to say is all but silent. Hundreds of workers
+//! have tens of thousands of links, and if a congested network made them all
+//! probe and dial, it would stay congested after the load had gone.
 
 use std::convert::Infallible;
 use std::io;
@@ -17,9 +21,12 @@ use leaseflow_tls::Stream;
 use leaseflow_wire::{Error, Reader, Writer};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::{Echo, FORMAT_VERSION, Frame, Hello, PATIENCE, PROBE_INTERVAL, Welcome};
+use super::{
+    Echo, FORMAT_VERSION, Frame, Hello, IDLE_PROBE_INTERVAL, PATIENCE, PROBE_INTERVAL, Welcome,
+};
 use crate::driver::Input;
 use crate::outbox::Outbox;
 use crate::shell::Shell;
@@ -27,27 +34,31 @@ use crate::shell::Shell;
 const REPLY_BYTES_MAX: usize = 4 << 10;
 const REDIAL_PAUSE_FIRST: Duration = Duration::from_millis(5);
 const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(250);
+const TIMEOUT_PAUSE_PER_WORKER: Duration = Duration::from_millis(10);
+const TIMEOUT_PAUSE_MAX: Duration = Duration::from_secs(1);
 
 /// The engine's way out to other workers.
 pub(crate) struct Peers {
     shell: Arc<Shell>,
-    outboxes: HashMap<Tenure, Arc<Outbox>>,
+    links: HashMap<Tenure, Arc<Link>>,
 }
 
 impl Peers {
     pub(crate) fn new(shell: Arc<Shell>) -> Self {
-        Self { shell, outboxes: HashMap::default() }
+        Self { shell, links: HashMap::default() }
     }
 
     pub(crate) fn send(&mut self, envelope: Envelope, view: &View) {
         let (shell, tenure) = (&self.shell, envelope.to);
         let Some(member) = view.member(tenure) else { return };
-        let outbox = self.outboxes.entry(tenure).or_insert_with(|| {
-            let (outbox, address) = (Arc::<Outbox>::default(), member.profile.peer_address.clone());
-            let link = Link { shell: shell.clone(), tenure, address, outbox: outbox.clone() };
-            shell.tasks.spawn(link.run());
-            outbox
+        let Link { outbox, used, .. } = &**self.links.entry(tenure).or_insert_with(|| {
+            let (address, (outbox, used)) =
+                (member.profile.peer_address.clone(), Default::default());
+            let link = Arc::new(Link { shell: shell.clone(), tenure, address, outbox, used });
+            shell.tasks.spawn(link.clone().run());
+            link
         });
+        used.notify_one();
         if outbox.is_full() {
             shell.metrics.dropped_for_peer();
         } else {
@@ -56,7 +67,7 @@ impl Peers {
     }
 
     pub(crate) fn forget_retired(&mut self, view: &View) {
-        self.outboxes.retain(|tenure, _| !view.is_retired(*tenure));
+        self.links.retain(|tenure, _| !view.is_retired(*tenure));
     }
 }
 
@@ -64,11 +75,13 @@ struct Link {
     shell: Arc<Shell>,
     tenure: Tenure,
     address: String,
-    outbox: Arc<Outbox>,
+    outbox: Outbox,
+    /// Has a permit if the engine has sent anything since it was last awaited.
+    used: Notify,
 }
 
 impl Link {
-    async fn run(self) {
+    async fn run(self: Arc<Self>) {
         let mut standing = self.shell.standing.subscribe();
         tokio::select! {
             biased;
@@ -89,7 +102,10 @@ impl Link {
                     };
                     tracing::info!("lost the connection to {tenure} at {address}: {error}");
                     pause = REDIAL_PAUSE_FIRST;
-                    continue;
+                    if !is_timeout(&error) {
+                        continue;
+                    }
+                    error
                 }
                 Ok(Err(error)) => error,
                 Err(elapsed) => Error::Io(elapsed.into()),
@@ -102,21 +118,37 @@ impl Link {
             }
             // By the time that the peer is back, these would only be in the way.
             self.outbox.clear();
-            sleep(pause).await;
+            sleep(if is_timeout(&error) { self.timeout_pause() } else { pause }).await;
+            self.used.notified().await;
             pause = REDIAL_PAUSE_MAX.min(pause * 2);
         }
+    }
+
+    /// Spreads out the dials of links that timed out together, the more so the more there are.
+    fn timeout_pause(&self) -> Duration {
+        let workers = self.shell.standing.borrow().view.members.len() as u32;
+        TIMEOUT_PAUSE_MAX.min(TIMEOUT_PAUSE_PER_WORKER * workers).mul_f32(rand::random())
     }
 
     async fn probe(&self, mut reader: Reader<ReadHalf<Stream>>) -> Result<Infallible, Error> {
         loop {
             // Nothing is due yet, but reading is how a closed connection shows.
-            if let Ok(early) = timeout(PROBE_INTERVAL, reader.next::<Echo>()).await {
-                early?;
+            let is_due = async {
+                drop(timeout(IDLE_PROBE_INTERVAL, self.used.notified()).await);
+                sleep(PROBE_INTERVAL).await;
+            };
+            tokio::select! {
+                early = reader.next::<Echo>() => early.map(drop)?,
+                () = is_due => {}
             }
             self.outbox.push(&Frame::Probe);
             timeout(PATIENCE, reader.next::<Echo>()).await.map_err(io::Error::from)??;
         }
     }
+}
+
+fn is_timeout(error: &Error) -> bool {
+    matches!(error, Error::Io(io) if io.kind() == io::ErrorKind::TimedOut)
 }
 
 /// A connection on which this worker has been welcomed.
