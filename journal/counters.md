@@ -38,7 +38,16 @@ One simulator seed failed for a reason of its own. With one key to a call and a 
 
 ## Figures
 
-**The ceiling has not been measured on a quiet machine.** These runs shared 32 cores with a load of 94 to 125, and all four were overloaded, with requests left unanswered. They show a direction, and that the books balance.
+**We have not found either ceiling, only what happens far above it.** On a quiet 32-core machine, at 86dce44, we ran `leaseflow bench steady --global-promo 1 --rate 100000 --seconds 4 --warm-up 2 --scale 0.02 --workers 4`, alternately:
+
+| | Settles a second | Unanswered, of about 400,000 | Local workflows | Lease moves a second |
+|---|---|---|---|---|
+| `get` and `put` | 12,599 and 9,653 | 322,028 and 330,448 | 1.3% and 1.6% | 100 and 40 |
+| `--counters` | 8,010 and 30,946 | 339,120 and 196,410 | 18% and 35% | 42,545 and 19,438 |
+
+The books balanced in all four. But the same cluster commits 110,000 a second without the promo, and here it collapsed, with counters too. They lost one run and won the other, so **they are not yet shown to raise the ceiling.** The generator also ran 0.4 to 2.5 s late. A plain key does carry 5,000 a second with nothing unanswered ([placement](placement.md#one-hot-promo)). Finding the ceilings needs a search upwards from there, which is the same command without `--rate`.
+
+Earlier runs shared 32 cores with a load of 94 to 125, and all four were overloaded, with requests left unanswered. They show a direction, and that the books balance.
 
 `leaseflow bench steady --global-promo 1 --rate 40000 --seconds 6 --warm-up 3 --scale 0.005 --workers 6`, alternately:
 

@@ -1,0 +1,149 @@
+# Placement: whether keys or work should travel
+
+## The problem
+
+A workflow runs where all its keys are, so either the keys or the work must travel. If keys always do, one that everybody wants bounces between workers and is mostly in transit. If work always does, it piles up on one worker. And when traffic shifts, millions of keys want to move at once. The engine may learn only from traffic.
+
+## The design
+
+- Cold keys follow the workflows that need them. Hot keys stay, and work is forwarded to them.
+- When two hot keys meet, the one that pulls less is **lent**, and goes home afterwards.
+- A hot key moves for good only to a worker that clearly uses it most, after a least stay of 2 s, and within a budget for each worker and each record shard. An overloaded worker sheds its other keys.
+- A hot key that is seldom written is shared under read leases.
+- A cold key is let go if a sample of kept keys shows that they are mostly wanted elsewhere next.
+
+All of it is advice. Wrong advice costs a hop or a handoff, never a right answer.
+
+## The rivals
+
+Commit 86dce44 has each behind the variable `LEASEFLOW_POLICY`, and b52141a removes them.
+
+| Policy | What differs from `Affinity`, the design above |
+|---|---|
+| `Gather` | No loans: hot keys that are used together gather on one worker |
+| `MoveOnMiss` | Every key goes to whoever asks |
+| `NoBudgets` | Optional moves have no budget and no least stay |
+| `Pinned` | Each key has a home chosen by hash, and is only ever lent |
+| `NoCache` | A key is let go as soon as no workflow needs it |
+| `AlwaysKeep` | Cold keys are always kept |
+| `SeldomKeep` | Cold keys are let go unless nearly all are used here again |
+| `Serial` | One executor, in place of the precedence graph's parallel parts |
+
+## First, in virtual time
+
+`cargo run --example placement` runs real engines with fixed delays, so it shows only what the protocol costs. With 40 workers, 15,000 rides a second and 5,000 more on one promo:
+
+| | p99 of bystanders | p99 of hot rides | |
+|---|---|---|---|
+| `Affinity` | 5.2 ms | 6.2 ms | 13,000 handoffs a second |
+| `Gather` | 3.9 ms | 4.1 ms | 94% of workflows forwarded, towards the promo's one worker |
+| `MoveOnMiss` | 743 ms | 796 ms | |
+
+`Pinned` misbehaves on that traffic, so it is not compared on it. The same program showed what we had wrong at first:
+
+- **A key that is only read drew all the work to its holder**, for seconds. Shares are now given from 12 uses with no write.
+- **Warm keys bounced.** With 2,000 of them and no locality, 20,000 workflows a second made 9,500 loans and 28,000 handoffs. Now a key is lent only if it has a real home, and cold keys are let go when they are mostly wanted elsewhere next: no loans, and 600 to 4,000 handoffs.
+- **A moved hot key left its cold companions behind.** Six seconds after every city's entry changed, 63% of workflows were local. Releasing the companions made it 97%.
+- **A paused holder of the promo stalled 65% of bystanders.** It is 43% now that its hot keys keep their pull at their next holder, and fewer keys drift to it. Loans still strand the keys that are out on loan.
+- Handoffs in a failover fell from 44,000 to 21,000.
+
+## Then, on real processes
+
+These are from 86dce44 on a 32-core AMD EPYC virtual machine that ran nothing else. The workers, three store nodes and the generator shared it.
+
+**They are smaller and shorter than the goals ask**: `--scale 0.02` (841,000 accounts) in place of 1, mostly 4 to 12 s after a warm-up of 2 to 6 s, and at 15,000 a second where half of the sustainable rate was meant. So caches were still filling. Every run is listed, in order, and a lone figure is a single run. The host held the machine's CPUs back far more in the first round (470 s of waiting, against 23 to 34 s in each later stretch), which may be why the first `hot-promo` runs are the worst.
+
+**The books balanced in all 61 runs that finished.** A third `overload` was cut off unreported when our time on the machine ended. "Local" means that a workflow needed no hop and no other worker's key. A read from the store does not count against it, which flatters policies that keep little.
+
+### One hot promo
+
+`hot-promo --rate 15000`, with 5,000 hot rides a second more, for 8 s on 40 workers and 7 s on 8.
+
+| Workers | Policy | p99 of hot rides, ms | p99 of bystanders, ms | The promo's moves a second | Local, % |
+|---|---|---|---|---|---|
+| 40 | `Affinity` | 170, 40.2, 47.1 | 133, 33.0, 34.3 | 0, 0, 0 | 12, 19, 19 |
+| 40 | `Gather` | 379, 226 | 377, 181 | 0, 132 | 1.9, 1.6 |
+| 40 | `MoveOnMiss` | 27,957 unanswered | over 1% unanswered | 25.9 | 25 |
+| 8 | `Affinity` | 38.1, 22.5, 26.0 | 33.5, 19.7, 20.2 | 0, 0, 0 | 27, 30, 30 |
+| 8 | `Gather` | 58.4, 13.6, 18.3 | 47.6, 13.0, 17.5 | 175, 0, 0 | 7.2, 12, 12 |
+| 8 | `MoveOnMiss` | 71.2 | 42.8 | 216 | 52 |
+
+Every run but `MoveOnMiss` on 40 workers answered all hot rides and spent the budget exactly. Virtual time had favoured `Gather`, because work costs nothing there. On 8 workers it does win two runs of three, but on 40 it is two to five times slower, and in two runs of five the promo itself bounced. Loans cost 17,000 to 20,000 lease moves a second, against 3,000 without the promo.
+
+`paused-owner`, on 8 workers: the promo was served again after 1.88, 1.99 and 1.90 s. But the worst second's p99 over all requests was 2.7, 3.1 and 3.4 s, and waits were not back to normal until 4, 5 and 7 s after the pause began.
+
+### Storms
+
+Eight workers, and a shift of 6 s in a run of 12. Locality is read 3 s after the shift.
+
+| Storm | Policy | Worst second's p99, ms | Times that before | Local before, % | Local after, % |
+|---|---|---|---|---|---|
+| wake | `Affinity` | 19.2, 11.5, 13.7 | 1.54, 1.17, 1.05 | 82.4, 82.7, 82.1 | 73.7, 73.2, 73.2 |
+| wake | `NoBudgets` | 13.8 | 1.19 | 82.6 | 73.3 |
+| reroute | `Affinity` | 13.7, 14.1, 14.1 | 1.13, 1.40, 0.79 | 83.0, 83.1, 83.1 | 60.0, 60.4, 60.7 |
+| reroute | `NoBudgets` | 16.6 | 1.17 | 83.2 | 61.7 |
+| reroute | `NoCache` | 18.7 | 1.17 | 82.6 | 82.1 |
+| reroute | `Pinned` | 7,596 unanswered | | 0.2 | 0.1 |
+| flood | `Affinity` | 27.0, 20.9, 24.2 | 1.36, 1.47, 1.23 | 91.8, 92.3, 91.9 | 54.4, 54.2, 55.0 |
+| flood | `NoBudgets` | 38.9 | 1.36 | 92.1 | 54.6 |
+| reroute, the full 120 s, read 30 s after | `Affinity` | 50.9 | 3.59 | 76.8 | 72.6 |
+
+The full run's p99 was 11.6 ms overall, and we do not know what caused its worst second. A flood moved 42,500 to 42,900 leases a second, and as many with no budgets. Waking and rerouting moved about 3,000, far below one worker's budget of 20,000. **So these runs do not show that budgets pay.** The flood with no budgets was already slower before its shift.
+
+### Steady traffic
+
+`steady --rate 30000 --workers 4`, for 4 s.
+
+| Policy | p99, ms | Local, % | Lease moves a second | Workers' CPU, µs a ride | The store's |
+|---|---|---|---|---|---|
+| `Affinity` | 16.6, 16.1 | 87, 87 | 3,975, 3,977 | 203, 198 | 297, 301 |
+| `Pinned` | 22.9, 66.0 | 0.9, 1.3 | 153,382, 155,227 | 232, 222 | 304, 299 |
+| `NoCache` | 18.2, 17.0 | 89, 89 | 2,214, 2,275 | 181, 183 | 311, 315 |
+| `SeldomKeep` | 17.0, 15.4 | 95, 96 | 1,380, 1,288 | 192, 191 | 297, 304 |
+| `Serial` | 16.8, 18.2 | 87, 87 | 3,924, 3,992 | 186, 185 | 302, 294 |
+
+`Pinned` also left 22 and 14 requests unanswered. It is a quick imitation, so part of its loss may be its own faults. The others are too close to rank. In 8 s most riders are seen once, so a cache has little to save. And at this rate one executor is enough: the precedence graph gains nothing, and costs about 8% more of the workers' CPU. We did not compare them at saturation.
+
+With no locality, `uniform --rate 80000 --workers 4`, all three kept up, so none showed its ceiling:
+
+| Policy | p99, ms | Lease moves a second | All CPU, µs a transfer |
+|---|---|---|---|
+| `Affinity` | 19.8, 19.8 | 9,109, 9,107 | 193, 193 |
+| `AlwaysKeep` | 23.7, 22.4 | 66,915, 66,984 | 197, 198 |
+| `NoCache` | 17.4, 21.9 | 2,473, 2,548 | 191, 187 |
+
+### Saturation and overload
+
+Four workers were offered 140,000 a second for 4 s. Waits were seconds long, so these are not sustainable rates. In all but `steady` the generator itself ran up to half a second late.
+
+| | Commits a second | Against `steady`, % | Unanswered |
+|---|---|---|---|
+| `steady` | 110,065, 114,931 | | 0, 0 |
+| `mixed` | 84,093, 107,267 | 76, 93 | 5, 0 |
+| `scattered` | 78,108, 83,322 | 71, 72 | 49,674, 779 |
+| `scattered --learn-routes` | 86,820, 96,542 | 79, 84 | 470, 0 |
+
+`overload --rate 100000 --workers 4 --seconds 30` offers 200,000 a second for 15 s. Goodput was 116,618 and 102,160, which is 90% and 79% of the 130,000 that this machine has reached at best. Waits were normal again after 5 and 6 s. The nodes' memory went from 2.1 GiB to 3.8, to 4.3 in the second half, and to 4.7 or so afterwards. Receipts and ids were piling up too, so this neither shows nor rules out a bound.
+
+Overload on a single key is much worse: see [counters](counters.md#figures).
+
+## Against the goals
+
+| Goal | Result |
+|---|---|
+| Hot promo on 40 workers: all finish, the budget is spent exactly, and the lease moves at most once a second | Met in three runs. It never moved. |
+| Its p99 is at most 25 ms, and bystanders' 10 ms | **Missed**: 40 to 170 ms, and 33 to 133 ms. The 43 processes shared 32 cores, but 8 workers missed too. |
+| Paused holder: nothing stale, and served again within 2.5 s | Met: 1.88 to 1.99 s |
+| Storms: no second's p99 over 25 ms, or twice that before | Met in six short runs. **Missed** in the only full one: 50.9 ms. |
+| Locality back within a tenth after 30 s | Met in one full reroute: 72.6% against 76.8%. Not measured for waking. |
+| Flood: p99 of 25 ms | Met in two runs of three. The other had a second of 27.0 ms. |
+| `mixed` sustains `steady`'s rate | **Missed**: 76% and 93%, at saturation |
+| `scattered` sustains 70% of it | Barely, at saturation: 71% and 72% |
+| No locality: at least the throughput of fetching from the store | Level at 80,000 a second, for 1 to 3% more CPU. Ceilings not measured. |
+| Affinity beats pinning | Met, on `steady` and on rerouting |
+| Affinity beats no caching | **Not shown.** p99 is 1 to 5 ms lower, in too few runs, for the same CPU. |
+| Overload: 80% of peak goodput, and normal waits within 5 s | Met in one run, and **narrowly missed** in the other. Bounded memory was not shown. |
+
+## The choice
+
+`Affinity` stays. `MoveOnMiss` and `Pinned` collapse, and `Gather` gets worse as workers are added. `SeldomKeep` is the one to try again: it makes a third of the moves at the same p99. But runs this short cannot show what it would lose by letting go of riders who come back, and that is also the question that `NoCache` leaves open. Both need scale 1 and a warm cache.
