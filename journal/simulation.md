@@ -117,6 +117,17 @@ One did: 110554, the only failure of seeds 100,000 to 129,999 at c4fc2b4. It has
 bytes and entries of 13, and ended 12 requests a second on 57 appends. Not evicting from a full
 cache while the journal is congested let that seed pass, but at the same rate, so we dropped it.
 
+## Still open
+
+At 60edea9, six of 100,004 seeds fail. All break progress, and none breaks a promise about data.
+
+- 40889 and 88578 have one append in flight and entries of a few bytes, like the long queues above.
+- 23599, 28896, 61281 and 98678 time a request out with no fault. 28896 has ordinary limits, so it is a
+  real weakness. Two workers run workflows that chase pointers through the same few keys, and in some
+  seconds only two finish. We suspect that their patience grows to its cap, so that each side pins keys
+  for over a second. One cure would be to send a workflow that has been set back several times to one
+  agreed worker, where a batch settles the conflict. The other three have not been diagnosed.
+
 ## What it leaves out
 
 Raft, the start-up rule and disks: each shard is taken to be linearizable and durable. Also the
