@@ -4,12 +4,13 @@
 //! delays. So a run shows the protocol's own costs, the same on any machine, and
 //! says nothing about CPU or disks. `leaseflow bench` measures those.
 //!
-//!     cargo run --release -p leaseflow-engine --example placement SCENARIO WORKERS RATE SECONDS
+//!     cargo run --release -p leaseflow-engine --example placement -- steady 40 15000 10
 
 mod traffic;
 
 use std::collections::BTreeMap;
 
+use clap::Parser;
 use leaseflow_engine::{
     Action, Call, Config, Counter, Engine, Envelope, Executed, Stats, Submission, Ticket,
 };
@@ -21,13 +22,38 @@ use leaseflow_protocol::store::{Layout, Reply, Request};
 use self::traffic::{Scenario, Traffic, Workflows};
 
 const STEP_US: u64 = 50;
-const HOP_US: u64 = 150;
-const QUORUM_US: u64 = 600;
 const RUN_US: u64 = 20;
-const SHOWN: [Counter; 7] = {
+const SHOWN: [Counter; 12] = {
     use Counter::*;
-    [Finished, FinishedLocally, Forwards, Handoffs, Loans, Claims, Setbacks]
+    [
+        Finished, FinishedLocally, Forwards, Handoffs, Loans, Claims, Setbacks, Reruns, Splits,
+        Merges, PeerMessages, StoreCalls,
+    ]
 };
+
+#[derive(Parser)]
+struct Args {
+    scenario: Scenario,
+    workers: usize,
+    /// Rides a second
+    rate: f64,
+    seconds: u64,
+    /// Keep fees and budgets as counters
+    #[arg(long)]
+    counters: bool,
+    /// There is a driver for every twenty
+    #[arg(long, default_value_t = 2e6)]
+    riders: f64,
+    /// A message's time between any two processes
+    #[arg(long, default_value_t = 150)]
+    hop_us: u64,
+    /// The store's time over a call
+    #[arg(long, default_value_t = 600)]
+    quorum_us: u64,
+    /// Record shards
+    #[arg(long, default_value_t = 6)]
+    shards: u16,
+}
 
 enum Event {
     Call(Call, Request),
@@ -42,6 +68,8 @@ struct Cluster {
     events: BTreeMap<u64, Vec<(usize, Event)>>,
     is_stirred: Vec<bool>,
     now_us: u64,
+    hop_us: u64,
+    quorum_us: u64,
     /// When each request was sent, and whether it is one of the scenario's extra ones.
     sent: Vec<(u64, bool)>,
     /// This second's waits, for ordinary requests and for extra ones.
@@ -49,8 +77,8 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn new(workers: usize) -> Self {
-        let layout = Layout::even(6);
+    fn new(&Args { workers, hop_us, quorum_us, shards, .. }: &Args) -> Self {
+        let layout = Layout::even(shards);
         let engine = |index: usize| {
             let (name, url, peer_address) = (index.to_string(), String::new(), index.to_string());
             let profile = Profile { name, url, peer_address, lease_timeout_ms: 2000 };
@@ -62,6 +90,8 @@ impl Cluster {
             events: BTreeMap::new(),
             is_stirred: vec![true; workers],
             now_us: 0,
+            hop_us,
+            quorum_us,
             sent: Vec::new(),
             waits_us: Default::default(),
         }
@@ -103,7 +133,7 @@ impl Cluster {
         match event {
             Event::Call(call, request) => {
                 let reply = self.store.apply(request, now_ms).unwrap();
-                self.after(HOP_US, worker, Event::Reply(call, reply));
+                self.after(self.hop_us, worker, Event::Reply(call, reply));
             }
             Event::Reply(call, reply) => engine.handle_store(now_ms, call, Ok(reply)),
             Event::Peer(envelope) => engine.handle_peer(now_ms, envelope),
@@ -120,11 +150,11 @@ impl Cluster {
                 self.waits_us[usize::from(is_extra)].push(wait_us);
             }
             Action::Store(call, request) => {
-                self.after(HOP_US + QUORUM_US, worker, Event::Call(call, request))
+                self.after(self.hop_us + self.quorum_us, worker, Event::Call(call, request))
             }
             Action::Send(envelope) => {
                 let member = self.engines[worker].view().member(envelope.to).unwrap();
-                self.after(HOP_US, member.profile.name.parse().unwrap(), Event::Peer(envelope));
+                self.after(self.hop_us, member.profile.name.parse().unwrap(), Event::Peer(envelope));
             }
             Action::Advise(..) => {}
             Action::Execute(part) => {
@@ -156,21 +186,15 @@ impl Cluster {
 }
 
 fn main() {
-    let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let numbers: Vec<usize> = arguments.iter().filter_map(|word| word.parse().ok()).collect();
-    let scenario =
-        Scenario::ALL.into_iter().find(|known| arguments.contains(&format!("{known:?}")));
-    let (Some(scenario), &[workers, rate, seconds]) = (scenario, &numbers[..]) else {
-        return eprintln!("give one of {:?}, then workers, rate and seconds", Scenario::ALL);
-    };
-    let (mut cluster, mut traffic) = (Cluster::new(workers), Traffic::new(scenario, workers, rate));
+    let args = Args::parse();
+    let (mut cluster, mut traffic) = (Cluster::new(&args), Traffic::new(&args));
     print!("second    p50 ms    p99 ms extra p50 extra p99");
     SHOWN
         .iter()
         .for_each(|counter| print!(" {:>9.9}", counter.name().trim_start_matches("finished_")));
     println!();
     let mut before = Stats::default();
-    for _ in 0..seconds {
+    for _ in 0..args.seconds {
         (0..1_000_000 / STEP_US).for_each(|_| cluster.step(&mut traffic));
         cluster.report(&mut before);
         let holds_promo =

@@ -5,34 +5,32 @@ use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
 
+use super::Args;
+
 const CITIES: usize = 600;
-const RIDERS: f64 = 2e6;
 const HOT_RIDES_PER_SECOND: f64 = 5000.0;
 /// When a scenario's event happens.
 const EVENT_US: u64 = 6_000_000;
+/// How long idle cities take to wake.
+const WAKING_US: f64 = 10e6;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub(crate) enum Scenario {
     Steady,
     Scattered,
-    /// Every ride also reads one key, which is rewritten each second.
-    Tariff,
+    /// Three in ten only read, and all read one key, which is rewritten each second.
+    Mixed,
     HotPromo,
     /// The promo's holder stops for three seconds.
     PausedOwner,
     /// Every city's entry worker changes at once.
     Reroute,
+    /// As many cities again wake, and take over the traffic.
+    Wake,
     /// Transfers among 50 accounts at random workers, with a burst at the start.
     Dense,
     /// The same among 2,000.
     Warm,
-}
-
-impl Scenario {
-    pub(crate) const ALL: [Self; 8] = {
-        use Scenario::*;
-        [Steady, Scattered, Tariff, HotPromo, PausedOwner, Reroute, Dense, Warm]
-    };
 }
 
 pub(crate) struct Traffic {
@@ -40,6 +38,8 @@ pub(crate) struct Traffic {
     scenario: Scenario,
     workers: usize,
     rate: f64,
+    riders: f64,
+    has_counters: bool,
     random: StdRng,
     cities: WeightedIndex<f64>,
     promos: WeightedIndex<f64>,
@@ -47,16 +47,20 @@ pub(crate) struct Traffic {
     next_us: f64,
     sent: u64,
     paused: Option<usize>,
+    /// The second copy of a request that is sent twice.
+    copy: Option<Operation>,
 }
 
 impl Traffic {
-    pub(crate) fn new(scenario: Scenario, workers: usize, rate: usize) -> Self {
+    pub(crate) fn new(args: &Args) -> Self {
         let zipf = |count| WeightedIndex::new((1..=count).map(|rank| 1.0 / rank as f64)).unwrap();
         Self {
             promo_holder: None,
-            scenario,
-            workers,
-            rate: rate as f64,
+            scenario: args.scenario,
+            workers: args.workers,
+            rate: args.rate,
+            riders: args.riders,
+            has_counters: args.counters,
             random: StdRng::seed_from_u64(1),
             cities: zipf(CITIES),
             promos: zipf(50),
@@ -64,6 +68,7 @@ impl Traffic {
             next_us: 500_000.0,
             sent: 0,
             paused: None,
+            copy: None,
         }
     }
 
@@ -78,12 +83,15 @@ impl Traffic {
         if self.scenario == PausedOwner && now_us >= EVENT_US {
             self.paused = self.paused.or(self.promo_holder);
         }
+        if let Some(copy) = self.copy.take() {
+            return Some((self.random.random_range(0..self.workers), copy, false));
+        }
         if self.next_us > now_us as f64 {
             return None;
         }
         let extra_rate = match self.scenario {
             HotPromo | PausedOwner => HOT_RIDES_PER_SECOND,
-            Tariff => 1.0,
+            Mixed => 1.0,
             _ => 0.0,
         };
         self.sent += 1;
@@ -98,18 +106,31 @@ impl Traffic {
                 let accounts = if self.scenario == Dense { 50 } else { 2000 };
                 keys = [(); 2].map(|()| self.random.random_range(0..accounts).to_string()).into();
             }
-            Tariff if is_extra => keys = vec!["tariff".into()],
-            Tariff => keys.push("?tariff".into()),
-            _ if is_extra => keys.push("promo".into()),
+            Mixed if is_extra => keys = vec!["tariff".into()],
+            Mixed if self.random.random_bool(0.3) => {
+                let read = |key: &String| format!("?{}", key.trim_start_matches(['+', '-']));
+                keys = keys[..3].iter().map(read).chain(["?tariff".into()]).collect();
+            }
+            Mixed => keys.push("?tariff".into()),
+            _ if is_extra => {
+                keys.truncate(4);
+                keys.push(self.counted('-', "promo".into()));
+            }
             Reroute if now_us >= EVENT_US => entry = (entry + 1) % self.workers,
             _ => {}
         }
-        if is_extra || matches!(self.scenario, Scattered | Dense | Warm) || self.is_paused(entry) {
+        if matches!(self.scenario, Scattered | Dense | Warm) || self.is_paused(entry) {
             entry = self.random.random_range(0..self.workers);
         }
         let (arguments, id) =
             (serde_json::to_vec(&keys).unwrap().into(), Some(self.sent.to_string().into()));
-        Some((entry, Operation::Run { workflow: String::new(), arguments, id }, is_extra))
+        let operation = Operation::Run { workflow: String::new(), arguments, id };
+        self.copy = self.random.random_bool(0.01).then(|| operation.clone());
+        Some((entry, operation, is_extra))
+    }
+
+    fn counted(&self, sign: char, key: String) -> String {
+        if self.has_counters { format!("{sign}{key}") } else { key }
     }
 
     /// Cities lie end to end along the workers, so that a large one has several entries.
@@ -121,22 +142,28 @@ impl Traffic {
         let entry = start * self.workers as f64 + (self.random.random::<f64>() * span).floor();
         let home =
             if self.random.random_bool(0.15) { self.cities.sample(&mut self.random) } else { city };
-        let rider = self.random.random_range(0.0..share(home) * RIDERS) as u64;
-        let driver = self.random.random_range(0.0..share(city) * RIDERS / 20.0) as u64;
+        let riders = if self.random.random_bool(0.8) { self.riders / 5.0 } else { self.riders };
+        let rider = self.random.random_range(0.0..share(home) * riders) as u64;
+        let driver = self.random.random_range(0.0..share(city) * self.riders / 20.0) as u64;
+        let woken = self.now_us.saturating_sub(EVENT_US) as f64 / WAKING_US;
+        let is_woken = self.scenario == Scenario::Wake && self.random.random::<f64>() < woken;
+        let [city, home] = [city, home].map(|rank| rank + usize::from(is_woken) * CITIES);
         let mut keys = vec![
             format!("rider/{home}/{rider}"),
             format!("driver/{city}/{driver}"),
-            format!("fee/{city}"),
+            self.counted('+', format!("fee/{city}")),
             format!("receipt/{}", self.sent),
         ];
         if self.random.random_bool(0.5) {
-            keys.push(format!("promo/{city}/{}", self.promos.sample(&mut self.random)));
+            let promo = self.promos.sample(&mut self.random);
+            keys.push(self.counted('-', format!("promo/{city}/{promo}")));
         }
         (entry as usize % self.workers, keys)
     }
 }
 
-/// Writes each key named, or only reads it if it starts with `?`. Counts its runs.
+/// Writes each key named. After `?` it only reads it, after `+` adds to it, and after `-`
+/// takes from it, opening it first if need be. Counts its runs.
 pub(crate) struct Workflows(pub(crate) u64);
 
 fn named(invocation: Invocation<'_>) -> Vec<&str> {
@@ -145,14 +172,19 @@ fn named(invocation: Invocation<'_>) -> Vec<&str> {
 
 impl Runner for Workflows {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
-        named(invocation).into_iter().map(|key| key.trim_start_matches('?').into()).collect()
+        named(invocation).into_iter().map(|key| key.trim_start_matches(['?', '+', '-']).into()).collect()
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
         self.0 += 1;
-        let touch = |key: &str| match key.strip_prefix('?') {
-            Some(key) => transaction.get(key).map(drop),
-            None => transaction.set(key, Some("1".into())),
+        let touch = |key: &str| match key.split_at(1) {
+            ("?", key) => transaction.get(key).map(drop),
+            ("+", key) => transaction.add(key, 1).map(drop),
+            ("-", key) => match transaction.take(key, 1)? {
+                Ok(0) => transaction.set(key, Some("1000000000".into())),
+                _ => Ok(()),
+            },
+            _ => transaction.set(key, Some("1".into())),
         };
         let committed = Ending::Finished(Outcome::Committed { result: "null".into() });
         named(invocation).into_iter().try_for_each(touch).map_or(Ending::Stopped, |()| committed)
