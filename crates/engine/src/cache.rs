@@ -90,10 +90,11 @@ impl Cached {
 
     /// Whether it is held, and placement has a say in where it belongs.
     pub(crate) fn is_at_home(&self) -> bool {
-        let mut asks = self.activity().into_iter().flat_map(|activity| &activity.asks);
-        self.lease == Lease::Held
-            && !asks.any(QueuedAsk::is_lenders)
-            && self.key.space() != Space::Portion
+        self.lease == Lease::Held && !self.is_borrowed() && self.key.space() != Space::Portion
+    }
+
+    pub(crate) fn is_borrowed(&self) -> bool {
+        self.activity().is_some_and(|activity| activity.asks.iter().any(QueuedAsk::is_lenders))
     }
 
     pub(crate) fn activity(&self) -> Option<&Activity> {

@@ -44,6 +44,8 @@ pub(crate) enum Message {
     Answer(JobId, Answer),
     /// Where to send work: these keys of mine pull this hard, or no longer do.
     Hints(Vec<(Key, Pull)>),
+    /// You have a portion of this counter, so work that only counts with it need not come here.
+    Portion(Key),
     Ping,
     Pong,
 }

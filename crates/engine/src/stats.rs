@@ -53,7 +53,7 @@ counters! {
     Shares "shares" "Read leases given",
     Recalls "recalls" "Times that a key's read leases were recalled",
     Splits "splits" "Times that a counter was split over workers",
-    Refills "refills" "Times that a portion was refilled from its counter's pool",
+    Portions "portions" "Portions of split counters that were opened",
     Merges "merges" "Times that a split counter was made whole again",
     Appends "appends" "Appends sent to the journal",
     AppendBytes "append_bytes" "Bytes sent to the journal",

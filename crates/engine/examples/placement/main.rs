@@ -23,11 +23,22 @@ use self::traffic::{Scenario, Traffic, Workflows};
 
 const STEP_US: u64 = 50;
 const RUN_US: u64 = 20;
-const SHOWN: [Counter; 12] = {
+const SHOWN: [Counter; 13] = {
     use Counter::*;
     [
-        Finished, FinishedLocally, Forwards, Handoffs, Loans, Claims, Setbacks, Reruns, Splits,
-        Merges, PeerMessages, StoreCalls,
+        Finished,
+        FinishedLocally,
+        Forwards,
+        Handoffs,
+        Loans,
+        Claims,
+        Setbacks,
+        Reruns,
+        Splits,
+        Portions,
+        Merges,
+        PeerMessages,
+        StoreCalls,
     ]
 };
 
@@ -154,7 +165,11 @@ impl Cluster {
             }
             Action::Send(envelope) => {
                 let member = self.engines[worker].view().member(envelope.to).unwrap();
-                self.after(self.hop_us, member.profile.name.parse().unwrap(), Event::Peer(envelope));
+                self.after(
+                    self.hop_us,
+                    member.profile.name.parse().unwrap(),
+                    Event::Peer(envelope),
+                );
             }
             Action::Advise(..) => {}
             Action::Execute(part) => {

@@ -172,7 +172,10 @@ fn named(invocation: Invocation<'_>) -> Vec<&str> {
 
 impl Runner for Workflows {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
-        named(invocation).into_iter().map(|key| key.trim_start_matches(['?', '+', '-']).into()).collect()
+        named(invocation)
+            .into_iter()
+            .map(|key| key.trim_start_matches(['?', '+', '-']).into())
+            .collect()
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {

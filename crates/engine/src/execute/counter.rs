@@ -5,11 +5,15 @@
 //! So a worker adds to its portion, and takes from it, without asking anyone.
 //! Whatever depends on the whole count *merges* them back into a plain number.
 //!
+//! The counter's own key stays at home, and work that has no portion comes to it and
+//! uses the pool. Portions are opened there, for the *guests* that such work comes from.
+//!
 //! A portion has a value exactly while its counter is split and lists it.
 //!
 //! Portions are ordinary keys, changed by ordinary transactions. That is why a
 //! dead worker's portion is never lost, and the lease protocol knows nothing of this.
 
+use leaseflow_protocol::roster::Member;
 use leaseflow_protocol::workflow::{NotACounter, Stop, count_of};
 use leaseflow_protocol::{Key, Space, Value};
 use serde::{Deserialize, Serialize};
@@ -20,7 +24,7 @@ use crate::Counter;
 
 /// No JSON starts with this.
 const SPLIT_TAG: u8 = 0;
-/// A counter is merged rather than split further than this, which bounds the keys of a merge.
+/// A counter is split no further than this, which bounds the keys of a merge.
 pub(super) const PORTIONS_MAX: usize = 1024;
 /// A portion is not worth its trip unless it covers this many takes.
 const TAKES_PER_REFILL_MIN: i128 = 4;
@@ -36,34 +40,45 @@ impl Owner {
         Self(xxh3_64(name.as_bytes()) as u32)
     }
 
-    pub(super) fn portion_of(self, counter: &str) -> String {
+    pub(crate) fn portion_of(self, counter: &str) -> String {
         format!("{:08x}{counter}", self.0)
     }
 
-    /// The counter, if `key` is this worker's portion of one.
-    pub(crate) fn counter_of(self, key: &Key) -> Option<Key> {
-        let (owner, counter) = parse_portion(key)?;
-        (owner == self).then(|| Key::user(counter))
+    /// Whose portion `key` is, and of which counter.
+    pub(crate) fn of(key: &Key) -> Option<(Self, &str)> {
+        let name = (key.space() == Space::Portion).then(|| key.name())?;
+        let (owner, counter) = name.split_at_checked(8)?;
+        Some((Self(u32::from_str_radix(owner, 16).ok()?), counter))
     }
 }
 
-fn parse_portion(key: &Key) -> Option<(Owner, &str)> {
-    let name = (key.space() == Space::Portion).then(|| key.name())?;
-    let (owner, counter) = name.split_at_checked(8)?;
-    Some((Owner(u32::from_str_radix(owner, 16).ok()?), counter))
+impl From<&Member> for Owner {
+    fn from(member: &Member) -> Self {
+        Self::named(&member.profile.name)
+    }
+}
+
+/// A portion that a run has at hand.
+struct Portion {
+    key: Key,
+    held: i128,
 }
 
 /// The value of a counter's own key while it is split.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Split {
     pub(super) pool: i128,
-    pub(super) owners: Vec<Owner>,
+    pub(crate) owners: Vec<Owner>,
 }
 
 impl Split {
     /// `None` if the value is plain JSON.
     pub fn decode(value: &[u8]) -> Option<Self> {
         postcard::from_bytes(value.strip_prefix(&[SPLIT_TAG])?).ok()
+    }
+
+    pub(crate) fn is_split(value: &[u8]) -> bool {
+        value.first() == Some(&SPLIT_TAG)
     }
 
     pub(super) fn encode(&self) -> Value {
@@ -84,18 +99,22 @@ impl Split {
         counts.fold(self.pool, i128::saturating_add).to_string().into()
     }
 
-    /// What became of a user's key, if it is or was a split counter.
-    pub(crate) fn event(before: Option<&[u8]>, after: Option<&[u8]>) -> Option<Counter> {
-        match (before.and_then(Self::decode), after.and_then(Self::decode)) {
-            (None, Some(_)) => Some(Counter::Splits),
-            (Some(before), Some(after)) if after.pool < before.pool => Some(Counter::Refills),
-            (Some(_), None) => Some(Counter::Merges),
+    /// What a write did to a counter, if it did more than count.
+    pub(crate) fn event(key: &Key, before: Option<&[u8]>, after: Option<&[u8]>) -> Option<Counter> {
+        let [was_split, is_split] = [before, after].map(|value| value.is_some_and(Self::is_split));
+        match (key.space(), was_split, is_split) {
+            (Space::User, false, true) => Some(Counter::Splits),
+            (Space::User, true, false) => Some(Counter::Merges),
+            (Space::Portion, ..) if before.is_none() && after.is_some() => Some(Counter::Portions),
             _ => None,
         }
     }
 
-    fn refill(&self) -> i128 {
-        self.pool / REFILLS_IN_POOL_MIN.max(2 * self.owners.len() as i128)
+    /// What a portion should be given, or `None` if that would not be worth its trip.
+    fn refill(&self, needed: i128) -> Option<i128> {
+        let ways = REFILLS_IN_POOL_MIN.max(2 * self.owners.len() as i128);
+        let refill = if needed > 0 { self.pool / ways } else { 0 };
+        (refill >= needed * TAKES_PER_REFILL_MIN).then_some(refill)
     }
 }
 
@@ -132,18 +151,17 @@ impl Transaction<'_> {
         key: &str,
         change: i128,
     ) -> Result<Result<i128, NotACounter>, Stop> {
-        let portion = self.owner().portion_of(key);
-        let mut held = self.portion_at_hand(key, &portion)?;
+        let portion = self.portion_at_hand(key)?;
         if change == 0 {
-            let value = if held.is_some() { None } else { self.read(Space::User, key)? };
-            let plain = value.filter(|value| Split::decode(value).is_none());
+            let value = if portion.is_some() { None } else { self.read(Space::User, key)? };
+            let plain = value.filter(|value| !Split::is_split(value));
             return Ok(count_of(plain.as_deref()).map(|_| 0));
         }
-        if held.is_none_or(|held| held + change < 0) {
-            held = self.escrow(key, &portion, -change.min(0))?;
+        if let Some(Portion { key, held }) = portion.as_ref().filter(|it| it.held + change >= 0) {
+            self.write_portion(key.name(), held + change);
+            return Ok(Ok(change));
         }
-        if let Some(held) = held {
-            self.write(Space::Portion, &portion, Some((held + change).to_string().into()));
+        if self.count_in_pool(key, portion, change)? {
             return Ok(Ok(change));
         }
         let Ok(count) = count_of(self.merge(key)?.as_deref()) else { return Ok(Err(NotACounter)) };
@@ -154,45 +172,62 @@ impl Transaction<'_> {
         Ok(Ok(change))
     }
 
-    /// What this worker's portion holds, if it has one and that was gathered.
-    fn portion_at_hand(&mut self, key: &str, portion: &str) -> Result<Option<i128>, Stop> {
-        match (self.peek(Space::User, key), self.peek(Space::Portion, portion)) {
-            (None, None) => Err(self.miss_counter(key)),
-            (Some(_), None) => Ok(None),
-            // A run that wrote over the counter without its lease could not clear the portions.
-            (Some(whole), _) if whole.as_deref().and_then(Split::decode).is_none() => Ok(None),
-            _ => Ok(self.read(Space::Portion, portion)?.and_then(|it| count_of(Some(&it)).ok())),
-        }
-    }
-
-    /// Makes this worker's portion cover `needed`, and gives what it then holds.
-    /// `None` if the counter is better off as a plain number.
-    fn escrow(&mut self, key: &str, portion: &str, needed: i128) -> Result<Option<i128>, Stop> {
-        let value = self.read(Space::User, key)?;
-        let split = value.as_deref().and_then(Split::decode).or_else(|| {
-            let pool = count_of(value.as_deref()).ok().filter(|count| *count >= 0)?;
-            // It starts only with room to spare, or it would be merged again at once.
-            let is_worthwhile = self.is_contended(key)
-                && pool >= needed * TAKES_PER_REFILL_MIN * PORTIONS_MAX as i128;
-            is_worthwhile.then_some(Split { pool, owners: Vec::new() })
-        });
-        let Some(mut split) = split else { return Ok(None) };
-        let is_listed = split.owners.contains(&self.owner());
-        let mut held = 0;
-        if is_listed {
-            held = count_of(self.read(Space::Portion, portion)?.as_deref()).unwrap_or(0);
-            if held >= needed {
-                return Ok(Some(held));
-            }
-        } else {
-            split.owners.push(self.owner());
-        }
-        let refill = if needed > 0 { split.refill() } else { 0 };
-        if refill < needed * TAKES_PER_REFILL_MIN || split.owners.len() > PORTIONS_MAX {
+    /// Any portion of the counter that was gathered, and has a value.
+    fn portion_at_hand(&mut self, counter: &str) -> Result<Option<Portion>, Stop> {
+        let whole = self.peek(Space::User, counter);
+        // A run that wrote over the counter without its lease could not clear the portions.
+        if whole.as_ref().is_some_and(|whole| !whole.as_deref().is_some_and(Split::is_split)) {
             return Ok(None);
         }
-        split.pool -= refill;
+        let is_portion = |key: &&Key| Owner::of(key).is_some_and(|(_, of)| of == counter);
+        let is_open = |key: &&Key| self.peek(Space::Portion, key.name()).flatten().is_some();
+        let Some(key) = self.gathered_keys().filter(is_portion).find(is_open).cloned() else {
+            let is_stray = whole.is_none() && !self.gathered_keys().any(|key| is_portion(&key));
+            return if is_stray { Err(self.miss_counter(counter)) } else { Ok(None) };
+        };
+        let held = count_of(self.read(Space::Portion, key.name())?.as_deref());
+        Ok(held.ok().map(|held| Portion { key, held }))
+    }
+
+    /// Makes the change in the pool, and refills a portion that is `short` or opens the guest's.
+    /// Does nothing, and says so, if the counter is better off as a plain number.
+    fn count_in_pool(
+        &mut self,
+        key: &str,
+        short: Option<Portion>,
+        change: i128,
+    ) -> Result<bool, Stop> {
+        let (value, needed) = (self.read(Space::User, key)?, -change.min(0));
+        let guest = self.guest_of(key);
+        let split = value.as_deref().and_then(Split::decode).or_else(|| {
+            let pool = count_of(value.as_deref()).ok()?;
+            // It starts only with room to spare, or it would be merged again at once.
+            let is_worthwhile =
+                guest.is_some() && pool >= needed * TAKES_PER_REFILL_MIN * PORTIONS_MAX as i128;
+            is_worthwhile.then_some(Split { pool, owners: Vec::new() })
+        });
+        let Some(mut split) = split.filter(|split| split.pool >= needed) else { return Ok(false) };
+        split.pool += change;
+        let newcomer =
+            guest.filter(|it| !split.owners.contains(it) && split.owners.len() < PORTIONS_MAX);
+        match (short, newcomer, split.refill(needed)) {
+            (Some(_), _, None) => return Ok(false),
+            (Some(Portion { key, held }), _, Some(refill)) => {
+                split.pool -= refill;
+                self.write_portion(key.name(), held + refill);
+            }
+            (None, Some(newcomer), Some(refill)) => {
+                split.owners.push(newcomer);
+                split.pool -= refill;
+                self.write_portion(&newcomer.portion_of(key), refill);
+            }
+            (None, ..) => {}
+        }
         self.write(Space::User, key, Some(split.encode()));
-        Ok(Some(held + refill))
+        Ok(true)
+    }
+
+    fn write_portion(&mut self, name: &str, held: i128) {
+        self.write(Space::Portion, name, Some(held.to_string().into()));
     }
 }

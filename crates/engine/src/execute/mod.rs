@@ -38,7 +38,6 @@ const IMPORT_RECORD_BYTES_MAX: usize = WORKFLOW_KEYS_MAX * 2 * VALUE_BYTES_MAX;
 #[derive(Debug)]
 pub struct Part {
     pub(crate) tenure: Tenure,
-    pub(crate) owner: Owner,
     pub(crate) began_ms: u64,
     /// Its workflows have lately run into their limits.
     pub(crate) has_suspects: bool,
@@ -62,6 +61,8 @@ pub(crate) struct Run {
     pub cells: Range<usize>,
     /// If it misses, the runs after it would only change its keys again.
     pub reserves: bool,
+    /// The worker that could have run it without help, given portions of its counters.
+    pub guest: Option<Owner>,
     pub end: RunEnd,
 }
 
@@ -108,7 +109,7 @@ impl Part {
                 run.end = RunEnd::Answered(run.submission.not_run(Code::Overloaded, reason));
                 continue;
             }
-            let mut transaction = Transaction::new(&mut self.cells, indexes, self.owner);
+            let mut transaction = Transaction::new(&mut self.cells, indexes, run.guest);
             let answer = perform(&run.submission, self.id_window, &mut transaction, runner);
             run.end = match answer {
                 Ok(answer) if !transaction.has_missed() => {

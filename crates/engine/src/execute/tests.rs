@@ -27,6 +27,7 @@ enum Step {
 #[derive(Clone, Debug)]
 struct Turn {
     worker: u8,
+    guest: u8,
     steps: Vec<(&'static str, Step)>,
     /// For each counter, whether its key and this worker's portion are gathered at first.
     hints: [(bool, bool); 2],
@@ -48,15 +49,15 @@ fn turn() -> impl Strategy<Value = Turn> {
         1 => value.prop_map(Step::Set),
     ];
     let steps = vec((prop::sample::select(&COUNTERS), step), 1..5);
-    (0..4_u8, steps, any::<[(bool, bool); 2]>(), any::<bool>(), prop::bool::weighted(0.2)).prop_map(
-        |(worker, steps, hints, is_contended, aborts)| Turn {
+    ([0..4_u8, 0..4], steps, any::<[(bool, bool); 2]>(), any::<bool>(), prop::bool::weighted(0.2))
+        .prop_map(|([worker, guest], steps, hints, is_contended, aborts)| Turn {
             worker,
+            guest,
             steps,
             hints,
             is_contended,
             aborts,
-        },
-    )
+        })
 }
 
 type Seen = Vec<Result<Option<Value>, NotACounter>>;
@@ -109,6 +110,7 @@ impl Keys {
     /// Runs the turn as an engine would: again, with what it touched, until it misses nothing.
     fn escrow(&mut self, turn: &Turn) -> Seen {
         let owner = Owner::named(&turn.worker.to_string());
+        let guest = Owner::named(&turn.guest.to_string());
         let portion = |counter: &str| Key::new(Space::Portion, &owner.portion_of(counter));
         let hints = COUNTERS.iter().zip(turn.hints).flat_map(|(counter, (whole, own))| {
             [whole.then(|| Key::user(counter)), own.then(|| portion(counter))]
@@ -122,7 +124,7 @@ impl Keys {
             };
             let mut cells: Vec<Cell> = gathered.iter().map(cell).collect();
             let indexes: Vec<usize> = (0..cells.len()).collect();
-            let mut transaction = Transaction::new(&mut cells, &indexes, owner);
+            let mut transaction = Transaction::new(&mut cells, &indexes, Some(guest));
             let seen = perform(turn, &mut transaction);
             if seen.is_ok() && turn.aborts {
                 transaction.discard_writes();
@@ -181,12 +183,12 @@ fn one_workflow_can_merge_as_many_portions_as_the_limits_allow() {
     let mut cells: Vec<Cell> = counters.iter().map(whole).collect();
     let indexes: Vec<usize> = (0..WORKFLOW_KEYS_MAX * (1 + PORTIONS_MAX)).collect();
 
-    let mut transaction = Transaction::new(&mut cells, &indexes[..counters.len()], split.owners[0]);
+    let mut transaction = Transaction::new(&mut cells, &indexes[..counters.len()], None);
     counters.iter().for_each(|counter| assert_eq!(transaction.merge(counter), Err(Stop)));
     let found = transaction.into_wants().into_iter().skip(counters.len());
     cells.extend(found.rev().map(|want| cell(want.key, Some("1".into()))));
 
-    let mut transaction = Transaction::new(&mut cells, &indexes, split.owners[0]);
+    let mut transaction = Transaction::new(&mut cells, &indexes, None);
     let total = Value::from((7 + PORTIONS_MAX).to_string());
     counters.iter().for_each(|it| assert_eq!(transaction.merge(it), Ok(Some(total.clone()))));
     assert!(!transaction.has_missed());

@@ -34,7 +34,8 @@ pub(super) struct Transaction<'a> {
     accesses: Vec<Access>,
     /// Every key's place in `accesses`, once there are too many to search.
     places: Map<Key, usize>,
-    owner: Owner,
+    /// Who would be given a portion of any contended counter that it uses.
+    guest: Option<Owner>,
     /// The hashes of the keys that the workflow has named, which is what its limit counts.
     named: Vec<u64>,
     /// Keys tend to be touched in the order declared, so searches start here.
@@ -46,14 +47,14 @@ pub(super) struct Transaction<'a> {
 }
 
 impl<'a> Transaction<'a> {
-    pub(super) fn new(cells: &'a mut [Cell], gathered: &'a [usize], owner: Owner) -> Self {
+    pub(super) fn new(cells: &'a mut [Cell], gathered: &'a [usize], guest: Option<Owner>) -> Self {
         let mut transaction = Self {
             cells,
             gathered,
             strays: Vec::new(),
             accesses: vec![Access::Untouched; gathered.len()],
             places: Map::default(),
-            owner,
+            guest,
             named: Vec::with_capacity(gathered.len()),
             cursor: 0,
             read_a_stray: false,
@@ -98,14 +99,16 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    pub(super) fn owner(&self) -> Owner {
-        self.owner
+    pub(super) fn gathered_keys(&self) -> impl Iterator<Item = &Key> {
+        self.gathered.iter().map(|index| &self.cells[*index].key)
     }
 
-    pub(super) fn is_contended(&self, name: &str) -> bool {
-        self.find(Space::User, name)
-            .and_then(|place| self.cell(place))
-            .is_some_and(|cell| cell.is_contended)
+    /// Who should have a portion of this counter, if anyone.
+    pub(super) fn guest_of(&self, name: &str) -> Option<Owner> {
+        self.guest.filter(|_| {
+            let cell = self.find(Space::User, name).and_then(|place| self.cell(place));
+            cell.is_some_and(|cell| cell.is_contended)
+        })
     }
 
     /// What the key holds, if it is at hand. This does not make the run need the key.

@@ -107,10 +107,13 @@ impl Life {
             };
         self.placement.record_value(&key, value.as_deref(), writes, self.now_ms);
         if writes > 0 {
-            if key.space() == Space::User
-                && let Some(event) = Split::event(entry.record().value.as_deref(), value.as_deref())
+            if let Some(event) =
+                Split::event(&key, entry.record().value.as_deref(), value.as_deref())
             {
                 self.stats.count(event);
+            }
+            if value.is_some() {
+                self.offer_if_portion(&key);
             }
             self.keep_past(slot, cut);
             self.write(slot, |record| record.value = value);

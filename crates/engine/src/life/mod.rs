@@ -17,6 +17,7 @@ mod evict;
 mod gather;
 mod hand_off;
 mod peers;
+mod portions;
 mod route;
 mod runaways;
 mod schedule;

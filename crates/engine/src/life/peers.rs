@@ -103,6 +103,7 @@ impl Life {
                     self.placement.handle_hint(key, from, pull, self.now_ms);
                 }
             }
+            Message::Portion(counter) => self.placement.handle_portion(counter, self.now_ms),
             Message::Ping => self.send(from, Message::Pong),
             Message::Pong => {}
         }
@@ -148,16 +149,16 @@ impl Life {
 
     pub(crate) fn leave(&mut self) {
         self.placement.leave(&self.view);
-        for (worker, hints) in self.placement.hints_to_send() {
-            self.send(worker, Message::Hints(hints));
+        for (worker, message) in self.placement.hints_to_send() {
+            self.send(worker, message);
         }
     }
 
     pub(super) fn review_placement(&mut self) {
         let deepest = &mut self.placement.strain().shard_backlog;
         *deepest = self.claims.backlogs().fold(*deepest, usize::max);
-        for (worker, hints) in self.placement.review(self.now_ms, &self.config, &self.view) {
-            self.send(worker, Message::Hints(hints));
+        for (worker, message) in self.placement.review(self.now_ms, &self.config, &self.view) {
+            self.send(worker, message);
         }
     }
 }

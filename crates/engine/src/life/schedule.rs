@@ -13,7 +13,7 @@ use crate::cache::Slot;
 use crate::execute::{Cell, Run, RunEnd};
 use crate::job::{JobId, Phase};
 use crate::placement::Heat;
-use crate::{Action, Counter, Map, Part, Set};
+use crate::{Action, Counter, Map, Part, Set, Split};
 
 /// How many batches' worth of the queue are searched for work that can run. The rest
 /// is searched once a tick, and for as long as that finds some.
@@ -107,7 +107,6 @@ impl Life {
             tenure: self.tenure,
             began_ms: self.now_ms,
             has_suspects,
-            owner: self.placement.owner(),
             cut: self.cuts.entered,
             keeps_pasts: !self.view.has_cut_ended(self.cuts.entered),
             id_window: self.view.id_window,
@@ -132,7 +131,8 @@ impl Life {
                     let (key, value) = (entry.key.clone(), entry.record().value.clone());
                     let writable = entry.is_writable();
                     entry.activity_mut().running |= writable;
-                    let is_contended = self.placement.is_contended(&key, self.now_ms);
+                    let is_contended = self.placement.is_contended(&key, self.now_ms)
+                        || entry.is_borrowed() && value.as_deref().is_some_and(Split::is_split);
                     let record_bytes = if writable { entry.record().value_bytes() } else { 0 };
                     part.cells.push(Cell {
                         slot,
@@ -146,11 +146,16 @@ impl Life {
                     part.cells.len() - 1
                 }));
             }
+            let cells = part.cell_indexes[first..].iter().map(|index| &part.cells[*index]);
+            let job = &self.jobs[id];
+            let guest =
+                cells.filter(|cell| cell.is_contended).find_map(|cell| self.guest(cell, job));
             part.runs.push(Run {
                 job: id,
                 submission: Arc::clone(&job.task.submission),
                 cells: first..part.cell_indexes.len(),
                 reserves: job.reserves,
+                guest,
                 end: RunEnd::NotStarted,
             });
         }

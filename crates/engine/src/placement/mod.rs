@@ -7,6 +7,7 @@
 //! All of this is advice, learned from traffic alone and kept in bounded
 //! memory. Wrong advice costs a hop or a handoff, never a right answer.
 
+mod portions;
 mod report;
 mod retention;
 mod review;
@@ -16,6 +17,7 @@ use std::collections::BTreeSet;
 
 use leaseflow_protocol::{Key, Tenure};
 
+use self::portions::{Portion, Splitting};
 pub use self::report::HotKey;
 pub(crate) use self::report::Reason;
 pub(crate) use self::retention::Escort;
@@ -25,11 +27,6 @@ pub(crate) use self::usage::{Heat, Pull, Usage};
 use crate::execute::Owner;
 use crate::message::Ask;
 use crate::{Config, Map, Split};
-
-/// A counter that was merged stays so for this long, in case its whole count is wanted again.
-const MERGED_MS_MIN: u64 = 100;
-/// A key is contended when it has this spread over workers.
-const CONTENDED_WORKERS_MIN: f32 = 1.5;
 
 /// The hot key that decides where a workflow runs.
 #[derive(Clone, Copy)]
@@ -53,7 +50,7 @@ pub(crate) enum Ruling {
 struct Resident {
     usage: Usage,
     since_ms: u64,
-    merged_ms: u64,
+    splitting: Splitting,
     /// The worker that it should move to.
     invited: Option<Tenure>,
     /// That is to relieve this worker, so even our own workflows go there.
@@ -65,11 +62,6 @@ struct Hint {
     holder: Tenure,
     pull: Pull,
     heard_ms: u64,
-}
-
-struct Portion {
-    key: Key,
-    used_ms: u64,
 }
 
 pub(crate) struct Placement {
@@ -107,22 +99,6 @@ impl Placement {
             busy,
             reviewed_ms: now_ms,
         }
-    }
-
-    pub(crate) fn owner(&self) -> Owner {
-        self.owner
-    }
-
-    /// What to gather for a declared key: our portion, if it is a split counter.
-    pub(crate) fn stand_in<'a>(&'a self, key: &'a Key) -> &'a Key {
-        self.portions.get(key).map_or(key, |portion| &portion.key)
-    }
-
-    pub(crate) fn is_contended(&self, key: &Key, now_ms: u64) -> bool {
-        self.residents.get(key).is_some_and(|resident| {
-            resident.usage.spread() >= CONTENDED_WORKERS_MIN
-                && now_ms >= resident.merged_ms + MERGED_MS_MIN
-        })
     }
 
     /// The hot key that pulls hardest, if there is one.
@@ -185,19 +161,11 @@ impl Placement {
         now_ms: u64,
     ) {
         if let Some(resident) = self.residents.get_mut(key) {
-            let is_split = value.and_then(Split::decode).is_some();
-            if resident.usage.is_split() && !is_split {
-                resident.merged_ms = now_ms;
-            }
-            resident.usage.record_writes(writes as f32 * self.uses_per_write_min, is_split);
-        } else if let Some(counter) = self.owner.counter_of(key) {
-            if value.is_none() {
-                self.portions.remove(&counter);
-            } else if self.portions.len() < self.hot_keys_max
-                || self.portions.contains_key(&counter)
-            {
-                self.portions.insert(counter, Portion { key: key.clone(), used_ms: now_ms });
-            }
+            let split = value.and_then(Split::decode);
+            resident.usage.record_writes(writes as f32 * self.uses_per_write_min, split.is_some());
+            resident.splitting.record(split, now_ms);
+        } else {
+            self.record_if_portion(key, value.is_some(), now_ms);
         }
     }
 
@@ -206,7 +174,7 @@ impl Placement {
             let resident = Resident {
                 usage,
                 since_ms: now_ms,
-                merged_ms: now_ms,
+                splitting: Splitting::new(now_ms),
                 invited: None,
                 is_shed: false,
                 reason,
@@ -275,7 +243,7 @@ impl Placement {
             Ruling::Move
         } else if usage.pull() > ask.terms.anchor {
             Ruling::Stay(usage.pull())
-        } else if usage.is_worth_returning(self.tenure) && !usage.is_split() {
+        } else if usage.is_worth_returning(self.tenure) || usage.is_split() {
             Ruling::Lend
         } else {
             Ruling::Give

@@ -7,17 +7,16 @@
 use std::collections::BTreeMap;
 use std::mem;
 
+use leaseflow_protocol::Tenure;
 use leaseflow_protocol::roster::View;
-use leaseflow_protocol::{Key, Tenure};
 
 use super::{Placement, Pull, Resident};
 use crate::Config;
+use crate::message::Message;
 
 const REVIEW_INTERVAL_MS: u64 = 500;
 /// A hint that its holder has not repeated for this long is dropped.
 const HINT_LIFETIME_MS: u64 = 10_000;
-/// A portion that is unused for this long is forgotten, and found again through its counter.
-const PORTION_IDLE_MS_MAX: u64 = 60_000;
 /// A worker whose workflows wait this long for an executor, on average, is offered no keys.
 const BUSY_WAIT_MS: f32 = 1.0;
 /// One whose workflows wait this long, for this many reviews in a row, sheds keys.
@@ -72,14 +71,14 @@ impl Placement {
         now_ms: u64,
         config: &Config,
         view: &View,
-    ) -> BTreeMap<Tenure, Vec<(Key, Pull)>> {
+    ) -> Vec<(Tenure, Message)> {
         let elapsed_ms = now_ms - self.reviewed_ms;
         if elapsed_ms < REVIEW_INTERVAL_MS {
-            return BTreeMap::new();
+            return Vec::new();
         }
         self.reviewed_ms = now_ms;
         self.hints.retain(|_, hint| now_ms < hint.heard_ms + HINT_LIFETIME_MS);
-        self.portions.retain(|_, portion| now_ms < portion.used_ms + PORTION_IDLE_MS_MAX);
+        self.forget_idle_portions(now_ms);
         self.residents.retain(|_, resident| resident.usage.decay(elapsed_ms));
         self.busy.retain(|tenure| !view.has_ended(*tenure));
 
@@ -93,7 +92,7 @@ impl Placement {
         } else {
             self.invite(now_ms, config, view, budget, must_shed);
         }
-        self.hints_to_send()
+        self.hints_to_send().chain(self.reminders(view)).collect()
     }
 
     /// From now on every hot key is shed, whatever the budgets, and none is offered here.
@@ -171,15 +170,20 @@ impl Placement {
         }
     }
 
-    pub(crate) fn hints_to_send(&self) -> BTreeMap<Tenure, Vec<(Key, Pull)>> {
+    /// A worker that has used a key only once is not told. In a large cluster most have, and
+    /// every worker would be writing to every other.
+    pub(crate) fn hints_to_send(&self) -> impl Iterator<Item = (Tenure, Message)> + use<> {
         let mut hints = BTreeMap::<_, Vec<_>>::new();
         for (key, Resident { usage, invited, .. }) in &self.residents {
-            for worker in usage.workers().filter(|worker| *worker != self.tenure) {
+            let is_told = |(worker, uses): &(Tenure, f32)| {
+                *worker != self.tenure && (*uses > 1.0 || self.load.is_leaving)
+            };
+            for (worker, _) in usage.by_entry().filter(is_told) {
                 // A worker with no hint asks for the key, which is how it accepts an invitation.
                 let pull = if *invited == Some(worker) { Pull::COLD } else { usage.pull() };
                 hints.entry(worker).or_default().push((key.clone(), pull));
             }
         }
-        hints
+        hints.into_iter().map(|(worker, hints)| (worker, Message::Hints(hints)))
     }
 }

@@ -92,7 +92,7 @@ pub(crate) struct Usage {
     loans: f32,
     /// Its pull at a holder that failed, which stands in until the counts have caught up.
     inherited: f32,
-    /// It is a split counter, which is needed only to get a portion or to merge them.
+    /// It is a split counter, which most of its users no longer need.
     is_split: bool,
 }
 
@@ -160,8 +160,8 @@ impl Usage {
         self.uses >= COOLED_USES
     }
 
-    pub(super) fn workers(&self) -> impl Iterator<Item = Tenure> {
-        self.by_entry.iter().map(|(tenure, _)| *tenure)
+    pub(super) fn by_entry(&self) -> impl Iterator<Item = (Tenure, f32)> {
+        self.by_entry.iter().copied()
     }
 
     pub(super) fn uses_per_second(&self) -> f32 {
@@ -176,7 +176,7 @@ impl Usage {
     /// Spread outweighs rate. A key that one worker wants can be lent and come
     /// straight back, but one that all want would never be at home.
     pub(super) fn pull(&self) -> Pull {
-        if self.is_read_mostly() || self.is_split {
+        if self.is_read_mostly() {
             return Pull::COLD;
         }
         Pull(
@@ -193,9 +193,9 @@ impl Usage {
         self.as_anchor * 2.0 > self.uses && self.pull() > Pull::COLD
     }
 
-    fn uses_at(&self, worker: Tenure) -> f32 {
-        let share = self.by_entry.iter().find(|(tenure, _)| *tenure == worker);
-        share.map_or(0.0, |(_, count)| *count)
+    pub(super) fn uses_at(&self, worker: Tenure) -> f32 {
+        let place = self.by_entry.binary_search_by_key(&worker, |(tenure, _)| *tenure);
+        place.map_or(0.0, |place| self.by_entry[place].1)
     }
 
     /// Whether it belongs at `holder`, and is used there more often than it is borrowed.

@@ -1,5 +1,7 @@
 //! A counter that is split behaves as one number.
 
+use leaseflow_protocol::Key;
+
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 use crate::Counter;
@@ -38,6 +40,37 @@ fn that_holds_when_the_counter_is_not_declared() {
     }
     assert_eq!(world.count(Counter::PeerMessages), messages);
     assert_eq!(world.run(B, "read", &["budget"]), [3_030_000]);
+}
+
+#[test]
+fn a_counter_stays_at_home_while_it_is_split_and_serves_those_with_no_portion() {
+    let mut world = World::new();
+    for _ in 0..100 {
+        [A, B].into_iter().for_each(|worker| drop(world.run(worker, "count", &["budget"])));
+        world.wait(10);
+    }
+    assert_eq!((world.count(Counter::Splits), world.count(Counter::Portions)), (1, 1));
+    let (home, token) = (world.holder("budget"), world.record(Key::user("budget")).token);
+    let forwards = world.count(Counter::Forwards);
+    for _ in 0..100 {
+        world.run(C, "count", &["budget"]);
+        world.wait(10);
+    }
+    assert_eq!(world.count(Counter::Portions), 2);
+    assert!((1..50).contains(&(world.count(Counter::Forwards) - forwards)));
+    assert_eq!((world.holder("budget"), world.record(Key::user("budget")).token), (home, token));
+    assert_eq!(world.run(C, "read", &["budget"]), [3_000_000]);
+}
+
+#[test]
+fn a_counter_that_is_often_read_is_seldom_split() {
+    let mut world = with_three_million();
+    for round in 1..=1000 {
+        add_everywhere(&mut world);
+        assert_eq!(world.run(B, "read", &["budget"]), [3_000_000 + 30_000 * round]);
+        world.wait(10);
+    }
+    assert!(world.count(Counter::Splits) < 8, "{}", world.count(Counter::Splits));
 }
 
 #[test]
