@@ -75,11 +75,15 @@ fn a_counter_that_is_often_read_is_seldom_split() {
 
 #[test]
 fn a_dead_workers_portion_is_not_lost() {
-    let mut world = with_three_million();
-    world.pause(C);
-    let read = world.start(A, "read", &["budget"]);
-    world.wait(FAILOVER_MS);
-    assert_eq!(world.result(read), [3_000_000]);
+    for (dead, reader) in [(A, B), (B, C), (C, A)] {
+        let mut world = with_three_million();
+        // A request that is forwarded to a worker that then dies needs an id to be run again.
+        let id = (world.holder("budget") == Some(dead)).then_some("id");
+        world.pause(dead);
+        let read = world.submit(reader, "read", &["budget"], id);
+        world.wait(FAILOVER_MS);
+        assert_eq!(world.result(read), [3_000_000]);
+    }
 }
 
 #[test]
