@@ -14,7 +14,7 @@ use leaseflow_protocol::{Key, Record, Space, Tenure, Value};
 use crate::job::JobId;
 use crate::life::{Acquisition, QueuedAsk, Recall};
 use crate::pages::Pages;
-use crate::placement::{Escort, Heat};
+use crate::placement::{Escort, Heat, Role};
 
 /// A key's entry, and its share of an index that has just grown and of the tables left behind.
 const ENTRY_BYTES: usize = size_of::<Cached>() + 20;
@@ -43,6 +43,7 @@ pub(crate) struct Cached {
     /// Passes of the clock hand that it survives without another use. Zero when it comes.
     pub credit: u8,
     pub escort: Escort,
+    pub role: Role,
     activity: Option<Box<Activity>>,
 }
 
@@ -182,6 +183,7 @@ impl Cache {
             heat: Heat::new(0.0, now_ms),
             credit: 0,
             escort: Escort::default(),
+            role: Role::default(),
             activity: None,
         });
         let slot = Slot(u32::try_from(place).expect("memory runs out before slots do"));

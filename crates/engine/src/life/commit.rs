@@ -16,6 +16,7 @@ use crate::execute::{Cell, RunEnd, passed_a_limit};
 use crate::job::{JobId, Phase, Want};
 use crate::journal::Append;
 use crate::message::Message;
+use crate::placement::Role;
 use crate::{Counter, Part, Set, Split};
 
 /// The most passes of the clock hand that frequent use can earn a key.
@@ -69,13 +70,15 @@ impl Life {
         let job = &self.jobs[id];
         self.stats.count(Counter::Finished);
         self.stats.add(Counter::FinishedLocally, usize::from(!job.crossed_workers));
-        for need in &job.needs {
+        let roles = Role::all(&job.task.submission.operation, job.needs.len());
+        for (need, role) in job.needs.iter().zip(roles) {
             let entry = &mut self.cache[need.slot];
             entry.heat.add(1.0, self.now_ms);
             if entry.credit > 0 && !entry.heat.is_hot(self.now_ms) {
-                self.placement.retention.record_reuse(&entry.key, self.now_ms);
+                self.placement.retention.record_reuse(entry.role);
             }
             (entry.credit, entry.escort) = ((entry.credit + 1).min(CREDIT_MAX), job.escort);
+            entry.role = role;
             if entry.is_at_home() {
                 self.placement.record_use(
                     &entry.key,
@@ -94,6 +97,7 @@ impl Life {
         let entry = &mut self.cache[slot];
         let is_newborn = entry.record().version == Version(0) && writes > 0;
         let is_first_use = entry.credit == 1 && !entry.heat.is_hot(self.now_ms);
+        let role = entry.role;
         let activity = entry.activity_mut();
         activity.running = false;
         let is_done_with = activity.users.is_empty()
@@ -101,7 +105,8 @@ impl Life {
             && match key.space() {
                 Space::Id => true,
                 Space::User => {
-                    is_first_use && !self.placement.retention.keeps(&key, is_newborn, self.now_ms)
+                    is_first_use
+                        && !self.placement.retention.keeps(&key, role, is_newborn, self.now_ms)
                 }
                 Space::Portion => false,
             };

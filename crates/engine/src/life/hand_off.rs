@@ -145,7 +145,7 @@ impl Life {
         if ruling == Ruling::Move {
             self.placement.retention.record_departure(&entry.key, self.cache.circumference());
         } else if entry.credit > 0 && !entry.heat.is_hot(self.now_ms) && !ask.terms.is_lender {
-            self.placement.retention.record_loss(&entry.key, self.now_ms);
+            self.placement.retention.record_loss(entry.role);
         }
         self.pass(slot, Some(ask.from));
         let entry = &mut self.cache[slot];

@@ -1,16 +1,45 @@
 //! Which cold keys are worth keeping.
 //!
-//! A kept key saves a claim if it is next used here, and costs a handoff if it
-//! is next used elsewhere. A key that is handed to nobody costs a claim either
-//! way. So keys are let go wherever traffic shows that they will not be used here.
+//! A kept key saves a claim if it is next used here, and costs a handoff if it is next
+//! used elsewhere. A key that is handed to nobody costs a claim either way. That claim
+//! goes beside the workflow's others, but a handoff comes after them, and so sets the
+//! slowest waits. So a key is kept only if keys in its [`Role`] are seldom lost.
 
 use leaseflow_protocol::Key;
+use leaseflow_protocol::request::Operation;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Heat;
 use crate::{Config, Set};
 
 /// One key in this many is always kept, to find out what becomes of kept keys.
-const SAMPLED_ONE_IN: u64 = 16;
+const SAMPLED_ONE_IN: u64 = 64;
+/// Keys are let go if more than this share of those kept are next used elsewhere.
+const LOST_SHARE_MAX: f32 = 1.0 / 16.0;
+/// That share is an average over about this many keys.
+const FATES_AVERAGED: f32 = 128.0;
+/// Roles beyond this many share their statistics.
+const ROLES_MAX: usize = 4096;
+
+/// The part that a key last played, such as "the second of the five keys of `settle`".
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Role(u16);
+
+impl Role {
+    /// One for each of an operation's keys, in order.
+    pub(crate) fn all(
+        operation: &Operation,
+        key_count: usize,
+    ) -> impl Iterator<Item = Self> + use<> {
+        let first = match operation {
+            Operation::Run { workflow, .. } => {
+                xxh3_64_with_seed(workflow.as_bytes(), key_count as u64) as u32 as usize
+            }
+            _ => 0,
+        };
+        (first..).map(|place| Self((place % ROLES_MAX) as u16))
+    }
+}
 
 /// Stands for the hot key that a cold key was last used with, in four bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -26,9 +55,8 @@ impl Escort {
 pub(crate) struct Retention {
     births: Heat,
     births_per_second_max: f32,
-    /// What became of the sampled keys that were kept.
-    reuses: Heat,
-    losses: Heat,
+    /// For each role, the share of kept keys that were next used elsewhere.
+    lost_shares: Vec<f32>,
     /// Hot keys that have moved away, and taken their workflows with them.
     departed: Set<Escort>,
     /// How far the clock hand must go to have seen every key since.
@@ -41,29 +69,35 @@ fn is_sampled(key: &Key) -> bool {
 
 impl Retention {
     pub(super) fn new(config: &Config) -> Self {
-        Self { births_per_second_max: config.births_per_second_max as f32, ..Self::default() }
-    }
-
-    pub(crate) fn record_reuse(&mut self, key: &Key, now_ms: u64) {
-        if is_sampled(key) {
-            self.reuses.add(1.0, now_ms);
+        Self {
+            births_per_second_max: config.births_per_second_max as f32,
+            lost_shares: vec![0.0; ROLES_MAX],
+            ..Self::default()
         }
     }
 
-    pub(crate) fn record_loss(&mut self, key: &Key, now_ms: u64) {
-        if is_sampled(key) {
-            self.losses.add(1.0, now_ms);
-        }
+    pub(crate) fn record_reuse(&mut self, role: Role) {
+        self.record_fate(role, 0.0);
+    }
+
+    pub(crate) fn record_loss(&mut self, role: Role) {
+        self.record_fate(role, 1.0);
+    }
+
+    fn record_fate(&mut self, Role(role): Role, lost: f32) {
+        let share = &mut self.lost_shares[usize::from(role)];
+        // Capped, so that a storm is soon forgotten, though only the sample can show that it is over.
+        *share = (*share + (lost - *share) / FATES_AVERAGED).min(3.0 * LOST_SHARE_MAX);
     }
 
     /// Whether to keep a key that has just been used, for the first time since it came.
-    pub(crate) fn keeps(&mut self, key: &Key, is_newborn: bool, now_ms: u64) -> bool {
+    pub(crate) fn keeps(&mut self, key: &Key, role: Role, is_newborn: bool, now_ms: u64) -> bool {
         if is_newborn {
             // Keys that are made in bulk, like receipts, are seldom touched again.
             self.births.add(1.0, now_ms);
             return self.births.uses_per_second(now_ms) < self.births_per_second_max;
         }
-        is_sampled(key) || self.losses.uses(now_ms) < 1.5 * self.reuses.uses(now_ms) + 8.0
+        self.lost_shares[usize::from(role.0)] <= LOST_SHARE_MAX || is_sampled(key)
     }
 
     /// Starts a sweep for the cold keys that were used with `anchor`.
