@@ -7,9 +7,11 @@ use anyhow::Context;
 use clap::{ValueEnum, value_parser};
 use tempfile::TempDir;
 
+use crate::job::PARTS_MAX;
 use crate::scenario::Scenario;
 use crate::system::System;
 use crate::testbed::Protocol;
+use crate::traffic::Share;
 
 /// Enough to keep every core busy while most sessions wait for a standby.
 const POSTGRES_CONNECTIONS_PER_CORE: usize = 3;
@@ -86,6 +88,13 @@ pub(crate) struct LoadArgs {
     #[arg(long, value_name = "RATE", default_value_t = for_this_machine(5_600))]
     #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
     pub(crate) flood_rate: u32,
+    /// Keep the accounts under this name, so that later runs need not open them again
+    #[arg(long, value_name = "NAME")]
+    pub(crate) books: Option<String>,
+    /// Send this part of the load, such as 2/4. The other parts need the same flags
+    #[arg(long, value_name = "N/OF", default_value = "1/1", value_parser = parse_part)]
+    #[arg(requires_all = ["url", "books", "rate", "seed"], conflicts_with = "runs")]
+    pub(crate) part: Share,
     /// Threads that send [default: as few as the rate needs]
     #[arg(long)]
     senders: Option<NonZeroUsize>,
@@ -148,7 +157,7 @@ impl LoadArgs {
 
     /// As few as will do, since a thread's wake-ups cost more than its requests.
     pub(crate) fn sender_count(&self, requests_per_second: f64, each: f64) -> usize {
-        let needed = (requests_per_second / each).ceil() as usize;
+        let needed = (requests_per_second / self.part.count as f64 / each).ceil() as usize;
         self.senders.map_or(needed.clamp(1, core_count().div_ceil(4)), usize::from)
     }
 }
@@ -180,6 +189,13 @@ pub(crate) fn core_count() -> usize {
 /// A scenario's fixed rate, or a part of it on a machine too small for all of it.
 fn for_this_machine(per_second: usize) -> u32 {
     (per_second * core_count().min(FULL_RATE_CORES) / FULL_RATE_CORES) as u32
+}
+
+fn parse_part(text: &str) -> Result<Share, String> {
+    let numbers = text.split_once('/').and_then(|(n, of)| n.parse().ok().zip(of.parse().ok()));
+    let numbers = numbers.filter(|(n, of)| (1..=*of).contains(n) && *of <= PARTS_MAX);
+    let share = numbers.map(|(n, count): (usize, _)| Share { index: n - 1, count });
+    share.ok_or_else(|| format!("give a part such as 2/4, of at most {PARTS_MAX}"))
 }
 
 fn within(min: f64, max: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {

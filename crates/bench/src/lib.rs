@@ -55,11 +55,11 @@ async fn run_alternately(args: &Args) -> Result<()> {
     let scenarios: Vec<Scenario> = args.scenarios.iter().flat_map(Scenario::runs).collect();
     scenarios.iter().try_for_each(|scenario| scenario.check_fit(args))?;
     peers::check_installed(args.systems())?;
-    let mut reports = Vec::new();
+    let (mut reports, mut kept) = (Vec::new(), None);
     for _ in 0..args.runs {
         for scenario in &scenarios {
             for system in args.systems() {
-                reports.push(run_once(*scenario, *system, args).await?);
+                reports.push(run_once(*scenario, *system, args, &mut kept).await?);
             }
         }
     }
@@ -72,16 +72,29 @@ async fn run_alternately(args: &Args) -> Result<()> {
     Ok(())
 }
 
-async fn run_once(scenario: Scenario, system: System, args: &Args) -> Result<Report> {
+/// A cluster is `kept` from one run to the next if it has named books.
+async fn run_once(
+    scenario: Scenario,
+    system: System,
+    args: &Args,
+    kept: &mut Option<Testbed>,
+) -> Result<Report> {
     let Args { load, cluster, .. } = args;
     let on_postgres = async |isolation| {
         scenario.run_on_peer(load, &Postgres::start(cluster, isolation).await?).await
     };
     let report = match system {
         System::Leaseflow => {
-            let testbed = Testbed::open(cluster).await?;
+            let testbed = match kept.take() {
+                Some(testbed) => testbed,
+                None => Testbed::open(cluster, load.part).await?,
+            };
             let report = scenario.run(load, &testbed).await.and_then(|it| publish(it, args));
-            return report.map_err(|error| testbed.keep_logs(error));
+            if let Err(error) = report {
+                return Err(testbed.keep_logs(error));
+            }
+            *kept = load.books.is_some().then_some(testbed);
+            return report;
         }
         System::PostgresSerializable => on_postgres(Isolation::Serializable).await?,
         System::PostgresReadCommitted => on_postgres(Isolation::ReadCommitted).await?,

@@ -51,7 +51,13 @@ impl<'a, S: Subject> Workload<'a, S> {
         args: &'a LoadArgs,
         seed: u64,
     ) -> Result<Self> {
-        let (names, count, started) = (Names::fresh(), population.account_count(), Instant::now());
+        let (count, started) = (population.account_count(), Instant::now());
+        let names = args.books.as_ref().map_or_else(Names::fresh, |books| {
+            // The seed is all that the parts of a run have in common.
+            let run = if args.part.count > 1 { seed } else { rand::random() };
+            let books = format!("{books} {} {}", args.scale(), args.counters);
+            Names::shared(&books, run, args.part.index)
+        });
         let population = population.with_counters(args.counters);
         testbed.set_up(names, &population, args, &progress("opening accounts", count)).await?;
         eprintln!("opened {} accounts in {:.1?}", HumanCount(count), started.elapsed());
@@ -76,12 +82,12 @@ impl<'a, S: Subject> Workload<'a, S> {
     ) -> Result<(Stretch, T)> {
         let traffic = Traffic::new(plan.clone(), self.population.clone(), self.testbed.entries());
         let each = self.testbed.sender_per_second(self.args);
-        let sender_count =
-            self.args.sender_count(plan.peak_per_second(), each).min(traffic.worker_count);
+        let senders_max = traffic.worker_count / self.args.part.count;
+        let sender_count = self.args.sender_count(plan.peak_per_second(), each).min(senders_max);
         let connect = self.testbed.connector(self.names, self.args, sender_count);
         let load = Load::new(traffic, self.referee.clone());
         let (timeline, readings, acted) = tokio::try_join!(
-            load.drive(sender_count, self.seed, &mut self.ledger, connect),
+            load.drive(self.args.part, sender_count, self.seed, &mut self.ledger, connect),
             watch(self.testbed, &load),
             action(load.start),
         )?;

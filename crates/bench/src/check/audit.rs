@@ -107,6 +107,19 @@ impl<'a> Audit<'a> {
         self.object(format!("{ticket:?} {fault}: {receipt:?}"));
     }
 
+    /// Takes on trust a receipt of another part of this run, which checks it.
+    pub(crate) fn receipt_of_other_part(&mut self, receipt: &Receipt) {
+        self.explain(receipt.postings());
+    }
+
+    /// The same for an earlier run, whose global promo this run's has replaced.
+    pub(crate) fn receipt_of_other_run(&mut self, mut receipt: Receipt) {
+        if receipt.promo.take_if(|promo| *promo == self.population.global_promo()).is_some() {
+            self.created_cents -= i128::from(receipt.discount);
+        }
+        self.explain(receipt.postings());
+    }
+
     pub(crate) fn finish(mut self) -> Books {
         let violations = &mut self.books.violations;
         if self.created_cents != 0 {

@@ -1,8 +1,8 @@
 //! Opaque names for accounts, and ids that look like any client's random UUIDs.
 //!
 //! Each is a number scrambled under a salt, so the books can be read back with
-//! no table of names. Every run has a new salt, whatever its seed: runs on one
-//! cluster share no key and no id.
+//! no table of names. Every run has a new salt, whatever its seed, so runs on one
+//! cluster share no key and no id. Runs on named books share the accounts, and still no id.
 
 use arrayvec::ArrayString;
 use uuid::{Builder, Uuid};
@@ -10,6 +10,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Account;
 
+/// Generators that can share one run.
+pub(crate) const PARTS_MAX: usize = 256;
 const FEISTEL_ROUNDS: u64 = 4;
 /// The part of a UUID's lower half that its variant leaves free.
 const UUID_LOW_MASK: u64 = u64::MAX >> 2;
@@ -21,14 +23,51 @@ pub(crate) struct Ticket {
     pub(crate) line: u32,
 }
 
+/// Whose an id is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Issuer {
+    Us(Ticket),
+    OtherPart,
+    OtherRun,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Names {
     salt: u64,
+    /// For ids. The generators of one run have the same, and each its own pages.
+    run_salt: u64,
+    first_page: u32,
+    is_shared: bool,
 }
 
 impl Names {
     pub(crate) fn fresh() -> Self {
-        Self { salt: rand::random() }
+        Self::salted(rand::random())
+    }
+
+    fn salted(salt: u64) -> Self {
+        Self { salt, run_salt: salt, first_page: 0, is_shared: false }
+    }
+
+    /// For one `part` of a `run` on the accounts that are called `books`.
+    pub(crate) fn shared(books: &str, run: u64, part: usize) -> Self {
+        let salt = xxh3_64_with_seed(books.as_bytes(), 0);
+        Self { salt, run_salt: hash(run, salt), first_page: (part as u32) << 16, is_shared: true }
+    }
+
+    /// Whether other generators may have used the accounts.
+    pub(crate) fn is_shared(self) -> bool {
+        self.is_shared
+    }
+
+    /// A key for a note about the accounts.
+    pub(crate) fn books_note(self, topic: &str) -> String {
+        format!("bench:{:016x}:{topic}", self.salt)
+    }
+
+    /// A key for a note from one part of the run to the others.
+    pub(crate) fn run_note(self, topic: &str, part: usize) -> String {
+        format!("bench:{:016x}:{topic}:{part}", self.run_salt)
     }
 
     /// The run's mark, then the scrambled index.
@@ -82,20 +121,31 @@ impl Names {
     }
 
     pub(crate) fn id(self, ticket: Ticket) -> Uuid {
-        let number = u64::from(ticket.page) << 32 | u64::from(ticket.line);
+        let page = self.first_page + u32::from(ticket.page);
+        self.id_of(u64::from(page) << 32 | u64::from(ticket.line))
+    }
+
+    fn id_of(self, number: u64) -> Uuid {
         let version_4 = |high, low| {
             Builder::from_random_bytes(Uuid::from_u64_pair(high, low).into_bytes()).into_uuid()
         };
-        let (high, _) = version_4(self.hash(number), 0).as_u64_pair();
-        version_4(high, number ^ self.hash(high))
+        let (high, _) = version_4(hash(number, self.run_salt), 0).as_u64_pair();
+        version_4(high, number ^ hash(high, self.run_salt))
     }
 
-    /// The inverse of [`Names::id`], or `None` for an id that is not this run's.
+    /// The inverse of [`Names::id`], or `None` for an id that is not this generator's.
     pub(crate) fn ticket(self, id: Uuid) -> Option<Ticket> {
+        if let Issuer::Us(ticket) = self.issuer(id) { Some(ticket) } else { None }
+    }
+
+    pub(crate) fn issuer(self, id: Uuid) -> Issuer {
         let (high, low) = id.as_u64_pair();
-        let number = (low ^ self.hash(high)) & UUID_LOW_MASK;
-        let ticket = Ticket { page: u16::try_from(number >> 32).ok()?, line: number as u32 };
-        (self.id(ticket) == id).then_some(ticket)
+        let number = (low ^ hash(high, self.run_salt)) & UUID_LOW_MASK;
+        match u16::try_from((number >> 32).wrapping_sub(self.first_page.into())) {
+            _ if self.id_of(number) != id => Issuer::OtherRun,
+            Ok(page) => Issuer::Us(Ticket { page, line: number as u32 }),
+            Err(_) => Issuer::OtherPart,
+        }
     }
 
     fn mark(self) -> u32 {
@@ -103,12 +153,12 @@ impl Names {
     }
 
     fn round_key(self, round: u64, half: u16) -> u16 {
-        self.hash(round << 16 | u64::from(half)) as u16
+        hash(round << 16 | u64::from(half), self.salt) as u16
     }
+}
 
-    fn hash(self, number: u64) -> u64 {
-        xxh3_64_with_seed(&number.to_le_bytes(), self.salt)
-    }
+fn hash(number: u64, salt: u64) -> u64 {
+    xxh3_64_with_seed(&number.to_le_bytes(), salt)
 }
 
 /// In the order of [`super::Kind::ALL`].
@@ -126,12 +176,16 @@ mod tests {
         fn a_run_reads_back_its_own_names_and_no_others(
             salt: u64, kind in 0..Kind::ALL.len(), index: u32, page: u16, line: u32,
         ) {
-            let (ours, theirs) = (Names { salt }, Names { salt: salt ^ 1 });
+            let (ours, theirs) = (Names::salted(salt), Names::salted(salt ^ 1));
             let (account, ticket) = (Kind::ALL[kind].account(index), Ticket { page, line });
             prop_assert_eq!(ours.account(&ours.key(account)), Some(account));
             prop_assert_eq!(ours.account(&theirs.key(account)), None);
-            prop_assert_eq!(ours.ticket(ours.id(ticket)), Some(ticket));
-            prop_assert_eq!(ours.ticket(theirs.id(ticket)), None);
+            prop_assert_eq!(ours.issuer(ours.id(ticket)), Issuer::Us(ticket));
+            let [first, second] = [0, 1].map(|part| Names::shared("books", salt, part));
+            prop_assert_eq!(second.issuer(second.id(ticket)), Issuer::Us(ticket));
+            prop_assert_eq!(second.issuer(first.id(ticket)), Issuer::OtherPart);
+            prop_assert_eq!(first.issuer(second.id(ticket)), Issuer::OtherPart);
+            prop_assert_eq!(ours.issuer(theirs.id(ticket)), Issuer::OtherRun);
             prop_assert_eq!(ours.id(ticket).get_version_num(), 4);
         }
     }

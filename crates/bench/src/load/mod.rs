@@ -44,10 +44,11 @@ impl Load {
         Arc::new(Self { traffic: Arc::new(traffic), referee, start, committed: 0.into() })
     }
 
-    /// Runs it on `sender_count` threads, each with its own gateway, and adds their
+    /// Runs `part` of it on `sender_count` threads, each with its own gateway, and adds their
     /// pages to `ledger`. Dropping the future stops them.
     pub(crate) async fn drive<G: Gateway>(
         self: &Arc<Self>,
+        part: Share,
         sender_count: usize,
         seed: u64,
         ledger: &mut Vec<Page>,
@@ -56,8 +57,9 @@ impl Load {
         let count = sender_count.min(self.traffic.worker_count);
         let senders = (0..count).map(|index| {
             let page_number = ledger.len() + index;
-            let seed = xxh3_64_with_seed(&page_number.to_le_bytes(), seed);
-            let schedule = Schedule::new(self.traffic.clone(), Share { index, count }, seed);
+            let seed =
+                xxh3_64_with_seed(&(page_number * part.count + part.index).to_le_bytes(), seed);
+            let schedule = Schedule::new(self.traffic.clone(), part.divided(index, count), seed);
             let page = Page::new(page_number as u16, self.requests_max());
             let (load, connect) = (self.clone(), connect.clone());
             on_own_thread(async move || {

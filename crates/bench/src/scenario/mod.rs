@@ -79,14 +79,23 @@ impl Scenario {
             self != Self::PausedOwner || args.cluster.url.is_none(),
             "{self} stops a worker's process, so it must start its own cluster; leave out --url"
         );
+        let has_transfers = matches!(self, Self::StormFlood | Self::Uniform | Self::Transfer);
+        ensure!(
+            !has_transfers || args.load.books.is_none(),
+            "{self} leaves no receipts for a later run to check; leave out --books"
+        );
+        ensure!(
+            args.load.part.count == 1 || self != Self::Mixed && args.scenarios == [self],
+            "a run in parts is of one scenario, and not of mixed or of both storms"
+        );
         let has_peers = args.systems().iter().any(|system| *system != System::Leaseflow);
         ensure!(
             !has_peers || self == Self::Steady,
             "PostgreSQL and Redis run only steady; for a hot key, add --global-promo 0.2"
         );
         ensure!(
-            !has_peers || !args.load.counters,
-            "PostgreSQL and Redis do only the plain job; run --counters apart"
+            !has_peers || !args.load.counters && args.load.books.is_none(),
+            "PostgreSQL and Redis do only the plain job, on new books; run the rest apart"
         );
         Ok(())
     }

@@ -18,7 +18,7 @@ use uuid::Uuid;
 
 use super::Testbed;
 use crate::check::Audit;
-use crate::job::{Account, DISCOUNT_CENTS, Kind, Names, Population, Receipt, fee_percent};
+use crate::job::{Account, DISCOUNT_CENTS, Issuer, Kind, Names, Population, Receipt, fee_percent};
 
 const IMPORT_ACCOUNTS_MAX: usize = 1000;
 const IMPORTS_AT_ONCE_PER_WORKER: usize = 2;
@@ -34,6 +34,12 @@ impl Testbed {
         let fee_percent = fee_percent(Some(0));
         let tariff = format!(r#"{{"version":0,"feePercent":{fee_percent}}}"#);
         self.clients[0].import([(format!("tariff:{}", names.tariff()), tariff.into())]).await?;
+        let opened = names.books_note("opened");
+        if self.clients[0].get(&opened).await?.is_some() {
+            let promo = Kind::Promo.account(population.global_promo());
+            let pair = (names.key(promo), opening_value(population, promo));
+            return Ok(self.clients[0].import([pair]).await?);
+        }
 
         let pair = |account| (names.key(account), opening_value(population, account));
         let batches = stream::iter(population.accounts().map(pair)).chunks(IMPORT_ACCOUNTS_MAX);
@@ -46,7 +52,11 @@ impl Testbed {
             }
         };
         let at_once = IMPORTS_AT_ONCE_PER_WORKER * self.workers();
-        imports.try_for_each_concurrent(at_once, import).await.context("cannot open the accounts")
+        imports
+            .try_for_each_concurrent(at_once, import)
+            .await
+            .context("cannot open the accounts")?;
+        self.leave_note(opened).await
     }
 
     pub(crate) async fn balance(&self, key: &str) -> Result<i64> {
@@ -130,12 +140,18 @@ fn enter(line: &str, names: Names, audit: &mut Audit<'_>) -> Option<()> {
     if let Some(account) = names.account(&key) {
         audit.balance(account, cents_in(value.get()).ok()?);
     } else if let Some(id) = key.strip_prefix("receipt:") {
-        let ticket = Uuid::try_parse(id).ok().and_then(|id| names.ticket(id));
+        let issuer = Uuid::try_parse(id).map_or(Issuer::OtherRun, |id| names.issuer(id));
         let stored = serde_json::from_str::<StoredReceipt<'_>>(value.get()).ok();
-        match (ticket, stored.and_then(|stored| stored.resolve(names))) {
-            (Some(ticket), Some(receipt)) => audit.receipt(ticket, &receipt),
-            (None, None) => {}
-            (Some(_), None) | (None, Some(_)) => return None,
+        match (issuer, stored.and_then(|stored| stored.resolve(names))) {
+            (Issuer::Us(ticket), Some(receipt)) => audit.receipt(ticket, &receipt),
+            (Issuer::OtherRun, None) => {}
+            (Issuer::OtherPart, Some(receipt)) if names.is_shared() => {
+                audit.receipt_of_other_part(&receipt);
+            }
+            (Issuer::OtherRun, Some(receipt)) if names.is_shared() => {
+                audit.receipt_of_other_run(receipt);
+            }
+            _ => return None,
         }
     }
     Some(())

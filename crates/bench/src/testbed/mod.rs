@@ -8,6 +8,7 @@ mod clients;
 mod floors;
 mod http;
 mod meter;
+mod parts;
 mod subject;
 
 use std::env;
@@ -24,6 +25,7 @@ pub(crate) use self::clients::{Clients, Protocol};
 pub(crate) use self::floors::{Floor, Floors};
 pub(crate) use self::meter::{Meter, Metric, Reading};
 use crate::args::ClusterArgs;
+use crate::traffic::Share;
 
 /// The example's modules.
 const SOURCES: [(&str, &str); 4] = [
@@ -40,6 +42,8 @@ pub(crate) struct Testbed {
     clients: Vec<Client>,
     worker_urls: Vec<String>,
     store_urls: Vec<String>,
+    /// The workers that this generator sends to, and the nodes that it reads the metrics of.
+    part: Share,
     pub(crate) credentials: Credentials,
     /// Before `folder`, so that the nodes are gone before their files are.
     own: Option<(Guard, Ports)>,
@@ -47,7 +51,7 @@ pub(crate) struct Testbed {
 }
 
 impl Testbed {
-    pub(crate) async fn open(args: &ClusterArgs) -> Result<Self> {
+    pub(crate) async fn open(args: &ClusterArgs, part: Share) -> Result<Self> {
         let folder = args.new_folder()?;
         let (worker_urls, store_urls, own) = match &args.url {
             Some(url) => {
@@ -59,13 +63,14 @@ impl Testbed {
                 (cluster.worker_urls(), stores, Some((cluster, ports)))
             }
         };
+        ensure!(part.count <= worker_urls.len(), "there are more parts than workers; use fewer");
         let credentials = own.as_ref().map_or(args.credentials.clone(), |own| own.0.credentials());
         let mut clients = Vec::new();
         for url in &worker_urls {
             clients
                 .push(Client::connect_with([url], &credentials).await?.with_timeout(ADMIN_TIMEOUT));
         }
-        Ok(Self { clients, worker_urls, store_urls, credentials, own, folder })
+        Ok(Self { clients, worker_urls, store_urls, part, credentials, own, folder })
     }
 
     pub(crate) fn workers(&self) -> usize {

@@ -47,7 +47,9 @@ impl Subject for Testbed {
         let servers: Vec<_> =
             own_nodes.filter(|node| node.is_postgres()).filter_map(Node::pid).collect();
         if servers.is_empty() {
-            Meter::new(self.http()?, &self.worker_urls, &self.store_urls, None)
+            let [workers, stores] =
+                [&self.worker_urls, &self.store_urls].map(|it| self.part.of(it));
+            Meter::new(self.http()?, &workers, &stores, None)
         } else {
             Meter::new(self.http()?, &self.worker_urls, &[], Some(UsageWatch::new(servers)))
         }
@@ -60,11 +62,15 @@ impl Subject for Testbed {
         args: &LoadArgs,
         progress: &ProgressBar,
     ) -> Result<()> {
-        self.deploy(args.counters).await?;
-        if let Some(seconds) = args.id_window {
-            self.set_id_window(u64::from(seconds) * 1000).await?;
+        self.check_run_is_new(names).await?;
+        if self.part.index == 0 {
+            self.deploy(args.counters).await?;
+            if let Some(seconds) = args.id_window {
+                self.set_id_window(u64::from(seconds) * 1000).await?;
+            }
+            self.open_accounts(names, population, progress).await?;
         }
-        self.open_accounts(names, population, progress).await
+        self.meet(names, "ready").await
     }
 
     fn sender_per_second(&self, args: &LoadArgs) -> f64 {
@@ -91,6 +97,10 @@ impl Subject for Testbed {
         audit: &mut Audit<'_>,
         progress: &ProgressBar,
     ) -> Result<()> {
-        self.export_books(names, audit, progress).await
+        self.meet(names, "finished").await?;
+        // A cluster serves one export at a time.
+        self.hear(names, "checked", 0..self.part.index).await?;
+        let exported = self.export_books(names, audit, progress).await;
+        exported.and(self.announce(names, "checked").await)
     }
 }

@@ -10,7 +10,7 @@ use self::bank::{Bank, Vault, Vice};
 use crate::check::{Audit, Books, Page, Referee};
 use crate::job::{Kind, Population, Ticket};
 use crate::load::{Load, Summary};
-use crate::traffic::{Class, Plan, Shape, Source, Stream, Traffic};
+use crate::traffic::{Class, Plan, Shape, Share, Source, Stream, Traffic};
 
 fn population() -> Population {
     Population::of_savings(100).with_global_promo(30_001)
@@ -34,8 +34,8 @@ async fn run_on(population: Population, vice: Vice) -> (Vault, Vec<Page>, Summar
     let referee = Arc::new(Referee::new(population.clone()));
     let load = Load::new(Traffic::new(plan, population.clone(), 4), referee);
     let (bank, mut ledger) = (Bank::new(&population, vice), Vec::new());
-    let shared = bank.clone();
-    let timeline = load.drive(2, 1, &mut ledger, move || Ok(shared.clone())).await.unwrap();
+    let (shared, whole) = (bank.clone(), Share { index: 0, count: 1 });
+    let timeline = load.drive(whole, 2, 1, &mut ledger, move || Ok(shared.clone())).await.unwrap();
     let vault = bank.0.lock().unwrap().clone();
     (vault, ledger, timeline.summary(&Class::ALL, 0..3600))
 }

@@ -20,6 +20,17 @@ pub(crate) struct Share {
     pub(crate) count: usize,
 }
 
+impl Share {
+    /// The `index`th of `count` shares of this one.
+    pub(crate) fn divided(self, index: usize, count: usize) -> Self {
+        Self { index: self.index + index * self.count, count: self.count * count }
+    }
+
+    pub(crate) fn of<T: Clone>(self, all: &[T]) -> Vec<T> {
+        all.iter().skip(self.index).step_by(self.count).cloned().collect()
+    }
+}
+
 pub(crate) struct Schedule {
     traffic: Arc<Traffic>,
     share: Share,

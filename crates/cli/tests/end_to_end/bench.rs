@@ -33,6 +33,25 @@ async fn the_books_balance_run_after_run_on_one_cluster() {
 }
 
 #[tokio::test]
+async fn named_books_serve_later_runs_and_several_generators() {
+    let (test, other) = (TestCluster::start().await, Place::new().await);
+    let flags =
+        format!("hot-promo --books kept --counters --seconds 2 --url {}", test.worker(0).url);
+    let alone = bench(&test.place, &flags).remove(0);
+    let parts = std::thread::scope(|scope| {
+        let parts = [(&test.place, 1), (&other, 2)].map(|(place, part)| {
+            let flags = format!("{flags} --seed 1 --part {part}/2");
+            scope.spawn(move || bench(place, &flags).remove(0))
+        });
+        parts.map(|part| part.join().unwrap())
+    });
+    let receipts = |report: &Value| report["books"]["receipts"].as_u64().unwrap();
+    assert!(parts.iter().all(|part| (1..receipts(&alone)).contains(&receipts(part))));
+    let export = test.worker(0).command(&["export"]).succeeds();
+    assert_eq!(export.matches(r#""fees:"#).count(), 600);
+}
+
+#[tokio::test]
 async fn nothing_is_stale_when_the_promos_holder_is_paused() {
     let place = Place::new().await;
     let report = &bench(&place, "paused-owner --seconds 6 --workers 2 --plots plots")[0];
