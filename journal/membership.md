@@ -41,7 +41,7 @@ for one only when it misses a leader. A chart can be behind, but it cannot be wr
 - **A node with no replica opens one when it is asked for a report.** Otherwise a restart
   just after a learner was named, and before any chart showed it, would wait for ever.
 - **The nodes that a group has left can look like the whole of it.** So before a replica
-  trusts a floor with no leader behind it, it asks every other node for its chart.
+  trusts a floor with no leader behind it, it [asks every other node](#nodes-that-a-group-has-left).
 
 A replica that has moved away idles until its node next starts, and is erased then.
 Stopping one Raft among many would have been a second way to stop, and seldom run.
@@ -91,11 +91,32 @@ of seven and a majority of some groups, and then demanded service. It now picks 
 replicas of one group, which on three or five nodes are the same nodes as before. With the same
 seed, all 28 faults then kept every promise.
 
-## Limits
+## Nodes that a group has left
 
-If a majority of some *past* seating lose their disks at once, the rest of it missed the
-move, and none of them can reach any node that knows better, they can revive the group as it
-was. Deleting the folder of a removed node, and leaving it stopped, keeps it out of that.
+If most of a *past* seating lost their disks, and the rest had missed the move, they could
+revive the group as it was. They asked the other nodes for charts, but passed over any that was
+silent. We first wrote this down as damage to a majority. It is not: when one node of three is
+replaced, just one of the lost disks need be in the *present* seating. Now, in
+[one script each](../crates/store/src/simulation/revivals.rs):
+
+| The old nodes come back with | What stops them |
+|---|---|
+| Empty disks | An empty disk knows that it is one. A majority of them used to go on from the last disk in silence, and now waits for an operator. |
+| Old disks, and their markers | A replica's mark now outlives its erasure, and proves the loss. |
+| Old disks, after a reboot | They wait for *every* node that their disks or their `--stores` name. Counting would not do, since a single newcomer may be the only one that knows. |
+
+A client also shows its chart to the nodes whenever it looks for a leader.
+
+The price is that a group with no leader and no markers waits for nodes that have no part in it.
+So the chart lists the nodes that an operator has removed, and nobody waits for those.
+
+**What is left cannot be closed.** Take old nodes whose disks, markers, settings and clients all
+date from before the newcomer, and cut them off. Each has exactly the state, and gets exactly the
+messages, that it would in a store that never grew and has just rebooted, where it must serve.
+Something that is not rolled back has to differ, and the cheapest such thing is `--stores`. A node
+that was removed and then added again is the same case, since an old disk says not to wait for it.
+
+## Limits
 
 Giving up on a majority's data may lose a committed move, and the charts are then ahead of the
 log. That has not been tested, and restoring a backup is the way out.

@@ -82,5 +82,5 @@ status from outside the simulated clock, so a dead leader looked as if it were i
 
 A marker must not be restored along with its disk, as it would be with a snapshot of a
 running virtual machine, or left behind on a machine that the node later returns to with
-its old disk. If a majority lose both their disks and their markers, writes that only
-they had are gone, and nothing can tell.
+its old disk. If a majority come back with old disks and no markers, writes that only
+they had are gone, and nothing can tell. A majority of empty disks waits for an operator.

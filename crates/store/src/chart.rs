@@ -75,6 +75,8 @@ pub(crate) struct Chart {
     pub addresses: BTreeMap<NodeIndex, Address>,
     /// Any other group is where the store's shape first put it.
     pub moved: BTreeMap<Group, Seating>,
+    /// Nodes that an operator has ever asked to remove.
+    pub dismissed: Nodes,
 }
 
 impl Chart {
@@ -84,7 +86,8 @@ impl Chart {
 
     /// Says whether there was any news in `other`.
     pub(crate) fn merge(&mut self, other: Self) -> bool {
-        let mut is_news = false;
+        let mut is_news = !other.dismissed.is_subset(&self.dismissed);
+        self.dismissed.extend(other.dismissed);
         for (node, address) in other.addresses {
             if self.addresses.get(&node) < Some(&address) {
                 self.addresses.insert(node, address);
@@ -104,6 +107,12 @@ impl Chart {
     pub(crate) fn seating(&self, shape: Shape, group: Group) -> Seating {
         let founding = || Seating::founding(shape.replicas_of(group));
         self.moved.get(&group).cloned().unwrap_or_else(founding)
+    }
+
+    /// Whether `node` was removed, and so may be stopped for good.
+    pub(crate) fn has_left(&self, shape: Shape, node: NodeIndex) -> bool {
+        let has_seat = |group| self.seating(shape, group).nodes().contains(&node);
+        self.dismissed.contains(&node) && !shape.groups().any(has_seat)
     }
 
     /// Who should lead `group` whenever it can, so that every node leads about as many.

@@ -96,10 +96,11 @@ impl Directory {
         self.converse(node, Purpose::Chart, ours).await
     }
 
-    /// For a client, whose chart is only in memory. Learns from each node as it answers.
+    /// For a client, whose chart is only in memory. Learns from each node as it answers,
+    /// and tells it, since a client may remember a move that an old disk does not.
     pub(crate) async fn survey(&self) {
         let asking = self.nodes().into_iter().map(async |node| {
-            self.learn(self.swap_charts(node, &Chart::default()).await.unwrap_or_default());
+            self.learn(self.swap_charts(node, &self.chart()).await.unwrap_or_default());
         });
         futures::future::join_all(asking).await;
     }

@@ -77,7 +77,9 @@ pub(crate) struct Floor {
 pub(crate) enum Obstacle {
     /// These replicas have not reported, and may have the only copy of a write.
     Awaiting(Vec<NodeIndex>),
-    /// These replicas, a majority, acknowledged an entry that no disk has any more.
+    /// These other nodes have not answered, and may alone know that the group has moved.
+    Unconsulted(Vec<NodeIndex>),
+    /// These replicas, a majority, may have acknowledged an entry that no disk has any more.
     Lost(Vec<NodeIndex>),
     /// Every disk is empty.
     NeverCreated,
@@ -144,7 +146,12 @@ pub(crate) fn floor(reports: &Reports, excused: &Nodes) -> Result<Floor, Obstacl
     if !silent.is_empty() {
         return Err(Obstacle::Awaiting(silent));
     }
-    let bereft: Nodes = needed().filter(|node| reports[node].lost > position).collect();
+    // An empty disk with no marker cannot say what it had, which may have been a move.
+    let is_bereft = |report: &Report| match report.lost {
+        Some(_) => report.lost > position,
+        None => report.standing.position.is_none() && position.is_some(),
+    };
+    let bereft: Nodes = needed().filter(|node| is_bereft(&reports[node])).collect();
     if charted.is_quorum(&bereft) {
         Err(Obstacle::Lost(bereft.into_iter().collect()))
     } else if position.is_none() {
@@ -263,6 +270,13 @@ mod tests {
     #[test]
     fn empty_disks_are_not_a_new_cluster() {
         assert_eq!(decide(THREE, &[empty(), empty(), empty()]), Err(Obstacle::NeverCreated));
+    }
+
+    #[test]
+    fn a_majority_of_empty_disks_needs_an_operator() {
+        let reports = seated(THREE, &[empty(), empty(), starting(4, 10)]);
+        assert_eq!(floor(&reports, &[].into()), Err(Obstacle::Lost(vec![0, 1])));
+        assert!(floor(&reports, &[0].into()).is_ok());
     }
 
     #[test]

@@ -39,16 +39,31 @@ impl Context {
         &self.directory.nodes() - &[self.identity.index].into()
     }
 
-    /// A node that does not answer is passed over.
-    pub(crate) async fn exchange_charts(&self, nodes: &Nodes) -> io::Result<()> {
-        let exchanges = nodes.iter().map(async |node| {
-            if let Ok(theirs) = self.directory.swap_charts(*node, &self.directory.chart()).await {
-                self.learn(theirs).await?;
-                self.has_gossiped.store(true, Ordering::Relaxed);
-            }
-            Ok(())
+    /// Returns those that did not answer.
+    pub(crate) async fn exchange_charts(&self, nodes: &Nodes) -> io::Result<Nodes> {
+        let exchanges = nodes.iter().map(async |&node| {
+            let Ok(theirs) = self.directory.swap_charts(node, &self.directory.chart()).await else {
+                return Ok(Some(node));
+            };
+            self.learn(theirs).await?;
+            self.has_gossiped.store(true, Ordering::Relaxed);
+            io::Result::Ok(None)
         });
-        try_join_all(exchanges).await.map(drop)
+        Ok(try_join_all(exchanges).await?.into_iter().flatten().collect())
+    }
+
+    /// Learns all that any node knows. Returns those that did not answer, and have not left.
+    pub(crate) async fn consult_everyone(&self) -> io::Result<Nodes> {
+        let (mut consulted, mut silent) = (Nodes::new(), Nodes::new());
+        // An empty disk knows only the founders, whose charts may name others to ask.
+        while let unconsulted = &self.other_nodes() - &consulted
+            && !unconsulted.is_empty()
+        {
+            silent.extend(self.exchange_charts(&unconsulted).await?);
+            consulted.extend(unconsulted);
+        }
+        silent.retain(|node| !self.directory.chart().has_left(self.identity.shape, *node));
+        Ok(silent)
     }
 
     pub(crate) async fn serve_chart(&self, mut caller: Connection) -> io::Result<()> {

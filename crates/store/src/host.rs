@@ -89,14 +89,14 @@ impl Host {
     pub(crate) fn open(context: Context, marker: Option<Arc<dyn Marker>>) -> io::Result<Opened> {
         let context = Arc::new(context);
         let Context { identity, directory, disk, metrics, .. } = context.as_ref();
-        let (mut committer, queue) = Committer::new(disk.clone(), marker, metrics.clone());
+        let (committer, queue) = Committer::new(disk.clone(), marker, metrics.clone());
         directory.learn(disk.chart());
         for (group, seating) in &directory.chart().moved {
             let has_left = !seating.nodes().contains(&identity.index);
             if has_left && disk.header(*group)? != Header::default() {
                 tracing::info!(%group, "erasing a replica that has moved to another node");
+                // Its mark stays, to expose a copy of this disk from before the move.
                 disk.erase(*group)?;
-                committer.unmark(*group);
             }
         }
         let mut groups: Vec<_> = identity.shape.groups().collect();

@@ -47,4 +47,4 @@ pub use shape::{ClusterId, NodeIndex, Shape};
 pub use status::{GroupStatus, NodeStatus, Phase};
 
 /// The version of all that the store puts on a disk or on the wire.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;

@@ -146,7 +146,11 @@ impl GroupStatus {
             last_index: metrics.and_then(|metrics| metrics.last_log_index),
             applied_index: metrics.and_then(|metrics| Some(metrics.last_applied?.index)),
             awaiting: match obstacle {
-                Some(Obstacle::Awaiting(nodes) | Obstacle::Lost(nodes)) => nodes.clone(),
+                Some(
+                    Obstacle::Awaiting(nodes)
+                    | Obstacle::Unconsulted(nodes)
+                    | Obstacle::Lost(nodes),
+                ) => nodes.clone(),
                 Some(Obstacle::NeverCreated) | None => Vec::new(),
             },
             advice: obstacle.and_then(advice),
@@ -184,8 +188,13 @@ fn advice(obstacle: &Obstacle) -> Option<String> {
              any such write is then lost, and if the node does return its data is set aside",
             name(nodes)
         ),
+        Obstacle::Unconsulted(nodes) => format!(
+            "waiting for store {}, which may alone know that a group has moved. Start it, or check \
+             its address. If it is gone for good, remove it, or tell the store to go on without it",
+            name(nodes)
+        ),
         Obstacle::Lost(nodes) => format!(
-            "store {} acknowledged writes that no disk has now. Put the newest data folder back, \
+            "store {} may have acknowledged writes that no disk has now. Put the newest data folder back, \
              or tell the store to go on without that node's data, and lose those writes",
             name(nodes)
         ),

@@ -53,6 +53,9 @@ impl Client {
         let placement = self.placement();
         let nodes = placement.values().flatten().chain(added).copied();
         let zones = self.zones(&nodes.filter(|node| !removed.contains(node)).collect()).await?;
+        self.directory
+            .learn(Chart { dismissed: removed.iter().copied().collect(), ..Chart::default() });
+        self.directory.survey().await;
         loop {
             let mut placement = self.placement();
             let moves = plan::moves(placement.clone(), &zones);

@@ -15,7 +15,6 @@ use tokio::time::Instant;
 use crate::consensus::{Types, entry_bytes};
 use crate::disk::{Disk, LogWrite, Marker, Marks};
 use crate::metrics::Metrics;
-use crate::shape::Group;
 
 const JOBS_MAX: usize = 1024;
 /// A commit takes no more jobs once it has this much.
@@ -74,11 +73,6 @@ impl Committer {
 
     pub(crate) fn marks(&self) -> &Marks {
         &self.marks
-    }
-
-    /// For a replica that was erased on purpose, and so has lost nothing.
-    pub(crate) fn unmark(&mut self, group: Group) {
-        self.marks.remove(&group);
     }
 
     /// Runs until the queue closes or a write fails. Give it a thread of its own.

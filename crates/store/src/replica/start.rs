@@ -23,7 +23,7 @@ impl Replica {
             if self.mark.is_some() {
                 tracing::warn!(
                     group = %self.group,
-                    "this disk has lost writes that it acknowledged; they will be fetched from peers"
+                    "this disk lacks writes that it once acknowledged; they will be fetched from peers"
                 );
             }
             let floor = self.await_floor().await?;
@@ -109,13 +109,9 @@ impl Replica {
         let excused = self.excused.lock().expect("nothing panics while it is held").clone();
         if gate::floor(&reports, &excused).is_ok_and(|floor| floor.unanimous) {
             // With no leader to vouch for them, these may all be nodes that the group has left.
-            // An empty disk knows only the founders, whose charts may name others to ask.
-            let mut consulted = Nodes::new();
-            while let unconsulted = &self.context.other_nodes() - &consulted
-                && !unconsulted.is_empty()
-            {
-                self.context.exchange_charts(&unconsulted).await?;
-                consulted.extend(unconsulted);
+            let silent = &self.context.consult_everyone().await? - &excused;
+            if !silent.is_empty() {
+                return Ok(Err(Obstacle::Unconsulted(silent.into_iter().collect())));
             }
             let charted = self.context.directory.seating(self.group);
             reports.entry(me).and_modify(|own| own.charted = charted);

@@ -12,6 +12,7 @@ mod faults;
 mod garbage;
 mod laggards;
 mod moves;
+mod revivals;
 pub(crate) mod runtime;
 mod scripts;
 mod workload;

@@ -19,9 +19,9 @@ use crate::client::Client;
 use crate::shape::NodeIndex;
 use crate::status::Phase;
 
-const JOINERS: NodeIndex = 3;
+pub(super) const JOINERS: NodeIndex = 3;
 /// A seed that draws that many, for the scripts.
-const THREE_REPLICAS: u64 = 1;
+pub(super) const THREE_REPLICAS: u64 = 1;
 
 pub(super) fn run(seed: u64) -> Story {
     rearrange_amid_faults(Run::start(seed, JOINERS), seed)
@@ -74,7 +74,7 @@ fn choose(count: usize, replicas: usize, random: &mut SmallRng) -> (Vec<u16>, Ve
     (kept, removed)
 }
 
-fn rearrange(world: &mut World, added: &[NodeIndex], removed: &[NodeIndex]) {
+pub(super) fn rearrange(world: &mut World, added: &[NodeIndex], removed: &[NodeIndex]) {
     let (added, removed, moves) = (added.to_vec(), removed.to_vec(), Rc::new(Cell::new(Some(0))));
     let begun = moves.clone();
     world.add_informed_client(async move |client: Client| {

@@ -1,6 +1,6 @@
 //! Real hosts and clients on turmoil's network and clock, and ways to hurt them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -45,6 +45,8 @@ pub(super) struct SimulatedNode {
     killed: Notify,
     /// Has it hand its groups over, and keep running.
     pub stopping: Notify,
+    /// How many nodes' addresses it is given at its next start.
+    pub addresses_given: Cell<NodeIndex>,
 }
 
 struct Turmoil;
@@ -105,6 +107,7 @@ impl World {
             status: RefCell::default(),
             killed: Notify::new(),
             stopping: Notify::new(),
+            addresses_given: self.shape.nodes.max(index + 1).into(),
         });
         self.nodes.push(node.clone());
         let (name, metrics) = (self.names[usize::from(index)].clone(), self.metrics.clone());
@@ -113,7 +116,7 @@ impl World {
                 name: name.clone(),
                 zone: None,
                 identity,
-                directory: directory_of(identity.shape.nodes.max(index + 1), identity.shape),
+                directory: directory_of(node.addresses_given.get(), identity.shape),
                 disk: Arc::new(node.disk.clone()),
                 log_retained_bytes,
                 buffer_bytes_max: log_retained_bytes as usize / 2,

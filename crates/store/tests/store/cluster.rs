@@ -12,7 +12,7 @@ use futures::future::join_all;
 use leaseflow_contract::{insist, journals, records};
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence};
 use leaseflow_protocol::{Key, Space, Tenure, Value};
-use leaseflow_store::{Client, ClusterId, Node, NodeConfig, NodeStatus};
+use leaseflow_store::{Client, ClusterId, GroupStatus, Node, NodeConfig, NodeStatus};
 use tempfile::TempDir;
 
 /// Far longer than anything should take, even on a busy machine.
@@ -75,6 +75,24 @@ impl Cluster {
     /// As a restart of the whole machine would.
     pub(crate) fn lose_marker(&self, index: usize) {
         fs::remove_file(self.configs[index].marker_path().unwrap()).unwrap();
+    }
+
+    /// Restarts three nodes, two of them with nothing. They must wait for an operator's word.
+    pub(crate) async fn go_on_from_the_disk_of(&mut self, survivor: usize) {
+        let others = [(survivor + 1) % 3, (survivor + 2) % 3];
+        self.stop(0..3);
+        for node in others {
+            self.wipe(node);
+            self.lose_marker(node);
+        }
+        self.start(0..3).await;
+        let is_lost = |group: &GroupStatus| {
+            group.advice.as_ref().is_some_and(|advice| advice.contains("no disk has"))
+        };
+        let waits =
+            |status: NodeStatus| status.knows_its_groups && status.groups.iter().all(is_lost);
+        self.until(|| others.iter().all(|node| waits(self.status(*node)))).await;
+        self.client().await.go_on_without(others[0] as u16).await;
     }
 
     pub(crate) fn status(&self, index: usize) -> NodeStatus {

@@ -135,12 +135,7 @@ async fn is_repaired(damage: impl Fn(&Path)) {
     }
     cluster.ready().await;
 
-    cluster.stop(0..3);
-    for node in [1, 2] {
-        cluster.wipe(node);
-        cluster.lose_marker(node);
-    }
-    cluster.start(0..3).await;
+    cluster.go_on_from_the_disk_of(0).await;
     assert_holds(&client, 200).await;
 }
 

@@ -50,13 +50,7 @@ async fn a_replica_that_missed_the_log_is_sent_a_snapshot() {
     let (_, metrics) = cluster.get(2, "/metrics").await;
     assert!(!metrics.contains("snapshots_installed_total 0"), "{metrics}");
 
-    // Now only the disk that took the snapshots is left.
-    cluster.stop(0..3);
-    for node in [0, 1] {
-        cluster.wipe(node);
-        cluster.lose_marker(node);
-    }
-    cluster.start(0..3).await;
+    cluster.go_on_from_the_disk_of(2).await;
     assert_holds(&client, 600).await;
 }
 

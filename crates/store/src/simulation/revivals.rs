@@ -1,0 +1,98 @@
+//! Scripts in which the nodes that a group has left look like the whole of it.
+//!
+//! Node 2 misses a move, and then nodes 0 and 1 forget it, while every node that
+//! knows of it is down. Between them they are the whole of the first seating.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use super::disk::Durable;
+use super::faults::Run;
+use super::moves::{JOINERS, THREE_REPLICAS, rearrange};
+use super::world::World;
+use crate::status::Phase;
+
+/// Returns the founders' disks as they were before anyone had heard of another node.
+fn leave_the_founders() -> (Run, Vec<Durable>) {
+    let mut run = Run::start(THREE_REPLICAS, JOINERS);
+    run.world.run_for(500);
+    let disks = run.world.nodes.iter().map(|node| node.disk.state().durable.clone());
+    let mut disks: Vec<_> = disks.take(3).collect();
+    run.world.kill(&[2]);
+    rearrange(&mut run.world, &[3, 4, 5], &[0, 1, 2]);
+    run.world.run_for(1000);
+    // So that they erase their replicas.
+    run.world.kill(&[0, 1]);
+    (0..2).for_each(|node| run.world.start(node));
+    run.world.run_for(500);
+    run.world.kill(&[0, 1, 3, 4, 5]);
+    disks.iter_mut().for_each(|disk| disk.chart = Default::default());
+    run.world.nodes[2].disk.state().durable.chart = Default::default();
+    // These clients know of the move, and would tell.
+    for (client, founder) in itertools::iproduct!(6..run.world.names.len(), 0..3) {
+        run.world.cut(client, founder);
+    }
+    (run, disks)
+}
+
+fn restore(world: &World, disks: &[Durable], has_rebooted: bool) {
+    for (node, durable) in world.nodes.iter().zip(disks).take(2) {
+        let mut disk = node.disk.state();
+        disk.durable = durable.clone();
+        disk.marks.retain(|_, _| !has_rebooted);
+    }
+}
+
+fn assert_no_revival(mut run: Run) {
+    (0..3).for_each(|node| run.world.start(node));
+    for _ in 0..500 {
+        run.world.run_for(10);
+        let mut groups =
+            (0..2).flat_map(|node| run.world.status(node)).flat_map(|node| node.groups);
+        assert!(groups.all(|group| group.phase == Phase::Waiting));
+    }
+    run.mend(&[3, 4, 5]);
+    run.audit(0);
+}
+
+#[test]
+fn empty_disks_revive_no_group() {
+    let (run, _) = leave_the_founders();
+    restore(&run.world, &[Durable::default(), Durable::default()], true);
+    assert_no_revival(run);
+}
+
+#[test]
+fn old_disks_revive_no_group_while_their_markers_last() {
+    let (run, disks) = leave_the_founders();
+    restore(&run.world, &disks, false);
+    assert_no_revival(run);
+}
+
+#[test]
+fn old_disks_revive_no_group_if_they_are_given_a_newcomers_address() {
+    let (run, disks) = leave_the_founders();
+    restore(&run.world, &disks, true);
+    run.world.nodes[..2].iter().for_each(|node| node.addresses_given.set(4));
+    assert_no_revival(run);
+}
+
+#[test]
+fn a_reboot_waits_for_a_node_with_no_replicas_until_that_is_removed() {
+    let mut run = Run::start(THREE_REPLICAS, 1);
+    run.world.kill(&[0, 1, 2, 3]);
+    for node in 0..3 {
+        run.world.nodes[node].disk.state().marks.clear();
+        run.world.start(node);
+    }
+    run.world.run_until("named the node", |world| {
+        world.statuses().filter(|status| status.awaiting() == [3].into()).count() == 3
+    });
+    let is_removed = Rc::new(Cell::new(false));
+    let removed = is_removed.clone();
+    run.world.add_client(async move |client| {
+        removed.set(client.rearrange(&[], &[3], drop).await.is_ok());
+    });
+    run.world.run_until("removed it", |_| is_removed.get());
+    run.audit(0);
+}
