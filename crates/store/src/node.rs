@@ -22,11 +22,12 @@ use crate::config::{Error, NodeConfig};
 use crate::folder::Folder;
 use crate::host::{Context, Host, Opened};
 use crate::metrics::Metrics;
-use crate::net::{Connection, tuned};
+use crate::net::{Connection, Purpose, tuned};
 use crate::status::NodeStatus;
 use crate::{consensus, http};
 
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
+const EXPLANATIONS_MAX: usize = 256;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
@@ -153,8 +154,24 @@ impl Supervisor {
             tracing::error!(%fault, "the store node has stopped, and will start again");
             self.watch.metrics.faults.inc();
             self.watch.show(Weak::new(), Some(fault.to_string()));
-            thread::sleep(REOPEN_PAUSE);
+            if self.explain_for(REOPEN_PAUSE).is_err() {
+                thread::sleep(REOPEN_PAUSE);
+            }
         }
+    }
+
+    /// Tells whoever asks why the node has stopped, and hangs up on every other caller.
+    fn explain_for(&self, pause: Duration) -> io::Result<()> {
+        let explain = async |mut caller: Connection| {
+            if let Ok(Purpose::Status) = caller.accept(self.config.identity()).await {
+                caller.send(&self.watch.status()).await.ok();
+            }
+        };
+        runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let explaining = (self.listen)()?.for_each_concurrent(EXPLANATIONS_MAX, explain);
+            tokio::time::timeout(pause, explaining).await.ok();
+            Ok(())
+        })
     }
 
     /// Leaves no thread or open file behind.

@@ -47,6 +47,12 @@ async fn a_full_disk_stops_acknowledgements_and_loses_nothing() {
         cluster
             .until(|| (0..3).filter(|node| cluster.status(*node).fault.is_some()).count() >= 2)
             .await;
+        let mut looks = 0;
+        // A look can fall in the moment when a node is trying its disk again.
+        while !client.status().await.values().flatten().any(|status| status.fault.is_some()) {
+            looks += 1;
+            assert!(looks < 20, "no node says why it has stopped");
+        }
         drop(full);
         cluster.ready().await;
         assert_holds(&client, round + 20).await;
