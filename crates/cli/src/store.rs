@@ -81,7 +81,7 @@ impl Args {
         shape.record_groups = self.record_groups.unwrap_or(shape.record_groups);
         config.name = self.name.unwrap_or(config.name);
         config.threads = self.threads.unwrap_or(config.threads);
-        config.cache_mib = self.cache_mib.unwrap_or(config.cache_mib);
+        config.set_cache_mib(self.cache_mib.unwrap_or(config.cache_mib));
         config.marker_directory = self.marker_dir.or(config.marker_directory);
         config
     }

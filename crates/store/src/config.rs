@@ -84,6 +84,13 @@ impl NodeConfig {
         }
     }
 
+    /// Sets `cache_mib`, and keeps enough log that it is a full buffer that ends a checkpoint's
+    /// share of it. The larger each sorted run is, the less often its rows are merged.
+    pub fn set_cache_mib(&mut self, cache_mib: usize) {
+        self.cache_mib = cache_mib;
+        self.log_retained_bytes = self.log_retained_bytes.max(2 * self.buffer_bytes_max() as u64);
+    }
+
     /// The node's marker. Remove it when the cluster is deleted for good.
     pub fn marker_path(&self) -> Option<PathBuf> {
         let name = format!("leaseflow-{}-{}", self.cluster, self.index);
@@ -94,12 +101,12 @@ impl NodeConfig {
         (self.cache_mib << 20) / 2
     }
 
-    /// A group may have three times this: fresh, frozen, and on its way through RocksDB.
+    /// A group may have twice this: fresh and frozen.
     pub(crate) fn buffer_bytes_max(&self) -> usize {
         let Shape { nodes, replicas, record_groups, .. } = self.shape;
         let record_groups =
             (usize::from(record_groups) * usize::from(replicas)).div_ceil(nodes.into());
-        let share_bytes = (self.cache_mib << 20) / 2 / record_groups.max(1) / 3;
+        let share_bytes = (self.cache_mib << 20) / 2 / record_groups.max(1) / 2;
         share_bytes.clamp(BUFFER_BYTES_MIN, BUFFER_BYTES_MAX)
     }
 

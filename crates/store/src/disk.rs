@@ -99,6 +99,9 @@ impl LogWrite {
 /// Keys and their values in order, as they were when the cursor was made.
 pub(crate) type Cursor = Box<dyn Iterator<Item = io::Result<(Vec<u8>, Vec<u8>)>> + Send>;
 
+/// Changes, in the order of their keys.
+pub(crate) type Sorted<'a, 'rows> = &'a mut dyn Iterator<Item = (&'rows [u8], Change<'rows>)>;
+
 /// An ordered map with no log of its own. A crash may undo the writes since the
 /// last flush, but only whole ones, and only the latest.
 pub(crate) trait Table: Send + Sync + 'static {
@@ -106,8 +109,8 @@ pub(crate) trait Table: Send + Sync + 'static {
 
     fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor;
 
-    /// Makes all of `changes` at once. They are in the order of their keys.
-    fn write(&self, changes: &[(&[u8], Change<'_>)]) -> io::Result<()>;
+    /// Makes all of `changes` at once.
+    fn write(&self, changes: Sorted<'_, '_>) -> io::Result<()>;
 
     fn flush(&self) -> io::Result<()>;
 

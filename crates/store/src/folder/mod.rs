@@ -21,6 +21,7 @@ mod prewritten;
 mod reclaim;
 mod seal;
 mod table;
+mod tuning;
 
 use std::fs::{self, File, TryLockError};
 use std::io;

@@ -2,15 +2,17 @@
 //!
 //! Such rows already read as absent, so replicas may drop them at different times.
 //! Every compaction drops those that it meets, which costs no write of its own.
-//! One over all the ids follows each forgetting, so that an idle table shrinks too.
+//! So that an idle table shrinks too, each forgetting also asks for a merge of the
+//! whole table. However short the id window, those take only a small share of the time.
 
 use std::ffi::CStr;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
-use leaseflow_protocol::Space;
 use rocksdb::compaction_filter::{CompactionFilter, Decision};
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use rocksdb::{CompactOptions, DB};
@@ -18,6 +20,8 @@ use rocksdb::{CompactOptions, DB};
 use crate::machine::is_forgotten_row;
 
 const NAME: &CStr = c"forgotten ids";
+/// The pause after a merge of a whole table, as a multiple of the time that it took.
+const REST_PER_WORK: u32 = 20;
 
 /// The date before which one table's ids may be dropped. Clones are the same.
 #[derive(Clone, Default)]
@@ -49,43 +53,65 @@ impl CompactionFilter for Filter {
     }
 }
 
-/// Compacts one table's ids in the background, and stops doing so when it is dropped.
+/// Merges a whole table in the background when asked, and stops when it is dropped.
 pub(super) struct Reclaimer {
     database: Arc<DB>,
     horizon: Horizon,
-    compaction: Mutex<Option<JoinHandle<()>>>,
+    /// Holds one request, since a merge meets all that were made before it began.
+    requests: SyncSender<()>,
+    is_stopping: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
 }
 
 impl Reclaimer {
     /// `database` must have been opened with `horizon` as its filter.
-    pub(super) fn new(database: Arc<DB>, horizon: Horizon) -> Self {
-        Self { database, horizon, compaction: Mutex::default() }
+    pub(super) fn start(database: Arc<DB>, horizon: Horizon) -> io::Result<Self> {
+        let ((requests, requested), is_stopping) = (sync_channel(1), Arc::<AtomicBool>::default());
+        let work = {
+            let (database, is_stopping) = (database.clone(), is_stopping.clone());
+            move || merge_when_asked(&database, &requested, &is_stopping)
+        };
+        let thread = Some(thread::Builder::new().name("reclaim".into()).spawn(work)?);
+        Ok(Self { database, horizon, requests, is_stopping, thread })
     }
 
-    pub(super) fn drop_ids(&self, before_ms: u64) -> io::Result<()> {
-        let is_news = self.horizon.0.fetch_max(before_ms, Ordering::AcqRel) < before_ms;
-        let mut compaction = self.compaction.lock().expect("no holder panics");
-        // If the last is still going, the disk is busy enough, and the next will do.
-        if is_news && compaction.as_ref().is_none_or(JoinHandle::is_finished) {
-            let database = self.database.clone();
-            let thread = thread::Builder::new().name("reclaim".into());
-            *compaction = Some(thread.spawn(move || compact_ids(&database))?);
+    pub(super) fn drop_ids(&self, before_ms: u64) {
+        if self.horizon.0.fetch_max(before_ms, Ordering::AcqRel) < before_ms {
+            self.request_merge();
         }
-        Ok(())
+    }
+
+    pub(super) fn request_merge(&self) {
+        self.requests.try_send(()).ok();
     }
 }
 
-fn compact_ids(database: &DB) {
+fn merge_when_asked(database: &DB, requested: &Receiver<()>, is_stopping: &AtomicBool) {
     let mut options = CompactOptions::default();
     options.set_exclusive_manual_compaction(false);
-    database.compact_range_opt(Some([Space::Id as u8]), Some([Space::Id as u8 + 1]), &options);
+    let is_stopping = || is_stopping.load(Ordering::Acquire);
+    let mut next_at = Instant::now();
+    while requested.recv().is_ok() {
+        while !is_stopping() && Instant::now() < next_at {
+            thread::park_timeout(next_at.saturating_duration_since(Instant::now()));
+        }
+        if is_stopping() {
+            return;
+        }
+        let began = Instant::now();
+        database.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+        next_at = Instant::now() + began.elapsed() * REST_PER_WORK;
+    }
 }
 
 impl Drop for Reclaimer {
     fn drop(&mut self) {
-        if let Ok(Some(compaction)) = self.compaction.get_mut().map(Option::take) {
-            self.database.cancel_all_background_work(false);
-            compaction.join().ok();
+        self.is_stopping.store(true, Ordering::Release);
+        self.request_merge();
+        self.database.cancel_all_background_work(false);
+        if let Some(thread) = self.thread.take() {
+            thread.thread().unpark();
+            thread.join().ok();
         }
     }
 }

@@ -5,33 +5,31 @@
 //! group is deleted, when its last reader lets go or at the next start.
 
 use std::fs::{self, File};
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{io, iter};
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator, Env,
-    ErrorKind, IngestExternalFileOptions, MergeOperands, Options, ReadOptions, SstFileWriter,
+    DB, DBRawIterator, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter,
     WriteBatch, WriteOptions,
 };
 
 use super::reclaim::{Horizon, Reclaimer};
+use super::tuning::Tuning;
 use super::{Damage, sync_directory};
-use crate::changes::{Change, settle};
+use crate::changes::Change;
 use crate::config::NodeConfig;
-use crate::disk::{Cursor, Table};
+use crate::disk::{Cursor, Sorted, Table};
 use crate::shape::Group;
 
 const ADOPTED: &str = "adopted";
 const NEXT_RUN: &str = "next-run";
 /// Fewer changes than this gather in a memtable, rather than make a file of their own.
 const RUN_ROWS_MIN: usize = 32 << 10;
-/// For each table, which has at most three.
-const MEMTABLE_BYTES: usize = 32 << 20;
 
 pub(super) struct Tables {
     root: PathBuf,
-    options: Options,
+    tuning: Tuning,
     damage: Damage,
 }
 
@@ -41,7 +39,7 @@ impl Tables {
         fs::create_dir_all(&root)?;
         Ok(Self {
             root,
-            options: options(node).map_err(io::Error::other)?,
+            tuning: Tuning::new(node).map_err(io::Error::other)?,
             damage: Damage::in_folder(data),
         })
     }
@@ -75,56 +73,17 @@ impl Tables {
 
     fn open_generation(&self, home: PathBuf, number: u64, new: bool) -> io::Result<Arc<dyn Table>> {
         let generation = Generation { home, number };
-        let mut options = self.options.clone();
+        let mut options = self.tuning.table.clone();
         options.create_if_missing(new);
         let horizon = Horizon::default();
         options.set_compaction_filter_factory(horizon.clone());
         let opened = DB::open(&options, generation.path());
         let database = Arc::new(opened.map_err(|error| explain(&self.damage, &error))?);
-        let (reclaimer, damage) = (Reclaimer::new(database.clone(), horizon), self.damage.clone());
-        Ok(Arc::new(RocksTable { reclaimer, database, options, generation, damage }))
+        let (reclaimer, damage) =
+            (Reclaimer::start(database.clone(), horizon)?, self.damage.clone());
+        let run_options = self.tuning.run.clone();
+        Ok(Arc::new(RocksTable { reclaimer, database, run_options, generation, damage }))
     }
-}
-
-fn options(node: &NodeConfig) -> Result<Options, rocksdb::Error> {
-    let mut blocks = BlockBasedOptions::default();
-    blocks.set_block_cache(&Cache::new_lru_cache(node.block_cache_bytes()));
-    // Most claims are of keys that are new, and should read nothing.
-    blocks.set_bloom_filter(10.0, false);
-    // Filters and indexes grow with the data, so they are paged through the cache too.
-    blocks.set_cache_index_and_filter_blocks(true);
-    blocks.set_pin_l0_filter_and_index_blocks_in_cache(true);
-    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
-    blocks.set_partition_filters(true);
-
-    let mut options = Options::default();
-    options.set_block_based_table_factory(&blocks);
-    options.set_merge_operator("offers", settle_offers, best_offer);
-    options.set_compression_type(DBCompressionType::Lz4);
-    options.set_write_buffer_size(MEMTABLE_BYTES);
-    options.set_max_write_buffer_number(3);
-    options.set_memtable_whole_key_filtering(true);
-    options.set_memtable_prefix_bloom_ratio(0.05);
-    // With RocksDB's one thread for flushes, each table's would wait for all the others'.
-    let (mut environment, threads) = (Env::new()?, node.threads.max(2) as i32 * 2);
-    environment.set_low_priority_background_threads(threads);
-    environment.set_high_priority_background_threads(threads);
-    options.set_env(&environment);
-    options.set_max_background_jobs(threads);
-    // Many small syncs, rather than a large one for the log to wait behind.
-    options.set_bytes_per_sync(1 << 20);
-    // With one writer, each insert of a sorted run starts where the last one ended.
-    options.set_allow_concurrent_memtable_write(false);
-    options.set_keep_log_file_num(4);
-    Ok(options)
-}
-
-fn settle_offers(_: &[u8], stored: Option<&[u8]>, offers: &MergeOperands) -> Option<Vec<u8>> {
-    Some(offers.iter().fold(stored.unwrap_or_default(), settle).to_vec())
-}
-
-fn best_offer(_: &[u8], _: Option<&[u8]>, offers: &MergeOperands) -> Option<Vec<u8>> {
-    offers.iter().reduce(settle).map(<[u8]>::to_vec)
 }
 
 fn generations(home: &Path) -> io::Result<Vec<u64>> {
@@ -178,13 +137,13 @@ struct RocksTable {
     reclaimer: Reclaimer,
     /// Before `generation`, so that it is closed before its files are deleted.
     database: Arc<DB>,
-    options: Options,
+    run_options: Options,
     generation: Generation,
     damage: Damage,
 }
 
 impl RocksTable {
-    fn insert(&self, changes: &[(&[u8], Change<'_>)]) -> Result<(), rocksdb::Error> {
+    fn insert(&self, changes: Sorted<'_, '_>) -> Result<(), rocksdb::Error> {
         let mut batch = WriteBatch::default();
         for (key, change) in changes {
             match change {
@@ -199,13 +158,13 @@ impl RocksTable {
     }
 
     /// Makes the file that a flush would, without the two copies on the way to it.
-    fn ingest(&self, changes: &[(&[u8], Change<'_>)]) -> Result<(), rocksdb::Error> {
+    fn ingest(&self, changes: Sorted<'_, '_>) -> Result<(), rocksdb::Error> {
         // Only an insert waits while compaction is too far behind.
-        self.insert(&[])?;
+        self.insert(&mut iter::empty())?;
         // RocksDB keeps a link to the last one, which must not be written over.
         let path = self.generation.path().join(NEXT_RUN);
         fs::remove_file(&path).ok();
-        let mut run = SstFileWriter::create(&self.options);
+        let mut run = SstFileWriter::create(&self.run_options);
         run.open(&path)?;
         for (key, change) in changes {
             match change {
@@ -243,8 +202,10 @@ impl Table for RocksTable {
         Box::new(rows.filter(|row| !matches!(row, Ok((_, row)) if row.is_empty())))
     }
 
-    fn write(&self, changes: &[(&[u8], Change<'_>)]) -> io::Result<()> {
-        let is_run = changes.len() >= RUN_ROWS_MIN;
+    fn write(&self, changes: Sorted<'_, '_>) -> io::Result<()> {
+        let first: Vec<_> = (&mut *changes).take(RUN_ROWS_MIN).collect();
+        let is_run = first.len() == RUN_ROWS_MIN;
+        let changes = &mut first.into_iter().chain(changes);
         self.check(if is_run { self.ingest(changes) } else { self.insert(changes) })
     }
 
@@ -253,7 +214,8 @@ impl Table for RocksTable {
     }
 
     fn drop_ids(&self, before_ms: u64) -> io::Result<()> {
-        self.reclaimer.drop_ids(before_ms)
+        self.reclaimer.drop_ids(before_ms);
+        Ok(())
     }
 
     fn adopt(&self) -> io::Result<()> {

@@ -68,12 +68,6 @@ impl Work {
     }
 }
 
-/// A request that is answered from the table, once that has all of the request's entry.
-pub(super) struct Scan {
-    pub place: usize,
-    request: RecordRequest,
-}
-
 /// All that a table lacks of one entry's state.
 pub(super) struct Frozen {
     pub table: Arc<dyn Table>,
@@ -116,17 +110,13 @@ impl Applier {
         Work { wall_ms: proposal.wall_ms, requests, found, is_awaited }
     }
 
-    /// Returns an answer for each request, which for a scan only keeps its place.
-    pub(super) fn apply(
-        &mut self,
-        work: &Work,
-        shape: Shape,
-    ) -> io::Result<(Vec<Answer>, Vec<Scan>)> {
+    /// Returns an answer for each request.
+    pub(super) fn apply(&mut self, work: &Work, shape: Shape) -> io::Result<Vec<Answer>> {
         let (table, buffer) = (&self.table, &mut self.buffer);
         let mut rows = Rows { table, buffer, bases: work.bases(), scratch: Vec::new() };
-        let (mut answers, mut scans) = (Vec::with_capacity(work.requests.len()), Vec::new());
+        let mut answers = Vec::with_capacity(work.requests.len());
         self.is_torn = true;
-        for (place, request) in work.requests.iter().enumerate() {
+        for request in &work.requests {
             let request = request.as_ref().filter(|request| shape.owns(self.group, request));
             answers.push(match (&mut self.state, request) {
                 (_, Some(request)) if is_read(request) && !work.is_awaited => Ok(Reply::Done),
@@ -136,10 +126,6 @@ impl Applier {
                 (State::Journals(journals), Some(Request::Journal(tenure, request))) => {
                     Ok(journals.apply(*tenure, request.clone()))
                 }
-                (_, Some(Request::Records(_, request))) if is_scan(request) => {
-                    scans.push(Scan { place, request: request.clone() });
-                    Ok(Reply::Done)
-                }
                 (State::Records(records), Some(Request::Records(_, request))) => {
                     Ok(records.apply(&mut rows, request)?)
                 }
@@ -147,16 +133,7 @@ impl Applier {
             });
         }
         self.is_torn = false;
-        Ok((answers, scans))
-    }
-
-    pub(super) fn scan(&mut self, scan: &Scan) -> io::Result<Reply> {
-        let State::Records(records) = &mut self.state else {
-            unreachable!("only a record group owns a scan")
-        };
-        let (table, buffer) = (&self.table, &mut self.buffer);
-        let mut rows = Rows { table, buffer, bases: Bases::default(), scratch: Vec::new() };
-        records.apply(&mut rows, &scan.request)
+        Ok(answers)
     }
 
     /// What it returns must be written before this is called again.
@@ -176,17 +153,13 @@ impl Applier {
 impl Frozen {
     pub(super) fn write(&self) -> io::Result<()> {
         let saved = saved::changes(self.table.as_ref(), &self.applied, &encode(&self.state))?;
-        let mut changes = self.changes.sorted();
-        changes.splice(..0, saved.sorted());
-        self.table.write(&changes)
+        let (saved, records) =
+            (saved.sorted_from(Vec::new()), self.changes.sorted_from(Vec::new()));
+        self.table.write(&mut saved.chain(records))
     }
-}
-
-fn is_scan(request: &RecordRequest) -> bool {
-    matches!(request, RecordRequest::Scan { .. } | RecordRequest::List(_))
 }
 
 fn is_read(request: &Request) -> bool {
     let Request::Records(_, request) = request else { return false };
-    is_scan(request) || matches!(request, RecordRequest::Read(_))
+    matches!(request, RecordRequest::Read(_) | RecordRequest::Scan { .. } | RecordRequest::List(_))
 }

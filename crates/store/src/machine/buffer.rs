@@ -7,9 +7,15 @@
 //! Together the halves have every change since some entry of the log. So a row as
 //! it was at that entry, or at any later one, is as good a base as the table's.
 
+use std::cmp::Ordering;
+use std::io;
 use std::sync::Arc;
 
+use itertools::{EitherOrBoth, Itertools};
+
 use crate::changes::{Change, Changes, settle};
+
+type Row = io::Result<(Vec<u8>, Vec<u8>)>;
 
 pub(super) struct Buffer {
     fresh: Changes,
@@ -57,6 +63,16 @@ impl Buffer {
         }
     }
 
+    /// Brings up to date a table's rows from `first` on, whether or not it has the frozen half.
+    pub(super) fn over(
+        &self,
+        stored: impl Iterator<Item = Row>,
+        first: Vec<u8>,
+    ) -> impl Iterator<Item = Row> {
+        let older = changed(stored, self.frozen.sorted_from(first.clone()));
+        changed(older, self.fresh.sorted_from(first))
+    }
+
     pub(super) fn add(&mut self, key: &[u8], change: Change<'_>) {
         self.fresh.add(key, change);
     }
@@ -70,4 +86,22 @@ impl Buffer {
         self.frozen_since = std::mem::replace(&mut self.fresh_since, next_index);
         self.frozen.clone()
     }
+}
+
+fn changed<'a>(
+    rows: impl Iterator<Item = Row>,
+    changes: impl Iterator<Item = (&'a [u8], Change<'a>)>,
+) -> impl Iterator<Item = Row> {
+    // An error comes first, or the rows behind it would silently be left out.
+    let pairs = rows.merge_join_by(changes, |row, (changed, _)| {
+        row.as_ref().map_or(Ordering::Less, |(key, _)| key.as_slice().cmp(changed))
+    });
+    let rows = pairs.map(|pair| match pair {
+        EitherOrBoth::Left(row) => row,
+        EitherOrBoth::Right((key, change)) => Ok((key.to_vec(), change.made_to(&[]).to_vec())),
+        EitherOrBoth::Both(row, (_, change)) => {
+            row.map(|(key, stored)| (key, change.made_to(&stored).to_vec()))
+        }
+    });
+    rows.filter_ok(|(_, row)| !row.is_empty())
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Machine;
 use super::buffer::Buffered;
-use super::records::row_key;
+use super::records::{RowKey, row_key};
 use crate::changes::settle;
 use crate::consensus::{blocking, decode, encode};
 use crate::disk::Table;
@@ -41,7 +41,7 @@ pub(crate) struct Found {
 /// A row that is in the table, but for these offers.
 struct Unread {
     place: usize,
-    key: Vec<u8>,
+    key: RowKey,
     offers: [Vec<u8>; 2],
 }
 

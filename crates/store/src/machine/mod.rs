@@ -24,7 +24,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::Mutex;
 
 pub(crate) use self::applier::Answer;
-use self::applier::{Applier, Scan};
+use self::applier::Applier;
 pub(crate) use self::lookup::Found;
 pub(crate) use self::records::is_forgotten_row;
 pub(crate) use self::saved::{Applied, Saved};
@@ -78,7 +78,7 @@ impl Machine {
     /// that forgotten ids can be dropped.
     pub(crate) async fn wants_checkpoint(&self) -> bool {
         let applier = self.applier.lock().await;
-        applier.buffer.fresh_bytes() >= self.buffer_bytes_max / 2
+        applier.buffer.fresh_bytes() >= self.buffer_bytes_max / 4 * 3
             || applier.ids_forgotten_before_ms() > applier.ids_dropped_before_ms
     }
 
@@ -96,26 +96,16 @@ impl Machine {
         };
         let (is_in_memory, shape) = (work.is_in_memory(), self.shape);
         let apply = move || {
-            let applied = applier.apply(&work, shape)?;
+            let answers = applier.apply(&work, shape)?;
             let fresh_bytes = applier.buffer.fresh_bytes();
             drop(applier);
-            Ok((applied, fresh_bytes))
+            Ok((answers, fresh_bytes))
         };
-        let ((mut answers, scans), fresh_bytes) =
-            if is_in_memory { apply()? } else { blocking(apply).await? };
-        if !scans.is_empty() || fresh_bytes >= self.buffer_bytes_max {
+        let (answers, fresh_bytes) = if is_in_memory { apply()? } else { blocking(apply).await? };
+        if fresh_bytes >= self.buffer_bytes_max {
             self.write_buffer().await?;
         }
-        for scan in scans {
-            let place = scan.place;
-            answers[place] = self.scan(scan).await?;
-        }
         Ok(answers)
-    }
-
-    async fn scan(&self, scan: Scan) -> io::Result<Answer> {
-        let mut applier = self.applier.clone().lock_owned().await;
-        blocking(move || applier.scan(&scan).map(Ok)).await
     }
 
     /// Brings the table up to date, and returns it. Entries can be applied meanwhile.

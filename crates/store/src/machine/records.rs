@@ -11,11 +11,15 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use leaseflow_protocol::id::forgettable_date_ms;
 use leaseflow_protocol::{Fact, Key, Record, SLOT_COUNT, Space, Stamp};
+use smallvec::SmallVec;
 
 use super::buffer::{Buffer, Buffered};
 use crate::changes::{Change, settle};
 use crate::consensus::decode;
 use crate::disk::Table;
+
+/// Made several times for each fact, so a usual one needs no allocation.
+pub(super) type RowKey = SmallVec<[u8; 64]>;
 
 /// Rows as they were once the entries before `next_index` were applied, or later.
 #[derive(Default)]
@@ -43,10 +47,8 @@ impl Rows<'_> {
 
     /// The records in `space`, from the row at or after `from` on.
     fn rows(&self, space: Space, from: Vec<u8>) -> impl Iterator<Item = io::Result<Fact>> {
-        assert_eq!(self.buffer.fresh_bytes(), 0, "the buffer is written out before a scan");
-        self.table
-            .clone()
-            .cursor(&from)
+        self.buffer
+            .over(self.table.clone().cursor(&from), from)
             .take_while(move |row| !matches!(row, Ok((key, _)) if !key.starts_with(&[space as u8])))
             .map(|row| row.and_then(|(key, value)| fact_of(&key, &value)))
     }
@@ -82,7 +84,7 @@ impl leaseflow_machines::Table for Rows<'_> {
     }
 
     fn scan(&self, space: Space, after: Option<&Key>) -> impl Iterator<Item = io::Result<Fact>> {
-        let from = after.map_or(vec![space as u8], |key| [row_key(key), vec![0]].concat());
+        let from = after.map_or(vec![space as u8], |key| [&row_key(key), &[0][..]].concat());
         self.rows(space, from)
     }
 
@@ -90,7 +92,7 @@ impl leaseflow_machines::Table for Rows<'_> {
         let mut slots = Vec::new();
         let mut slot = 0;
         while slot < SLOT_COUNT {
-            let mut rows = self.rows(first.space(), row_key_in(slot, first)).peekable();
+            let mut rows = self.rows(first.space(), row_key_in(slot, first).to_vec()).peekable();
             match rows.peek() {
                 None => break,
                 // Most slots are other groups', and one seek passes over all those.
@@ -121,14 +123,17 @@ pub(crate) fn is_forgotten_row(row_key: &[u8], row: &[u8], before_ms: u64) -> bo
         && date_ms().is_some_and(|date_ms| date_ms < before_ms)
 }
 
-pub(super) fn row_key(key: &Key) -> Vec<u8> {
+pub(super) fn row_key(key: &Key) -> RowKey {
     row_key_in(key.slot(), key)
 }
 
 /// Where `key` would be, if it hashed to `slot`.
-fn row_key_in(slot: usize, key: &Key) -> Vec<u8> {
+fn row_key_in(slot: usize, key: &Key) -> RowKey {
     let (space, name) = key.encoded().split_at(1);
-    [space, &(slot as u16).to_be_bytes(), name].concat()
+    let [high, low] = (slot as u16).to_be_bytes();
+    let mut row_key = RowKey::from_slice(&[space[0], high, low]);
+    row_key.extend_from_slice(name);
+    row_key
 }
 
 fn record_of(row: &[u8]) -> io::Result<Record> {

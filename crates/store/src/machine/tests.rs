@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use leaseflow_machines::{MemoryTable, Records};
-use leaseflow_protocol::store::{RecordRequest, Request, Shard};
+use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request, Shard};
 use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Token, Version};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -85,7 +85,11 @@ fn any_request(random: &mut SmallRng, model: &MemoryTable) -> RecordRequest {
         ..Record::default()
     };
     let (keys, facts) = (vec![key.clone()], vec![Fact { key, record }]);
-    match random.random_range(0..8) {
+    match random.random_range(0..9) {
+        8 => {
+            let start = keys[0].name().to_owned();
+            RecordRequest::List(Listing { prefix: String::new(), start, limit: 3 })
+        }
         0 => RecordRequest::Read(keys),
         1 => RecordRequest::Claim { tenure: Tenure(1), keys, known: facts },
         2..4 => RecordRequest::Claim { tenure: Tenure(2), keys, known: Vec::new() },
@@ -124,4 +128,44 @@ async fn large_runs_hold_claims_offers_and_removals() {
     }
     replicas.checkpoint(0, true).await;
     replicas.call(RecordRequest::Read(keys)).await;
+}
+
+#[tokio::test]
+async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
+    let mut replicas = Replicas::new();
+    let keys: Vec<_> = (0..9000).map(|number| Key::user(&format!("{number:020}"))).collect();
+    let (tenure, known) = (Tenure(1), Vec::new());
+    replicas.call(RecordRequest::Claim { tenure, keys: keys.clone(), known }).await;
+    // One round ends up in the table, one in the frozen half, and one in the fresh half.
+    for round in 2..5 {
+        replicas.checkpoint(0, false).await;
+        let facts = keys.iter().zip(0..).step_by(round).map(|(key, number)| {
+            let value = (number % 5 != round).then(|| round.to_string().into());
+            let token = Token((number % 7 + round) as u64);
+            Fact { key: key.clone(), record: Record { value, token, ..Record::default() } }
+        });
+        replicas.call(RecordRequest::WriteBack(facts.collect())).await;
+    }
+    let start = keys[4000].name().to_owned();
+    replicas.call(RecordRequest::List(Listing { prefix: String::new(), start, limit: 999 })).await;
+
+    for machine in &replicas.machines {
+        let mut applier = machine.applier.lock().await;
+        let (mut scanned, mut cursor) = (MemoryTable::new(), None);
+        loop {
+            let scan = RecordRequest::Scan { space: Space::User, cursor: cursor.take() };
+            let requests = vec![encode(&Request::Records(Shard(0), scan)).into()];
+            let work = applier.prepare(Proposal { wall_ms: 0, requests, found: None }, true);
+            let answer = applier.apply(&work, SHAPE).unwrap().remove(0);
+            let Ok(Reply::Page { facts, cursor: next }) = answer else { panic!("{answer:?}") };
+            for Fact { key, record } in facts {
+                assert_eq!(scanned.insert(key, record), None, "a key came twice");
+            }
+            let Some(next) = next else { break };
+            cursor = Some(next);
+        }
+        let expected = replicas.model.1.iter().filter(|(_, record)| record.value.is_some());
+        assert!(scanned.iter().eq(expected));
+        assert!(applier.buffer.fresh_bytes() > 0);
+    }
 }

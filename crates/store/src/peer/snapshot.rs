@@ -98,9 +98,7 @@ pub(crate) async fn receive(
         }
         let table = staged.clone();
         blocking(move || {
-            let changes: Vec<_> =
-                chunk.iter().map(|(key, row)| (&**key, Change::Put(row))).collect();
-            table.write(&changes)
+            table.write(&mut chunk.iter().map(|(key, row)| (&**key, Change::Put(row))))
         })
         .await?;
     }

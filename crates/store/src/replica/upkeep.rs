@@ -20,7 +20,7 @@ use crate::consensus::{Raft, encode};
 
 const LOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds how much of the log is applied again after a crash.
-const CHECKPOINT_BYTES_MAX: u64 = 32 << 20;
+const CHECKPOINT_BYTES_MAX: u64 = 128 << 20;
 
 const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// How many checks in a row the preferred leader must pass, so that one that

@@ -11,10 +11,9 @@ use openraft::LogIdOptionExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::changes::{Change, settle};
 use crate::chart::Chart;
 use crate::consensus::Entry;
-use crate::disk::{Cursor, Disk, Header, LogWrite, Marker, Marks, Table};
+use crate::disk::{Cursor, Disk, Header, LogWrite, Marker, Marks, Sorted, Table};
 use crate::machine::is_forgotten_row;
 use crate::shape::Group;
 
@@ -185,14 +184,11 @@ impl Table for SimulatedTable {
         Box::new(self.rows.lock().unwrap().clone().split_off(from).into_iter().map(Ok))
     }
 
-    fn write(&self, changes: &[(&[u8], Change<'_>)]) -> io::Result<()> {
-        for &(key, change) in changes {
+    fn write(&self, changes: Sorted<'_, '_>) -> io::Result<()> {
+        for (key, change) in changes {
             let mut rows = self.rows.lock().unwrap();
             let stored = rows.remove(key).unwrap_or_default();
-            let row = match change {
-                Change::Put(row) => row,
-                Change::Offer(offer) => settle(&stored, offer),
-            };
+            let row = change.made_to(&stored);
             rows.extend((!row.is_empty()).then(|| (key.to_vec(), row.to_vec())));
         }
         // RocksDB also flushes when it sees fit, which can put a table ahead of its log.

@@ -1,0 +1,154 @@
+//! How RocksDB is set up, for tables that share their disk and their cores with the log.
+//!
+//! Nothing here affects what is correct. A node's tables share one cache, which also pays
+//! for their filters, indexes and memtables, and one pace at which they write and delete.
+
+use librocksdb_sys as ffi;
+use rocksdb::{
+    AsRawPtr, BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache,
+    DBCompactionStyle, DBCompressionType, Env, MergeOperands, Options, WriteBufferManager,
+};
+
+use crate::changes::settle;
+use crate::config::NodeConfig;
+
+/// The most that a sync of the log should find ahead of it, from any one file.
+const WRITE_BYTES_MAX: u64 = 256 << 10;
+/// Compaction finds the lowest pace that keeps up, between a twentieth of this and this.
+const COMPACTION_BYTES_PER_SECOND_MAX: i64 = 1 << 30;
+const PACING_INTERVAL_US: i64 = 5000;
+/// A disk may be told of each deleted file, and serve nothing else until it has taken note.
+const FILE_BYTES: u64 = 16 << 20;
+const DELETED_BYTES_PER_SECOND: i64 = 512 << 20;
+
+/// A merge takes at least this many runs, and then any older one that is no larger than they.
+const MERGED_RUNS_MIN: i32 = 6;
+/// Beyond this many, runs are merged whatever their sizes, since each costs every lookup.
+const RUNS_WANTED_MAX: i32 = 16;
+/// Beyond this many, checkpoints wait, and in the end so do claims.
+const RUNS_MAX: i32 = 48;
+/// Fewer, larger pieces are found sooner, but cost more to read when they are not cached.
+const FILTER_PIECE_BYTES: usize = 16 << 10;
+
+pub(super) struct Tuning {
+    pub table: Options,
+    /// For writing a sorted run that a table will ingest.
+    pub run: Options,
+}
+
+fn trial(name: &str) -> bool {
+    std::env::var("TRIAL").is_ok_and(|trials| trials.split(',').any(|trial| trial == name))
+}
+
+impl Tuning {
+    pub(super) fn new(node: &NodeConfig) -> Result<Self, rocksdb::Error> {
+        let cache = if trial("lru") {
+            Cache::new_lru_cache(node.block_cache_bytes())
+        } else {
+            Cache::new_hyper_clock_cache(node.block_cache_bytes(), 0)
+        };
+        let mut table = if trial("leveled") { Options::default() } else { tiered()? };
+        table.set_merge_operator("offers", settle_offers, best_offer);
+        table.set_compression_type(DBCompressionType::Lz4);
+        table.set_keep_log_file_num(4);
+        bound_memtables(&mut table, node, &cache);
+        pace(&mut table, node)?;
+
+        // A run is small and soon merged, so its filter and index are kept whole, and at hand.
+        let (mut run, mut blocks) = (table.clone(), blocks(&cache));
+        run.set_block_based_table_factory(&blocks);
+        // A table's filters and indexes grow with its data, so they are cached in pieces.
+        blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+        blocks.set_partition_filters(true);
+        blocks.set_metadata_block_size(if trial("pieces") { 4096 } else { FILTER_PIECE_BYTES });
+        table.set_block_based_table_factory(&blocks);
+        Ok(Self { table, run })
+    }
+}
+
+/// Runs of like size are merged. With levels, each small run would rewrite a large one.
+fn tiered() -> Result<Options, rocksdb::Error> {
+    let mut options = Options::default().get_options_from_string(format!(
+        "compaction_options_universal={{min_merge_width={MERGED_RUNS_MIN};size_ratio=20;\
+         max_read_amp={RUNS_WANTED_MAX};max_size_amplification_percent=150;\
+         allow_trivial_move=true}}"
+    ))?;
+    options.set_compaction_style(DBCompactionStyle::Universal);
+    // Each run that has a level of its own is cut into files, which are deleted one by one.
+    options.set_num_levels(RUNS_MAX);
+    options.set_level_zero_file_num_compaction_trigger(MERGED_RUNS_MIN);
+    options.set_level_zero_slowdown_writes_trigger(RUNS_MAX);
+    options.set_level_zero_stop_writes_trigger(RUNS_MAX);
+    // Only the number of runs says whether compaction is behind: one merge may be of any size.
+    options.set_soft_pending_compaction_bytes_limit(0);
+    options.set_hard_pending_compaction_bytes_limit(0);
+    Ok(options)
+}
+
+fn blocks(cache: &Cache) -> BlockBasedOptions {
+    let mut blocks = BlockBasedOptions::default();
+    blocks.set_block_cache(cache);
+    // Most claims are of keys that are new, and should read nothing.
+    blocks.set_bloom_filter(10.0, false);
+    blocks.set_cache_index_and_filter_blocks(true);
+    blocks.set_top_level_index_pinning_tier(BlockBasedTablePinningTier::All);
+    blocks.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
+    blocks
+}
+
+fn bound_memtables(options: &mut Options, node: &NodeConfig, cache: &Cache) {
+    let bytes_max = node.block_cache_bytes() / 2;
+    let manager =
+        WriteBufferManager::new_write_buffer_manager_with_cache(bytes_max, false, cache.clone());
+    options.set_write_buffer_manager(&manager);
+    options.set_write_buffer_size(node.buffer_bytes_max().min(FILE_BYTES as usize * 2));
+    options.set_max_write_buffer_number(3);
+    options.set_memtable_whole_key_filtering(true);
+    options.set_memtable_prefix_bloom_ratio(0.02);
+    // With one writer, each insert of a sorted run starts where the last one ended.
+    options.set_allow_concurrent_memtable_write(false);
+}
+
+fn pace(options: &mut Options, node: &NodeConfig) -> Result<(), rocksdb::Error> {
+    // Enough that a short merge or a flush never waits for a long merge to end.
+    let (mut environment, groups) = (Env::new()?, node.shape.groups_per_node() as i32);
+    environment.set_low_priority_background_threads(groups * 3);
+    environment.set_high_priority_background_threads(groups);
+    if !trial("nonice") {
+        environment.lower_thread_pool_cpu_priority();
+    }
+    options.set_env(&environment);
+    options.set_max_background_jobs(4);
+    if !trial("nopace") {
+        options.set_auto_tuned_ratelimiter(COMPACTION_BYTES_PER_SECOND_MAX, PACING_INTERVAL_US, 10);
+        options.set_bytes_per_sync(WRITE_BYTES_MAX);
+        options.set_writable_file_max_buffer_size(WRITE_BYTES_MAX);
+        options.set_target_file_size_base(FILE_BYTES);
+        // SAFETY: both pointers are live. The options take a share of the manager, which keeps
+        // the process's one default environment, so our handle can go.
+        unsafe {
+            let manager = ffi::rocksdb_sst_file_manager_create(environment.as_raw_ptr());
+            ffi::rocksdb_sst_file_manager_set_delete_rate_bytes_per_second(
+                manager,
+                DELETED_BYTES_PER_SECOND,
+            );
+            // Otherwise all that a large merge leaves would be deleted at once.
+            ffi::rocksdb_sst_file_manager_set_max_trash_db_ratio(manager, 4.0);
+            ffi::rocksdb_options_set_sst_file_manager(options.as_raw_ptr(), manager);
+            ffi::rocksdb_sst_file_manager_destroy(manager);
+        }
+    } else {
+        options.set_bytes_per_sync(1 << 20);
+    }
+    // Or whoever drops the last cursor over a merged file would be the one to delete it.
+    options.set_avoid_unnecessary_blocking_io(true);
+    Ok(())
+}
+
+fn settle_offers(_: &[u8], stored: Option<&[u8]>, offers: &MergeOperands) -> Option<Vec<u8>> {
+    Some(offers.iter().fold(stored.unwrap_or_default(), settle).to_vec())
+}
+
+fn best_offer(_: &[u8], _: Option<&[u8]>, offers: &MergeOperands) -> Option<Vec<u8>> {
+    offers.iter().reduce(settle).map(<[u8]>::to_vec)
+}
