@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use leaseflow_machines::{Journals, Meta, Records};
+use leaseflow_protocol::Key;
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
@@ -113,6 +114,7 @@ impl Applier {
     /// Returns an answer for each request.
     pub(super) fn apply(&mut self, work: &Work, shape: Shape) -> io::Result<Vec<Answer>> {
         let (table, buffer) = (&self.table, &mut self.buffer);
+        buffer.warm_fresh(work.requests.iter().flatten().flat_map(keys_named));
         let mut rows = Rows { table, buffer, bases: work.bases(), scratch: Vec::new() };
         let mut answers = Vec::with_capacity(work.requests.len());
         self.is_torn = true;
@@ -157,6 +159,11 @@ impl Frozen {
             (saved.sorted_from(Vec::new()), self.changes.sorted_from(Vec::new()));
         self.table.write(&mut saved.chain(records))
     }
+}
+
+fn keys_named(request: &Request) -> impl Iterator<Item = &Key> {
+    let request = if let Request::Records(_, request) = request { Some(request) } else { None };
+    request.into_iter().flat_map(RecordRequest::keys)
 }
 
 fn is_read(request: &Request) -> bool {

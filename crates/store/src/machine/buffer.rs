@@ -12,7 +12,9 @@ use std::io;
 use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
+use leaseflow_protocol::Key;
 
+use super::records::{RowKey, row_key};
 use crate::changes::{Change, Changes, settle};
 
 type Row = io::Result<(Vec<u8>, Vec<u8>)>;
@@ -61,6 +63,17 @@ impl Buffer {
             Some(Change::Offer(older)) => Buffered::Offers([older, newer]),
             None => Buffered::Offers([&[], newer]),
         }
+    }
+
+    /// Makes it quicker to change `keys`, or to read them over a recent base.
+    pub(super) fn warm_fresh<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        self.fresh.warm(keys.map(row_key));
+    }
+
+    /// Makes it quicker to read `keys`.
+    pub(super) fn warm(&self, keys: &[RowKey]) {
+        self.fresh.warm(keys.iter());
+        self.frozen.warm(keys.iter());
     }
 
     /// Brings up to date a table's rows from `first` on, whether or not it has the frozen half.

@@ -61,8 +61,10 @@ impl Machine {
         }
         let requests: Vec<Request> = requests.iter().flat_map(|bytes| decode(bytes)).collect();
         let (mut rows, mut unread, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let keys: Vec<_> = requests.iter().flat_map(keys_read).map(row_key).collect();
         let applier = self.applier.lock().await;
-        for (place, key) in requests.iter().flat_map(keys_read).map(row_key).enumerate() {
+        applier.buffer.warm(&keys);
+        for (place, key) in keys.into_iter().enumerate() {
             match applier.buffer.get(&key, 0) {
                 Buffered::Whole(row) => {
                     bytes += row.len();

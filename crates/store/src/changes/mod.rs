@@ -1,0 +1,200 @@
+//! Changes to a table's rows, gathered in memory.
+//!
+//! A row may be *offered*: it replaces the stored one only if there is one, and
+//! that has an older stamp. Offers can be settled in any order, any number of
+//! times, and as late as the row is next read. So making one reads nothing.
+//!
+//! No row is empty. An empty one stands for none, since that is all that a table
+//! can make of an offer that had nothing to replace.
+
+mod index;
+
+use std::hash::BuildHasher;
+use std::hint::black_box;
+
+use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use itertools::Itertools;
+use leaseflow_protocol::Stamp;
+
+use self::index::Index;
+
+/// What a change costs beyond its bytes: its place in an index that may be mostly empty.
+const OVERHEAD_BYTES: usize = 24;
+/// Before each key come its length, its row's, and whether that is an offer.
+const HEADER_BYTES: usize = 9;
+const CACHE_LINE_BYTES: usize = 64;
+
+/// How a key begins, which for a record is its space and its slot. Keys that begin alike
+/// have an index of their own. So no index is large enough to stop its thread while it
+/// grows, and a scan sorts only those that it reaches.
+type Stem = [u8; 3];
+
+/// What is to become of one row.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Change<'a> {
+    /// An empty one deletes.
+    Put(&'a [u8]),
+    /// Begins with its [`Stamp`], as must the row that it is offered to.
+    Offer(&'a [u8]),
+}
+
+impl<'a> Change<'a> {
+    fn row(self) -> &'a [u8] {
+        let (Self::Put(row) | Self::Offer(row)) = self;
+        row
+    }
+
+    /// The row that is left once it has been made to `stored`.
+    pub(crate) fn made_to(self, stored: &'a [u8]) -> &'a [u8] {
+        match self {
+            Self::Put(row) => row,
+            Self::Offer(offer) => settle(stored, offer),
+        }
+    }
+}
+
+/// The row that is left once `offer` has been made to `stored`.
+pub(crate) fn settle<'a>(stored: &'a [u8], offer: &'a [u8]) -> &'a [u8] {
+    if is_newer(offer, stored) { offer } else { stored }
+}
+
+fn is_newer(offer: &[u8], stored: &[u8]) -> bool {
+    let stamp = |row| postcard::from_bytes::<Stamp>(row).ok();
+    stamp(stored).is_some_and(|old| Some(old) < stamp(offer))
+}
+
+/// At most one change for each key. None has an allocation of its own.
+#[derive(Default)]
+pub(crate) struct Changes {
+    bytes: Vec<u8>,
+    indexes: HashMap<Stem, Index>,
+    len: usize,
+    hasher: RandomState,
+}
+
+/// The key and the change that begin at `start`.
+fn read(bytes: &[u8], start: u32) -> (&[u8], Change<'_>) {
+    let (header, rest) = bytes[start as usize..].split_at(HEADER_BYTES);
+    let length = |at: usize| u32::from_le_bytes(first_bytes(&header[at..])) as usize;
+    let (key, rest) = rest.split_at(length(0));
+    let row = &rest[..length(4)];
+    (key, if header[8] == 0 { Change::Put(row) } else { Change::Offer(row) })
+}
+
+fn header(key: &[u8], change: Change<'_>) -> [u8; HEADER_BYTES] {
+    let mut header = [matches!(change, Change::Offer(_)).into(); HEADER_BYTES];
+    header[..4].copy_from_slice(&(key.len() as u32).to_le_bytes());
+    header[4..8].copy_from_slice(&(change.row().len() as u32).to_le_bytes());
+    header
+}
+
+fn append(bytes: &mut Vec<u8>, key: &[u8], change: Change<'_>) -> u32 {
+    let start = u32::try_from(bytes.len()).expect("a buffer is written out long before 4 GiB");
+    bytes.extend_from_slice(&header(key, change));
+    bytes.extend_from_slice(key);
+    bytes.extend_from_slice(change.row());
+    start
+}
+
+/// Padded with zeros, so it never disagrees with the order of keys.
+fn first_bytes<const COUNT: usize>(key: &[u8]) -> [u8; COUNT] {
+    key.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; COUNT];
+        padded[..key.len()].copy_from_slice(key);
+        padded
+    })
+}
+
+impl Changes {
+    /// With room for `bytes`, which takes up no memory until it is used.
+    pub(crate) fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.bytes.len() + self.len * OVERHEAD_BYTES
+    }
+
+    fn hash(&self, key: &[u8]) -> u32 {
+        self.hasher.hash_one(key) as u32
+    }
+
+    pub(crate) fn get(&self, key: &[u8]) -> Option<Change<'_>> {
+        let index = self.indexes.get(&first_bytes(key))?;
+        let spot = index.find(self.hash(key), |start| read(&self.bytes, start).0 == key)?;
+        Some(read(&self.bytes, index.start_at(spot)).1)
+    }
+
+    /// Brings what is known of `keys` into the processor's cache. Looking them up in turn
+    /// would wait for memory twice for each. Here all those waits overlap.
+    pub(crate) fn warm(&self, keys: impl Iterator<Item: AsRef<[u8]>>) {
+        let locate = |key: &[u8]| Some((self.indexes.get(&first_bytes(key))?, self.hash(key)));
+        let located: Vec<_> = keys.filter_map(|key| locate(key.as_ref())).collect();
+        located.iter().for_each(|(index, hash)| index.touch(*hash));
+        let starts = located.iter().filter_map(|(index, hash)| {
+            index.find(*hash, |_| true).map(|spot| index.start_at(spot))
+        });
+        self.touch(&starts.collect_vec());
+    }
+
+    fn touch(&self, starts: &[u32]) {
+        for start in starts.iter().map(|start| *start as usize) {
+            black_box((self.bytes[start], self.bytes.get(start + CACHE_LINE_BYTES).copied()));
+        }
+    }
+
+    /// Makes `change` on top of any earlier one to `key`.
+    pub(crate) fn add(&mut self, key: &[u8], change: Change<'_>) {
+        let (hash, bytes) = (self.hash(key), &mut self.bytes);
+        let index = self.indexes.entry(first_bytes(key)).or_default();
+        let Some(spot) = index.find(hash, |start| read(bytes, start).0 == key) else {
+            self.len += 1;
+            return index.insert(hash, append(bytes, key, change));
+        };
+        let start = index.start_at(spot);
+        let earlier = read(bytes, start).1;
+        let change = match (earlier, change) {
+            (_, Change::Offer(offer)) if !is_newer(offer, earlier.row()) => return,
+            (Change::Put(_), Change::Offer(offer)) => Change::Put(offer),
+            _ => change,
+        };
+        if change.row().len() > earlier.row().len() {
+            return index.set_start_at(spot, append(bytes, key, change));
+        }
+        let (old_header, rest) = bytes[start as usize..].split_at_mut(HEADER_BYTES);
+        old_header.copy_from_slice(&header(key, change));
+        rest[key.len()..][..change.row().len()].copy_from_slice(change.row());
+    }
+
+    /// Those to keys from `first` on, in the order of their keys.
+    pub(crate) fn sorted_from(&self, first: Vec<u8>) -> impl Iterator<Item = (&[u8], Change<'_>)> {
+        let first_stem: Stem = first_bytes(&first);
+        let indexes = self.indexes.iter().filter(|(stem, _)| **stem >= first_stem);
+        let key_at = |start| read(&self.bytes, start).0;
+        indexes.sorted_unstable_by_key(|(stem, _)| **stem).flat_map(move |(_, index)| {
+            let starts = index.starts().collect_vec();
+            self.touch(&starts);
+            // Numbers are much quicker to compare than keys, and seldom tie.
+            let numbered =
+                starts.into_iter().filter(|start| *key_at(*start) >= *first).map(|start| {
+                    let rest = key_at(start).get(size_of::<Stem>()..).unwrap_or_default();
+                    (u128::from_be_bytes(first_bytes(rest)), start)
+                });
+            let sorted =
+                numbered.sorted_unstable_by(|(left_number, left), (right_number, right)| {
+                    left_number.cmp(right_number).then_with(|| key_at(*left).cmp(key_at(*right)))
+                });
+            sorted.map(|(_, start)| read(&self.bytes, start))
+        })
+    }
+
+    /// Keeps the memory that was used, which costs more to map than to fill.
+    pub(crate) fn clear(&mut self) {
+        self.bytes.clear();
+        self.len = 0;
+        // Otherwise each index would stay as large as it has ever been.
+        self.indexes.retain(|_, index| !index.is_sparse());
+        self.indexes.values_mut().for_each(Index::clear);
+    }
+}
