@@ -36,18 +36,10 @@ pub(super) struct Tuning {
     pub run: Options,
 }
 
-fn trial(name: &str) -> bool {
-    std::env::var("TRIAL").is_ok_and(|trials| trials.split(',').any(|trial| trial == name))
-}
-
 impl Tuning {
     pub(super) fn new(node: &NodeConfig) -> Result<Self, rocksdb::Error> {
-        let cache = if trial("lru") {
-            Cache::new_lru_cache(node.block_cache_bytes())
-        } else {
-            Cache::new_hyper_clock_cache(node.block_cache_bytes(), 0)
-        };
-        let mut table = if trial("leveled") { Options::default() } else { tiered()? };
+        let cache = Cache::new_hyper_clock_cache(node.block_cache_bytes(), 0);
+        let mut table = tiered()?;
         table.set_merge_operator("offers", settle_offers, best_offer);
         table.set_compression_type(DBCompressionType::Lz4);
         table.set_keep_log_file_num(4);
@@ -60,7 +52,7 @@ impl Tuning {
         // A table's filters and indexes grow with its data, so they are cached in pieces.
         blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
         blocks.set_partition_filters(true);
-        blocks.set_metadata_block_size(if trial("pieces") { 4096 } else { FILTER_PIECE_BYTES });
+        blocks.set_metadata_block_size(FILTER_PIECE_BYTES);
         table.set_block_based_table_factory(&blocks);
         Ok(Self { table, run })
     }
@@ -114,32 +106,28 @@ fn pace(options: &mut Options, node: &NodeConfig) -> Result<(), rocksdb::Error> 
     let (mut environment, groups) = (Env::new()?, node.shape.groups_per_node() as i32);
     environment.set_low_priority_background_threads(groups * 3);
     environment.set_high_priority_background_threads(groups);
-    if !trial("nonice") {
-        environment.lower_thread_pool_cpu_priority();
-    }
+    environment.lower_thread_pool_cpu_priority();
     options.set_env(&environment);
     options.set_max_background_jobs(4);
-    if !trial("nopace") {
-        options.set_auto_tuned_ratelimiter(COMPACTION_BYTES_PER_SECOND_MAX, PACING_INTERVAL_US, 10);
-        options.set_bytes_per_sync(WRITE_BYTES_MAX);
-        options.set_writable_file_max_buffer_size(WRITE_BYTES_MAX);
-        options.set_target_file_size_base(FILE_BYTES);
-        // SAFETY: both pointers are live. The options take a share of the manager, which keeps
-        // the process's one default environment, so our handle can go.
-        unsafe {
-            let manager = ffi::rocksdb_sst_file_manager_create(environment.as_raw_ptr());
-            ffi::rocksdb_sst_file_manager_set_delete_rate_bytes_per_second(
-                manager,
-                DELETED_BYTES_PER_SECOND,
-            );
-            // Otherwise all that a large merge leaves would be deleted at once.
-            ffi::rocksdb_sst_file_manager_set_max_trash_db_ratio(manager, 4.0);
-            ffi::rocksdb_options_set_sst_file_manager(options.as_raw_ptr(), manager);
-            ffi::rocksdb_sst_file_manager_destroy(manager);
-        }
-    } else {
-        options.set_bytes_per_sync(1 << 20);
+
+    options.set_auto_tuned_ratelimiter(COMPACTION_BYTES_PER_SECOND_MAX, PACING_INTERVAL_US, 10);
+    options.set_bytes_per_sync(WRITE_BYTES_MAX);
+    options.set_writable_file_max_buffer_size(WRITE_BYTES_MAX);
+    options.set_target_file_size_base(FILE_BYTES);
+    // SAFETY: both pointers are live. The options take a share of the manager, which keeps
+    // the process's one default environment, so our handle can go.
+    unsafe {
+        let manager = ffi::rocksdb_sst_file_manager_create(environment.as_raw_ptr());
+        ffi::rocksdb_sst_file_manager_set_delete_rate_bytes_per_second(
+            manager,
+            DELETED_BYTES_PER_SECOND,
+        );
+        // Otherwise all that a large merge leaves would be deleted at once.
+        ffi::rocksdb_sst_file_manager_set_max_trash_db_ratio(manager, 4.0);
+        ffi::rocksdb_options_set_sst_file_manager(options.as_raw_ptr(), manager);
+        ffi::rocksdb_sst_file_manager_destroy(manager);
     }
+
     // Or whoever drops the last cursor over a merged file would be the one to delete it.
     options.set_avoid_unnecessary_blocking_io(true);
     Ok(())

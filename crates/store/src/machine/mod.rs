@@ -33,6 +33,9 @@ use crate::disk::{Cursor, Table};
 use crate::net::MESSAGE_BYTES_MAX;
 use crate::shape::{Group, Shape};
 
+/// The rest of the buffer is for what is applied before a checkpoint gets under way.
+const CHECKPOINT_FILL: f64 = 0.75;
+
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Contents>;
 
 /// What is in a snapshot.
@@ -74,12 +77,12 @@ impl Machine {
         Ok((machine, applied))
     }
 
-    /// Whether a checkpoint should begin now, so that entries need not wait for one, or so
-    /// that forgotten ids can be dropped.
-    pub(crate) async fn wants_checkpoint(&self) -> bool {
+    /// How full the buffer is, where at 1 a checkpoint should begin so that entries need not
+    /// wait for one. And whether a checkpoint would let forgotten ids be dropped.
+    pub(crate) async fn reasons_to_checkpoint(&self) -> (f64, bool) {
         let applier = self.applier.lock().await;
-        applier.buffer.fresh_bytes() >= self.buffer_bytes_max / 4 * 3
-            || applier.ids_forgotten_before_ms() > applier.ids_dropped_before_ms
+        let fill = applier.buffer.fresh_bytes() as f64 / self.buffer_bytes_max as f64;
+        (fill / CHECKPOINT_FILL, applier.ids_forgotten_before_ms() > applier.ids_dropped_before_ms)
     }
 
     async fn apply_entry(&self, entry: Entry, is_awaited: bool) -> io::Result<Vec<Answer>> {

@@ -5,27 +5,61 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::f64::consts::GOLDEN_RATIO;
 use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::sleep;
-use xxhash_rust::xxh3::xxh3_64;
+use tokio::time::{Instant, sleep};
 
 use super::Replica;
 use crate::chart::{Chart, Seating};
-use crate::consensus::{Raft, encode};
+use crate::consensus::Raft;
+use crate::shape::{Group, Identity};
 
 const LOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds how much of the log is applied again after a crash.
 const CHECKPOINT_BYTES_MAX: u64 = 128 << 20;
+/// Every group hears at once that ids are forgotten. Their checkpoints are spread over this.
+const FORGETTING_SPREAD: Duration = Duration::from_secs(2);
 
 const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// How many checks in a row the preferred leader must pass, so that one that
 /// keeps failing does not keep taking its group down with it.
 const STEADY_CHECKS: u32 = 12;
+
+/// When one replica checkpoints. Groups fill at one pace, and would all write at the same
+/// moment, so each replica's first checkpoint comes early by a share of its own.
+struct Cadence {
+    /// Between 0 and 1.
+    phase: f64,
+    due_fill: f64,
+    drop_ids_at: Option<Instant>,
+}
+
+impl Cadence {
+    fn new(Identity { shape, index, .. }: Identity, group: Group) -> Self {
+        let earlier_groups = shape.groups().take_while(|other| *other != group).count();
+        let number = earlier_groups * usize::from(shape.nodes) + usize::from(index);
+        // However many multiples of the golden ratio are taken, their fractions lie evenly.
+        let phase = (number as f64 * GOLDEN_RATIO).fract();
+        Self { phase, due_fill: 1.0 - phase, drop_ids_at: None }
+    }
+
+    /// `fill` is 1 once there is a whole checkpoint's worth to save.
+    fn is_due(&mut self, fill: f64, has_ids_to_drop: bool) -> bool {
+        let spread = || Instant::now() + FORGETTING_SPREAD.mul_f64(self.phase);
+        self.drop_ids_at = has_ids_to_drop.then(|| self.drop_ids_at.unwrap_or_else(spread));
+        let is_due =
+            fill >= self.due_fill || self.drop_ids_at.is_some_and(|at| at <= Instant::now());
+        if is_due {
+            self.due_fill = 1.0;
+        }
+        is_due
+    }
+}
 
 impl Replica {
     /// Checkpoints the table as the log grows, and drops entries well behind it.
@@ -34,22 +68,21 @@ impl Replica {
         let retained_bytes = self.context.log_retained_bytes;
         let step_bytes = (retained_bytes / 2).clamp(1, CHECKPOINT_BYTES_MAX);
         // Bytes appended since this start, and the index applied by then.
-        let mut checkpoints = VecDeque::new();
-        let mut checkpoint_due_bytes = 0;
-        // Groups fill at one pace, so without this they would all write at the same moment.
-        let phase = xxh3_64(&encode(&(self.group, self.context.identity.index)));
-        let mut first_step_bytes = Some(1 + phase % step_bytes);
+        let (mut checkpoints, mut checkpointed_bytes) = (VecDeque::new(), 0);
+        let mut cadence = Cadence::new(self.context.identity, self.group);
         loop {
             sleep(LOG_CHECK_INTERVAL).await;
             let metrics = raft.metrics().borrow_watched().clone();
             metrics.running_state.map_err(io::Error::other)?;
             let appended_bytes = self.log.appended_bytes();
+            let unsaved_bytes = appended_bytes - checkpointed_bytes;
+            let (buffer_fill, has_ids_to_drop) = self.machine.reasons_to_checkpoint().await;
+            let fill = buffer_fill.max(unsaved_bytes as f64 / step_bytes as f64);
             if let Some(applied) = metrics.last_applied
-                && (appended_bytes >= checkpoint_due_bytes || self.machine.wants_checkpoint().await)
+                && cadence.is_due(fill, has_ids_to_drop)
             {
                 checkpoints.push_back((appended_bytes, applied.index));
-                checkpoint_due_bytes =
-                    appended_bytes + first_step_bytes.take().unwrap_or(step_bytes);
+                checkpointed_bytes = appended_bytes;
             }
             // Raft ignores a request while it makes a checkpoint, or to drop what none covers.
             let saved_end = metrics.snapshot.next_index();
