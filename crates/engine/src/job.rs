@@ -20,11 +20,13 @@ slotmap::new_key_type! {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Task {
     pub submission: Arc<Submission>,
-    /// What its last run touched, if that ended at a key that was not gathered.
+    /// What its last run touched, if that ended at a key that was not gathered, and
+    /// then a few spare keys that earlier runs touched.
     pub discovered: Vec<Want>,
     /// Where the client sent it.
     pub entry: Tenure,
     pub hops: u8,
+    pub setbacks: u8,
 }
 
 impl Task {

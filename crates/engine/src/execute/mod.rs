@@ -8,10 +8,12 @@
 //! mechanism of its own.
 
 mod counter;
+mod neighbours;
 #[cfg(test)]
 mod tests;
 mod transaction;
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::counter::Owner;
 pub use self::counter::Split;
+use self::neighbours::Neighbours;
 use self::transaction::Transaction;
 use crate::Submission;
 use crate::cache::Slot;
@@ -97,6 +100,7 @@ impl Part {
     /// Runs the workflows. This takes as long as they do.
     pub fn execute(mut self, runner: &mut dyn Runner) -> Executed {
         let mut journaled_bytes = 0;
+        let mut neighbours = Neighbours::default();
         for run in &mut self.runs {
             let indexes = &self.cell_indexes[run.cells.clone()];
             let record_bytes = indexes.iter().map(|index| self.cells[*index].record_bytes);
@@ -109,14 +113,22 @@ impl Part {
                 run.end = RunEnd::Answered(run.submission.not_run(Code::Overloaded, reason));
                 continue;
             }
-            let mut transaction = Transaction::new(&mut self.cells, indexes, run.guest);
-            let answer = perform(&run.submission, self.id_window, &mut transaction, runner);
-            run.end = match answer {
-                Ok(answer) if !transaction.has_missed() => {
-                    journaled_bytes += transaction.commit();
-                    RunEnd::Answered(answer)
+            let mut indexes = Cow::Borrowed(indexes);
+            run.end = loop {
+                let mut transaction = Transaction::new(&mut self.cells, &indexes, run.guest);
+                match perform(&run.submission, self.id_window, &mut transaction, runner) {
+                    Ok(answer) if !transaction.has_missed() => {
+                        journaled_bytes += transaction.commit();
+                        break RunEnd::Answered(answer);
+                    }
+                    _ => {
+                        let wants = transaction.into_wants();
+                        match neighbours.supply(&wants, &self.cells, &indexes) {
+                            Some(more) => indexes.to_mut().extend(more),
+                            None => break RunEnd::Missed(wants),
+                        }
+                    }
                 }
-                _ => RunEnd::Missed(transaction.into_wants()),
             };
             let must_wait = match &run.end {
                 RunEnd::Answered(answer) => passed_a_limit(answer),

@@ -302,10 +302,15 @@ impl Life {
     /// Sends the holder those jobs that would rather travel. Any others ask again.
     fn handle_stay(&mut self, slot: Slot, holder: Tenure, pull: Pull) {
         let entry = &mut self.cache[slot];
-        self.placement.handle_hint(entry.key.clone(), holder, pull, self.now_ms);
+        if pull.is_rally() {
+            self.stats.count(Counter::Rallies);
+        } else {
+            self.placement.handle_hint(entry.key.clone(), holder, pull, self.now_ms);
+        }
+        let travels = |anchor: Pull| anchor < pull && anchor.is_rally() == pull.is_rally();
         let users = entry.activity_mut().users.iter().filter(|user| user.awaiting);
         let travellers: Vec<_> =
-            users.map(|user| user.job).filter(|job| self.jobs[*job].anchor < pull).collect();
+            users.map(|user| user.job).filter(|job| travels(self.jobs[*job].anchor)).collect();
         travellers.into_iter().for_each(|job| self.forward(job, holder));
         self.acquisition(slot).terms = self.awaited_terms(slot);
         self.ask_again(slot);

@@ -6,18 +6,18 @@
 //! depend on a write that is later lost.
 
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
-use leaseflow_protocol::{Cut, Fact, Key, Record, Space, Tenure, Version};
+use leaseflow_protocol::{Cut, Fact, Record, Space, Tenure, Version};
 
 use super::Life;
 use super::runaways::RUNAWAY_MS_MIN;
 use crate::action::OwnPurpose;
 use crate::cache::{Lease, Slot};
 use crate::execute::{Cell, RunEnd, passed_a_limit};
-use crate::job::{JobId, Phase, Want};
+use crate::job::{JobId, Phase};
 use crate::journal::Append;
 use crate::message::Message;
 use crate::placement::Role;
-use crate::{Counter, Part, Set, Split};
+use crate::{Counter, Part, Split};
 
 /// The most passes of the clock hand that frequent use can earn a key.
 const CREDIT_MAX: u8 = 3;
@@ -127,23 +127,6 @@ impl Life {
             self.release(slot);
         } else if writes > 0 {
             self.journal_change(slot, |_| {});
-        }
-    }
-
-    /// Gathers what a run turned out to need.
-    fn rerun(&mut self, id: JobId, wants: Vec<Want>) {
-        self.stats.count(Counter::Reruns);
-        let job = &mut self.jobs[id];
-        let wanted: Set<&Key> = wants.iter().map(|want| &want.key).collect();
-        let keys_changed = !job.task.discovered.iter().all(|old| wanted.contains(&old.key));
-        drop(wanted);
-        job.task.discovered = wants;
-        if keys_changed {
-            self.stats.add(Counter::Reservations, usize::from(!job.reserves));
-            job.reserves = true;
-            self.set_back(id);
-        } else {
-            self.route(id);
         }
     }
 

@@ -13,13 +13,15 @@ use std::mem;
 use leaseflow_protocol::{Key, Space};
 
 use super::Life;
-use crate::Counter;
 use crate::cache::{Cache, Cached, Lease, Slot, User};
-use crate::job::{Job, JobId, Need, Phase};
+use crate::job::{Job, JobId, Need, Phase, Want};
 use crate::message::Terms;
+use crate::{Counter, Set};
 
 /// However many its setbacks, a job that is stuck keeps its other keys no longer than this.
 const PATIENCE_MS_MAX: u64 = 1280;
+/// How many keys a job goes on gathering that earlier runs touched, and its last did not.
+const SPARE_KEYS_MAX: usize = 4;
 
 impl Life {
     /// Starts a round. With `only` one key, the job's run will miss, and it will be routed afresh.
@@ -130,10 +132,32 @@ impl Life {
         self.queue_changed = true;
     }
 
+    /// Gathers what a run turned out to need. Most workflows choose among a few keys,
+    /// and stop missing once they have them all. One that does not must reserve its keys.
+    pub(super) fn rerun(&mut self, id: JobId, mut wants: Vec<Want>) {
+        self.stats.count(Counter::Reruns);
+        let job = &mut self.jobs[id];
+        let wanted: Set<&Key> = wants.iter().map(|want| &want.key).collect();
+        let unused = job.task.discovered.drain(..).filter(|old| !wanted.contains(&old.key));
+        let spares: Vec<Want> = unused.take(SPARE_KEYS_MAX).collect();
+        drop(wanted);
+        let keys_keep_changing = spares.len() == SPARE_KEYS_MAX;
+        wants.extend(spares);
+        job.task.discovered = wants;
+        if keys_keep_changing {
+            self.stats.add(Counter::Reservations, usize::from(!job.reserves));
+            job.reserves = true;
+            self.set_back(id);
+        } else {
+            self.route(id);
+        }
+    }
+
     /// Starts over, with more patience.
     pub(super) fn set_back(&mut self, id: JobId) {
         self.stats.count(Counter::Setbacks);
         let job = &mut self.jobs[id];
+        job.task.setbacks = job.task.setbacks.saturating_add(1);
         let round_ms = self.now_ms - job.round_began_ms;
         job.patience_ms = (2 * round_ms.max(job.patience_ms)).min(PATIENCE_MS_MAX);
         self.route(id);

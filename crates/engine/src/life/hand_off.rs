@@ -81,7 +81,7 @@ impl Life {
         let mut asks = mem::take(&mut self.cache[slot].activity_mut().asks).into_iter();
         let mut waiting = Vec::new();
         while let Some(queued @ QueuedAsk { ask, .. }) = asks.next() {
-            match self.placement.rule(&self.cache[slot].key, &ask) {
+            match self.rule(slot, &ask) {
                 _ if self.view.has_ended(ask.from) => {}
                 Ruling::Stay(pull) => {
                     self.stats.count(Counter::Stays);
@@ -211,10 +211,15 @@ impl Life {
     fn redirect(&mut self, slot: Slot, ask: Ask) {
         self.stats.count(Counter::AsksRedirected);
         let moved = self.reply_to(slot, ask, AskReply::Moved(self.last_known(slot).clone()));
+        self.send_once_durable(slot, ask.from, moved);
+    }
+
+    /// Sends a message behind all that has been journaled about the key.
+    pub(super) fn send_once_durable(&mut self, slot: Slot, to: Tenure, message: Message) {
         if self.cache[slot].journaled_at <= self.journal.durable() {
-            self.send(ask.from, moved);
+            self.send(to, message);
         } else {
-            self.journal.hold(Waiter::Send(ask.from, Box::new(moved)));
+            self.journal.hold(Waiter::Send(to, Box::new(message)));
         }
     }
 

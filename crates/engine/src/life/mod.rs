@@ -2,7 +2,8 @@
 //!
 //! The modules follow a workflow's path: [`route`], [`gather`], [`schedule`]
 //! and [`commit`]. Beside it runs a key's: [`acquire`], [`hand_off`], [`share`]
-//! and [`evict`]. A [`cut`] divides the workflows into those before a backup and those after.
+//! and [`evict`]. Workflows that fight over keys [`rally`] at one worker.
+//! A [`cut`] divides the workflows into those before a backup and those after.
 //!
 //! An event never moves a key by itself. It changes some state and *stirs* the
 //! key, and each poll *tends* the stirred keys: it looks at how things stand,
@@ -18,6 +19,7 @@ mod gather;
 mod hand_off;
 mod peers;
 mod portions;
+mod rally;
 mod route;
 mod runaways;
 mod schedule;

@@ -15,8 +15,6 @@ use crate::message::Message;
 use crate::placement::{Anchor, Escort, Pull};
 use crate::{Action, Counter, Submission, Ticket};
 
-/// After this many hops a job stays where it is, and the keys come to it.
-const HOPS_MAX: u8 = 3;
 /// A forwarded job is routed again after this many ask timeouts without an answer.
 const FORWARD_TIMEOUT_ASKS: u64 = 4;
 /// How often deadlines are looked at.
@@ -31,7 +29,8 @@ impl Life {
         }
         let timeout_ms = submission.timeout_ms;
         let submission = Arc::new(submission);
-        let task = Task { submission, discovered: Vec::new(), entry: self.tenure, hops: 0 };
+        let task =
+            Task { submission, discovered: Vec::new(), entry: self.tenure, hops: 0, setbacks: 0 };
         self.admit(Origin::Client(ticket), timeout_ms, task);
     }
 
@@ -93,8 +92,8 @@ impl Life {
         let anchor = self.placement.anchor(job.task.wants(&self.placement).map(|(key, _)| key));
         job.escort = anchor.map_or_else(Escort::default, |anchor| Escort::of(anchor.key));
         job.anchor = match (&job.task.submission.operation, anchor) {
-            _ if job.task.hops >= HOPS_MAX => Pull::FIXED,
             (Operation::Import { .. } | Operation::Restore { .. }, _) => Pull::FIXED,
+            _ if job.task.must_rally() => Pull::of_rally(self.tenure),
             (_, Some(Anchor { key, home, .. })) if self.view.has_ended(home) => {
                 // Its other keys would only have to follow it to the key's next home.
                 // With a share of it there is nothing to wait for, and the job would spin.
@@ -115,7 +114,7 @@ impl Life {
         self.let_go(id);
         let job = &mut self.jobs[id];
         job.phase = Phase::Forwarded { to, sent_ms: self.now_ms };
-        let task = Task { hops: job.task.hops + 1, ..job.task.clone() };
+        let task = Task { hops: job.task.hops.saturating_add(1), ..job.task.clone() };
         let timeout_ms = job.deadline_ms.saturating_sub(self.now_ms) as u32;
         let number = self.peers.next_forward();
         self.stats.count(Counter::Forwards);

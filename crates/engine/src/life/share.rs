@@ -100,7 +100,8 @@ impl Life {
             recall.send_at_ms = self.now_ms + self.config.ask_timeout_ms;
             let (key, stamp) = (self.cache[slot].key.clone(), self.cache[slot].record().stamp());
             for sharer in &recall.pending {
-                self.send(*sharer, Message::Recall(key.clone(), stamp));
+                // Ahead of its share it would void that, and a stream of writers starve a reader.
+                self.send_once_durable(slot, *sharer, Message::Recall(key.clone(), stamp));
             }
         }
         self.stir_at(recall.send_at_ms, slot);

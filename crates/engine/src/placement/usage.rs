@@ -75,6 +75,16 @@ impl Pull {
     pub(crate) const COLD: Self = Self(1);
     /// More than any key's: the anchor of work that cannot travel.
     pub(crate) const FIXED: Self = Self(u64::MAX);
+
+    /// The anchor of the jobs that rally at `worker`. It is more than any key's pull,
+    /// and an older tenure's is more than a younger one's.
+    pub(crate) fn of_rally(worker: Tenure) -> Self {
+        Self(Self::FIXED.0 - 1 - u64::from(worker.0))
+    }
+
+    pub(crate) fn is_rally(self) -> bool {
+        (Self::of_rally(Tenure(u32::MAX))..Self::FIXED).contains(&self)
+    }
 }
 
 /// Who uses a hot key, and how.

@@ -76,18 +76,28 @@ fn a_replay_does_not_wait_for_the_workflows_keys() {
     assert_eq!(world.result(replay), [2]);
 }
 
+/// Lets A's waiting workflows run, but only after the number that names their key has changed.
+fn outdate(world: &mut World) {
+    world.start(A, "add", &["next"]);
+    let reply = world.intercept(A, Kind::ClaimReply);
+    world.inject(reply);
+}
+
+fn outdate_until_reserved(world: &mut World) {
+    while world.count(Counter::Reservations) == 0 {
+        outdate(world);
+    }
+}
+
 #[test]
 fn a_workflow_whose_keys_keep_changing_makes_the_others_wait() {
     let mut world = World::new();
     world.place(A, "next");
     world.hold(A, Kind::ClaimReply);
     let issue = world.start(A, "issue", &["next"]);
-    for _ in 0..2 {
-        world.start(A, "add", &["next"]);
-        let reply = world.intercept(A, Kind::ClaimReply);
-        world.inject(reply);
-    }
-    assert_eq!((world.result(issue), world.count(Counter::Reservations)), (vec![3], 1));
+    outdate_until_reserved(&mut world);
+    outdate(&mut world);
+    assert_eq!((world.result(issue), world.count(Counter::Reservations)), (vec![6], 1));
 }
 
 #[test]
@@ -99,9 +109,7 @@ fn a_workflow_that_a_reservation_holds_back_does_not_keep_its_keys_from_an_older
     let oldest = world.start(B, "add", &["x"]);
     world.hold(A, Kind::ClaimReply);
     world.start(A, "issue", &["next"]);
-    world.start(A, "add", &["next"]);
-    let reply = world.intercept(A, Kind::ClaimReply);
-    world.inject(reply);
+    outdate_until_reserved(&mut world);
     let held_back = world.start(A, "add", &["next", "x"]);
     world.release(B, Kind::ClaimReply);
     world.wait(30);
@@ -117,9 +125,7 @@ fn reservations_that_have_run_out_hold_up_nobody() {
     for _ in 0..4 {
         world.start(A, "issue", &["next"]);
     }
-    world.start(A, "add", &["next"]);
-    let reply = world.intercept(A, Kind::ClaimReply);
-    world.inject(reply);
+    outdate_until_reserved(&mut world);
     world.wait(500);
     assert_eq!(world.count(Counter::Reservations), 4);
     assert_eq!(world.run(A, "add", &["x"]), [2]);

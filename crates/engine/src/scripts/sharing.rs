@@ -92,6 +92,16 @@ fn a_share_that_its_recall_overtook_is_not_used() {
 }
 
 #[test]
+fn a_recall_waits_behind_the_share_so_that_the_reader_has_its_turn() {
+    let mut world = with_a_read_mostly_key();
+    world.hold(A, Kind::Append);
+    let read = world.start(B, "read", &["tariff"]);
+    let write = world.start(A, "add", &["tariff"]);
+    world.release(A, Kind::Append);
+    assert_eq!([read, write].map(|ticket| world.result(ticket)), [[1], [2]]);
+}
+
+#[test]
 fn whoever_succeeds_a_dead_holder_recalls_its_sharers() {
     let mut world = with_a_read_mostly_key();
     world.run(B, "read", &["tariff"]);

@@ -18,6 +18,7 @@ impl Runner for Workflows {
             "add" => keys.iter().map(|key| add(transaction, key)).collect(),
             "read" => keys.iter().map(|key| read(transaction, key)).collect(),
             "issue" => issue(transaction, &keys[0]).map(|number| vec![number]),
+            "choose" => choose(transaction, &keys[0]).map(|count| vec![count]),
             "count" | "count_undeclared" => {
                 keys.iter().map(|key| transaction.add(key, 10_000).map(|_| 10_000)).collect()
             }
@@ -57,4 +58,10 @@ fn issue(transaction: &mut dyn Transaction, counter: &str) -> Result<u64, Stop> 
     let number = add(transaction, counter)?;
     add(transaction, &format!("{counter}/{number}"))?;
     Ok(number)
+}
+
+/// Adds to one of two keys, by whether the switch is odd.
+fn choose(transaction: &mut dyn Transaction, switch: &str) -> Result<u64, Stop> {
+    let side = read(transaction, switch)? % 2;
+    add(transaction, &format!("{switch}/{side}"))
 }

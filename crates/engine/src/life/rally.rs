@@ -1,0 +1,47 @@
+//! Ending a fight over keys by moving the work.
+//!
+//! When jobs at several workers each want several of the same keys, every worker
+//! has some of the keys and hardly a job has all of its own. The oldest always
+//! finishes, but that is about one job for each trip that the keys make.
+//!
+//! So a job that has been forwarded or set back a few times *rallies*. It stops
+//! following hints, and takes its keys for good. Where rallying jobs at two workers
+//! want one key, those at the younger tenure go to the older. That order needs no
+//! agreement and has no cycles, so all who fight end up in one place, where batches
+//! settle them. The keys become hot there, and new work comes straight to them.
+//!
+//! Only a job's own troubles make it rally. If meeting a rally were enough, one
+//! busy worker could draw in the work of the whole cluster.
+
+use super::Life;
+use crate::cache::Slot;
+use crate::job::Task;
+use crate::message::Ask;
+use crate::placement::{Pull, Ruling};
+
+/// A job rallies after this many hops and setbacks together.
+const DETOURS_MAX: u8 = 3;
+
+impl Task {
+    pub(super) fn must_rally(&self) -> bool {
+        self.hops.saturating_add(self.setbacks) >= DETOURS_MAX
+    }
+}
+
+impl Life {
+    /// What to do about an ask for a held key. Placement decides, unless the asker rallies.
+    pub(super) fn rule(&self, slot: Slot, ask: &Ask) -> Ruling {
+        let entry = &self.cache[slot];
+        let ruling = self.placement.rule(&entry.key, ask);
+        if !ask.terms.anchor.is_rally() {
+            return ruling;
+        }
+        let own = Pull::of_rally(self.tenure);
+        let mut users = entry.activity().into_iter().flat_map(|activity| &activity.users);
+        if own > ask.terms.anchor && users.any(|user| self.jobs[user.job].anchor == own) {
+            return Ruling::Stay(own);
+        }
+        // A key that went home again, or was only shared, would be fought over again.
+        if ruling == Ruling::Move { ruling } else { Ruling::Give }
+    }
+}

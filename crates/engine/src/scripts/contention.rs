@@ -1,0 +1,47 @@
+//! Workflows that want the same keys cost less each, the more of them there are.
+
+use super::packet::Kind;
+use super::world::World;
+use super::{A, B, C};
+use crate::Counter;
+
+#[test]
+fn a_backlog_that_fights_over_many_keys_ends_up_at_one_worker() {
+    let mut world = World::new();
+    let keys: Vec<String> = (0..31).map(|index| format!("key/{index}")).collect();
+    for (index, key) in keys.iter().enumerate() {
+        world.place([A, B, C][index % 3], key);
+    }
+    let add = |job: usize| {
+        let wanted = [1, 2, 3, 4, 5, 6].map(|step| &*keys[(job + step * (job / 31 + 1)) % 31]);
+        world.submit([A, B, C][job % 3], "add", &wanted, None)
+    };
+    let adds: Vec<_> = (0..900).map(add).collect();
+    world.wait(100);
+    adds.into_iter().for_each(|add| drop(world.result(add)));
+    let handoffs = world.count(Counter::Handoffs);
+    assert!(handoffs <= 6 * keys.len() as u64, "the keys made {handoffs} trips");
+}
+
+#[test]
+fn a_workflow_that_chooses_between_two_keys_gathers_both_and_holds_nobody_back() {
+    let mut world = World::new();
+    world.place(A, "switch");
+    world.hold(A, Kind::ClaimReply);
+    let choose = world.start(A, "choose", &["switch"]);
+    for count in [2, 3] {
+        assert_eq!(world.run(A, "add", &["switch"]), [count]);
+        let reply = world.intercept(A, Kind::ClaimReply);
+        world.inject(reply);
+    }
+    assert_eq!(world.result(choose), [1]);
+}
+
+#[test]
+fn a_run_finds_an_undeclared_key_among_those_of_its_part() {
+    let mut world = World::new();
+    ["switch", "switch/1"].into_iter().for_each(|key| world.place(A, key));
+    let choose = world.submit(A, "choose", &["switch"], None);
+    world.start(A, "add", &["switch", "switch/1"]);
+    assert_eq!((world.result(choose), world.count(Counter::Reruns)), (vec![2], 0));
+}
