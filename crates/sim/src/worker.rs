@@ -18,7 +18,12 @@ use crate::agenda::MS;
 use crate::dice::Dice;
 use crate::network::Node;
 use crate::violation::Checked;
+use crate::workflows::passed_a_limit;
 use crate::world::{EPOCH_UNIX_MS, Event, World};
+
+/// How often a run that passes a limit was slow to do so, and how slow.
+const RUNAWAY_CHANCE: f64 = 0.02;
+const RUNAWAY_US: u64 = 25 * MS;
 
 #[derive(Debug)]
 pub(crate) enum Input {
@@ -252,9 +257,14 @@ impl World {
             Action::Advise(..) => {}
             Action::Execute(part) => {
                 // A part shares nothing, so all that matters is when its result comes back.
+                let first_run = self.history.runs.len();
                 let executed = Input::Executed(part.execute(&mut self.history));
+                let runs_away = self.history.runs[first_run..].iter().any(passed_a_limit)
+                    && self.dice.chance(RUNAWAY_CHANCE);
                 let started_us = now_us.max(worker.executors_stuck_until_us);
-                let done_us = started_us + self.dice.within(1..=worker.execution_us);
+                let done_us = started_us
+                    + self.dice.within(1..=worker.execution_us)
+                    + if runs_away { RUNAWAY_US } else { 0 };
                 self.agenda.at(done_us, Event::Input(index, executed));
             }
         }

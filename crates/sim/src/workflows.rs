@@ -13,6 +13,7 @@ use crate::counting::Step;
 use crate::history::{Cell, History, Receipt, Run, Writer};
 
 const WORKFLOW: &str = "program";
+const LIMIT_EXCEEDED: &str = "limit_exceeded";
 /// What is in an account that has never been written.
 pub(crate) const OPENING_BALANCE: u64 = 100;
 
@@ -159,6 +160,10 @@ impl Noted<'_> {
     }
 }
 
+pub(crate) fn passed_a_limit(run: &Run) -> bool {
+    matches!(&run.outcome, Some(Outcome::Aborted { code, .. }) if code == LIMIT_EXCEEDED)
+}
+
 impl Runner for History {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
         Arguments::parse(invocation.arguments).declared
@@ -175,7 +180,7 @@ impl Runner for History {
         let outcome = program.run(&mut noted).ok().map(|commit| {
             let receipt = serde_json::to_string(&noted.receipt).expect("a receipt is plain data");
             // The engine treats a workflow apart for a while if it is slow and passes a limit.
-            let code = if request % 4 == 0 { "limit_exceeded" } else { "insufficient_funds" };
+            let code = if request % 4 == 0 { LIMIT_EXCEEDED } else { "insufficient_funds" };
             match commit {
                 true => Outcome::Committed { result: Value::from(receipt) },
                 false => Outcome::Aborted { code: code.into(), message: receipt },
