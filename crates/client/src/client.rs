@@ -21,6 +21,12 @@ use crate::{
 const ATTEMPT_TIMEOUT_FIRST: Duration = Duration::from_secs(1);
 const PAUSE_FIRST: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// Overload outlasts a fault, and each retry adds to it.
+const OVERLOAD_PAUSE_FIRST: Duration = Duration::from_millis(100);
+const OVERLOAD_PAUSE_MAX: Duration = Duration::from_secs(2);
+/// A request leaves an overloaded worker after this many tries. The client stays, since
+/// moving all of its keys is more work for a cluster that has too much.
+const OVERLOAD_TRIES: usize = 3;
 
 /// A new id that no other client will make, first sent now. Keep all of it for retries.
 pub fn new_id() -> Id {
@@ -159,9 +165,10 @@ impl Client {
         let mut patience =
             if operation.is_repeatable() { ATTEMPT_TIMEOUT_FIRST } else { self.timeout };
         let mut pause = PAUSE_FIRST;
-        let mut may_have_run = false;
+        let (mut may_have_run, mut overloads) = (false, 0);
         loop {
-            let index = self.preferred.load(Ordering::Relaxed);
+            let index = (self.preferred.load(Ordering::Relaxed) + overloads / OVERLOAD_TRIES)
+                % self.pool.connections().len();
             let timeout = patience.min(deadline.saturating_duration_since(Instant::now()));
             let answer = self.pool.call(index, operation.clone(), timeout).await;
             let code = match &answer {
@@ -183,13 +190,19 @@ impl Client {
                 }
                 _ => return answer,
             };
-            self.move_on_from(index);
+            if code == Code::Overloaded {
+                overloads += 1;
+                pause = pause.clamp(OVERLOAD_PAUSE_FIRST, OVERLOAD_PAUSE_MAX);
+            } else {
+                self.move_on_from(index);
+                (overloads, pause) = (0, pause.min(PAUSE_MAX));
+            }
             let jittered = pause.mul_f64(rand::random_range(0.5..1.0));
             if Instant::now() + jittered >= deadline {
                 return answer;
             }
             tokio::time::sleep(jittered).await;
-            pause = PAUSE_MAX.min(pause * 2);
+            pause *= 2;
             if code == Code::Timeout {
                 patience = self.timeout.min(patience * 2);
             }

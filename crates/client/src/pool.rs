@@ -74,7 +74,10 @@ impl Pool {
     pub async fn call(&self, worker: usize, operation: Operation, timeout: Duration) -> Answer {
         let learned = self.routes.choose(&operation);
         let answer = self.connections[learned.unwrap_or(worker)].call(operation, timeout).await;
-        if let (Some(failed), Answer::Unknown(_) | Answer::Refused(_)) = (learned, &answer) {
+        // The route to an overloaded holder is still right, and any other only adds a hop.
+        if let (Some(failed), Answer::Unknown(_) | Answer::Refused(_)) = (learned, &answer)
+            && !answer.is_overloaded()
+        {
             self.routes.learned.write().retain(|_, route| route.worker != failed);
         }
         answer

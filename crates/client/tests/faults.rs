@@ -155,6 +155,18 @@ async fn without_an_id_only_a_refusal_is_retried() {
 }
 
 #[tokio::test]
+async fn overload_is_waited_out_at_the_same_worker() {
+    let (first, second) = (Puppet::new().await, Puppet::new().await);
+    let (client, mut line) = first.client(&[&second.url]).await;
+    let answer = tokio::spawn(async move { client.with_timeout(LONG).submit(run(None)).await });
+    for answer in [Answer::Refused(problem(Code::Overloaded)), committed("7")] {
+        let call = tokio::time::timeout(LONG / 2, line.call()).await.expect("it went elsewhere");
+        line.answer(&call, answer).await;
+    }
+    assert_eq!(answer.await.unwrap(), committed("7"));
+}
+
+#[tokio::test]
 async fn a_missing_workflow_does_not_disown_an_earlier_copy() {
     let (client, mut line) = Puppet::new().await.client(&[]).await;
     let answer = tokio::spawn(async move { client.submit(run(Some("a"))).await });

@@ -130,6 +130,11 @@ pub enum Answer {
 }
 
 impl Answer {
+    /// Whether it says that there was no room for the request.
+    pub fn is_overloaded(&self) -> bool {
+        matches!(self, Self::Refused(why) | Self::Unknown(why) if why.code == Code::Overloaded)
+    }
+
     /// The answer to a request that is dropped before it could run. With an id
     /// it cannot be refused, since another copy of it may have committed.
     pub fn turned_away(has_id: bool, problem: Problem) -> Self {

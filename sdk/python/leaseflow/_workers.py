@@ -28,6 +28,12 @@ GREETING_TIMEOUT_S = 2.0
 WORKER_SHARE = 0.9
 PAUSE_FIRST_S = 0.005
 PAUSE_MAX_S = 0.5
+# Overload outlasts a fault, and each retry adds to it.
+OVERLOAD_PAUSE_FIRST_S = 0.1
+OVERLOAD_PAUSE_MAX_S = 2.0
+# A request leaves an overloaded worker after this many tries. The client stays, since
+# moving all of its keys is more work for a cluster that has too much.
+OVERLOAD_TRIES = 3
 PASSING_CODES = ("overloaded", "unavailable", "timeout")
 
 
@@ -51,8 +57,9 @@ class Workers:
         deadline = time.monotonic() + timeout_s
         patience_s, pause_s, is_in_doubt = PATIENCE_FIRST_S, PAUSE_FIRST_S, False
         failures: dict[Worker, str] = {}
+        overloads = 0
         while True:
-            index = self._preferred
+            index = (self._preferred + overloads // OVERLOAD_TRIES) % len(self.all)
             worker = self.all[index]
             body = yield from self._attempt(worker, request, patience_s, deadline)
             if body.get("status") not in ("refused", "unknown"):
@@ -65,9 +72,14 @@ class Workers:
             is_in_doubt |= status == "unknown"
 
             is_passing = status == "unknown" or code in PASSING_CODES
-            # Requests that fail together move the preference only once.
-            if is_passing and self._preferred == index:
-                self._preferred = (index + 1) % len(self.all)
+            if code == "overloaded":
+                overloads += 1
+                pause_s = min(max(pause_s, OVERLOAD_PAUSE_FIRST_S), OVERLOAD_PAUSE_MAX_S)
+            elif is_passing:
+                overloads, pause_s = 0, min(pause_s, PAUSE_MAX_S)
+                # Requests that fail together move the preference only once.
+                if self._preferred == index:
+                    self._preferred = (index + 1) % len(self.all)
             failures[worker] = message
             jittered_s = pause_s * random.uniform(0.5, 1)
             is_out_of_time = time.monotonic() + jittered_s >= deadline
@@ -81,7 +93,7 @@ class Workers:
             if len(failures) < len(self.all) and not worker.has_answered:
                 continue
             yield jittered_s
-            pause_s = min(pause_s * 2, PAUSE_MAX_S)
+            pause_s *= 2
             if code == "timeout":
                 patience_s *= 2
 

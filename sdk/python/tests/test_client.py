@@ -125,6 +125,20 @@ def test_a_refusal_that_follows_a_lost_answer_is_unknown(cluster, connect, relay
         client.run("increment", {"keys": ["doubt"]})
 
 
+def test_overload_moves_a_request_to_another_worker_but_not_its_client(cluster, connect, relay):
+    hosts = []
+
+    def meddle(headers, answer):
+        hosts.append(headers["host"])
+        busy = b'{"status": "unknown", "code": "overloaded", "message": ""}'
+        return (429, busy) if len(hosts) <= 3 else answer
+
+    client = connect([relay(url, meddle) for url in cluster.urls])
+    for _ in range(2):
+        client.run("increment", {"keys": ["busy"]})
+    assert [host == hosts[0] for host in hosts] == [True, True, True, False, True]
+
+
 def test_a_certificate_is_trusted_only_through_the_ca_file(cluster, connect, relay, tmp_path):
     making = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key -out cert -subj /CN=test"
     names = ["-addext", "subjectAltName=IP:127.0.0.1"]

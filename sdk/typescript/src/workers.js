@@ -13,6 +13,14 @@ const PATIENCE_FIRST_MS = 1000;
 const WORKER_SHARE = 0.9;
 const PAUSE_FIRST_MS = 5;
 const PAUSE_MAX_MS = 500;
+/** Overload outlasts a fault, and each retry adds to it. */
+const OVERLOAD_PAUSE_FIRST_MS = 100;
+const OVERLOAD_PAUSE_MAX_MS = 2000;
+/**
+ * A request leaves an overloaded worker after this many tries. The client stays, since
+ * moving all of its keys is more work for a cluster that has too much.
+ */
+const OVERLOAD_TRIES = 3;
 const PASSING_CODES = ["overloaded", "unavailable", "timeout"];
 
 /** @typedef {import("./worker.js").Worker} Worker */
@@ -37,10 +45,12 @@ export class Workers {
   async settle(request, timeoutMs, identity) {
     const deadline = performance.now() + timeoutMs;
     let [patienceMs, pauseMs, isInDoubt] = [PATIENCE_FIRST_MS, PAUSE_FIRST_MS, false];
+    let overloads = 0;
     /** @type {Map<Worker, string>} */
     const failures = new Map();
     for (;;) {
-      const worker = this.#all[this.#preferred];
+      const index = this.#preferred + Math.floor(overloads / OVERLOAD_TRIES);
+      const worker = this.#all[index % this.#all.length];
       const body = await attempt(worker, request, patienceMs, deadline);
       if (body.status !== "refused" && body.status !== "unknown") return body;
       const { status, code, message, original } = body;
@@ -49,7 +59,13 @@ export class Workers {
       isInDoubt ||= status === "unknown";
 
       const isPassing = status === "unknown" || PASSING_CODES.includes(code);
-      if (isPassing) this.#moveOnFrom(worker);
+      if (code === "overloaded") {
+        overloads += 1;
+        pauseMs = Math.min(Math.max(pauseMs, OVERLOAD_PAUSE_FIRST_MS), OVERLOAD_PAUSE_MAX_MS);
+      } else if (isPassing) {
+        this.#moveOnFrom(worker);
+        [overloads, pauseMs] = [0, Math.min(pauseMs, PAUSE_MAX_MS)];
+      }
       failures.set(worker, message);
       const jitteredMs = pauseMs * (0.5 + Math.random() / 2);
       const isOutOfTime = performance.now() + jitteredMs >= deadline;
@@ -62,7 +78,7 @@ export class Workers {
       // A worker that has not been tried is no reason to wait.
       if (failures.size < this.#all.length && !worker.hasAnswered) continue;
       await sleep(jitteredMs);
-      pauseMs = Math.min(pauseMs * 2, PAUSE_MAX_MS);
+      pauseMs *= 2;
       if (code === "timeout") patienceMs *= 2;
     }
   }

@@ -147,6 +147,24 @@ test("a refusal that follows a lost answer is unknown", async (t) => {
   await assert.rejects(connect([url]).run("increment", { keys: ["doubt"] }), UnknownError);
 });
 
+test("overload moves a request to another worker, but not its client", async (t) => {
+  const busy = JSON.stringify({ status: "unknown", code: "overloaded", message: "" });
+  /** @type {(string | undefined)[]} */
+  const hosts = [];
+  /** @type {http.RequestListener} */
+  const meddle = (request, response) => {
+    if (hosts.push(request.headers.host) <= 3) response.writeHead(429).end(busy);
+  };
+  const relays = cluster.urls.map((url) => serve(t, http.createServer(relay(url, meddle))));
+  const through = connect(await Promise.all(relays));
+  await through.run("increment", { keys: ["busy"] });
+  await through.run("increment", { keys: ["busy"] });
+  assert.deepEqual(
+    hosts.map((host) => host === hosts[0]),
+    [true, true, true, false, true],
+  );
+});
+
 test("a certificate is trusted only through the CA file", async (t) => {
   const dir = mkdtempSync(join(tmpdir(), "leaseflow-"));
   t.after(() => rmSync(dir, { recursive: true }));
