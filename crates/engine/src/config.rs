@@ -18,9 +18,13 @@ pub struct Config {
     pub jobs_max: usize,
     /// What those requests may take.
     pub job_bytes_max: usize,
-    /// Requests are turned away while this many wait for an executor, or this
-    /// many keys wait for the store.
+    /// The most jobs that one hot key may have in progress, and all other work together. It
+    /// also bounds the keys that wait for the store. A stall may pile up this much unrefused.
     pub backlog_max: usize,
+    /// Under overload that bound on jobs falls, but no lower than this,
+    pub backlog_min: usize,
+    /// until most take no longer than this, beyond what the store's latency explains.
+    pub wait_ms_max: u64,
     /// Requests are turned away while this much of the journal is not written
     /// back, which keeps recovery short.
     pub journal_bytes_max: usize,
@@ -68,6 +72,8 @@ impl Config {
             jobs_max: 1 << 17,
             job_bytes_max: 256 << 20,
             backlog_max: 8192,
+            backlog_min: 512,
+            wait_ms_max: 30,
             journal_bytes_max: 32 << 20,
             batch_jobs_max: 256,
             entry_bytes_max: 1 << 20,

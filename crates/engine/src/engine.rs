@@ -72,6 +72,11 @@ impl Engine {
         }
     }
 
+    /// The shell has turned this many requests away for want of [`Engine::room`].
+    pub fn handle_turned_away(&mut self, count: usize) {
+        self.stats.add(Counter::Overloaded, count);
+    }
+
     /// Another worker's message has arrived.
     pub fn handle_peer(&mut self, now_ms: u64, envelope: Envelope) {
         let Envelope { from, to, .. } = envelope;
@@ -209,9 +214,9 @@ impl Engine {
         self.life.as_ref().is_some_and(|life| life.is_serving() && !life.is_stalled())
     }
 
-    /// Whether a request would be turned away for overload.
-    pub fn is_overloaded(&self) -> bool {
-        self.life.as_ref().is_some_and(|life| life.overload().is_some())
+    /// How many more requests are worth preparing. The shell should turn the rest away.
+    pub fn room(&self) -> usize {
+        self.life.as_ref().map_or(self.config.backlog_max, |life| life.room())
     }
 
     /// What has happened since the engine was made.

@@ -7,6 +7,7 @@ use leaseflow_protocol::{Key, Tenure};
 use serde::{Deserialize, Serialize};
 
 use crate::cache::Slot;
+use crate::lanes::Place;
 use crate::placement::{Escort, Placement, Pull};
 use crate::submission::Priority;
 use crate::{Submission, Ticket};
@@ -63,6 +64,7 @@ pub(crate) struct Job {
     pub task: Task,
     pub origin: Origin,
     pub deadline_ms: u64,
+    pub place: Place,
     pub phase: Phase,
     /// The cache entries that list it as a user.
     pub needs: Vec<Need>,

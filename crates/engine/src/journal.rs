@@ -49,6 +49,7 @@ pub(crate) fn fact_bytes(fact: &Fact) -> usize {
 pub(crate) struct Append {
     sequence: Sequence,
     rewinds: u64,
+    pub sent_ms: u64,
 }
 
 /// An entry that takes no more facts, with the `W`s that wait for it.
@@ -165,7 +166,7 @@ impl<W> Journal<W> {
         self.sent += 1;
         self.stalled_since_ms.get_or_insert(now_ms);
         let request = JournalRequest::Append { sequence, entry: encoded.clone() };
-        Some((Append { sequence, rewinds: self.rewinds }, request))
+        Some((Append { sequence, rewinds: self.rewinds, sent_ms: now_ms }, request))
     }
 
     /// Takes the oldest entry, if the store's journal, which ends at `end`, has it.

@@ -21,6 +21,7 @@ mod forgetting;
 mod graph;
 mod job;
 mod journal;
+mod lanes;
 mod life;
 mod membership;
 mod message;

@@ -61,6 +61,11 @@ impl Reach {
         .collect()
     }
 
+    /// Those that have ignored a ping, which is too little to complain of.
+    pub(crate) fn quiet(&self) -> impl Iterator<Item = Tenure> {
+        self.those(|probe| probe.pings > 1)
+    }
+
     pub(crate) fn silent(&self) -> impl Iterator<Item = Tenure> {
         self.those(|probe| probe.pings > PINGS_IGNORED_MAX)
     }

@@ -144,7 +144,7 @@ impl Driver {
                     let problem = Problem::new(Code::Unavailable, message);
                     let answer =
                         Answer::turned_away(submission.operation().id().is_some(), problem);
-                    asker.answer(answer, Instant::now(), &self.shell.metrics);
+                    asker.answer(answer, Instant::now(), &self.shell);
                 }
             }
             Input::Submissions(submissions) => {
@@ -178,7 +178,7 @@ impl Driver {
                 Action::Answer(Ticket(index), answer) => {
                     let (asker, slot) = self.askers.remove(index as usize);
                     self.tally.count(slot, &answer);
-                    asker.answer(answer, now, &shell.metrics);
+                    asker.answer(answer, now, shell);
                 }
                 Action::Advise(Ticket(index), advice) => {
                     let (asker, _) = &mut self.askers[index as usize];
@@ -189,7 +189,7 @@ impl Driver {
                 Action::Execute(part) => self.parts.push(part),
             }
         }
-        shell.intake.set_overloaded(self.engine.is_overloaded());
+        self.engine.handle_turned_away(shell.intake.set_room(self.engine.room()));
         if self.has_code() && !self.parts.is_empty() {
             shell.parts.put(self.parts.drain(..));
         }

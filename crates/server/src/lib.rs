@@ -29,6 +29,7 @@ mod overview;
 mod peers;
 mod queue;
 mod records;
+mod refusals;
 mod request;
 mod sandboxes;
 mod shell;

@@ -68,6 +68,11 @@ impl Metrics {
         counter.inc();
     }
 
+    /// How many have had an outcome or a value.
+    pub(crate) fn served(&self) -> u64 {
+        self.committed.get() + self.aborted.get() + self.read.get()
+    }
+
     /// How many have been given, by status.
     pub(crate) fn answers(&self) -> [(&'static str, u64); STATUSES.len()] {
         STATUSES.map(|status| (status, self.answers.get_or_create(&[("status", status)]).get()))

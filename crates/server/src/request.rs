@@ -14,10 +14,11 @@ use tokio::sync::oneshot;
 use crate::admission::Pass;
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
+use crate::refusals;
+use crate::shell::Shell;
 
 pub(crate) struct Request {
     pub(crate) operation: Operation,
-    pub(crate) timeout_ms: u32,
     pub(crate) asker: Asker,
 }
 
@@ -25,6 +26,7 @@ pub(crate) struct Request {
 pub(crate) struct Asker {
     pub(crate) route: Route,
     pub(crate) admitted: Instant,
+    pub(crate) timeout_ms: u32,
     pub(crate) pass: Pass,
     pub(crate) advice: Option<Advice>,
     /// Whether it may see the outcomes of requests other than its own.
@@ -37,13 +39,16 @@ pub(crate) enum Route {
 }
 
 impl Asker {
-    pub(crate) fn answer(self, mut answer: Answer, now: Instant, metrics: &Metrics) {
+    pub(crate) fn answer(self, mut answer: Answer, now: Instant, shell: &Shell) {
+        if answer.is_overloaded() {
+            return refusals::send(shell, self.route, answer, now, self.timeout_ms);
+        }
         if !self.may_read && matches!(answer, Answer::IdReused { .. }) {
             let message = "the id was first used with another workflow or other arguments";
             answer = Answer::Refused(Problem::new(Code::IdReused, message));
         }
-        metrics.waits.record(now.saturating_duration_since(self.admitted));
-        self.route.send(answer, self.advice, metrics);
+        shell.metrics.waits.record(now.saturating_duration_since(self.admitted));
+        self.route.send(answer, self.advice, &shell.metrics);
         // Only now, so that a worker that has drained has no answer left to give.
         drop(self.pass);
     }

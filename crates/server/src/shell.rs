@@ -22,6 +22,7 @@ use crate::metrics::Metrics;
 use crate::outbox::Backlog;
 use crate::overview::Lookout;
 use crate::queue::Queue;
+use crate::refusals::Refusals;
 use crate::tasks::Tasks;
 
 const STORE_RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -31,6 +32,7 @@ pub(crate) struct Shell {
     pub(crate) store: Arc<dyn Store>,
     pub(crate) tasks: Tasks,
     pub(crate) admission: Admission,
+    pub(crate) refusals: Refusals,
     /// Of the answers that clients have not read.
     pub(crate) backlog: Backlog,
     pub(crate) turns: Turns,

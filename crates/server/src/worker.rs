@@ -23,7 +23,7 @@ use crate::queue::Queue;
 use crate::sandboxes::Slot;
 use crate::shell::Shell;
 use crate::tasks::{Tasks, spawn_thread};
-use crate::{Config, deployments, http, overview, peers, records};
+use crate::{Config, deployments, http, overview, peers, records, refusals};
 
 const BACKLOG_CONNECTIONS_MAX: u32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -102,6 +102,7 @@ impl Worker {
             store,
             tasks: Tasks::default(),
             admission: Admission::new(),
+            refusals: refusals::Refusals::default(),
             backlog: Backlog::default(),
             turns: http::Turns::new(),
             metrics: Metrics::new(),
@@ -123,6 +124,7 @@ impl Worker {
         shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
         let _entered = on_intake.enter();
         shell.tasks.spawn(overview::keep_sampling(shell.clone()));
+        shell.tasks.spawn(refusals::keep_releasing(shell.clone()));
         shell.tasks.spawn(http::serve(shell.clone(), http_listener));
         Ok(worker)
     }
@@ -149,6 +151,7 @@ impl Worker {
         if drained.is_err() {
             tracing::warn!("stopping with requests unanswered; their clients will retry");
         }
+        refusals::release_all(&shell);
         // An engine that outlived its tenure would begin another.
         shell.tell_engine(Input::Stop);
         shell.inputs.closed().await;

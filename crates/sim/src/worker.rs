@@ -111,6 +111,7 @@ fn draw_config(dice: &mut Dice, profile: Profile, tightness: f64) -> Config {
         jobs_max: limit(usual.jobs_max, 8..=200),
         job_bytes_max: limit(usual.job_bytes_max, 20_000..=500_000),
         backlog_max: limit(usual.backlog_max, 4..=200),
+        backlog_min: limit(usual.backlog_min, 4..=200),
         journal_bytes_max: limit(usual.journal_bytes_max, 4000..=100_000),
         batch_jobs_max: limit(usual.batch_jobs_max, 1..=16),
         entry_bytes_max: limit(usual.entry_bytes_max, 1..=2000),

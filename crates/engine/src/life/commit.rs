@@ -166,6 +166,7 @@ impl Life {
     pub(super) fn handle_appended(&mut self, append: Append, reply: Result<Reply, Unavailable>) {
         if let Ok(Reply::Journal { end, sealed }) = reply {
             self.sealed |= sealed;
+            self.lanes.record_round_trip(self.now_ms - append.sent_ms);
             while let Some(entry) = self.journal.pop_durable(end, self.now_ms) {
                 self.write_back.push(entry.sequence, entry.facts, entry.fact_bytes);
                 entry.waiting.into_iter().for_each(|waiter| self.wake(waiter));

@@ -1,6 +1,6 @@
 //! Everything that belongs to one tenure, and ends with it.
 //!
-//! The modules follow a workflow's path: [`route`], [`gather`], [`schedule`]
+//! The modules follow a workflow's path: [`admit`], [`route`], [`gather`], [`schedule`]
 //! and [`commit`]. Beside it runs a key's: [`acquire`], [`hand_off`], [`share`]
 //! and [`evict`]. Workflows that fight over keys [`rally`] at one worker.
 //! A [`cut`] divides the workflows into those before a backup and those after.
@@ -11,6 +11,7 @@
 //! needs no purpose.
 
 mod acquire;
+mod admit;
 mod claims;
 mod commit;
 mod cut;
@@ -50,6 +51,7 @@ use crate::engine::TICK_MS;
 use crate::graph::Graph;
 use crate::job::{Job, JobId};
 use crate::journal::Journal;
+use crate::lanes::Lanes;
 use crate::placement::Placement;
 use crate::submission::Priority;
 use crate::write_back::WriteBack;
@@ -66,6 +68,7 @@ pub(crate) struct Life {
 
     jobs: SlotMap<JobId, Job>,
     job_bytes: usize,
+    lanes: Lanes,
     /// The priority of the youngest job so far.
     youngest: Priority,
     /// The ready jobs, and those that reserve their keys, oldest first.
@@ -112,6 +115,7 @@ impl Life {
             sealed: false,
             jobs: SlotMap::with_key(),
             job_bytes: 0,
+            lanes: Lanes::new(&config),
             youngest: Priority::default(),
             queue: BTreeSet::new(),
             queue_changed: false,
@@ -219,6 +223,7 @@ impl Life {
             self.stir_if_present(slot);
         }
         self.review_jobs();
+        self.lanes.sweep(self.now_ms);
         self.review_placement();
         self.ping();
         // These can wait, and would keep new work turned away.

@@ -59,6 +59,12 @@ impl Life {
         self.peers.reach.silent().any(|silent| silent == tenure)
     }
 
+    /// Whether some worker is slow to answer pings, or has ended and still has its keys.
+    pub(super) fn is_anyone_missing(&self) -> bool {
+        self.peers.reach.quiet().next().is_some()
+            || self.view.live().count() < self.view.members.len()
+    }
+
     pub(super) fn send(&mut self, to: Tenure, message: Message) {
         if self.view.member(to).is_some() {
             if message.is_question() {

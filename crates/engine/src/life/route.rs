@@ -40,57 +40,14 @@ impl Life {
         }
     }
 
-    fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
-        // Half is left for what cannot be foreseen.
-        let is_hopeless =
-            self.queue.len() as f32 * self.pace.run_ms(self.now_ms) > timeout_ms as f32 / 2.0;
-        let too_late =
-            is_hopeless.then_some("it would not run in the time allowed; try again shortly");
-        if let Some(reason) = self.overload().or(too_late) {
-            self.stats.count(Counter::Overloaded);
-            return self.reply(origin, task.submission.not_run(Code::Overloaded, reason));
-        }
-        self.job_bytes += task.submission.bytes();
-        self.youngest = self.youngest.max(task.submission.priority);
-        let job = self.jobs.insert(Job {
-            crossed_workers: task.hops > 0,
-            task,
-            origin,
-            deadline_ms: self.now_ms + u64::from(timeout_ms),
-            phase: Phase::Gathering { awaited: 0, pins_until_ms: 0 },
-            needs: Vec::new(),
-            anchor: Pull::COLD,
-            escort: Escort::default(),
-            patience_ms: self.config.patience_ms,
-            round_began_ms: self.now_ms,
-            reserves: false,
-        });
-        self.route(job);
-    }
-
-    /// Jobs that wait for an unreachable worker count only against the widest
-    /// bounds, so that they do not shut out those that could run.
-    pub(crate) fn overload(&self) -> Option<&'static str> {
-        let config = &self.config;
-        if self.jobs.len() >= config.jobs_max || self.job_bytes >= config.job_bytes_max {
-            Some("too many requests are in progress; try again shortly")
-        } else if self.queue.len() >= config.backlog_max {
-            Some("too many workflows are waiting to run; try again shortly")
-        } else if self.claims.backlogs().sum::<usize>() >= config.backlog_max
-            || self.journal.is_congested(config)
-            || self.gauges().journal_bytes >= config.journal_bytes_max
-        {
-            Some("the store is falling behind; try again shortly")
-        } else {
-            None
-        }
-    }
-
     /// Sends the job to the home of its hottest key, or starts a round of gathering here.
     pub(super) fn route(&mut self, id: JobId) {
         let job = &mut self.jobs[id];
         let anchor = self.placement.anchor(job.task.wants(&self.placement).map(|(key, _)| key));
         job.escort = anchor.map_or_else(Escort::default, |anchor| Escort::of(anchor.key));
+        if anchor.is_some() && !self.lanes.join(&mut job.place, job.escort) {
+            return self.turn_away(id, "one of its keys has more work than it can do; slow down");
+        }
         job.anchor = match (&job.task.submission.operation, anchor) {
             (Operation::Import { .. } | Operation::Restore { .. }, _) => Pull::FIXED,
             _ if job.task.must_rally() => Pull::of_rally(self.tenure),
@@ -114,6 +71,7 @@ impl Life {
         self.let_go(id);
         let job = &mut self.jobs[id];
         job.phase = Phase::Forwarded { to, sent_ms: self.now_ms };
+        self.lanes.leave_common(&mut job.place);
         let task = Task { hops: job.task.hops.saturating_add(1), ..job.task.clone() };
         let timeout_ms = job.deadline_ms.saturating_sub(self.now_ms) as u32;
         let number = self.peers.next_forward();
@@ -123,6 +81,9 @@ impl Life {
 
     pub(super) fn handle_answer(&mut self, id: JobId, answer: Answer) {
         if self.jobs.get(id).is_some_and(|job| matches!(job.phase, Phase::Forwarded { .. })) {
+            if answer.is_overloaded() {
+                self.lanes.back_off(&mut self.jobs[id].place);
+            }
             let job = self.remove(id);
             if let (Origin::Client(ticket), Answer::Decided { .. }) = (job.origin, &answer) {
                 self.actions.extend(self.advice(&job).map(|advice| Action::Advise(ticket, advice)));
@@ -148,6 +109,7 @@ impl Life {
         if self.now_ms / REVIEW_INTERVAL_MS == self.ticked_ms / REVIEW_INTERVAL_MS {
             return;
         }
+        self.excuse_stuck_jobs();
         let forward_timeout_ms = FORWARD_TIMEOUT_ASKS * self.config.ask_timeout_ms;
         for id in self.jobs.keys().collect::<Vec<_>>() {
             let job = &self.jobs[id];
@@ -199,7 +161,8 @@ impl Life {
 
     pub(super) fn remove(&mut self, id: JobId) -> Job {
         self.let_go(id);
-        let job = self.jobs.remove(id).expect("a job is removed once");
+        let mut job = self.jobs.remove(id).expect("a job is removed once");
+        self.lanes.leave(&mut job.place, self.now_ms);
         self.job_bytes -= job.task.submission.bytes();
         job
     }

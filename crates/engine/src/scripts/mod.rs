@@ -6,6 +6,7 @@ mod counters;
 mod cuts;
 mod gathering;
 mod id_window;
+mod overload;
 mod packet;
 mod placement;
 mod rejoining;

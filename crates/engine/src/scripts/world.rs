@@ -179,6 +179,14 @@ impl World {
         self.settle();
     }
 
+    /// Delivers those that are in flight now, and goes on holding later ones.
+    pub(super) fn let_through(&mut self, worker: usize, kind: Kind) {
+        let is_due = |packet: &mut Packet| (packet.worker, packet.kind) == (worker, kind);
+        let due: Vec<_> = self.packets.extract_if(.., is_due).collect();
+        due.into_iter().for_each(|packet| self.deliver(packet));
+        self.settle();
+    }
+
     /// Takes the oldest such packet out of the network.
     #[track_caller]
     pub(super) fn intercept(&mut self, worker: usize, kind: Kind) -> Packet {

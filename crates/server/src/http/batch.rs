@@ -75,8 +75,8 @@ async fn read(
             let allowed = rights.check(Need::of(&operation));
             match allowed.and_then(|()| shell.admission.admit(operation.size_bytes())) {
                 Ok(pass) => {
-                    let asker = Asker { route, admitted, pass, advice: None, may_read };
-                    group.push(Request { operation, timeout_ms, asker });
+                    let asker = Asker { route, admitted, timeout_ms, pass, advice: None, may_read };
+                    group.push(Request { operation, asker });
                 }
                 Err(problem) if matches!(problem.code, Code::Unauthenticated | Code::Forbidden) => {
                     route.send(Answer::Refused(problem), None, &shell.metrics);

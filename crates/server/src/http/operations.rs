@@ -102,11 +102,12 @@ async fn perform(
     let asker = Asker {
         route: Route::Http(sender),
         admitted: Instant::now(),
+        timeout_ms,
         pass,
         advice: None,
         may_read,
     };
-    intake::submit(shell, [Request { operation, timeout_ms, asker }].into_iter());
+    intake::submit(shell, [Request { operation, asker }].into_iter());
     let stopped = |_| Problem::new(Code::Unavailable, "this worker stopped; ask another");
     receiver.await.map_err(stopped).unwrap_or_else(Answer::Unknown)
 }

@@ -1,5 +1,7 @@
 //! The batched protocol, under more work than one connection's buffers hold.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use futures::future::join_all;
 use leaseflow_client::{Answer, Code, Connection, Operation, Outcome, Problem, Value};
 use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
@@ -76,6 +78,24 @@ async fn a_client_that_does_not_read_holds_bounded_memory() {
     }
     numbers.sort_unstable();
     assert!(numbers.into_iter().eq(0..CALLS));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flood_is_answered_in_full_and_what_was_refused_is_counted_and_did_not_run() {
+    const CALLS: usize = 30_000;
+    let (store, [node]) = cluster().await;
+    let connection = Connection::open(node.worker.url()).await.unwrap();
+    store.journals_stuck.store(true, SeqCst);
+    let add = Operation::Run { workflow: "add".into(), arguments: r#"["x"]"#.into(), id: None };
+    let answers: Vec<_> = (0..CALLS).map(|_| connection.call(add.clone(), PATIENCE)).collect();
+    // Nothing is served, so most of these have had to wait until they were due.
+    let refused = async || node.metric(r#"leaseflow_answers_total{status="refused"}"#).await;
+    eventually(async || refused().await >= (CALLS / 3) as f64).await;
+    store.journals_stuck.store(false, SeqCst);
+
+    let refused = join_all(answers).await.into_iter().filter(Answer::is_overloaded).count();
+    assert_eq!(node.add(&["x"]).await, [(CALLS - refused + 1) as u64]);
+    eventually(async || node.metric("leaseflow_overloaded_total").await >= refused as f64).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

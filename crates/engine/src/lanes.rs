@@ -1,0 +1,183 @@
+//! How many jobs may be in progress, judged by how long they take.
+//!
+//! Each hot key has a *lane*, for the jobs that it anchors, and the worker has a common one.
+//! A lane narrows with each job that ends late and widens with each that ends in time, so
+//! under overload it settles where the worker is kept busy and waits are short.
+//!
+//! - A stall narrows nothing, since no job ends. A wide lane takes in the backlog.
+//! - A crowd on one key leaves the common lane, so only that key's work is turned away.
+//! - A lane also narrows to what the key's holder accepts, so the excess is turned away
+//!   where it enters, and the holder spends its time on work.
+//!
+//! None of this bounds memory, or is needed for a right answer.
+
+use std::mem;
+
+use crate::placement::Escort;
+use crate::{Config, Map};
+
+/// Together these settle where one job in five is late.
+const WIDENING: f32 = 1.0 / 8.0;
+const NARROWING: f32 = 1.0 / 2.0;
+/// One key's jobs take up no more than this much of the common lane at its narrowest.
+const KEY_SHARE_MAX: f32 = 1.0 / 4.0;
+/// A slow store is no queue, so a job may take this many of its round trips and not be late.
+/// Round trips lengthen with the batches, so a generous allowance would feed on itself.
+const ROUND_TRIPS_ALLOWED: f32 = 4.0;
+/// About how many appends the round trip is averaged over.
+const ROUND_TRIPS_AVERAGED: f32 = 32.0;
+const SWEEP_INTERVAL_MS: u64 = 1000;
+
+/// The lanes that count one job.
+#[derive(Debug, Default)]
+pub(crate) struct Place {
+    pub since_ms: u64,
+    is_common: bool,
+    key: Option<Escort>,
+}
+
+struct Lane {
+    jobs: usize,
+    /// The most since the last sweep.
+    peak_jobs: usize,
+    width: f32,
+}
+
+pub(crate) struct Lanes {
+    common: Lane,
+    by_key: Map<Escort, Lane>,
+    width_min: f32,
+    width_max: f32,
+    wait_ms_max: f32,
+    round_trip_ms: f32,
+    swept_ms: u64,
+}
+
+impl Lane {
+    fn new(width: f32) -> Self {
+        Self { jobs: 0, peak_jobs: 0, width }
+    }
+
+    fn room(&self) -> usize {
+        (self.width as usize).saturating_sub(self.jobs)
+    }
+
+    fn add_job(&mut self) {
+        self.jobs += 1;
+        self.peak_jobs = self.peak_jobs.max(self.jobs);
+    }
+
+    /// Lateness in a lane that is half empty was not for want of room, and is forgotten.
+    /// Says whether the lane is in use.
+    fn sweep(&mut self, width_max: f32) -> bool {
+        let peak_jobs = mem::replace(&mut self.peak_jobs, self.jobs);
+        if (peak_jobs as f32) < self.width / 2.0 {
+            self.width = width_max.min(2.0 * self.width);
+        }
+        peak_jobs > 0
+    }
+
+    fn adapt(&mut self, is_late: bool, width_min: f32, width_max: f32) {
+        self.width = if is_late && self.width >= width_min {
+            width_min.max(self.width - NARROWING)
+        } else {
+            width_max.min(self.width + WIDENING)
+        };
+    }
+}
+
+impl Lanes {
+    pub(crate) fn new(config: &Config) -> Self {
+        let width_max = config.backlog_max as f32;
+        Self {
+            common: Lane::new(width_max),
+            by_key: Map::default(),
+            width_min: config.backlog_min.min(config.backlog_max) as f32,
+            width_max,
+            wait_ms_max: config.wait_ms_max as f32,
+            round_trip_ms: 0.0,
+            swept_ms: 0,
+        }
+    }
+
+    /// How many more requests the shell should take from clients.
+    pub(crate) fn room(&self) -> usize {
+        self.common.room()
+    }
+
+    /// A place in the common lane. It stretches a little for a request that has got this
+    /// far, which has already cost a call of `keys` and perhaps a hop.
+    pub(crate) fn enter(&mut self, now_ms: u64) -> Option<Place> {
+        let width = self.common.width as usize;
+        (self.common.jobs < width + width / 4).then(|| {
+            self.common.add_job();
+            Place { since_ms: now_ms, is_common: true, key: None }
+        })
+    }
+
+    /// Puts a job in the lane of its first anchor. False if that has no room.
+    pub(crate) fn join(&mut self, place: &mut Place, key: Escort) -> bool {
+        if !place.is_common || place.key.is_some() {
+            return true;
+        }
+        let lane = self.by_key.entry(key).or_insert(Lane::new(self.width_max));
+        if lane.room() == 0 {
+            return false;
+        }
+        lane.add_job();
+        place.key = Some(key);
+        if lane.jobs as f32 > self.width_min * KEY_SHARE_MAX {
+            self.leave_common(place);
+        }
+        true
+    }
+
+    pub(crate) fn leave_common(&mut self, place: &mut Place) {
+        self.common.jobs -= usize::from(mem::take(&mut place.is_common));
+    }
+
+    /// Stops counting a job whose wait says nothing about load.
+    pub(crate) fn excuse(&mut self, place: &mut Place) {
+        self.leave_common(place);
+        self.leave_key(place);
+    }
+
+    /// Notes that a job has ended.
+    pub(crate) fn leave(&mut self, place: &mut Place, now_ms: u64) {
+        let Self { width_min, width_max, .. } = *self;
+        let allowed_ms = self.wait_ms_max + ROUND_TRIPS_ALLOWED * self.round_trip_ms;
+        let is_late = (now_ms - place.since_ms) as f32 > allowed_ms;
+        if place.is_common {
+            self.common.adapt(is_late, width_min, width_max);
+        }
+        self.leave_common(place);
+        if let Some(lane) = self.leave_key(place) {
+            lane.adapt(is_late, width_min, width_max);
+        }
+    }
+
+    /// Notes that the key's holder had no room for a job.
+    pub(crate) fn back_off(&mut self, place: &mut Place) {
+        if let Some(lane) = self.leave_key(place) {
+            lane.width = lane.width.min(lane.jobs.max(1) as f32);
+        }
+    }
+
+    fn leave_key(&mut self, place: &mut Place) -> Option<&mut Lane> {
+        let lane = self.by_key.get_mut(&place.key.take()?).expect("a lane outlasts its jobs");
+        lane.jobs -= 1;
+        Some(lane)
+    }
+
+    pub(crate) fn record_round_trip(&mut self, took_ms: u64) {
+        self.round_trip_ms += (took_ms as f32 - self.round_trip_ms) / ROUND_TRIPS_AVERAGED;
+    }
+
+    pub(crate) fn sweep(&mut self, now_ms: u64) {
+        if now_ms >= self.swept_ms + SWEEP_INTERVAL_MS {
+            self.swept_ms = now_ms;
+            self.common.sweep(self.width_max);
+            self.by_key.retain(|_, lane| lane.sweep(self.width_max));
+        }
+    }
+}

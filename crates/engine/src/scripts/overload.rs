@@ -1,0 +1,129 @@
+//! Too much work is turned away, a stall is waited out, and neither harms bystanders.
+
+use super::packet::Kind;
+use super::world::World;
+use super::{A, B, C};
+use crate::engine::TICK_MS;
+use crate::{Counter, Ticket};
+
+const BATCH_JOBS: usize = 8;
+const BACKLOG_MAX: usize = 256;
+
+fn small_world() -> World {
+    World::with(|config| {
+        // Only `A` is ever slow, so the keys must stay there.
+        (config.batch_jobs_max, config.moves_per_second_max) = (BATCH_JOBS, 0);
+        (config.backlog_min, config.backlog_max) = (16, BACKLOG_MAX);
+    })
+}
+
+/// What became of one stream of requests.
+#[derive(Debug, Default)]
+struct Fates {
+    served: usize,
+    refused: usize,
+    longest_ms: u64,
+}
+
+/// Each tick, every stream sends its worker so many requests for its key, and `slow` is let
+/// through once at `A`.
+fn offer<const N: usize>(
+    world: &mut World,
+    slow: Kind,
+    ticks: usize,
+    streams: [(usize, &str, usize); N],
+) -> [Fates; N] {
+    let mut fates = streams.map(|_| Fates::default());
+    let mut open: Vec<(usize, Ticket, u64)> = Vec::new();
+    world.hold(A, slow);
+    for _ in 0..ticks {
+        for (stream, (worker, key, count)) in streams.into_iter().enumerate() {
+            for _ in 0..count {
+                open.push((stream, world.submit(worker, "add", &[key], None), world.now_ms));
+            }
+        }
+        world.settle();
+        world.wait(TICK_MS);
+        world.let_through(A, slow);
+        open.retain(|(stream, ticket, sent_ms)| {
+            let (fates, answer) = (&mut fates[*stream], world.answer(*ticket));
+            match answer {
+                Some(answer) if answer.is_overloaded() => fates.refused += 1,
+                Some(_) => fates.served += world.result(*ticket).len(),
+                None => fates.longest_ms = fates.longest_ms.max(world.now_ms - sent_ms),
+            }
+            answer.is_none()
+        });
+    }
+    fates
+}
+
+#[test]
+fn a_key_with_too_much_work_stays_busy_and_its_waits_stay_short() {
+    let mut world = small_world();
+    world.place(A, "hot");
+    let flood = [(A, "hot", 4 * BATCH_JOBS)];
+    offer(&mut world, Kind::Results, 200, flood);
+    let [hot] = offer(&mut world, Kind::Results, 100, flood);
+    assert!(hot.served >= 90 * BATCH_JOBS && hot.longest_ms <= 60, "{hot:?}");
+
+    world.release(A, Kind::Results);
+    let [calm] = offer(&mut world, Kind::Results, 100, [(A, "hot", BATCH_JOBS / 2)]);
+    assert_eq!(calm.refused, 0);
+    world.wait(3000);
+    let [burst] = offer(&mut world, Kind::Results, 1, [(A, "hot", BACKLOG_MAX)]);
+    assert_eq!(burst.refused, 0);
+}
+
+#[test]
+fn a_flood_on_one_key_is_turned_away_where_it_enters_and_other_keys_are_served() {
+    let mut world = small_world();
+    offer(&mut world, Kind::Results, 100, [(A, "hot", 2), (A, "warm", 1)]);
+    let (flood, trickle) = (5 * BATCH_JOBS, 1);
+    let streams =
+        [(B, "hot", flood), (C, "hot", flood), (A, "warm", trickle), (B, "warm", trickle)];
+    offer(&mut world, Kind::Results, 200, streams);
+    let forwards = world.count(Counter::Forwards);
+    let [one, other, local, forwarded] = offer(&mut world, Kind::Results, 100, streams);
+    assert!(one.served + other.served >= 70 * BATCH_JOBS, "{one:?} {other:?}");
+    assert_eq!((local.refused, forwarded.refused), (0, 0));
+    let forwards = world.count(Counter::Forwards) - forwards;
+    assert!(forwards < 150 * BATCH_JOBS as u64, "{forwards}");
+}
+
+#[test]
+fn a_backlog_from_a_stall_of_the_store_is_served_in_full() {
+    let mut world = small_world();
+    world.place(A, "x");
+    world.hold(A, Kind::Append);
+    let mut backlog = Vec::new();
+    for _ in 0..50 {
+        backlog.extend([(); 4].map(|()| world.submit(A, "add", &["x"], None)));
+        world.wait(TICK_MS);
+    }
+    world.release(A, Kind::Append);
+    assert_eq!(backlog.iter().map(|ticket| world.result(*ticket)[0]).max(), Some(201));
+    let [after] = offer(&mut world, Kind::Append, 100, [(A, "x", 4)]);
+    assert_eq!(after.refused, 0);
+}
+
+#[test]
+fn a_slow_store_is_not_taken_for_overload() {
+    let mut world = World::with(|config| {
+        (config.backlog_min, config.backlog_max, config.wait_ms_max) = (16, 4 * BACKLOG_MAX, 0);
+    });
+    world.place(A, "x");
+    let [fates] = offer(&mut world, Kind::AppendReply, 500, [(A, "x", 8)]);
+    assert_eq!(fates.refused, 0);
+    let [burst] = offer(&mut world, Kind::AppendReply, 10, [(A, "x", 64)]);
+    assert_eq!(burst.refused, 0);
+}
+
+#[test]
+fn jobs_that_wait_for_a_lost_worker_leave_room_for_the_others() {
+    let mut world = small_world();
+    world.place(B, "lost");
+    world.pause(B);
+    let [lost, free] = offer(&mut world, Kind::Results, 150, [(A, "lost", 4), (A, "free", 1)]);
+    assert_eq!((lost.served, lost.refused, free.refused), (0, 0, 0));
+}
