@@ -39,7 +39,7 @@ pub struct Config {
     pub claims_in_flight_max: usize,
     /// Keys in one claim, or in one write-back while that is keeping up.
     pub call_keys_max: usize,
-    /// How long durable facts are gathered before they are written back.
+    /// How long durable facts are gathered before they are written back, if shards are few.
     pub write_back_interval_ms: u64,
 
     /// How long a waiting workflow keeps a key from leaving. It at least

@@ -22,6 +22,13 @@ pub struct Envelope {
     pub(crate) message: Message,
 }
 
+impl Envelope {
+    /// Whether one of the two workers has waited a while for the other, so the path may be dead.
+    pub fn shows_doubt(&self) -> bool {
+        matches!(self.message, Message::Ping | Message::Pong)
+    }
+}
+
 /// One try at acquiring one key. A tenure never reuses a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Attempt(pub u64);

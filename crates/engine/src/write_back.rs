@@ -15,6 +15,9 @@ use crate::{Config, Counter, Errand, Stats};
 /// more than this many: otherwise write-back that has fallen behind could never speed up.
 const ROUND_TRIPS_WANTED: usize = 8;
 
+/// A round calls every shard, however little it has for each. So with more, rounds are rarer.
+const SHARDS_PER_INTERVAL_MAX: usize = 6;
+
 /// The journal up to some entry.
 #[derive(Clone, Copy, Default)]
 struct Stretch {
@@ -65,7 +68,8 @@ impl WriteBack {
             self.errands.push_facts(&mut self.facts, layout, keys_max);
             let bytes = mem::take(&mut self.gathered.bytes);
             self.round = Some(Stretch { through: self.gathered.through, bytes });
-            self.next_round_ms = now_ms + config.write_back_interval_ms;
+            let intervals = layout.shards().len().div_ceil(SHARDS_PER_INTERVAL_MAX) as u64;
+            self.next_round_ms = now_ms + intervals * config.write_back_interval_ms;
         }
     }
 

@@ -4,8 +4,8 @@
 //! dials again at once, because a refusal is the first news that a process has
 //! died, well before its lease runs out.
 //!
-//! Otherwise a link with nothing to say is all but silent. Hundreds of workers
-//! have tens of thousands of links, and if a congested network made them all
+//! Otherwise a link is all but silent, unless the engine misses an answer. Hundreds of
+//! workers have tens of thousands of links, and if a congested network made them all
 //! probe and dial, it would stay congested after the load had gone.
 
 use std::convert::Infallible;
@@ -51,14 +51,18 @@ impl Peers {
     pub(crate) fn send(&mut self, envelope: Envelope, view: &View) {
         let (shell, tenure) = (&self.shell, envelope.to);
         let Some(member) = view.member(tenure) else { return };
-        let Link { outbox, used, .. } = &**self.links.entry(tenure).or_insert_with(|| {
-            let (address, (outbox, used)) =
+        let Link { outbox, used, doubted, .. } = &**self.links.entry(tenure).or_insert_with(|| {
+            let (address, (outbox, used, doubted)) =
                 (member.profile.peer_address.clone(), Default::default());
-            let link = Arc::new(Link { shell: shell.clone(), tenure, address, outbox, used });
+            let link =
+                Arc::new(Link { shell: shell.clone(), tenure, address, outbox, used, doubted });
             shell.tasks.spawn(link.clone().run());
             link
         });
         used.notify_one();
+        if envelope.shows_doubt() {
+            doubted.notify_one();
+        }
         if outbox.is_full() {
             shell.metrics.dropped_for_peer();
         } else {
@@ -78,6 +82,8 @@ struct Link {
     outbox: Outbox,
     /// Has a permit if the engine has sent anything since it was last awaited.
     used: Notify,
+    /// The same for a sign that messages are not getting through.
+    doubted: Notify,
 }
 
 impl Link {
@@ -134,7 +140,7 @@ impl Link {
         loop {
             // Nothing is due yet, but reading is how a closed connection shows.
             let is_due = async {
-                drop(timeout(IDLE_PROBE_INTERVAL, self.used.notified()).await);
+                drop(timeout(IDLE_PROBE_INTERVAL, self.doubted.notified()).await);
                 sleep(PROBE_INTERVAL).await;
             };
             tokio::select! {
