@@ -198,7 +198,7 @@ impl Transaction<'_> {
         change: i128,
     ) -> Result<bool, Stop> {
         let (value, needed) = (self.read(Space::User, key)?, -change.min(0));
-        let guest = self.guest_of(key);
+        let guest = self.begin_count(key);
         let split = value.as_deref().and_then(Split::decode).or_else(|| {
             let pool = count_of(value.as_deref()).ok()?;
             // It starts only with room to spare, or it would be merged again at once.

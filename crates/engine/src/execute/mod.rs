@@ -86,6 +86,8 @@ pub(crate) struct Cell {
     pub writable: bool,
     /// Many workers use it, so if it is a counter it is worth splitting.
     pub is_contended: bool,
+    /// A run has used it as a counter.
+    pub is_counted: bool,
     pub writes: u32,
     /// What its record may add to the journal entry besides any new value: a past keeps
     /// the old one, and so does a key that is only read and let go. Zero once counted.

@@ -94,6 +94,7 @@ fn cell(key: Key, value: Option<Value>) -> Cell {
         value,
         writable: true,
         is_contended: false,
+        is_counted: false,
         writes: 0,
         record_bytes: 0,
     }

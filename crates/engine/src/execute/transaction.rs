@@ -103,12 +103,12 @@ impl<'a> Transaction<'a> {
         self.gathered.iter().map(|index| &self.cells[*index].key)
     }
 
-    /// Who should have a portion of this counter, if anyone.
-    pub(super) fn guest_of(&self, name: &str) -> Option<Owner> {
-        self.guest.filter(|_| {
-            let cell = self.find(Space::User, name).and_then(|place| self.cell(place));
-            cell.is_some_and(|cell| cell.is_contended)
-        })
+    /// Notes that a key is used as a counter, and says who should have a portion of it, if anyone.
+    pub(super) fn begin_count(&mut self, name: &str) -> Option<Owner> {
+        let index = *self.gathered.get(self.find(Space::User, name)?)?;
+        let cell = &mut self.cells[index];
+        cell.is_counted = true;
+        self.guest.filter(|_| cell.is_contended)
     }
 
     /// What the key holds, if it is at hand. This does not make the run need the key.

@@ -99,9 +99,14 @@ impl Life {
         else {
             return None;
         };
-        let Anchor { key, home, pull } = self.placement.anchor(keys.iter())?;
+        let Anchor { key, home, pull } =
+            self.placement.anchor(keys.iter()).filter(|it| !it.pull.is_counter)?;
         let clue = Clue::to(key.name(), workflow, arguments)?;
-        Some(Advice { clue, url: self.view.member(home)?.profile.url.clone(), strength: pull.0 })
+        Some(Advice {
+            clue,
+            url: self.view.member(home)?.profile.url.clone(),
+            strength: pull.strength,
+        })
     }
 
     /// Deals with jobs whose time or reservation has run out, or whose forward has come to nothing.

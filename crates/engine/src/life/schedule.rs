@@ -140,6 +140,7 @@ impl Life {
                         value,
                         writable,
                         is_contended,
+                        is_counted: false,
                         writes: 0,
                         record_bytes,
                     });

@@ -66,6 +66,13 @@ impl Placement {
         portion.map_or(key, |portion| &portion.key)
     }
 
+    /// Notes that a workflow has used a held key as a counter.
+    pub(crate) fn record_count(&mut self, key: &Key) {
+        if let Some(resident) = self.residents.get_mut(key) {
+            resident.usage.record_count();
+        }
+    }
+
     /// Whether its regular users should have portions, if it is a counter.
     pub(crate) fn is_contended(&self, key: &Key, now_ms: u64) -> bool {
         self.residents.get(key).is_some_and(|resident| {

@@ -66,20 +66,28 @@ impl Heat {
 
 /// How strongly a key draws work to its holder, rather than going to the work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Pull(pub u64);
+pub(crate) struct Pull {
+    pub strength: u64,
+    /// Then clients are not sent to its holder, for it could never be split if all came there.
+    pub is_counter: bool,
+}
 
 impl Pull {
     /// Less than any key's: the anchor of work that should never move a key.
-    pub(crate) const NONE: Self = Self(0);
+    pub(crate) const NONE: Self = Self::of(0);
     /// That of a key which is not hot.
-    pub(crate) const COLD: Self = Self(1);
+    pub(crate) const COLD: Self = Self::of(1);
     /// More than any key's: the anchor of work that cannot travel.
-    pub(crate) const FIXED: Self = Self(u64::MAX);
+    pub(crate) const FIXED: Self = Self::of(u64::MAX);
+
+    pub(crate) const fn of(strength: u64) -> Self {
+        Self { strength, is_counter: false }
+    }
 
     /// The anchor of the jobs that rally at `worker`. It is more than any key's pull,
     /// and an older tenure's is more than a younger one's.
     pub(crate) fn of_rally(worker: Tenure) -> Self {
-        Self(Self::FIXED.0 - 1 - u64::from(worker.0))
+        Self::of(Self::FIXED.strength - 1 - u64::from(worker.0))
     }
 
     pub(crate) fn is_rally(self) -> bool {
@@ -102,6 +110,8 @@ pub(crate) struct Usage {
     loans: f32,
     /// Its pull at a holder that failed, which stands in until the counts have caught up.
     inherited: f32,
+    /// Workflows have added to it or taken from it.
+    is_counter: bool,
     /// It is a split counter, which most of its users no longer need.
     is_split: bool,
 }
@@ -118,12 +128,13 @@ impl Usage {
             write_cost: 0.0,
             loans: 0.0,
             inherited: 0.0,
+            is_counter: false,
             is_split: false,
         }
     }
 
     pub(super) fn inheriting(self, pull: Pull) -> Self {
-        Self { inherited: pull.0 as f32, ..self }
+        Self { inherited: pull.strength as f32, ..self }
     }
 
     pub(super) fn record_use(&mut self, entry: Tenure, anchor: Pull) {
@@ -133,7 +144,7 @@ impl Usage {
             place
         });
         // The pull has drifted a little since the workflow was routed.
-        self.as_anchor += f32::from(self.pull().0 >= anchor.0 / 3 * 2);
+        self.as_anchor += f32::from(self.pull().strength >= anchor.strength / 3 * 2);
         let count = &mut self.by_entry[place].1;
         self.squares += 2.0 * *count + 1.0;
         *count += 1.0;
@@ -143,6 +154,10 @@ impl Usage {
     pub(super) fn record_writes(&mut self, cost: f32, is_split: bool) {
         self.write_cost += cost;
         self.is_split = is_split;
+    }
+
+    pub(super) fn record_count(&mut self) {
+        self.is_counter = true;
     }
 
     pub(super) fn is_split(&self) -> bool {
@@ -189,9 +204,8 @@ impl Usage {
         if self.is_read_mostly() {
             return Pull::COLD;
         }
-        Pull(
-            ((self.uses * self.spread().powi(2)).max(self.inherited) as u64).clamp(2, u64::MAX / 2),
-        )
+        let strength = (self.uses * self.spread().powi(2)).max(self.inherited) as u64;
+        Pull { strength: strength.clamp(2, u64::MAX / 2), is_counter: self.is_counter }
     }
 
     pub(super) fn is_read_mostly(&self) -> bool {

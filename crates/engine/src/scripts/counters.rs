@@ -63,6 +63,21 @@ fn a_counter_stays_at_home_while_it_is_split_and_serves_those_with_no_portion() 
 }
 
 #[test]
+fn clients_are_sent_to_a_hot_keys_home_unless_it_is_a_counter() {
+    for (workflow, is_advised) in [("add", true), ("count", false)] {
+        let mut world = World::new();
+        for round in 0..300 {
+            // The third worker's uses are too few for a portion, so it always forwards them.
+            let workers = [A, B, C].into_iter().take(if round % 30 == 29 { 3 } else { 2 });
+            workers.for_each(|worker| drop(world.run(worker, workflow, &["budget"])));
+            world.wait(10);
+        }
+        assert!(world.count(Counter::Forwards) >= 10);
+        assert_eq!(world.advice_count > 0, is_advised);
+    }
+}
+
+#[test]
 fn a_counter_that_is_often_read_is_seldom_split() {
     let mut world = with_three_million();
     for round in 1..=1000 {

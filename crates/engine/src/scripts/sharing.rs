@@ -119,7 +119,7 @@ fn a_sharer_of_a_hot_key_goes_on_working_when_its_home_dies() {
     let share = world.intercept(B, Kind::Share);
     world.inject(share.clone());
     // From before the key was read-mostly, when work was sent to it.
-    world.inject(share.carrying(Message::Hints(vec![(Key::user("tariff"), Pull(100))])));
+    world.inject(share.carrying(Message::Hints(vec![(Key::user("tariff"), Pull::of(100))])));
     world.pause(A);
     world.wait(FAILOVER_MS);
     let reruns = world.count(Counter::Reruns);

@@ -27,6 +27,8 @@ pub(super) struct World {
     answers: HashMap<Ticket, Answer>,
     tickets: u64,
     pub now_ms: u64,
+    /// How often a client has been told of a better worker.
+    pub advice_count: usize,
     /// The size of the largest append that the store has been sent.
     pub largest_entry_bytes: usize,
 }
@@ -56,6 +58,7 @@ impl World {
             answers: HashMap::new(),
             tickets: 0,
             now_ms: 0,
+            advice_count: 0,
             largest_entry_bytes: 0,
         };
         world.wait(500);
@@ -232,7 +235,7 @@ impl World {
                 Action::Answer(ticket, answer) => {
                     assert_eq!(self.answers.insert(ticket, answer), None)
                 }
-                Action::Advise(..) => {}
+                Action::Advise(..) => self.advice_count += 1,
                 Action::Execute(part) => {
                     let body = Body::Results(Rc::new(Some(part.execute(&mut Workflows)).into()));
                     self.packets.push(Packet { worker, kind: Kind::Results, body });

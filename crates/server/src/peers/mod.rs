@@ -19,7 +19,7 @@ pub(crate) use self::line::Line;
 pub(crate) use self::outbound::Peers;
 
 /// Rises with any change to the frames here, or to the engine's messages.
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 const FRAME_BYTES_MAX: usize = 256 << 20;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(30);
