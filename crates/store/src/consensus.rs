@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::machine::{Found, Machine};
+use crate::net::FRAME_BYTES_MAX;
 use crate::shape::NodeIndex;
 
 /// What an entry or a request is taken to cost beyond its own bytes.
@@ -25,7 +26,7 @@ type Runtime = crate::simulation::runtime::Seeded;
 
 openraft::declare_raft_types!(
     pub(crate) Types:
-        D = Proposal,
+        D = Packed,
         R = Vec<Value>,
         NodeId = NodeIndex,
         Node = EmptyNode,
@@ -41,9 +42,7 @@ pub(crate) type Vote = alias::VoteOf<Types>;
 pub(crate) type Leadership = alias::LeaderIdOf<Types>;
 
 /// Requests that arrived together, and share an entry of the log.
-///
-/// They stay encoded until they are applied, so that replicating them costs only a copy.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Proposal {
     /// The leader's clock, so that every replica applies them at the same time.
     pub wall_ms: u64,
@@ -51,16 +50,35 @@ pub(crate) struct Proposal {
     pub found: Option<Found>,
 }
 
+/// A [`Proposal`] as it is sent and logged. The leader compresses it once, and from then
+/// until it is applied it costs only a copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Packed {
+    unpacked_bytes: usize,
+    bytes: Value,
+}
+
 impl Proposal {
-    pub(crate) fn size_bytes(&self) -> usize {
-        let found_bytes = self.found.as_ref().map_or(0, |found| found.rows.len());
-        found_bytes + self.requests.iter().map(request_bytes).sum::<usize>()
+    pub(crate) fn pack(&self) -> Packed {
+        let encoded = encode(self);
+        Packed { unpacked_bytes: encoded.len(), bytes: lz4_flex::block::compress(&encoded).into() }
     }
 }
 
-impl fmt::Display for Proposal {
+impl Packed {
+    /// One that was forged has no requests.
+    pub(crate) fn unpack(&self) -> Proposal {
+        let unpack = || {
+            let bytes = Some(self.unpacked_bytes).filter(|bytes| *bytes <= FRAME_BYTES_MAX)?;
+            decode(&lz4_flex::block::decompress(&self.bytes, bytes).ok()?).ok()
+        };
+        unpack().unwrap_or_default()
+    }
+}
+
+impl fmt::Display for Packed {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} requests", self.requests.len())
+        write!(formatter, "{} bytes of requests", self.unpacked_bytes)
     }
 }
 
@@ -70,7 +88,10 @@ pub(crate) fn request_bytes(request: &Value) -> usize {
 
 pub(crate) fn entry_bytes(entry: &Entry) -> usize {
     match &entry.payload {
-        EntryPayload::Normal(proposal) => OVERHEAD_BYTES + proposal.size_bytes(),
+        // The larger, since it bounds the work of applying as well as the space.
+        EntryPayload::Normal(Packed { unpacked_bytes, bytes }) => {
+            OVERHEAD_BYTES + bytes.len().max(FRAME_BYTES_MAX.min(*unpacked_bytes))
+        }
         EntryPayload::Blank | EntryPayload::Membership(_) => OVERHEAD_BYTES,
     }
 }

@@ -24,7 +24,7 @@ use crate::shape::{Group, Identity, NodeIndex};
 /// The longest request or reply.
 pub(crate) const MESSAGE_BYTES_MAX: usize = 96 << 20;
 /// Leaves room for whatever is batched with the longest message.
-const FRAME_BYTES_MAX: usize = MESSAGE_BYTES_MAX + (8 << 20);
+pub(crate) const FRAME_BYTES_MAX: usize = MESSAGE_BYTES_MAX + (8 << 20);
 const MAGIC: [u8; 8] = *b"lf-store";
 pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// For one step of a move, which may ask other nodes and wait for a commit.

@@ -16,7 +16,7 @@ use protobuf::well_known_types::BytesValue;
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 
 use super::Damage;
-use super::prewritten::Prewritten;
+use super::direct::Direct;
 use crate::config::NodeConfig;
 use crate::consensus::{Entry, decode};
 use crate::disk::{Header, LogWrite};
@@ -29,7 +29,7 @@ const HEADER_KEY: &[u8] = b"header";
 const SYNC_REGION: u64 = u64::MAX;
 
 pub(super) struct Logs {
-    engine: Engine<Prewritten>,
+    engine: Engine<Direct>,
     damage: Damage,
 }
 
@@ -52,11 +52,13 @@ impl Logs {
             target_file_size: ReadableSize(FILE_BYTES),
             // Beyond this, idle groups' entries are moved so that old files can go.
             purge_threshold: ReadableSize(FILE_BYTES + groups * node.log_retained_bytes),
+            // Their leaders have compressed the entries.
+            batch_compression_threshold: ReadableSize(0),
             ..Config::default()
         };
         let damage = Damage::in_folder(data);
         let logs = Self {
-            engine: guard(&damage, || Engine::open_with_file_system(config, Prewritten.into()))?,
+            engine: guard(&damage, || Engine::open_with_file_system(config, Direct.into()))?,
             damage,
         };
         // A killed process may have left writes that can be read and are not durable.

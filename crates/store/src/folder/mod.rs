@@ -14,10 +14,10 @@
 //! starts as an empty replica, which the gate already makes safe.
 
 mod chart;
+mod direct;
 mod identity;
 mod log;
 mod marker;
-mod prewritten;
 mod reclaim;
 mod seal;
 mod table;

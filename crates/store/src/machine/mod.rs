@@ -89,7 +89,7 @@ impl Machine {
         let mut applier = self.applier.clone().lock_owned().await;
         applier.applied.last_log_id = Some(entry.log_id);
         let work = match entry.payload {
-            EntryPayload::Normal(proposal) => applier.prepare(proposal, is_awaited),
+            EntryPayload::Normal(packed) => applier.prepare(packed.unpack(), is_awaited),
             EntryPayload::Blank => return Ok(Vec::new()),
             EntryPayload::Membership(membership) => {
                 applier.applied.last_membership =

@@ -54,7 +54,7 @@ impl Replicas {
         let log_id = LogId::new(Leadership { term: 1, node_id: 0 }, self.next_index);
         self.next_index += 1;
         for machine in &self.machines {
-            let entry = Entry { log_id, payload: EntryPayload::Normal(proposal.clone()) };
+            let entry = Entry { log_id, payload: EntryPayload::Normal(proposal.pack()) };
             let answers = machine.apply_entry(entry, true).await.unwrap();
             assert!(answers == [Ok(expected.clone())], "entry {log_id} got the wrong answer");
         }

@@ -60,7 +60,7 @@ impl Replica {
                     replies.send(answers.by_ref().take(count).collect()).ok();
                 }
             });
-            raft.write(proposal).responder(receipt).await.map_err(io::Error::other)?;
+            raft.write(proposal.pack()).responder(receipt).await.map_err(io::Error::other)?;
         }
     }
 }

@@ -1,0 +1,216 @@
+//! Log files that are written in whole blocks, past the page cache, over zeros.
+//!
+//! Through the page cache, each sync would first have to find and send the dirty pages.
+//! And space that is only reserved costs the file system a journal commit at each sync,
+//! which also waits for whatever the tables have written. Space that has been written
+//! costs none. Once the log is recycling its files, no more zeros are needed.
+//!
+//! A file always reads as if it had been written byte by byte, and then perhaps zeros.
+
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use raft_engine::env::{self, DefaultFileSystem, FileSystem, Permission, WriteExt};
+use rustix::fs::OFlags;
+
+const BLOCK_BYTES: usize = 4 << 10;
+/// The most that goes to the disk in one call.
+const BUFFER_BYTES: usize = 256 << 10;
+
+pub(super) struct Direct;
+
+pub(super) struct Handle {
+    cached: Arc<<DefaultFileSystem as FileSystem>::Handle>,
+    path: PathBuf,
+}
+
+pub(super) struct Writer {
+    file: File,
+    length: u64,
+    position: u64,
+    /// Begins with the file's bytes from the start of `position`'s block up to `position`.
+    buffer: Box<Buffer>,
+}
+
+#[repr(align(4096))]
+struct Buffer([u8; BUFFER_BYTES]);
+
+impl FileSystem for Direct {
+    type Handle = Handle;
+    type Reader = <DefaultFileSystem as FileSystem>::Reader;
+    type Writer = Writer;
+
+    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Handle> {
+        let cached = DefaultFileSystem.create(&path)?.into();
+        Ok(Handle { cached, path: path.as_ref().into() })
+    }
+
+    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<Handle> {
+        let cached = DefaultFileSystem.open(&path, permission)?.into();
+        Ok(Handle { cached, path: path.as_ref().into() })
+    }
+
+    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        DefaultFileSystem.delete(path)
+    }
+
+    fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        DefaultFileSystem.rename(from, to)
+    }
+
+    fn new_reader(&self, handle: Arc<Handle>) -> io::Result<Self::Reader> {
+        DefaultFileSystem.new_reader(handle.cached.clone())
+    }
+
+    fn new_writer(&self, handle: Arc<Handle>) -> io::Result<Writer> {
+        Writer::open(&handle.path)
+    }
+}
+
+impl env::Handle for Handle {
+    fn truncate(&self, offset: usize) -> io::Result<()> {
+        self.cached.truncate(offset)
+    }
+
+    fn file_size(&self) -> io::Result<usize> {
+        self.cached.file_size()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.cached.sync()
+    }
+}
+
+impl Writer {
+    fn open(path: &Path) -> io::Result<Self> {
+        let open = |flags: OFlags| {
+            File::options().read(true).write(true).custom_flags(flags.bits() as i32).open(path)
+        };
+        // Some file systems have no direct writes, and the same ones work through the cache.
+        let file = open(OFlags::DIRECT).or_else(|_| open(OFlags::empty()))?;
+        let (length, buffer) = (file.metadata()?.len(), Box::new(Buffer([0; _])));
+        Ok(Self { file, length, position: 0, buffer })
+    }
+
+    /// Where `position`'s block starts, and how much of that is before `position`.
+    fn block(&self) -> (u64, usize) {
+        let within = self.position % BLOCK_BYTES as u64;
+        (self.position - within, within as usize)
+    }
+}
+
+impl WriteExt for Writer {
+    fn truncate(&mut self, offset: usize) -> io::Result<()> {
+        self.file.set_len(offset as u64).map(|()| self.length = offset as u64)
+    }
+
+    /// `offset` is never before the end of what the log has written.
+    fn allocate(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
+        let (zeros, end) = (Box::new(Buffer([0; _])), offset + bytes);
+        // Even a failure may leave the file longer.
+        self.length = self.length.max(end as u64);
+        let blocks = offset.next_multiple_of(BLOCK_BYTES)..end - end % BLOCK_BYTES;
+        for start in blocks.clone().step_by(BUFFER_BYTES) {
+            let zeros = &zeros.0[..BUFFER_BYTES.min(blocks.end - start)];
+            self.file.write_all_at(zeros, start as u64)?;
+        }
+        self.file.set_len(self.length)
+    }
+}
+
+impl Write for Writer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let (start, kept) = self.block();
+        let taken = bytes.len().min(BUFFER_BYTES - kept);
+        let (end, padded) = (kept + taken, (kept + taken).next_multiple_of(BLOCK_BYTES));
+        self.buffer.0[kept..end].copy_from_slice(&bytes[..taken]);
+        self.buffer.0[end..padded].fill(0);
+        self.file.write_all_at(&self.buffer.0[..padded], start)?;
+        let length = self.length.max(start + end as u64);
+        if start + padded as u64 > length {
+            self.file.set_len(length)?;
+        }
+        (self.length, self.position) = (length, start + end as u64);
+        self.buffer.0.copy_within(end - end % BLOCK_BYTES..end, 0);
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Seek for Writer {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        let SeekFrom::Start(position) = to else { return Err(io::ErrorKind::Unsupported.into()) };
+        self.position = position;
+        let (start, kept) = self.block();
+        if kept > 0 && self.file.read_at(&mut self.buffer.0[..BLOCK_BYTES], start)? < kept {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        Ok(position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[derive(Clone, Debug)]
+    enum Step {
+        Write(usize),
+        Allocate(usize),
+        Truncate,
+        Reopen,
+    }
+
+    fn step() -> impl Strategy<Value = Step> {
+        let bytes = || prop_oneof![0..2 * BLOCK_BYTES, Just(BLOCK_BYTES), 0..3 * BUFFER_BYTES];
+        prop_oneof![
+            bytes().prop_map(Step::Write),
+            bytes().prop_map(Step::Allocate),
+            Just(Step::Truncate),
+            Just(Step::Reopen),
+        ]
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        #[test]
+        fn a_file_reads_as_if_written_plainly(steps in prop::collection::vec(step(), 1..12)) {
+            let file = tempfile::NamedTempFile::new()?;
+            let mut writer = Writer::open(file.path())?;
+            let (mut written, mut length) = (Vec::new(), 0);
+            for step in steps {
+                match step {
+                    Step::Write(bytes) => {
+                        let start = written.len();
+                        written.extend((start..start + bytes).map(|place| (place % 251) as u8 + 1));
+                        writer.write_all(&written[start..])?;
+                    }
+                    Step::Allocate(bytes) => {
+                        writer.allocate(length, bytes)?;
+                        length += bytes;
+                    }
+                    Step::Truncate => {
+                        length = written.len();
+                        writer.truncate(length)?;
+                    }
+                    Step::Reopen => {
+                        writer = Writer::open(file.path())?;
+                        writer.seek(SeekFrom::Start(written.len() as u64))?;
+                    }
+                }
+                length = length.max(written.len());
+                let expected = [written.clone(), vec![0; length - written.len()]].concat();
+                prop_assert!(std::fs::read(file.path())? == expected);
+            }
+        }
+    }
+}
