@@ -19,16 +19,23 @@ use crate::{Action, Counter, Map, Part, Set, Split};
 /// is searched once a tick, and for as long as that finds some.
 const LOOKAHEAD_BATCHES: usize = 4;
 
-/// How long workflows have lately taken to run.
+/// A workflow is taken to need at most this many runs, so that its first misses alone
+/// do not make it seem endless.
+const RUNS_PER_WORKFLOW_MAX: f32 = 8.0;
+
+/// How long workflows have lately taken to run, counting the runs that missed.
 #[derive(Default)]
 pub(super) struct Pace {
     runs: Heat,
+    finished: Heat,
     busy_ms: Heat,
 }
 
 impl Pace {
     pub(super) fn record(&mut self, part: &Part, now_ms: u64) {
         if !part.has_suspects {
+            let finished = part.runs.iter().filter(|run| matches!(run.end, RunEnd::Answered(_)));
+            self.finished.add(finished.count() as f32, now_ms);
             self.runs.add(part.runs.len() as f32, now_ms);
             self.busy_ms.add((now_ms - part.began_ms) as f32, now_ms);
         }
@@ -36,7 +43,9 @@ impl Pace {
 
     /// Leans towards zero while there is little to go on.
     pub(super) fn run_ms(&self, now_ms: u64) -> f32 {
-        self.busy_ms.uses(now_ms) / (self.runs.uses(now_ms) + 1.0)
+        let workflows =
+            self.finished.uses(now_ms).max(self.runs.uses(now_ms) / RUNS_PER_WORKFLOW_MAX);
+        self.busy_ms.uses(now_ms) / (workflows + 1.0)
     }
 }
 
