@@ -18,6 +18,8 @@ use crate::config::RETRY_PAUSE_MS;
 /// Answers and grants queue behind full entries, so new work stops when there are this many
 /// for each place in the pipeline.
 const QUEUED_ROUND_TRIPS_MAX: usize = 8;
+/// Releases wait for company until their entry has this much.
+const RELEASE_BYTES_MIN: usize = 16 << 10;
 
 /// What one append holds. A new format is a new variant.
 #[derive(Debug, Serialize, Deserialize)]
@@ -131,6 +133,14 @@ impl<W> Journal<W> {
     pub(crate) fn boundary(&mut self, config: &Config) {
         if self.fact_bytes >= config.entry_bytes_max {
             self.close();
+        }
+    }
+
+    /// The same, after a key was let go. Nobody waits for that, so however small entries
+    /// are meant to be, it should not take a round trip from those who do.
+    pub(crate) fn boundary_after_release(&mut self, config: &Config) {
+        if self.fact_bytes >= RELEASE_BYTES_MIN {
+            self.boundary(config);
         }
     }
 

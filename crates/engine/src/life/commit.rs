@@ -61,7 +61,7 @@ impl Life {
         // These may be let go, which journals their values, but in any entry.
         for unwritten in part.cells.into_iter().filter(|cell| cell.writable) {
             self.apply(unwritten, part.cut);
-            self.journal.boundary(&self.config);
+            self.journal.boundary_after_release(&self.config);
         }
         missed.into_iter().for_each(|(job, wants)| self.rerun(job, wants));
     }

@@ -60,7 +60,7 @@ impl Life {
         self.stats.count(Counter::Evictions);
         if self.cache[slot].lease() == Lease::Held {
             self.release(slot);
-            self.journal.boundary(&self.config);
+            self.journal.boundary_after_release(&self.config);
         } else {
             self.cache.drop_share(slot);
         }

@@ -218,3 +218,11 @@ fn work_that_would_wait_too_long_for_a_slow_executor_is_turned_away_at_once() {
         matches!(world.answer(adds[99]), Some(Answer::Refused(why)) if why.code == Code::Overloaded)
     );
 }
+
+#[test]
+fn six_evictions_take_one_more_append_however_small_entries_are() {
+    let mut world = World::with(|config| (config.entry_bytes_max, config.cache_bytes_max) = (1, 1));
+    let before = world.count(Counter::Appends);
+    world.run(A, "read", &["a", "b", "c", "d", "e", "f"]);
+    assert_eq!((world.count(Counter::Releases), world.count(Counter::Appends) - before), (6, 2));
+}

@@ -194,7 +194,7 @@ fn a_worker_that_is_leaving_hands_over_even_its_hottest_key_and_is_not_missed() 
 fn idle_keys_wait_to_leave_while_the_journal_is_congested() {
     let mut world =
         World::with(|config| (config.idle_timeout_ms, config.entry_bytes_max) = (500, 1));
-    (0..200).for_each(|number| drop(world.run(A, "add", &[&number.to_string()])));
+    (0..200).for_each(|number| drop(world.run(A, "bloat", &[&number.to_string()])));
     world.hold(A, Kind::AppendReply);
     world.wait(1000);
     assert!(world.count(Counter::Evictions) < 50, "{}", world.count(Counter::Evictions));
