@@ -124,14 +124,13 @@ impl Cached {
             return 0;
         }
         let past = self.record.past().and_then(|past| past.value.as_ref());
-        let values = self.record.value.iter().chain(past).map(|value| allocated_bytes(value));
-        ENTRY_BYTES + allocated_bytes(self.key.encoded()) + values.sum::<usize>()
+        let values = self.record.value.iter().chain(past).map(Value::allocated_bytes);
+        ENTRY_BYTES + values.chain([self.key.allocated_bytes()]).map(rounded_up).sum::<usize>()
     }
 }
 
-/// What a [`Value`] really takes. The allocator's sizes come in four steps to each doubling.
-fn allocated_bytes(contents: &[u8]) -> usize {
-    let bytes = Value::HEADER_BYTES + contents.len();
+/// What an allocation really takes. The allocator's sizes come in four steps to each doubling.
+fn rounded_up(bytes: usize) -> usize {
     bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(16))
 }
 

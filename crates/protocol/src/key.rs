@@ -7,9 +7,17 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Value;
+use crate::bytes::Bytes;
 
 /// Keys hash to this many slots for ever. Only the slots' owners may change.
 pub const SLOT_COUNT: usize = 1024;
+
+/// What fits in four words.
+const IN_PLACE_BYTES_MAX: usize = 30;
+/// A key up to this long is put together on the stack.
+const USUAL_BYTES_MAX: usize = 96;
+
+type Encoded = Bytes<IN_PLACE_BYTES_MAX>;
 
 /// Keeps users' keys apart from those that Leaseflow makes for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,17 +38,24 @@ impl Space {
 }
 
 /// A name in a [`Space`]. Cheap to clone and to hash.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Eq, PartialOrd, Ord)]
 pub struct Key {
     /// The space's tag, then the name in UTF-8.
-    encoded: Value,
+    encoded: Encoded,
     hash: u64,
 }
 
 impl Key {
     /// The key called `name` in `space`.
     pub fn new(space: Space, name: &str) -> Self {
-        Self::hashed([&[space as u8], name.as_bytes()].concat().into())
+        let mut buffer = [space as u8; USUAL_BYTES_MAX];
+        Self::hashed(match buffer.get_mut(..=name.len()) {
+            Some(encoded) => {
+                encoded[1..].copy_from_slice(name.as_bytes());
+                Bytes::new(encoded)
+            }
+            None => Bytes::new(&[&[space as u8], name.as_bytes()].concat()),
+        })
     }
 
     /// A key that workflows can touch.
@@ -55,22 +70,28 @@ impl Key {
 
     /// The inverse of [`Key::encoded`], or `None` if these bytes are no key.
     pub fn decode(encoded: Value) -> Option<Self> {
+        Self::checked(Bytes::new(&encoded))
+    }
+
+    fn checked(encoded: Encoded) -> Option<Self> {
         let (tag, name) = encoded.split_first()?;
         Space::from_tag(*tag)?;
         str::from_utf8(name).ok()?;
         Some(Self::hashed(encoded))
     }
 
-    fn hashed(encoded: Value) -> Self {
+    fn hashed(encoded: Encoded) -> Self {
         Self { hash: xxh3_64(&encoded), encoded }
     }
 
     /// The key as it is stored and sent. The order is by space, then by name.
+    #[inline]
     pub fn encoded(&self) -> &[u8] {
         &self.encoded
     }
 
     /// The space that the key lives in.
+    #[inline]
     pub fn space(&self) -> Space {
         Space::from_tag(self.encoded[0]).expect("checked when the key was made")
     }
@@ -81,8 +102,14 @@ impl Key {
     }
 
     /// Whether this is the key called `name` in `space`.
+    #[inline]
     pub fn is(&self, space: Space, name: &str) -> bool {
-        self.encoded[0] == space as u8 && &self.encoded[1..] == name.as_bytes()
+        self.encoded.split_first() == Some((&(space as u8), name.as_bytes()))
+    }
+
+    /// What it asked of the allocator, which is nothing if it is short.
+    pub fn allocated_bytes(&self) -> usize {
+        self.encoded.allocated_bytes()
     }
 
     /// A hash that is the same on every machine and in every version.
@@ -94,6 +121,13 @@ impl Key {
     pub fn slot(&self) -> usize {
         // Hash tables use the lowest and highest bits, which must stay varied within a slot.
         (self.hash >> 40) as usize % SLOT_COUNT
+    }
+}
+
+impl PartialEq for Key {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.hash == other.hash && self.encoded == other.encoded
     }
 }
 
@@ -117,7 +151,7 @@ impl Serialize for Key {
 
 impl<'de> Deserialize<'de> for Key {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::decode(Value::deserialize(deserializer)?)
+        Self::checked(Bytes::deserialize(deserializer)?)
             .ok_or_else(|| de::Error::custom("not a key"))
     }
 }

@@ -9,6 +9,7 @@ pub mod admin;
 pub mod advice;
 pub mod backup;
 pub mod batch;
+mod bytes;
 pub mod id;
 mod json;
 mod key;

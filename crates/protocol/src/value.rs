@@ -3,16 +3,23 @@
 use std::fmt;
 use std::ops::Deref;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use triomphe::Arc;
+use serde::{Deserialize, Serialize};
+
+use crate::bytes::Bytes;
+
+/// What fits in three words.
+const IN_PLACE_BYTES_MAX: usize = 22;
 
 /// Immutable bytes that are cheap to clone. Whatever a user sees is JSON text.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Value(Arc<[u8]>);
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Value(Bytes<IN_PLACE_BYTES_MAX>);
 
 impl Value {
-    /// What is allocated beside the bytes: one count, where the standard `Arc` has two.
-    pub const HEADER_BYTES: usize = size_of::<usize>();
+    /// What it asked of the allocator, which is nothing if it is short.
+    pub fn allocated_bytes(&self) -> usize {
+        self.0.allocated_bytes()
+    }
 }
 
 impl Default for Value {
@@ -24,20 +31,22 @@ impl Default for Value {
 impl Deref for Value {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         &self.0
     }
 }
 
 impl From<&[u8]> for Value {
+    #[inline]
     fn from(bytes: &[u8]) -> Self {
-        Self(bytes.into())
+        Self(Bytes::new(bytes))
     }
 }
 
 impl From<Vec<u8>> for Value {
     fn from(bytes: Vec<u8>) -> Self {
-        Self(bytes.into())
+        bytes.as_slice().into()
     }
 }
 
@@ -56,31 +65,5 @@ impl From<String> for Value {
 impl fmt::Debug for Value {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "`{}`", self.escape_ascii())
-    }
-}
-
-impl Serialize for Value {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self)
-    }
-}
-
-impl<'de> Deserialize<'de> for Value {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        struct Bytes;
-
-        impl de::Visitor<'_> for Bytes {
-            type Value = Value;
-
-            fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                formatter.write_str("bytes")
-            }
-
-            fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Value, E> {
-                Ok(bytes.into())
-            }
-        }
-
-        deserializer.deserialize_bytes(Bytes)
     }
 }

@@ -1,0 +1,117 @@
+//! Immutable bytes that are held in place if they are short, and shared if they are not.
+//!
+//! Most names and values are short. In place they take no allocation and no atomic count, and
+//! reading one that another thread made, or that has long been cached, misses no further line.
+
+use std::cmp::Ordering;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::ops::Deref;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use triomphe::Arc;
+
+/// Up to `N` bytes are in place. With their length and the variant, that takes `N + 2`.
+#[derive(Clone)]
+pub(crate) enum Bytes<const N: usize> {
+    InPlace(u8, [u8; N]),
+    Shared(Arc<[u8]>),
+}
+
+impl<const N: usize> Bytes<N> {
+    #[inline]
+    pub(crate) fn new(bytes: &[u8]) -> Self {
+        const { assert!(N <= u8::MAX as usize) };
+        let mut place = [0; N];
+        let Some(start) = place.get_mut(..bytes.len()) else { return Self::Shared(bytes.into()) };
+        start.copy_from_slice(bytes);
+        Self::InPlace(bytes.len() as u8, place)
+    }
+
+    /// What is asked of the allocator: one count, where the standard `Arc` has two, and the bytes.
+    pub(crate) fn allocated_bytes(&self) -> usize {
+        match self {
+            Self::InPlace(..) => 0,
+            Self::Shared(bytes) => size_of::<usize>() + bytes.len(),
+        }
+    }
+}
+
+impl<const N: usize> Deref for Bytes<N> {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::InPlace(length, place) => &place[..usize::from(*length)],
+            Self::Shared(bytes) => bytes,
+        }
+    }
+}
+
+impl<const N: usize> PartialEq for Bytes<N> {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        **self == **other
+    }
+}
+
+impl<const N: usize> Eq for Bytes<N> {}
+
+impl<const N: usize> PartialOrd for Bytes<N> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<const N: usize> Ord for Bytes<N> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (**self).cmp(other)
+    }
+}
+
+impl<const N: usize> Hash for Bytes<N> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (**self).hash(hasher);
+    }
+}
+
+impl<const N: usize> Serialize for Bytes<N> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self)
+    }
+}
+
+impl<'de, const N: usize> Deserialize<'de> for Bytes<N> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Visitor<const N: usize>;
+
+        impl<const N: usize> de::Visitor<'_> for Visitor<N> {
+            type Value = Bytes<N>;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str("bytes")
+            }
+
+            fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Bytes<N>, E> {
+                Ok(Bytes::new(bytes))
+            }
+        }
+
+        deserializer.deserialize_bytes(Visitor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn where_bytes_are_held_changes_neither_them_nor_their_order() {
+        let texts: [&[u8]; 6] = [b"", b"\0", b"abcd", b"abcd\0", b"abcde", b"b"];
+        let held = texts.map(Bytes::<4>::new);
+        assert_eq!(held.each_ref().map(|bytes| &**bytes), texts);
+        assert_eq!(held.each_ref().map(Bytes::allocated_bytes), [0, 0, 0, 13, 13, 0]);
+        assert!(held.is_sorted_by(|one, other| one < other && one != other));
+    }
+}
