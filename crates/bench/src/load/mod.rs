@@ -64,8 +64,8 @@ impl Load {
             let (load, connect) = (self.clone(), connect.clone());
             on_own_thread(async move || {
                 let gateway = connect()?;
-                let releases = pacer::spawn(schedule, load.start);
-                sender::Sender::new(&load, page).run(&gateway, releases).await
+                let pacer = pacer::Pacer::new(schedule, load.start)?;
+                sender::Sender::new(&load, page).run(&gateway, pacer).await
             })
         });
         let mut whole = Timeline::default();

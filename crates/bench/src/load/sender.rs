@@ -10,11 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use futures::future::OptionFuture;
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use tokio::sync::mpsc::Receiver;
-use tokio::task::{unconstrained, yield_now};
+use tokio::task::unconstrained;
 
 use super::exchange::{Exchange, persist};
-use super::pacer::RELEASES_QUEUED_MAX;
+use super::pacer::Pacer;
 use super::timeline::Ending;
 use super::{Attempt, Gateway, Load, Timeline};
 use crate::check::{Bounds, Page};
@@ -49,9 +48,9 @@ impl<'a> Sender<'a> {
     pub(super) async fn run(
         mut self,
         gateway: &impl Gateway,
-        mut releases: Receiver<Vec<Arrival>>,
+        mut pacer: Pacer,
     ) -> Result<(Page, Timeline)> {
-        let (mut waiting, mut released) = (FuturesUnordered::new(), Vec::new());
+        let (mut waiting, mut has_arrivals) = (FuturesUnordered::new(), true);
         loop {
             // Answers come first, so that a sender that falls behind only sends late. Under
             // tokio's budget, each few of them would cost a poll of all the others.
@@ -60,10 +59,10 @@ impl<'a> Sender<'a> {
                 Some((sent, original, copy)) = unconstrained(waiting.next()) => {
                     self.finish(sent, original, copy);
                 }
-                // All that are queued, or resending would crowd out requests that are due.
-                1.. = releases.recv_many(&mut released, RELEASES_QUEUED_MAX) => {
+                waited = pacer.wait(), if has_arrivals => {
+                    has_arrivals = waited?;
                     let now = self.load.start.elapsed();
-                    for arrival in released.drain(..).flatten() {
+                    for arrival in pacer.release(now) {
                         let Arrival { class, due, copy_entry, .. } = arrival;
                         self.timeline.send_lags.record(Some(now.saturating_sub(due)));
                         if waiting.len() < WAITING_MAX {
@@ -72,10 +71,6 @@ impl<'a> Sender<'a> {
                         } else {
                             self.timeline.record(Ending { class, due, answered: None, resent: 0 });
                         }
-                    }
-                    // The connections share this thread, and must not wait for a backlog to end.
-                    if !releases.is_empty() {
-                        yield_now().await;
                     }
                 }
                 else => break,
