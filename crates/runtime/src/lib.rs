@@ -14,9 +14,11 @@ mod bundle;
 mod compile;
 mod limits;
 mod machine;
+mod patterns;
 mod sandbox;
 
 pub use bundle::{Bundle, DecodeError};
 pub use compile::{CompileError, compile};
 pub use limits::Limits;
+pub use patterns::KeyPatterns;
 pub use sandbox::{Console, LoadError, Sandbox};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
-use leaseflow_runtime::{Bundle, Console, Limits, LoadError, Sandbox};
+use leaseflow_runtime::{Bundle, Console, KeyPatterns, Limits, LoadError, Sandbox};
 use parking_lot::Mutex;
 
 /// One thread's sandbox. Its lock is contended only during a switch.
@@ -15,15 +15,16 @@ pub(crate) type Slot = Arc<Mutex<Loaded>>;
 
 /// The code that is being served. Before the first deployment there is none.
 #[derive(Default)]
-pub(crate) struct Loaded(Option<Sandbox>);
+pub(crate) struct Loaded(Option<(Sandbox, KeyPatterns)>);
 
 impl Runner for Loaded {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
-        self.0.as_mut().map_or_else(Vec::new, |sandbox| sandbox.keys(invocation))
+        let Some((sandbox, patterns)) = &mut self.0 else { return Vec::new() };
+        patterns.keys(invocation, || sandbox.keys(invocation))
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
-        let Some(sandbox) = &mut self.0 else { return Ending::UnknownWorkflow };
+        let Some((sandbox, _)) = &mut self.0 else { return Ending::UnknownWorkflow };
         let ending = sandbox.run(invocation, transaction);
         if let Ending::Finished(Outcome::Aborted { code, message }) = &ending {
             tracing::debug!(target: "workflow", "{} aborted: {code}: {message}", invocation.workflow);
@@ -45,7 +46,7 @@ pub(crate) fn switch(
     let sandboxes = slots.iter().map(load).collect::<Result<Vec<_>, _>>()?;
     let workflows = sandboxes.first().map(Sandbox::workflows).unwrap_or_default();
     for (slot, sandbox) in slots.iter().zip(sandboxes) {
-        let _old = slot.lock().0.replace(sandbox);
+        let _old = slot.lock().0.replace((sandbox, KeyPatterns::new(bundle)));
     }
     Ok(workflows)
 }
