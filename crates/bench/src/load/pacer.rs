@@ -35,7 +35,8 @@ pub(super) struct Pacer {
 impl Pacer {
     pub(super) fn new(schedule: Schedule, start: Instant) -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        let timer = AsyncFd::with_interest(timer, Interest::READABLE)?;
+        // SAFETY: the descriptor is owned, so it stays open and the same until it is dropped.
+        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
         Ok(Self { schedule: schedule.peekable(), start, earliest: start, timer, is_armed: false })
     }
 
