@@ -2,7 +2,7 @@
 //!
 //! [`compile()`] turns a TypeScript or JavaScript module and its imports into a
 //! [`Bundle`], which is what a cluster stores. A [`Sandbox`] loads a bundle
-//! into QuickJS and runs its workflows.
+//! into QuickJS and runs its workflows. [`KeyPatterns`] spares it most calls of `keys`.
 //!
 //! One idea gives both isolation and limits. The interpreter lives wholly in a
 //! private heap and stack (`machine`), and after every call that heap is put
