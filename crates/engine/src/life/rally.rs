@@ -5,13 +5,14 @@
 //! finishes, but that is about one job for each trip that the keys make.
 //!
 //! So a job that has been forwarded or set back a few times *rallies*. It stops
-//! following hints, and takes its keys for good. Where rallying jobs at two workers
-//! want one key, those at the younger tenure go to the older. That order needs no
-//! agreement and has no cycles, so all who fight end up in one place, where batches
-//! settle them. The keys become hot there, and new work comes straight to them.
+//! following hints. Where rallying jobs at two workers want one key, the jobs and the
+//! key go to the older tenure, for good. That order needs no agreement and has no
+//! cycles, so all who fight end up in one place, where batches settle them. The keys
+//! become hot there, and new work comes straight to them.
 //!
-//! Only a job's own troubles make it rally. If meeting a rally were enough, one
-//! busy worker could draw in the work of the whole cluster.
+//! It takes two to fight. Only a job's own troubles make it rally, and it only borrows
+//! a hot key whose own jobs have none. Otherwise one slow worker could draw in the
+//! work of the whole cluster.
 
 use super::Life;
 use crate::cache::Slot;
@@ -20,7 +21,7 @@ use crate::message::Ask;
 use crate::placement::{Pull, Ruling};
 
 /// A job rallies after this many hops and setbacks together.
-const DETOURS_MAX: u8 = 3;
+const DETOURS_MAX: u8 = 4;
 
 impl Task {
     pub(super) fn must_rally(&self) -> bool {
@@ -38,10 +39,13 @@ impl Life {
         }
         let own = Pull::of_rally(self.tenure);
         let mut users = entry.activity().into_iter().flat_map(|activity| &activity.users);
-        if own > ask.terms.anchor && users.any(|user| self.jobs[user.job].anchor == own) {
-            return Ruling::Stay(own);
+        let is_fought_over = users.any(|user| self.jobs[user.job].anchor == own);
+        match ruling {
+            _ if is_fought_over && own > ask.terms.anchor => Ruling::Stay(own),
+            Ruling::Lend if is_fought_over => Ruling::Give,
+            // A share is recalled whatever the age of its reader, who might never have a turn.
+            Ruling::Share => Ruling::Give,
+            ruling => ruling,
         }
-        // A key that went home again, or was only shared, would be fought over again.
-        if ruling == Ruling::Move { ruling } else { Ruling::Give }
     }
 }
