@@ -1,12 +1,14 @@
-//! `leaseflow stores`: changing which nodes hold the store's replicas, while it serves.
+//! `leaseflow stores`: changing the store's nodes and groups, while it serves.
 
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use leaseflow_store::{Client, NodeIndex, Progress};
+use leaseflow_store::{Client, GroupCounts, NodeIndex, Progress, Shape};
 use leaseflow_tls::Transport;
 
 use crate::process::stop_requested;
+
+const INTERRUPTED: &str = "interrupted; the store is safe, and the same command will finish this";
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -37,6 +39,17 @@ pub(crate) enum Command {
     },
     /// Spread the replicas evenly and across zones, and tidy up any move that was cut short.
     Balance(Access),
+    /// Add groups, and spread the slots and new journals over them. Doubling keeps them even.
+    Spread {
+        /// How many there are to be. Without either flag, one for each node in use.
+        #[arg(long, value_name = "COUNT")]
+        journal_groups: Option<u16>,
+        /// How many there are to be. Without either flag, two for each node in use.
+        #[arg(long, value_name = "COUNT")]
+        record_groups: Option<u16>,
+        #[command(flatten)]
+        access: Access,
+    },
 }
 
 /// How an operator reaches the store itself, with no worker between.
@@ -66,7 +79,33 @@ pub(crate) async fn run(command: Command) -> Result<()> {
             rearrange(&access, &[new], &[old]).await
         }
         Command::Balance(access) => rearrange(&access, &[], &[]).await,
+        Command::Spread { journal_groups, record_groups, access } => {
+            spread(&access, journal_groups, record_groups).await
+        }
     }
+}
+
+async fn spread(access: &Access, journals: Option<u16>, records: Option<u16>) -> Result<()> {
+    let (stop, store) = (stop_requested()?, access.connect().await?);
+    let nodes_in_use = store.status().await.into_keys().filter(|node| store.is_in_use(*node));
+    let (usual, now) = (Shape::for_nodes(nodes_in_use.count() as u16), store.group_counts());
+    let wanted = match (journals, records) {
+        (None, None) => GroupCounts {
+            journals: now.journals.max(usual.journal_groups),
+            records: now.records.max(usual.record_groups),
+        },
+        _ => GroupCounts {
+            journals: journals.unwrap_or(now.journals),
+            records: records.unwrap_or(now.records),
+        },
+    };
+    tokio::select! {
+        spread = store.spread(wanted, print) => spread?,
+        () = stop => bail!(INTERRUPTED),
+    }
+    let GroupCounts { journals, records } = wanted;
+    eprintln!("The store has {journals} journal groups and {records} record groups.");
+    Ok(())
 }
 
 pub(crate) async fn rearrange(
@@ -80,7 +119,7 @@ pub(crate) async fn rearrange(
     }
     tokio::select! {
         rearranged = store.rearrange(added, removed, print) => rearranged?,
-        () = stop => bail!("interrupted; the store is safe, and the same command will finish this"),
+        () = stop => bail!(INTERRUPTED),
     }
     eprintln!("Every replica is in its place.");
     removed.iter().for_each(|node| eprintln!("Store node {node} has none, and can be stopped."));
@@ -92,6 +131,7 @@ fn print(progress: Progress) {
         Progress::Moving { number, count, group, from, to } => {
             eprintln!("[{number}/{count}] moving {group} from node {from} to node {to}");
         }
+        Progress::Spreading(handover) => eprintln!("{handover}"),
         Progress::Waiting(reason) => eprintln!("    waiting for {reason}"),
     }
 }

@@ -145,3 +145,8 @@ async fn growing_the_store_to_six_replacing_a_node_and_restarting_each_in_turn()
 async fn a_crash_while_replicas_move() {
     others_take_over_in("crash-in-move", "--spare-stores 1").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_crash_while_slots_move() {
+    others_take_over_in("crash-in-spread", "--reboots sometimes").await;
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use leaseflow_protocol::id::encode_date;
-use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request, Store};
+use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request, Shard, Store};
 use leaseflow_protocol::{Cut, Fact, Key, Past, Record, Space, Tenure, Value, Version};
 
 use crate::insist;
@@ -49,18 +49,21 @@ pub async fn put(store: &dyn Store, key: &Key, value: Value) -> Record {
 pub async fn scan_all(store: &dyn Store, space: Space) -> BTreeMap<Key, Value> {
     let mut all = BTreeMap::new();
     for shard in store.layout().shards() {
-        let mut cursor = None;
-        loop {
-            let reply =
-                insist(store, Request::Records(shard, RecordRequest::Scan { space, cursor }));
-            let Reply::Page { facts, cursor: next } = reply.await else { panic!("not a page") };
-            for Fact { key, record } in facts {
-                let value = record.value.expect("a scan gives only records with values");
-                assert!(all.insert(key, value).is_none(), "a scan gave a key twice");
-            }
-            let Some(next) = next else { break };
-            cursor = Some(next);
+        for Fact { key, record } in scan_shard(store, shard, space).await {
+            let value = record.value.expect("a scan gives only records with values");
+            assert!(all.insert(key, value).is_none(), "a scan gave a key twice");
         }
+    }
+    all
+}
+
+async fn scan_shard(store: &dyn Store, shard: Shard, space: Space) -> Vec<Fact> {
+    let (mut all, mut next) = (Vec::new(), Some(None));
+    while let Some(cursor) = next {
+        let reply = insist(store, Request::Records(shard, RecordRequest::Scan { space, cursor }));
+        let Reply::Page { facts, cursor } = reply.await else { panic!("not a page") };
+        all.extend(facts);
+        next = cursor.map(Some);
     }
     all
 }
@@ -159,10 +162,7 @@ pub async fn a_record_keeps_its_past(store: &dyn Store) {
     deleted.set_past(Some(Past { cut: Cut(3), value: Some("1".into()) }));
     deleted.pass_to(None);
     write_back(store, &key, &deleted).await;
-    let scan = RecordRequest::Scan { space: Space::User, cursor: None };
-    let Reply::Page { facts, .. } = ask_about(store, &key, scan).await else {
-        panic!("not a page")
-    };
+    let facts = scan_shard(store, store.layout().shard_of(&key), Space::User).await;
     assert_eq!(facts, [Fact { key: key.clone(), record: deleted.clone() }]);
     assert_eq!(claim(store, 2, &key, Vec::new()).await.past(), deleted.past());
 }

@@ -66,6 +66,11 @@ impl Journals {
         Reply::Entries { entries, end: journal.end }
     }
 
+    /// Every later tenure's journal is empty and open.
+    pub fn last_tenure(&self) -> Option<Tenure> {
+        self.journals.keys().next_back().copied()
+    }
+
     /// The size of all the entries that are not yet trimmed.
     pub fn untrimmed_bytes(&self) -> u64 {
         self.untrimmed_bytes

@@ -61,6 +61,18 @@ impl Records {
         }
     }
 
+    /// Takes on what `former` knows, along with some of its keys. Both must be parts of one
+    /// shard: a tenure is retired there only once all of its facts are written back there.
+    pub fn inherit(&mut self, former: &Self) {
+        self.retired |= &former.retired;
+        self.retired.optimize();
+        self.ids_forgotten_before_ms =
+            self.ids_forgotten_before_ms.max(former.ids_forgotten_before_ms);
+        self.id_token_max = self.id_token_max.max(former.id_token_max);
+        // Its ids may be ones that are forgotten here already.
+        self.token_floor = self.token_floor.max(former.token_floor).max(self.id_token_max);
+    }
+
     /// Once this state is saved, the table may drop [idle ids](forgettable_date_ms) dated
     /// before this.
     pub fn ids_forgotten_before_ms(&self) -> u64 {

@@ -30,6 +30,21 @@ pub struct KeyPage {
     pub next: Option<String>,
 }
 
+impl KeyPage {
+    /// Joins pages that start at one place. It goes only as far as all of them have looked, or
+    /// a key of the slowest would be skipped. A key that was moving may be in two.
+    pub fn merge(pages: Vec<Self>, limit: usize) -> Self {
+        let frontier = pages.iter().filter_map(|page| page.next.clone()).min();
+        let mut keys: Vec<_> = pages.into_iter().flat_map(|page| page.keys).collect();
+        keys.retain(|key| frontier.as_ref().is_none_or(|frontier| key < frontier));
+        keys.sort_unstable();
+        keys.dedup();
+        let next = keys.get(limit).cloned().or(frontier);
+        keys.truncate(limit);
+        Self { keys, next }
+    }
+}
+
 /// The answer to `GET /v1/leases/{key}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
@@ -73,4 +88,23 @@ pub struct HotKey {
     pub held_ms: u64,
     /// Why it is at this worker.
     pub reason: String,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn page(keys: &[&str], next: Option<&str>) -> KeyPage {
+        KeyPage {
+            keys: keys.iter().map(|key| key.to_string()).collect(),
+            next: next.map(From::from),
+        }
+    }
+
+    #[test]
+    fn a_page_ends_at_its_limit_or_where_a_shard_stopped_looking() {
+        let shards = || vec![page(&["a", "c"], Some("d")), page(&["b", "e"], None)];
+        assert_eq!(KeyPage::merge(shards(), 2), page(&["a", "b"], Some("c")));
+        assert_eq!(KeyPage::merge(shards(), 4), page(&["a", "b", "c"], Some("d")));
+    }
 }

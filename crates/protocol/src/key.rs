@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Value;
 use crate::bytes::Bytes;
 
-/// Keys hash to this many slots for ever. Only the slots' owners may change.
+/// Keys hash to this many slots for ever.
 pub const SLOT_COUNT: usize = 1024;
 
 /// What fits in four words.
@@ -32,8 +32,11 @@ pub enum Space {
 }
 
 impl Space {
+    /// Every space.
+    pub const ALL: [Self; 3] = [Self::User, Self::Id, Self::Portion];
+
     fn from_tag(tag: u8) -> Option<Self> {
-        [Self::User, Self::Id, Self::Portion].into_iter().find(|space| *space as u8 == tag)
+        Self::ALL.into_iter().find(|space| *space as u8 == tag)
     }
 }
 

@@ -6,7 +6,8 @@
 //!
 //! - No request spans shards.
 //! - Every reply is linearizable, even to a request that changed nothing, and
-//!   whatever it reports is durable on a majority.
+//!   whatever it reports is durable on a majority. But a store may spread a record
+//!   shard over several machines, so a request takes effect on each key at its own moment.
 //! - Any request may be repeated, or arrive late, without harm.
 
 use std::pin::Pin;
@@ -50,7 +51,7 @@ pub struct Unavailable(pub String);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Shard(pub u16);
 
-/// Which record shard owns each slot.
+/// Which record shard owns each slot. That never changes, however the store grows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     owners: Vec<Shard>,

@@ -26,35 +26,5 @@ pub(crate) async fn page(shell: &Shell, listing: Listing) -> Result<KeyPage, Pro
         Reply::Keys(page) => Ok(page),
         _ => Err(misfit()),
     };
-    Ok(merge(try_join_all(shards.map(ask)).await?, listing.limit.into()))
-}
-
-/// Goes only as far as every shard has looked, or a key of the slowest would be skipped.
-fn merge(pages: Vec<KeyPage>, limit: usize) -> KeyPage {
-    let frontier = pages.iter().filter_map(|page| page.next.clone()).min();
-    let mut keys: Vec<_> = pages.into_iter().flat_map(|page| page.keys).collect();
-    keys.retain(|key| frontier.as_ref().is_none_or(|frontier| key < frontier));
-    keys.sort_unstable();
-    let next = keys.get(limit).cloned().or(frontier);
-    keys.truncate(limit);
-    KeyPage { keys, next }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn page(keys: &[&str], next: Option<&str>) -> KeyPage {
-        KeyPage {
-            keys: keys.iter().map(|key| key.to_string()).collect(),
-            next: next.map(From::from),
-        }
-    }
-
-    #[test]
-    fn a_page_ends_at_its_limit_or_where_a_shard_stopped_looking() {
-        let shards = || vec![page(&["a", "c"], Some("d")), page(&["b", "e"], None)];
-        assert_eq!(merge(shards(), 2), page(&["a", "b"], Some("c")));
-        assert_eq!(merge(shards(), 4), page(&["a", "b", "c"], Some("d")));
-    }
+    Ok(KeyPage::merge(try_join_all(shards.map(ask)).await?, listing.limit.into()))
 }

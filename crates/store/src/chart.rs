@@ -8,13 +8,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use openraft::type_config::alias::StoredMembershipOf;
-use openraft::{EmptyNode, Membership};
+use openraft::{EmptyNode, EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::{Leadership, LogId, Types};
+use crate::consensus::{Entry, Leadership, LogId, Types};
 use crate::shape::{Group, NodeIndex, Shape};
+use crate::territory::{Stage, Territory};
 
 pub(crate) type Nodes = BTreeSet<NodeIndex>;
+
+const FIRST_LOG_ID: LogId = LogId { leader_id: Leadership { term: 0, node_id: 0 }, index: 0 };
 
 /// Which nodes have one group: Raft's membership.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,8 +33,7 @@ pub(crate) struct Seating {
 
 impl Seating {
     pub(crate) fn founding(voters: impl IntoIterator<Item = NodeIndex>) -> Self {
-        let since = Some(LogId::new(Leadership { term: 0, node_id: 0 }, 0));
-        Self { since, voters: voters.into_iter().collect(), ..Self::default() }
+        Self { since: Some(FIRST_LOG_ID), voters: voters.into_iter().collect(), ..Self::default() }
     }
 
     pub(crate) fn of(stored: &StoredMembershipOf<Types>) -> Self {
@@ -47,6 +49,11 @@ impl Seating {
     pub(crate) fn membership(&self) -> Membership<NodeIndex, EmptyNode> {
         let sets = [&self.outgoing, &self.voters].into_iter().filter(|set| !set.is_empty());
         Membership::new_with_defaults(sets.cloned().collect(), self.nodes())
+    }
+
+    /// What a group's log begins with, if this is its founding seating.
+    pub(crate) fn first_entry(&self) -> Entry {
+        Entry { log_id: FIRST_LOG_ID, payload: EntryPayload::Membership(self.membership()) }
     }
 
     pub(crate) fn nodes(&self) -> Nodes {
@@ -70,10 +77,20 @@ pub(crate) struct Address {
     pub text: String,
 }
 
+/// Where a group that was added is created, as its parent's log has it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Founding {
+    /// Once it is, an empty disk has lost something, and must not create the group again.
+    pub is_over: bool,
+    pub founders: Nodes,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Chart {
     pub addresses: BTreeMap<NodeIndex, Address>,
-    /// Any other group is where the store's shape first put it.
+    /// The groups that the store's shape does not have.
+    pub added: BTreeMap<Group, Founding>,
+    /// Any other group is where it was created.
     pub moved: BTreeMap<Group, Seating>,
     /// Nodes that an operator has ever asked to remove.
     pub dismissed: Nodes,
@@ -82,6 +99,14 @@ pub(crate) struct Chart {
 impl Chart {
     pub(crate) fn of_group(group: Group, seating: Seating) -> Self {
         Self { moved: [(group, seating)].into(), ..Self::default() }
+    }
+
+    pub(crate) fn of_territory(territory: &Territory) -> Self {
+        let added = territory.children.iter().map(|child| {
+            let (is_over, founders) = (child.stage != Stage::Founding, child.founders.clone());
+            (child.group, Founding { is_over, founders })
+        });
+        Self { added: added.collect(), ..Self::default() }
     }
 
     /// Says whether there was any news in `other`.
@@ -94,7 +119,13 @@ impl Chart {
                 is_news = true;
             }
         }
-        let founded = Seating::founding([]).since;
+        for (group, founding) in other.added {
+            if self.added.get(&group) < Some(&founding) {
+                self.added.insert(group, founding);
+                is_news = true;
+            }
+        }
+        let founded = Some(FIRST_LOG_ID);
         for (group, seating) in other.moved {
             if self.moved.get(&group).map_or(founded, |known| known.since) < seating.since {
                 self.moved.insert(group, seating);
@@ -105,23 +136,37 @@ impl Chart {
     }
 
     pub(crate) fn seating(&self, shape: Shape, group: Group) -> Seating {
-        let founding = || Seating::founding(shape.replicas_of(group));
-        self.moved.get(&group).cloned().unwrap_or_else(founding)
+        match (self.moved.get(&group), self.added.get(&group), shape.parent_of(group)) {
+            (Some(seating), ..) => seating.clone(),
+            (None, Some(founding), _) => Seating::founding(founding.founders.clone()),
+            (None, None, None) => Seating::founding(shape.replicas_of(group)),
+            (None, None, Some(_)) => Seating::default(),
+        }
+    }
+
+    pub(crate) fn groups(&self, shape: Shape) -> impl Iterator<Item = Group> {
+        shape.groups().chain(self.added.keys().copied())
+    }
+
+    /// The seating that `group` is to be created with, while that may not have been done.
+    pub(crate) fn founding_of(&self, group: Group) -> Option<Seating> {
+        let founding = self.added.get(&group).filter(|founding| !founding.is_over)?;
+        (!self.moved.contains_key(&group)).then(|| Seating::founding(founding.founders.clone()))
     }
 
     /// Whether `node` was removed, and so may be stopped for good.
     pub(crate) fn has_left(&self, shape: Shape, node: NodeIndex) -> bool {
         let has_seat = |group| self.seating(shape, group).nodes().contains(&node);
-        self.dismissed.contains(&node) && !shape.groups().any(has_seat)
+        self.dismissed.contains(&node) && !self.groups(shape).any(has_seat)
     }
 
     /// Who should lead `group` whenever it can, so that every node leads about as many.
     pub(crate) fn preferred_leader(&self, shape: Shape, group: Group) -> Option<NodeIndex> {
-        if self.moved.is_empty() {
+        if self.moved.is_empty() && self.added.is_empty() {
             return shape.replicas_of(group).first().copied();
         }
         let mut led = BTreeMap::<NodeIndex, usize>::new();
-        for earlier in shape.groups() {
+        for earlier in self.groups(shape) {
             let voters = self.seating(shape, earlier).voters;
             let leader = voters.into_iter().min_by_key(|node| led.get(node).copied());
             if earlier == group {

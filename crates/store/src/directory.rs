@@ -34,6 +34,11 @@ impl Directory {
         Self { network, cluster, shape, given, chart: Arc::default() }
     }
 
+    /// One that learns apart from this, as a node's own client must: its news is not saved.
+    pub(crate) fn copy(&self) -> Self {
+        Self { chart: Arc::new(Mutex::new(self.chart())), ..self.clone() }
+    }
+
     pub(crate) fn chart(&self) -> Arc<Chart> {
         self.chart.lock().expect("nothing panics while it holds the chart").clone()
     }
@@ -45,6 +50,10 @@ impl Directory {
 
     pub(crate) fn seating(&self, group: Group) -> Seating {
         self.chart().seating(self.shape, group)
+    }
+
+    pub(crate) fn groups(&self) -> Vec<Group> {
+        self.chart().groups(self.shape).collect()
     }
 
     /// Every node that it has an address for, whether or not that has any replica.

@@ -9,12 +9,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use openraft::{EntryPayload, LogIdOptionExt};
+use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
 use crate::changes::Change;
 use crate::chart::{Chart, Seating};
-use crate::consensus::{Entry, Leadership, LogId, Vote};
+use crate::consensus::{Entry, LogId, Vote};
 use crate::gate::Standing;
 use crate::shape::{Group, Identity};
 
@@ -85,12 +85,10 @@ pub(crate) struct LogWrite {
 impl LogWrite {
     /// What creating a node writes: each group's first entry, which names its replicas.
     pub(crate) fn founding(node: Identity) -> Vec<Self> {
-        let log_id = LogId::new(Leadership { term: 0, node_id: 0 }, 0);
         let found = |group| {
-            let seating = Seating::founding(node.shape.replicas_of(group));
-            let payload = EntryPayload::Membership(seating.membership());
-            let header = Header { last: Some(log_id), ..Header::default() };
-            Self { group, entries: vec![Entry { log_id, payload }], header }
+            let entry = Seating::founding(node.shape.replicas_of(group)).first_entry();
+            let header = Header { last: Some(entry.log_id), ..Header::default() };
+            Self { group, entries: vec![entry], header }
         };
         node.shape.groups_on(node.index).map(found).collect()
     }
@@ -117,6 +115,9 @@ pub(crate) trait Table: Send + Sync + 'static {
     /// Drops [forgotten rows](crate::machine::is_forgotten_row), sooner or later. The state
     /// that forgot them must be flushed, or the entries before it could replay differently.
     fn drop_ids(&self, before_ms: u64) -> io::Result<()>;
+
+    /// Drops every row in `ranges`, and gives their space back sooner or later.
+    fn drop_ranges(&self, ranges: &[Range<Vec<u8>>]) -> io::Result<()>;
 
     /// Durably makes this staged table its group's own, in place of the one before.
     fn adopt(&self) -> io::Result<()>;

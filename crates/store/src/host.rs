@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -19,14 +19,13 @@ use futures::{Stream, StreamExt};
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::chart::Chart;
 use crate::consensus::blocking;
 use crate::directory::Directory;
-use crate::disk::{Disk, Header, Marker};
-use crate::gate::Standing;
+use crate::disk::{Disk, Header, Marker, Marks};
 use crate::log::Log;
 use crate::log::commit::{Committer, Queue};
 use crate::metrics::Metrics;
@@ -66,15 +65,17 @@ impl Context {
 pub(crate) struct Host {
     context: Arc<Context>,
     queue: Queue,
-    berths: BTreeMap<Group, Berth>,
+    /// What the marker said at the start.
+    marks: Marks,
+    /// One for each group in the chart.
+    berths: RwLock<BTreeMap<Group, Arc<Berth>>>,
 }
 
 /// Room for one group's replica.
 struct Berth {
+    group: Group,
     replica: OnceLock<Arc<Replica>>,
     is_asked_after: AtomicBool,
-    /// What the marker said at the start.
-    mark: Option<Standing>,
     runtime: Handle,
 }
 
@@ -99,51 +100,63 @@ impl Host {
                 disk.erase(*group)?;
             }
         }
-        let mut groups: Vec<_> = identity.shape.groups().collect();
-        // So that the groups that it has are the ones to be dealt out evenly.
-        groups.sort_by_key(|group| !context.has_seat_in(*group));
-        let runtimes = context.runtimes.iter().cloned().cycle();
-        let berths = groups.into_iter().zip(runtimes).map(|(group, runtime)| {
-            let (mark, (replica, is_asked_after)) =
-                (committer.marks().get(&group).copied(), Default::default());
-            (group, Berth { replica, is_asked_after, mark, runtime })
-        });
-        let host = Self { berths: berths.collect(), context, queue };
-        host.seats().try_for_each(|group| host.open_replica(group).map(drop))?;
+        let marks = committer.marks().clone();
+        let host = Self { context, queue, marks, berths: RwLock::default() };
+        let berths = host.add_berths();
+        let mut seated = berths.iter().filter(|berth| host.context.has_seat_in(berth.group));
+        seated.try_for_each(|berth| host.open_replica(berth).map(drop))?;
         Ok(Opened { host: Arc::new(host), committer })
     }
 
-    fn open_replica(&self, group: Group) -> io::Result<Arc<Replica>> {
-        let berth = &self.berths[&group];
+    /// Makes room for the groups that are new to the chart, and returns those berths.
+    fn add_berths(&self) -> Vec<Arc<Berth>> {
+        let mut berths = self.berths.write().expect("nothing panics while it holds the berths");
+        let mut groups = self.context.directory.groups();
+        groups.retain(|group| !berths.contains_key(group));
+        // So that the groups that it has are the ones to be dealt out evenly.
+        groups.sort_by_key(|group| !self.context.has_seat_in(*group));
+        let runtimes = self.context.runtimes.iter().cycle().skip(berths.len());
+        let added = groups.into_iter().zip(runtimes).map(|(group, runtime)| {
+            let (replica, is_asked_after) = Default::default();
+            let berth =
+                Arc::new(Berth { group, replica, is_asked_after, runtime: runtime.clone() });
+            berths.insert(group, berth.clone());
+            berth
+        });
+        added.collect()
+    }
+
+    fn berths(&self) -> RwLockReadGuard<'_, BTreeMap<Group, Arc<Berth>>> {
+        self.berths.read().expect("nothing panics while it holds the berths")
+    }
+
+    fn open_replica(&self, berth: &Berth) -> io::Result<Arc<Replica>> {
+        let (group, mark) = (berth.group, self.marks.get(&berth.group).copied());
         let log = Log::open(group, self.context.disk.clone(), self.queue.clone())?;
-        let replica = Arc::new(Replica::open(self.context.clone(), group, log, berth.mark)?);
+        let replica = Arc::new(Replica::open(self.context.clone(), group, log, mark)?);
         Ok(berth.replica.get_or_init(|| replica).clone())
     }
 
-    async fn run_replica(self: Arc<Self>, group: Group) -> io::Result<Infallible> {
-        let berth = &self.berths[&group];
+    async fn run_replica(self: Arc<Self>, berth: Arc<Berth>) -> io::Result<Infallible> {
         if let Some(replica) = berth.replica.get() {
             return replica.run().await;
         }
-        while !self.context.has_seat_in(group) && !berth.is_asked_after.load(Ordering::Relaxed) {
+        while !self.context.has_seat_in(berth.group)
+            && !berth.is_asked_after.load(Ordering::Relaxed)
+        {
             sleep(SEAT_CHECK_INTERVAL).await;
         }
-        let host = self.clone();
-        blocking(move || host.open_replica(group)).await?.run().await
+        blocking(move || self.open_replica(&berth)).await?.run().await
     }
 
-    fn seats(&self) -> impl Iterator<Item = Group> {
-        self.berths.keys().copied().filter(|group| self.context.has_seat_in(*group))
-    }
-
-    fn replicas(&self) -> impl Iterator<Item = &Arc<Replica>> {
-        self.berths.values().filter_map(|berth| berth.replica.get())
+    fn replicas(&self) -> Vec<Arc<Replica>> {
+        self.berths().values().filter_map(|berth| berth.replica.get().cloned()).collect()
     }
 
     /// Hands every group that it leads to another node, and takes on no more.
     pub(crate) async fn hand_over(&self) {
         self.context.is_stopping.store(true, Ordering::Relaxed);
-        join_all(self.replicas().map(|replica| replica.hand_over())).await;
+        join_all(self.replicas().iter().map(|replica| replica.hand_over())).await;
     }
 
     /// Serves `callers` until any replica fails. Raft's own tasks end only with the runtime.
@@ -152,12 +165,14 @@ impl Host {
         mut callers: impl Stream<Item = Connection> + Unpin,
     ) -> io::Error {
         let (mut replicas, mut connections) = (JoinSet::new(), JoinSet::new());
-        for (group, berth) in &self.berths {
-            replicas.spawn_on(self.clone().run_replica(*group), &berth.runtime);
-        }
+        let mut unrun: Vec<_> = self.berths().values().cloned().collect();
+        let mut checks = interval(SEAT_CHECK_INTERVAL);
         let context = self.context.clone();
         replicas.spawn(async move { context.gossip().await });
         loop {
+            for berth in unrun.drain(..) {
+                replicas.spawn_on(self.clone().run_replica(berth.clone()), &berth.runtime);
+            }
             tokio::select! {
                 biased;
                 Some(ended) = replicas.join_next() => {
@@ -169,6 +184,7 @@ impl Host {
                         tracing::debug!(%error, "a connection ended");
                     }
                 }
+                _ = checks.tick() => unrun = self.add_berths(),
                 Some(caller) = callers.next(), if connections.len() < CONNECTIONS_MAX => {
                     connections.spawn(self.clone().serve(caller));
                 }
@@ -179,8 +195,14 @@ impl Host {
     pub(crate) fn status(&self) -> NodeStatus {
         let Context { name, zone, identity, .. } = self.context.as_ref();
         let is_in_touch = self.context.is_in_touch();
-        let replicas: Vec<_> =
-            self.seats().map(|group| self.berths[&group].replica.get()).collect();
+        let seats = self
+            .context
+            .directory
+            .groups()
+            .into_iter()
+            .filter(|group| self.context.has_seat_in(*group));
+        let replica = |group| self.berths().get(&group)?.replica.get().cloned();
+        let replicas: Vec<_> = seats.map(replica).collect();
         NodeStatus {
             knows_its_groups: is_in_touch && replicas.iter().all(Option::is_some),
             groups: replicas.into_iter().flatten().map(|replica| replica.status()).collect(),
@@ -199,12 +221,12 @@ impl Host {
             Purpose::Chart => self.context.serve_chart(caller).await,
             Purpose::Status => caller.send(&self.status()).await,
             Purpose::GoOnWithout(node) => {
-                self.replicas().for_each(|replica| replica.go_on_without(node));
+                self.replicas().iter().for_each(|replica| replica.go_on_without(node));
                 caller.send(&()).await
             }
             Purpose::Replica(group, service) => {
                 let missing = || io::Error::other(format!("this node has no replica of {group}"));
-                let berth = self.berths.get(&group).ok_or_else(missing)?;
+                let berth = self.berths().get(&group).cloned().ok_or_else(missing)?;
                 // A peer may know of a seat that no chart shows yet, and need this report to start.
                 berth
                     .is_asked_after

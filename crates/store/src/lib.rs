@@ -5,7 +5,8 @@
 //! and the rules of each shard are in [`leaseflow_machines`]. This crate joins
 //! them, and adds the one thing that Raft lacks: a `gate` that keeps a replica
 //! with an old or empty disk from voting. Replicas can move between nodes, and a
-//! `chart` says where they are.
+//! `chart` says where they are. A shard that grows too busy is spread over more
+//! groups, each with a `territory` of its own.
 //!
 //! A request travels through `client`, `net`, `host` and `replica` into the
 //! `log`, is copied by `peer`, and is answered by the `machine`. Reads take the
@@ -26,25 +27,28 @@ mod gate;
 mod gossip;
 mod host;
 mod http;
+mod lineage;
 mod log;
 mod machine;
 mod metrics;
 mod net;
 mod node;
+mod order;
 mod peer;
 mod replica;
 mod shape;
 #[cfg(test)]
 mod simulation;
 mod status;
+mod territory;
 
-pub use client::{Client, Progress};
+pub use client::{Client, GroupCounts, Progress};
 pub use config::{Error, NodeConfig};
 pub use embedded::Embedded;
 pub use folder::handles_panic;
 pub use node::Node;
 pub use shape::{ClusterId, NodeIndex, Shape};
-pub use status::{GroupStatus, NodeStatus, Phase};
+pub use status::{GroupStatus, Handover, NodeStatus, Phase};
 
 /// The version of all that the store puts on a disk or on the wire.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;

@@ -54,16 +54,16 @@ impl TryFrom<String> for ClusterId {
     }
 }
 
-/// How a store is divided. Fixed when it is created, and the same on every node.
+/// How a store was first divided. It never changes, and is the same on every node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
     /// How many store nodes founded it. More may join later.
     pub nodes: u16,
     /// How many copies each group has: 1, 3 or 5.
     pub replicas: u16,
-    /// How many groups the journals are spread over.
+    /// How many groups the journals were spread over. More may be added.
     pub journal_groups: u16,
-    /// How many groups the records are spread over.
+    /// How many groups the records were spread over. More may be added.
     pub record_groups: u16,
 }
 
@@ -103,6 +103,7 @@ impl Shape {
         usize::from(self.replicas / 2 + 1)
     }
 
+    /// The founding ones. The chart has the rest.
     pub(crate) fn groups(&self) -> impl Iterator<Item = Group> + use<> {
         let journals = (0..self.journal_groups).map(Group::Journals);
         let records = (0..self.record_groups).map(|shard| Group::Records(Shard(shard)));
@@ -113,6 +114,7 @@ impl Shape {
         self.groups().filter(move |group| self.replicas_of(*group).contains(&node))
     }
 
+    /// The founding group of the shard that `request` is for.
     pub(crate) fn group_of(&self, request: &Request) -> Group {
         match request {
             Request::Meta(_) => Group::Meta,
@@ -123,7 +125,7 @@ impl Shape {
         }
     }
 
-    /// Whether `request`, and every key that it names, belongs to `group`.
+    /// Whether `request`, and every key that it names, belongs to the shard that `group` founded.
     pub(crate) fn owns(&self, group: Group, request: &Request) -> bool {
         let owns_keys = match request {
             Request::Records(_, request) => {
@@ -158,8 +160,8 @@ impl fmt::Display for Shape {
     }
 }
 
-/// One shard, and the Raft group that replicates it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// A Raft group, which replicates a shard or a part of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Group {
     Meta,
     Journals(u16),

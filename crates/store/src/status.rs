@@ -1,6 +1,7 @@
 //! What a node tells people about itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -13,6 +14,7 @@ use crate::consensus::{Raft, leader_in_touch};
 use crate::directory::Directory;
 use crate::gate::{Gate, Obstacle};
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
+use crate::territory::{Stage, Territory};
 
 /// A leader that has been out of touch for this long is not reported as one.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
@@ -28,7 +30,7 @@ pub struct NodeStatus {
     pub index: NodeIndex,
     /// The cluster that it belongs to.
     pub cluster: ClusterId,
-    /// How the store is divided.
+    /// How the store was first divided.
     pub shape: Shape,
     /// Why it is not running, such as a full disk. It keeps trying.
     pub fault: Option<String>,
@@ -59,10 +61,44 @@ pub struct GroupStatus {
     pub last_index: Option<u64>,
     /// The last entry that it has applied.
     pub applied_index: Option<u64>,
+    /// The new group that it is giving a share to, if any.
+    pub handover: Option<Handover>,
     /// The nodes that it cannot go on without.
     pub awaiting: Vec<NodeIndex>,
     /// Why it is waiting, what an operator can do, and what that risks.
     pub advice: Option<String>,
+}
+
+/// How far a group has got with giving a new one its share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    /// Such as `records-3`.
+    pub from: String,
+    /// Such as `records-9`.
+    pub to: String,
+    /// `None` until the new group has started.
+    pub percent: Option<u16>,
+}
+
+impl Handover {
+    pub(crate) fn of(shape: Shape, group: Group, territory: &Territory) -> Option<Self> {
+        let child = territory.unsettled_child()?;
+        let slots = shape.slots_of(child.group);
+        let handed = territory.places.start.slot.saturating_sub(slots.start);
+        let percent = (100 * usize::from(handed) / slots.len().max(1)) as u16;
+        let percent = (child.stage == Stage::Filling).then_some(percent);
+        Some(Self { from: group.to_string(), to: child.group.to_string(), percent })
+    }
+}
+
+impl fmt::Display for Handover {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { from, to, percent } = self;
+        match percent {
+            None => write!(formatter, "{to} is starting, to take half of {from}"),
+            Some(percent) => write!(formatter, "{to} has {percent}% of its half of {from}"),
+        }
+    }
 }
 
 /// How far a replica is through starting.
@@ -120,6 +156,7 @@ impl GroupStatus {
         group: Group,
         directory: &Directory,
         gate: &Gate,
+        territory: &Territory,
         raft: Option<&Raft>,
     ) -> Self {
         let metrics = raft.map(|raft| raft.metrics().borrow_watched().clone());
@@ -145,6 +182,7 @@ impl GroupStatus {
             term: metrics.map_or(0, |metrics| metrics.current_term),
             last_index: metrics.and_then(|metrics| metrics.last_log_index),
             applied_index: metrics.and_then(|metrics| Some(metrics.last_applied?.index)),
+            handover: Handover::of(directory.shape, group, territory),
             awaiting: match obstacle {
                 Some(
                     Obstacle::Awaiting(nodes)

@@ -79,6 +79,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         args,
         random,
         corrupted: None,
+        spread_for: args.stores.into(),
         spares: testbed
             .nodes(Role::Store)
             .into_iter()

@@ -1,6 +1,6 @@
 //! The status, laid out for people.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 
 use leaseflow_client::Status;
@@ -36,6 +36,12 @@ impl Display for Report {
         let groups = statuses.flat_map(|status| &status.groups);
         for moving in groups.clone().flat_map(moves).collect::<BTreeSet<_>>() {
             writeln!(out, "  {moving}")?;
+        }
+        // The replicas of a group may be a page apart.
+        let handovers =
+            groups.clone().filter_map(|group| Some((&group.name, group.handover.as_ref()?)));
+        for handover in handovers.collect::<BTreeMap<_, _>>().values() {
+            writeln!(out, "  {handover}")?;
         }
         let advice: BTreeSet<_> = groups.filter_map(|group| group.advice.as_ref()).collect();
         for advice in advice {

@@ -19,15 +19,15 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use leaseflow_protocol::Value;
-use leaseflow_protocol::store::{PendingReply, Request, Unavailable};
+use leaseflow_protocol::store::Unavailable;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, Interval, MissedTickBehavior, sleep};
 
 use crate::chart::Nodes;
 use crate::consensus::{Leadership, decode, encode, request_bytes};
 use crate::directory::Directory;
-use crate::machine::Answer;
 use crate::net::{Connection, MESSAGE_BYTES_MAX, Purpose, Service, Writer, within};
+use crate::order::{Answer, Order, Outcome};
 use crate::shape::{Group, NodeIndex};
 
 /// Outlasts an election, so that most calls never notice one.
@@ -44,6 +44,8 @@ const TICK: Duration = Duration::from_millis(25);
 /// Bounds every queue in a lane. A call beyond it fails at once.
 const QUEUED_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
 const FLUSH_BYTES: usize = 256 << 10;
+
+pub(super) type Pending<T> = BoxFuture<'static, Result<T, Unavailable>>;
 
 pub(super) struct Lane {
     group: Group,
@@ -75,8 +77,8 @@ impl Lane {
         Self { group, calls, room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)) }
     }
 
-    pub(super) fn call(&self, request: &Request) -> Result<PendingReply, Unavailable> {
-        let (group, request) = (self.group, Value::from(encode(request)));
+    pub(super) fn call(&self, order: &Order) -> Result<Pending<Outcome>, Unavailable> {
+        let (group, request) = (self.group, Value::from(encode(order)));
         if request.len() > MESSAGE_BYTES_MAX {
             return Err(Unavailable(format!("a request is over {MESSAGE_BYTES_MAX} bytes")));
         }

@@ -1,10 +1,13 @@
 //! A worker's or an operator's way into the store.
 //!
-//! Each group has a [`lane`] of its own, so trouble in one delays no other.
+//! Each group has a [`lane`] of its own, so trouble in one delays no other. The
+//! [`router`] knows which group has what.
 
 mod lane;
 mod plan;
 mod rearrange;
+mod router;
+mod spread;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,11 +20,12 @@ use futures::{FutureExt, StreamExt};
 use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, Store, Unavailable};
 use leaseflow_tls::Transport;
 
-use self::lane::Lane;
 pub use self::rearrange::Progress;
+use self::router::Router;
+pub use self::spread::GroupCounts;
 use crate::directory::Directory;
 use crate::net::{Connection, Introduction, Network, Purpose, within};
-use crate::shape::{ClusterId, Group, NodeIndex, Shape};
+use crate::shape::{ClusterId, NodeIndex, Shape};
 use crate::status::{NodeStatus, health};
 
 const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,7 +35,7 @@ const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Client {
     directory: Directory,
     layout: Arc<Layout>,
-    lanes: Arc<BTreeMap<Group, Lane>>,
+    router: Arc<Router>,
 }
 
 impl Client {
@@ -82,11 +86,8 @@ impl Client {
     }
 
     pub(crate) fn over(directory: Directory) -> Self {
-        let surveying = Arc::default();
-        let lane = |group| (group, Lane::new(&directory, Arc::clone(&surveying), group));
-        let lanes = directory.shape.groups().map(lane);
-        let lanes = Arc::new(lanes.collect());
-        Self { layout: Arc::new(directory.shape.layout()), lanes, directory }
+        let router = Arc::new(Router::new(directory.clone()));
+        Self { layout: Arc::new(directory.shape.layout()), router, directory }
     }
 
     /// The cluster that it is connected to. It never talks to another.
@@ -94,7 +95,7 @@ impl Client {
         self.directory.cluster
     }
 
-    /// How the store is divided.
+    /// How the store was first divided.
     pub fn shape(&self) -> Shape {
         self.directory.shape
     }
@@ -106,7 +107,8 @@ impl Client {
 
     /// Whether a node has any replica, as far as this client has heard.
     pub fn is_in_use(&self, node: NodeIndex) -> bool {
-        self.shape().groups().any(|group| self.directory.seating(group).nodes().contains(&node))
+        let mut groups = self.directory.groups().into_iter();
+        groups.any(|group| self.directory.seating(group).nodes().contains(&node))
     }
 
     /// What each node says of itself. One that is silent and has no replicas is left out.
@@ -145,12 +147,7 @@ impl Store for Client {
     }
 
     fn call(&self, request: Request) -> PendingReply {
-        let group = self.directory.shape.group_of(&request);
-        let sent = match self.lanes.get(&group) {
-            Some(lane) => lane.call(&request),
-            None => Err(Unavailable(format!("this store has no group {group}"))),
-        };
-        sent.unwrap_or_else(|refusal| future::err(refusal).boxed())
+        self.router.send(request, 0)
     }
 
     fn health(&self) -> PendingHealth<'_> {

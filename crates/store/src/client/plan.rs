@@ -1,4 +1,4 @@
-//! Choosing which replica to move next.
+//! Choosing which replica to move next, and where a new group goes.
 //!
 //! Every move makes the placement strictly better, so moves come to an end. Each
 //! is chosen from the placement alone, so a run that was cut short can be taken up.
@@ -72,6 +72,20 @@ fn best_move(placement: &Placement, zones: &Zones) -> Option<Move> {
         }
     };
     candidates.max_by_key(|candidate| gain(*candidate)).filter(|best| gain(*best) > Gain::default())
+}
+
+/// Where to create `group`: across zones, on the nodes with the fewest replicas.
+pub(super) fn founders(placement: &Placement, zones: &Zones, group: Group, count: usize) -> Nodes {
+    let mut chosen = Nodes::new();
+    for _ in 0..count {
+        let next = zones.keys().filter(|node| !chosen.contains(node)).min_by_key(|node| {
+            let had = || placement.iter().filter(|(_, voters)| voters.contains(node));
+            let of_kind = had().filter(|(other, _)| discriminant(*other) == discriminant(&group));
+            (neighbours(&(&chosen | &[**node].into()), zones), had().count(), of_kind.count())
+        });
+        chosen.extend(next.copied());
+    }
+    chosen
 }
 
 /// How many pairs of `voters` share a zone.

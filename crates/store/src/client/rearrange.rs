@@ -15,10 +15,11 @@ use crate::chart::{Chart, Nodes};
 use crate::net::{Purpose, Service};
 use crate::replica::Stepped;
 use crate::shape::{Group, NodeIndex};
+use crate::status::Handover;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// How far [`Client::rearrange`] has got.
+/// How far [`Client::rearrange`] or [`Client::spread`] has got.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Progress {
     /// A replica begins to move.
@@ -34,6 +35,8 @@ pub enum Progress {
         /// The node that gets it.
         to: NodeIndex,
     },
+    /// A new group is being given its share.
+    Spreading(Handover),
     /// Why a group is waiting. Given again only when that changes.
     Waiting(String),
 }
@@ -76,12 +79,12 @@ impl Client {
         }
     }
 
-    fn placement(&self) -> Placement {
-        let groups = self.directory.shape.groups();
+    pub(super) fn placement(&self) -> Placement {
+        let groups = self.directory.groups().into_iter();
         groups.map(|group| (group, self.directory.seating(group).voters)).collect()
     }
 
-    async fn zones(&self, nodes: &Nodes) -> Result<Zones, Unavailable> {
+    pub(super) async fn zones(&self, nodes: &Nodes) -> Result<Zones, Unavailable> {
         let replicas = self.directory.shape.replicas;
         if nodes.len() < usize::from(replicas) {
             let advice = "add another node in its place";

@@ -5,6 +5,7 @@
 //! group is deleted, when its last reader lets go or at the next start.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{io, iter};
@@ -215,6 +216,14 @@ impl Table for RocksTable {
 
     fn drop_ids(&self, before_ms: u64) -> io::Result<()> {
         self.reclaimer.drop_ids(before_ms);
+        Ok(())
+    }
+
+    fn drop_ranges(&self, ranges: &[Range<Vec<u8>>]) -> io::Result<()> {
+        let mut batch = WriteBatch::default();
+        ranges.iter().for_each(|keys| batch.delete_range(&keys.start, &keys.end));
+        self.check(self.database.write_without_wal(batch))?;
+        self.reclaimer.request_merge();
         Ok(())
     }
 

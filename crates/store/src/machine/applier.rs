@@ -1,51 +1,53 @@
 //! A group's state as of one entry of its log, and the step to the next.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
-use leaseflow_machines::{Journals, Meta, Records};
 use leaseflow_protocol::Key;
-use leaseflow_protocol::store::{RecordRequest, Reply, Request};
+use leaseflow_protocol::store::RecordRequest;
 use openraft::LogIdOptionExt;
-use serde::{Deserialize, Serialize};
 
 use super::buffer::Buffer;
 use super::lookup::{Found, keys_read};
 use super::records::{Bases, Rows};
 use super::saved::{self, Applied, Saved};
+use super::state::{Setting, Shard, State, reads_to_answer};
 use crate::changes::Changes;
 use crate::consensus::{Proposal, decode, encode};
 use crate::disk::Table;
+use crate::order::{Answer, Order};
 use crate::shape::{Group, Shape};
 
-/// What a client is sent for each request: a reply, or why the request made no sense.
-pub(crate) type Answer = Result<Reply, String>;
-
-/// What a group keeps in memory.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-enum State {
-    Meta(Meta),
-    Journals(Journals),
-    Records(Records),
-}
+/// Bounds how many keys a handover holds up at once, and how long claims wait behind its reads.
+const PAGE_BYTES_MAX: usize = 512 << 10;
 
 pub(super) struct Applier {
     pub table: Arc<dyn Table>,
     pub buffer: Buffer,
     pub applied: Applied,
     group: Group,
-    state: State,
+    shape: Shape,
+    page_bytes: usize,
+    pub state: State,
     /// Whether it stopped in the middle of an entry, and so must never be saved.
     is_torn: bool,
-    /// What [`Self::ids_forgotten_before_ms`] was at the last checkpoint.
-    pub ids_dropped_before_ms: u64,
+    /// What was [obsolete](Self::obsolete) at the last checkpoint.
+    pub dropped: Obsolete,
+}
+
+/// The rows that no answer depends on any more.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Obsolete {
+    pub ids_before_ms: u64,
+    pub slots_before: u16,
 }
 
 /// A proposal, as far as this replica has to carry it out.
 pub(super) struct Work {
     wall_ms: u64,
     /// `None` where a request makes no sense.
-    requests: Vec<Option<Request>>,
+    requests: Vec<Option<Order>>,
     found: Option<Found>,
     /// Whether anyone waits for the answers. If not, reads are skipped.
     is_awaited: bool,
@@ -56,7 +58,7 @@ impl Work {
     pub(super) fn is_in_memory(&self) -> bool {
         let requests = || self.requests.iter().flatten();
         let has_bases = self.found.is_some() || requests().flat_map(keys_read).next().is_none();
-        has_bases && !(self.is_awaited && requests().any(is_read))
+        has_bases && !(self.is_awaited && requests().any(reads_to_answer))
     }
 
     fn bases(&self) -> Bases<'_> {
@@ -80,29 +82,34 @@ pub(super) struct Frozen {
 impl Applier {
     pub(super) fn load(
         group: Group,
+        shape: Shape,
         table: Arc<dyn Table>,
         buffer_bytes_max: usize,
     ) -> io::Result<Self> {
         let Saved { applied, state } = Saved::read(table.clone())?;
-        let state = match group {
-            _ if !state.is_empty() => decode(&state)?,
-            Group::Meta => State::Meta(Meta::default()),
-            Group::Journals(_) => State::Journals(Journals::default()),
-            Group::Records(_) => State::Records(Records::default()),
-        };
+        let state = if state.is_empty() { State::first(shape, group) } else { decode(&state)? };
         let half_bytes = if matches!(group, Group::Records(_)) { buffer_bytes_max } else { 0 };
         let buffer = Buffer::new(applied.last_log_id.next_index(), half_bytes);
-        let mut applier =
-            Self { table, buffer, applied, group, state, is_torn: false, ids_dropped_before_ms: 0 };
-        applier.ids_dropped_before_ms = applier.ids_forgotten_before_ms();
+        let (page_bytes, dropped) = (PAGE_BYTES_MAX.min(buffer_bytes_max / 2), Obsolete::default());
+        let mut applier = Self {
+            table,
+            buffer,
+            applied,
+            group,
+            shape,
+            page_bytes,
+            state,
+            is_torn: false,
+            dropped,
+        };
+        applier.dropped = applier.obsolete();
         Ok(applier)
     }
 
-    pub(super) fn ids_forgotten_before_ms(&self) -> u64 {
-        match &self.state {
-            State::Records(records) => records.ids_forgotten_before_ms(),
-            State::Meta(_) | State::Journals(_) => 0,
-        }
+    pub(super) fn obsolete(&self) -> Obsolete {
+        let Shard::Records(records) = &self.state.shard else { return Obsolete::default() };
+        let slots_before = self.state.territory.first_slot_kept(self.shape);
+        Obsolete { ids_before_ms: records.ids_forgotten_before_ms(), slots_before }
     }
 
     pub(super) fn prepare(&self, proposal: Proposal, is_awaited: bool) -> Work {
@@ -112,28 +119,16 @@ impl Applier {
     }
 
     /// Returns an answer for each request.
-    pub(super) fn apply(&mut self, work: &Work, shape: Shape) -> io::Result<Vec<Answer>> {
-        let (table, buffer) = (&self.table, &mut self.buffer);
+    pub(super) fn apply(&mut self, work: &Work) -> io::Result<Vec<Answer>> {
+        let Self { shape, group, page_bytes, .. } = *self;
+        let Work { wall_ms, is_awaited, .. } = *work;
+        let setting = Setting { shape, group, wall_ms, page_bytes, is_awaited };
+        let (table, buffer, places) = (&self.table, &mut self.buffer, Range::default());
         buffer.warm_fresh(work.requests.iter().flatten().flat_map(keys_named));
-        let mut rows = Rows { table, buffer, bases: work.bases(), scratch: Vec::new() };
-        let mut answers = Vec::with_capacity(work.requests.len());
+        let mut rows = Rows { table, buffer, bases: work.bases(), places, scratch: Vec::new() };
         self.is_torn = true;
-        for request in &work.requests {
-            let request = request.as_ref().filter(|request| shape.owns(self.group, request));
-            answers.push(match (&mut self.state, request) {
-                (_, Some(request)) if is_read(request) && !work.is_awaited => Ok(Reply::Done),
-                (State::Meta(meta), Some(Request::Meta(request))) => {
-                    Ok(meta.apply(request.clone(), work.wall_ms))
-                }
-                (State::Journals(journals), Some(Request::Journal(tenure, request))) => {
-                    Ok(journals.apply(*tenure, request.clone()))
-                }
-                (State::Records(records), Some(Request::Records(_, request))) => {
-                    Ok(records.apply(&mut rows, request)?)
-                }
-                _ => Err(format!("this is not a request for {}", self.group)),
-            });
-        }
+        let apply = |order: &Option<Order>| self.state.apply(&mut rows, order.as_ref(), setting);
+        let answers = work.requests.iter().map(apply).collect::<io::Result<_>>()?;
         self.is_torn = false;
         Ok(answers)
     }
@@ -161,12 +156,6 @@ impl Frozen {
     }
 }
 
-fn keys_named(request: &Request) -> impl Iterator<Item = &Key> {
-    let request = if let Request::Records(_, request) = request { Some(request) } else { None };
-    request.into_iter().flat_map(RecordRequest::keys)
-}
-
-fn is_read(request: &Request) -> bool {
-    let Request::Records(_, request) = request else { return false };
-    matches!(request, RecordRequest::Read(_) | RecordRequest::Scan { .. } | RecordRequest::List(_))
+fn keys_named(order: &Order) -> impl Iterator<Item = &Key> {
+    order.about_records().into_iter().flat_map(RecordRequest::keys)
 }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use leaseflow_machines::Records;
-use leaseflow_protocol::store::Request;
 use leaseflow_protocol::{Key, Value};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
@@ -21,6 +20,7 @@ use super::records::{RowKey, row_key};
 use crate::changes::settle;
 use crate::consensus::{blocking, decode, encode};
 use crate::disk::Table;
+use crate::order::Order;
 use crate::shape::Group;
 
 /// Beyond this, it is cheaper for each replica to read its own table.
@@ -45,13 +45,9 @@ struct Unread {
     offers: [Vec<u8>; 2],
 }
 
-/// The keys that every replica reads to apply `request`.
-pub(super) fn keys_read(request: &Request) -> impl Iterator<Item = &Key> {
-    let request = match request {
-        Request::Records(_, request) => Some(request),
-        _ => None,
-    };
-    request.into_iter().flat_map(Records::keys_read)
+/// The keys that every replica reads to apply `order`.
+pub(super) fn keys_read(order: &Order) -> impl Iterator<Item = &Key> {
+    order.about_records().into_iter().flat_map(Records::keys_read)
 }
 
 impl Machine {
@@ -59,7 +55,7 @@ impl Machine {
         if !matches!(self.group, Group::Records(_)) {
             return Ok(None);
         }
-        let requests: Vec<Request> = requests.iter().flat_map(|bytes| decode(bytes)).collect();
+        let requests: Vec<Order> = requests.iter().flat_map(|bytes| decode(bytes)).collect();
         let (mut rows, mut unread, mut bytes) = (Vec::new(), Vec::new(), 0);
         let keys: Vec<_> = requests.iter().flat_map(keys_read).map(row_key).collect();
         let applier = self.applier.lock().await;

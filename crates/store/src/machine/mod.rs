@@ -10,6 +10,7 @@ mod buffer;
 mod lookup;
 mod records;
 mod saved;
+mod state;
 #[cfg(test)]
 mod tests;
 
@@ -23,7 +24,6 @@ use openraft::type_config::alias;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::Mutex;
 
-pub(crate) use self::applier::Answer;
 use self::applier::Applier;
 pub(crate) use self::lookup::Found;
 pub(crate) use self::records::is_forgotten_row;
@@ -31,7 +31,9 @@ pub(crate) use self::saved::{Applied, Saved};
 use crate::consensus::{Entry, LogId, Types, blocking, encode};
 use crate::disk::{Cursor, Table};
 use crate::net::MESSAGE_BYTES_MAX;
+use crate::order::Answer;
 use crate::shape::{Group, Shape};
+use crate::territory::Territory;
 
 /// The rest of the buffer is for what is applied before a checkpoint gets under way.
 const CHECKPOINT_FILL: f64 = 0.75;
@@ -65,7 +67,7 @@ impl Machine {
         shape: Shape,
         buffer_bytes_max: usize,
     ) -> io::Result<(Self, Option<LogId>)> {
-        let applier = Applier::load(group, table, buffer_bytes_max)?;
+        let applier = Applier::load(group, shape, table, buffer_bytes_max)?;
         let applied = applier.applied.last_log_id;
         let machine = Self {
             group,
@@ -78,11 +80,15 @@ impl Machine {
     }
 
     /// How full the buffer is, where at 1 a checkpoint should begin so that entries need not
-    /// wait for one. And whether a checkpoint would let forgotten ids be dropped.
+    /// wait for one. And whether a checkpoint would let obsolete rows be dropped.
     pub(crate) async fn reasons_to_checkpoint(&self) -> (f64, bool) {
         let applier = self.applier.lock().await;
         let fill = applier.buffer.fresh_bytes() as f64 / self.buffer_bytes_max as f64;
-        (fill / CHECKPOINT_FILL, applier.ids_forgotten_before_ms() > applier.ids_dropped_before_ms)
+        (fill / CHECKPOINT_FILL, applier.obsolete() != applier.dropped)
+    }
+
+    pub(crate) async fn territory(&self) -> Territory {
+        self.applier.lock().await.state.territory.clone()
     }
 
     async fn apply_entry(&self, entry: Entry, is_awaited: bool) -> io::Result<Vec<Answer>> {
@@ -97,9 +103,9 @@ impl Machine {
                 return Ok(Vec::new());
             }
         };
-        let (is_in_memory, shape) = (work.is_in_memory(), self.shape);
+        let is_in_memory = work.is_in_memory();
         let apply = move || {
-            let answers = applier.apply(&work, shape)?;
+            let answers = applier.apply(&work)?;
             let fresh_bytes = applier.buffer.fresh_bytes();
             drop(applier);
             Ok((answers, fresh_bytes))
@@ -141,17 +147,18 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = Contents;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let forgotten_before_ms = {
+        let obsolete = {
             let mut applier = self.applier.lock().await;
-            applier.ids_dropped_before_ms = applier.ids_forgotten_before_ms();
-            applier.ids_dropped_before_ms
+            applier.dropped = applier.obsolete();
+            applier.dropped
         };
         let table = self.write_buffer().await?;
         blocking(move || {
             // Taken first, so that it claims no more than the flush makes durable.
             let snapshot = snapshot_of(table.clone())?;
             table.flush()?;
-            table.drop_ids(forgotten_before_ms).map(|()| snapshot)
+            records::drop_slots(&table, obsolete.slots_before)?;
+            table.drop_ids(obsolete.ids_before_ms).map(|()| snapshot)
         })
         .await
     }
@@ -189,11 +196,11 @@ impl RaftStateMachine<Types> for Machine {
         let Contents::Incoming(table) = contents else {
             return Err(io::Error::other("a table is never behind its own snapshot"));
         };
-        let Self { group, buffer_bytes_max, .. } = *self;
+        let Self { group, shape, buffer_bytes_max, .. } = *self;
         let mut applier = self.applier.clone().lock_owned().await;
         // Dropping the old table deletes its files, so that too may block.
         blocking(move || {
-            let installed = Applier::load(group, table, buffer_bytes_max)?;
+            let installed = Applier::load(group, shape, table, buffer_bytes_max)?;
             installed.table.adopt().map(|()| *applier = installed)
         })
         .await

@@ -1,10 +1,12 @@
 //! Records as rows of a table.
 //!
 //! A row's key is the record's space, then its slot, then its name. So a scan of
-//! a space is one range, and a slot can be moved as one range for each space.
+//! a space is one range, and a territory is one range for each space.
 //! Names are in order only within a slot, so a listing merges the slots.
 
+use std::cmp::Ordering;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -17,6 +19,7 @@ use super::buffer::{Buffer, Buffered};
 use crate::changes::{Change, settle};
 use crate::consensus::decode;
 use crate::disk::Table;
+use crate::territory::{Place, spot_of};
 
 /// Made several times for each fact, so a usual one needs no allocation.
 pub(super) type RowKey = SmallVec<[u8; 64]>;
@@ -34,6 +37,8 @@ pub(super) struct Rows<'a> {
     pub buffer: &'a mut Buffer,
     /// Rows that need not be read from the table.
     pub bases: Bases<'a>,
+    /// Scans and listings see only these. Set it before each.
+    pub places: Range<Place>,
     pub scratch: Vec<u8>,
 }
 
@@ -47,10 +52,19 @@ impl Rows<'_> {
 
     /// The records in `space`, from the row at or after `from` on.
     fn rows(&self, space: Space, from: Vec<u8>) -> impl Iterator<Item = io::Result<Fact>> {
+        let from = from.max(first_row_key(space, &self.places.start));
+        let end = first_row_key(space, &self.places.end);
         self.buffer
             .over(self.table.clone().cursor(&from), from)
-            .take_while(move |row| !matches!(row, Ok((key, _)) if !key.starts_with(&[space as u8])))
+            .take_while(move |row| !matches!(row, Ok((key, _)) if *key >= end))
             .map(|row| row.and_then(|(key, value)| fact_of(&key, &value)))
+    }
+
+    /// The records of every space.
+    pub(super) fn in_order_of_places(&self) -> impl Iterator<Item = io::Result<Fact>> {
+        merged(Space::ALL.map(|space| self.rows(space, Vec::new())), |one, other| {
+            spot_of(one) < spot_of(other)
+        })
     }
 }
 
@@ -104,12 +118,36 @@ impl leaseflow_machines::Table for Rows<'_> {
                 }
             }
         }
-        slots.into_iter().kmerge_by(|one, other| match (one, other) {
-            (Ok(one), Ok(other)) => one.key < other.key,
-            // An error comes first, or the keys behind it would silently be left out.
-            _ => one.is_err(),
-        })
+        merged(slots, |one, other| one < other)
     }
+}
+
+fn merged(
+    runs: impl IntoIterator<Item = impl Iterator<Item = io::Result<Fact>>>,
+    is_before: fn(&Key, &Key) -> bool,
+) -> impl Iterator<Item = io::Result<Fact>> {
+    runs.into_iter().kmerge_by(move |one, other| match (one, other) {
+        (Ok(one), Ok(other)) => is_before(&one.key, &other.key),
+        // An error comes first, or the keys behind it would silently be left out.
+        _ => one.is_err(),
+    })
+}
+
+/// Drops the rows of the slots before `end`. The state that gave them up must be flushed.
+pub(super) fn drop_slots(table: &Arc<dyn Table>, end: u16) -> io::Result<()> {
+    if end == 0 {
+        return Ok(());
+    }
+    let ranges = Space::ALL.map(|space| {
+        first_row_key(space, &Place::default())..first_row_key(space, &Place::of_slot(end))
+    });
+    for range in &ranges {
+        let first = table.clone().cursor(&range.start).next().transpose()?;
+        if first.is_some_and(|(key, _)| key < range.end) {
+            return table.drop_ranges(&ranges);
+        }
+    }
+    Ok(())
 }
 
 /// Whether a row is an idle id that is dated before `before_ms`. A damaged one is not.
@@ -134,6 +172,16 @@ fn row_key_in(slot: usize, key: &Key) -> RowKey {
     let mut row_key = RowKey::from_slice(&[space[0], high, low]);
     row_key.extend_from_slice(name);
     row_key
+}
+
+/// Parts the rows of `space` that are before `place` from the rest.
+fn first_row_key(space: Space, place: &Place) -> Vec<u8> {
+    let (slot, name) = match place.key.first().cmp(&Some(&(space as u8))) {
+        Ordering::Less => (place.slot, &[][..]),
+        Ordering::Equal => (place.slot, &place.key[1..]),
+        Ordering::Greater => (place.slot.saturating_add(1), &[][..]),
+    };
+    [&[space as u8][..], &slot.to_be_bytes(), name].concat()
 }
 
 fn record_of(row: &[u8]) -> io::Result<Record> {

@@ -14,6 +14,7 @@ use super::*;
 use crate::consensus::{Leadership, Proposal};
 use crate::disk::Disk;
 use crate::folder::Folder;
+use crate::order::{Order, Outcome};
 use crate::{ClusterId, NodeConfig};
 
 const GROUP: Group = Group::Records(Shard(0));
@@ -43,7 +44,8 @@ impl Replicas {
     }
 
     async fn propose(&mut self, request: RecordRequest) {
-        let requests = vec![encode(&Request::Records(Shard(0), request.clone())).into()];
+        let requests =
+            vec![encode(&Order::Serve(Request::Records(Shard(0), request.clone()))).into()];
         let found = self.machines[0].look_up(&requests).await.unwrap();
         self.proposed.push_back((request, Proposal { wall_ms: 0, requests, found }));
     }
@@ -56,7 +58,10 @@ impl Replicas {
         for machine in &self.machines {
             let entry = Entry { log_id, payload: EntryPayload::Normal(proposal.pack()) };
             let answers = machine.apply_entry(entry, true).await.unwrap();
-            assert!(answers == [Ok(expected.clone())], "entry {log_id} got the wrong answer");
+            let [Ok(Outcome::Reply(reply) | Outcome::Partial(reply, _))] = &answers[..] else {
+                panic!("entry {log_id} got no reply")
+            };
+            assert!(*reply == expected, "entry {log_id} got the wrong answer");
         }
     }
 
@@ -154,10 +159,12 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
         let (mut scanned, mut cursor) = (MemoryTable::new(), None);
         loop {
             let scan = RecordRequest::Scan { space: Space::User, cursor: cursor.take() };
-            let requests = vec![encode(&Request::Records(Shard(0), scan)).into()];
+            let requests = vec![encode(&Order::Serve(Request::Records(Shard(0), scan))).into()];
             let work = applier.prepare(Proposal { wall_ms: 0, requests, found: None }, true);
-            let answer = applier.apply(&work, SHAPE).unwrap().remove(0);
-            let Ok(Reply::Page { facts, cursor: next }) = answer else { panic!("{answer:?}") };
+            let answer = applier.apply(&work).unwrap().remove(0);
+            let Ok(Outcome::Reply(Reply::Page { facts, cursor: next })) = answer else {
+                panic!("{answer:?}")
+            };
             for Fact { key, record } in facts {
                 assert_eq!(scanned.insert(key, record), None, "a key came twice");
             }

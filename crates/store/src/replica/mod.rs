@@ -3,6 +3,7 @@
 //! Raft does not run until the replica has a floor, and every message that could
 //! make it a voter or a leader passes the gate here.
 
+mod children;
 mod moves;
 mod proposer;
 mod requests;
@@ -16,7 +17,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use openraft::StorageHelper;
 use openraft::raft::VoteRequest;
-use tokio::sync::{OnceCell, Semaphore, mpsc};
+use tokio::sync::{OnceCell, Semaphore, mpsc, watch};
 
 pub(crate) use self::moves::Stepped;
 use self::proposer::{SUBMITTED_BYTES_MAX, Submission};
@@ -31,6 +32,7 @@ use crate::peer::vetting::Vetting;
 use crate::peer::{Peers, append, snapshot};
 use crate::shape::{Group, NodeIndex};
 use crate::status::GroupStatus;
+use crate::territory::Territory;
 
 pub(crate) struct Replica {
     context: Arc<Context>,
@@ -40,6 +42,8 @@ pub(crate) struct Replica {
     peers: Peers,
     log: Log,
     machine: Machine,
+    /// As the machine had it a moment ago.
+    territory: watch::Sender<Territory>,
     /// What the marker said of this group at the start.
     mark: Option<Standing>,
     gate: Mutex<Gate>,
@@ -83,6 +87,7 @@ impl Replica {
             first_seating: OnceCell::new(),
             log,
             machine,
+            territory: watch::Sender::default(),
             mark,
             excused: Mutex::default(),
             raft: OnceLock::new(),
@@ -105,6 +110,8 @@ impl Replica {
             failure = self.propose(raft) => failure,
             failure = living => failure,
             failure = self.chart_moves(raft) => failure,
+            failure = self.chart_children() => failure,
+            failure = self.raise_children() => failure,
             failure = self.bound_log(raft) => failure,
         }
     }
@@ -155,7 +162,8 @@ impl Replica {
     }
 
     pub(crate) fn status(&self) -> GroupStatus {
-        GroupStatus::new(self.group, &self.context.directory, &self.gate(), self.raft.get())
+        let (directory, territory) = (&self.context.directory, self.territory.borrow());
+        GroupStatus::new(self.group, directory, &self.gate(), &territory, self.raft.get())
     }
 
     async fn hear_candidate(&self, caller: &mut Connection) -> io::Result<VoteRequest<Types>> {
@@ -213,6 +221,7 @@ impl Replica {
             return read.await.map_err(io::Error::other);
         }
         let reading = self.first_seating.get_or_try_init(async || {
+            self.found().await?;
             let (mut log, mut machine) = (self.log.clone(), self.machine.clone());
             let found = StorageHelper::new(&mut log, &mut machine).get_membership().await;
             let found = found.map_err(io::Error::other)?;

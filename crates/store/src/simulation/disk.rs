@@ -211,6 +211,11 @@ impl Table for SimulatedTable {
         Ok(())
     }
 
+    fn drop_ranges(&self, ranges: &[Range<Vec<u8>>]) -> io::Result<()> {
+        self.rows.lock().unwrap().retain(|key, _| !ranges.iter().any(|keys| keys.contains(key)));
+        self.flush()
+    }
+
     fn adopt(&self) -> io::Result<()> {
         self.disk.writable()?.adopted.insert(self.group, self.number);
         self.flush()

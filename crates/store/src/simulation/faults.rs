@@ -37,7 +37,7 @@ pub(super) struct Run {
     amnesiac: BTreeSet<usize>,
     /// All that any node has ever charted.
     chart: Chart,
-    reached: BTreeSet<&'static str>,
+    pub reached: BTreeSet<&'static str>,
 }
 
 pub(super) fn run(seed: u64) -> Story {
@@ -127,7 +127,7 @@ impl Run {
     /// A node that has lost its disk has also lost its chart.
     fn has_all_its_groups(&self, status: &NodeStatus) -> bool {
         let shape = self.world.shape;
-        let mut groups = shape.groups();
+        let mut groups = self.chart.groups(shape);
         groups.all(|group| {
             !self.chart.seating(shape, group).nodes().contains(&status.index)
                 || status.groups.iter().any(|had| had.name == group.to_string())

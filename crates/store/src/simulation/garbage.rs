@@ -18,10 +18,12 @@ use super::world::{PORT, World, directory};
 use crate::consensus::{Entry, decode, encode};
 use crate::disk::{Header, LogWrite};
 use crate::gate::Report;
-use crate::machine::{Answer, Applied};
+use crate::machine::Applied;
 use crate::net::{Introduction, Purpose, Service, within};
+use crate::order::{Answer, Order, Step};
 use crate::shape::{ClusterId, Group, Identity, Shape};
 use crate::status::NodeStatus;
+use crate::territory::Place;
 
 const SHAPE: Shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_groups: 1 };
 const SERVICES: &[Service] = &[
@@ -51,7 +53,12 @@ fn request() -> impl Strategy<Value = Vec<u8>> {
     let key = Key::user("key");
     let known = vec![Fact { key: key.clone(), record: Record::default() }];
     let claim = RecordRequest::Claim { tenure: Tenure(1), keys: vec![key], known };
-    prop_oneof![noise(), mangled(encode(&Request::Records(Shard(0), claim)))]
+    let orders = [
+        Order::Serve(Request::Records(Shard(0), claim)),
+        Order::Step(Step::Measure(Place::after(&Key::user("key")))),
+        Order::Step(Step::Release(Place::of_slot(1)..Place::after(&Key::user("key")))),
+    ];
+    prop_oneof![noise(), select(orders.map(|order| encode(&order)).to_vec()).prop_flat_map(mangled)]
 }
 
 fn group() -> impl Strategy<Value = Group> {

@@ -7,6 +7,7 @@
 //! STORE_SEEDS=7..8 RUST_LOG=leaseflow_store=debug cargo test ... -- --nocapture
 //! ```
 
+mod bookkeeper;
 mod disk;
 mod faults;
 mod garbage;
@@ -15,6 +16,7 @@ mod moves;
 mod revivals;
 pub(crate) mod runtime;
 mod scripts;
+mod spreading;
 mod workload;
 mod world;
 
@@ -25,6 +27,7 @@ use std::thread;
 
 const SEEDS: Range<u64> = 0..48;
 const MOVING_SEEDS: Range<u64> = 0..16;
+const SPREADING_SEEDS: Range<u64> = 0..12;
 const UNREPLICATED_SEEDS: Range<u64> = 0..8;
 
 fn seeds(usual: Range<u64>) -> Range<u64> {
@@ -46,6 +49,11 @@ fn seeded_moves_never_cost_a_right_answer() {
 #[test]
 fn seeded_moves_of_a_single_replica_never_cost_a_right_answer() {
     run_seeds(seeds(UNREPLICATED_SEEDS), moves::run_unreplicated, UNREPLICATED_SEEDS, 4);
+}
+
+#[test]
+fn seeded_spreading_never_costs_a_right_answer() {
+    run_seeds(seeds(SPREADING_SEEDS), spreading::run, SPREADING_SEEDS, 7);
 }
 
 /// As many seeds as `usual` must between them reach so many rare things.

@@ -67,7 +67,7 @@ fn rearrange_amid_faults(mut run: Run, seed: u64) -> Story {
 }
 
 /// Nodes to keep, and nodes to do without.
-fn choose(count: usize, replicas: usize, random: &mut SmallRng) -> (Vec<u16>, Vec<u16>) {
+pub(super) fn choose(count: usize, replicas: usize, random: &mut SmallRng) -> (Vec<u16>, Vec<u16>) {
     let mut kept: Vec<NodeIndex> = (0..).take(count).collect();
     kept.shuffle(random);
     let removed = kept.split_off(random.random_range(replicas..count));

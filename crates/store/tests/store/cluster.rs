@@ -183,3 +183,14 @@ pub(crate) async fn assert_holds(client: &Client, rounds: u64) {
     let found = records::scan_all(client, Space::User).await;
     assert!(found == values, "there are {} records, not {rounds}", found.len());
 }
+
+/// Files come and go meanwhile.
+pub(crate) fn sorted_run_bytes(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| sorted_run_bytes(&entry.path())).sum(),
+        Err(_) if path.extension().is_some_and(|ending| ending == "sst") => {
+            fs::metadata(path).map_or(0, |file| file.len())
+        }
+        Err(_) => 0,
+    }
+}

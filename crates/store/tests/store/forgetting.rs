@@ -1,8 +1,5 @@
 //! Forgotten ids give their disk back, on every replica, with no other load.
 
-use std::fs;
-use std::path::Path;
-
 use futures::future::join_all;
 use leaseflow_contract::{insist, records};
 use leaseflow_protocol::id::encode_date;
@@ -10,7 +7,7 @@ use leaseflow_protocol::store::{RecordRequest, Request, Store};
 use leaseflow_protocol::{Fact, Key, Space};
 use leaseflow_store::Client;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, sorted_run_bytes};
 
 const IDS: u64 = 200;
 const OUTCOME_BYTES: u64 = 32 << 10;
@@ -31,17 +28,6 @@ async fn forget(client: &Client, before_ms: u64) {
     for shard in client.layout().shards() {
         let request = RecordRequest::ForgetIds { before_ms, cursor: None };
         insist(client, Request::Records(shard, request)).await;
-    }
-}
-
-/// Files come and go meanwhile.
-fn sorted_run_bytes(path: &Path) -> u64 {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().map(|entry| sorted_run_bytes(&entry.path())).sum(),
-        Err(_) if path.extension().is_some_and(|ending| ending == "sst") => {
-            fs::metadata(path).map_or(0, |file| file.len())
-        }
-        Err(_) => 0,
     }
 }
 

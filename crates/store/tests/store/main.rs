@@ -6,10 +6,23 @@ mod forgetting;
 mod operation;
 mod privacy;
 mod replication;
+mod spreading;
 
 mod replicated {
     async fn open() -> (leaseflow_store::Client, crate::cluster::Cluster) {
         let cluster = crate::cluster::Cluster::up(3, |_| ()).await;
+        (cluster.client().await, cluster)
+    }
+
+    leaseflow_contract::tests!(open);
+}
+
+/// Through a client that has not heard which group has what.
+mod spread {
+    async fn open() -> (leaseflow_store::Client, crate::cluster::Cluster) {
+        let cluster = crate::cluster::Cluster::up(1, |_| ()).await;
+        let wanted = leaseflow_store::GroupCounts { journals: 4, records: 7 };
+        cluster.client().await.spread(wanted, drop).await.unwrap();
         (cluster.client().await, cluster)
     }
 

@@ -62,10 +62,12 @@ pub enum Fault {
     StaleBesideOld,
     /// Stop and start every node in turn, as for an upgrade
     RollingRestart,
-    /// Grow the store onto all its spares but one, kill a leader, and replace it with that one
+    /// Grow the store onto all its spares but one, add groups, kill a leader, and replace it with that one
     ReshapeStore,
     /// Kill store nodes while one is being replaced, and then finish replacing it
     CrashInMove,
+    /// Kill store nodes and a holder while slots move to new groups, and then finish moving them
+    CrashInSpread,
     /// Kill a PostgreSQL standby
     KillStandby,
     /// Kill a PostgreSQL primary, and start it again
@@ -123,6 +125,7 @@ impl<'a> Nemesis<'a> {
             Fault::RollingRestart => self.rolling_restart().await,
             Fault::ReshapeStore => self.reshape_store().await,
             Fault::CrashInMove => self.crash_in_move().await,
+            Fault::CrashInSpread => self.crash_in_spread().await,
             Fault::KillStandby => self.kill_standby().await,
             Fault::RestartPrimary => self.restart_primary().await,
             Fault::PromoteStandby => self.promote_standby().await,

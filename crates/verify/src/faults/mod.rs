@@ -49,6 +49,8 @@ pub(crate) struct Nemesis<'a> {
     pub corrupted: Option<&'a Node>,
     /// The store nodes that have no replicas.
     pub spares: Vec<&'a Node>,
+    /// How many nodes the store has groups for.
+    pub spread_for: usize,
 }
 
 /// What a fault has done to the cluster.

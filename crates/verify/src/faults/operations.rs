@@ -1,6 +1,6 @@
 //! What an operator does to a cluster that is serving. None of it may cost an answer.
 //!
-//! Replicas are moved by the same command that an operator would use.
+//! Replicas and slots are moved by the same commands that an operator would use.
 
 use std::process::Stdio;
 use std::time::Duration;
@@ -17,6 +17,9 @@ use super::{Injury, Nemesis, RECOVERY_TIMEOUT};
 
 /// A crash comes within this long of the start of a change, to land in some move.
 const MOVES_WINDOW: Duration = Duration::from_millis(2500);
+const SPREAD_WINDOW: Duration = Duration::from_millis(1500);
+/// Groups are never taken away, and a long run must not fill the machine with them.
+const SPREAD_FOR_NODES_MAX: usize = 24;
 
 impl<'a> Nemesis<'a> {
     /// Shrinks the store first, if it has grown before.
@@ -34,7 +37,9 @@ impl<'a> Nemesis<'a> {
         let added = self.spares.split_off(1);
         if !added.is_empty() {
             self.change_stores("add", &added).await?;
-            steps.push(format!("grow the store to {} nodes", founders + added.len()));
+            self.spread_for = self.spread_for.max(founders + added.len());
+            self.spread().await?;
+            steps.push(format!("grow the store to {} nodes, with groups", founders + added.len()));
         }
         let old = self.aim(Role::Store).await?;
         let new = std::mem::replace(&mut self.spares[0], old);
@@ -49,15 +54,36 @@ impl<'a> Nemesis<'a> {
         let change = [old, std::mem::replace(&mut self.spares[0], old)];
         let patience = MOVES_WINDOW.mul_f64(self.random.random());
         timeout(patience, self.change_stores("replace", &change)).await.unwrap_or(Ok(()))?;
-        let mut victims = self.testbed.nodes(Role::Store);
-        victims.shuffle(&mut self.random);
-        victims.truncate(self.random.random_range(1..=victims.len()));
+        let victims = self.some_stores();
         let killed = self.kill(&victims).await?;
         sleep(patience).await;
         self.testbed.heal().await?;
         self.change_stores("replace", &change).await?;
         let description = format!("{killed} amid a move between {}", names(&change));
         Ok(Injury { description, ..Injury::default() })
+    }
+
+    /// The holder's tenure is recovered, and so retired, across a handover that is half done.
+    pub(super) async fn crash_in_spread(&mut self) -> Result<Injury<'a>> {
+        self.spread_for = (self.spread_for + 3).min(SPREAD_FOR_NODES_MAX.max(self.spread_for));
+        let mut victims = self.some_stores();
+        victims.push(self.aim(Role::Worker).await?);
+        let patience = SPREAD_WINDOW.mul_f64(self.random.random());
+        timeout(patience, self.spread()).await.unwrap_or(Ok(()))?;
+        let killed = self.kill(&victims).await?;
+        sleep(patience).await;
+        self.testbed.heal().await?;
+        self.spread().await?;
+        let description =
+            format!("{killed} amid a spread to {} record groups", 2 * self.spread_for);
+        Ok(Injury { description, ..Injury::default() })
+    }
+
+    fn some_stores(&mut self) -> Vec<&'a Node> {
+        let mut stores = self.testbed.nodes(Role::Store);
+        stores.shuffle(&mut self.random);
+        stores.truncate(self.random.random_range(1..=stores.len()));
+        stores
     }
 
     pub(super) async fn rolling_restart(&mut self) -> Result<Injury<'a>> {
@@ -73,14 +99,30 @@ impl<'a> Nemesis<'a> {
         let indexes = nodes.iter().filter_map(|node| {
             stores.iter().position(|store| store.name == node.name).map(|index| index.to_string())
         });
+        self.run_stores(change, indexes.collect()).await
+    }
+
+    async fn spread(&self) -> Result<()> {
+        let journals = format!("--journal-groups={}", self.spread_for);
+        let records = format!("--record-groups={}", 2 * self.spread_for);
+        self.run_stores("spread", vec![journals, records]).await
+    }
+
+    async fn run_stores(&self, change: &str, arguments: Vec<String>) -> Result<()> {
+        let stores = self.testbed.nodes(Role::Store);
         let addresses: Vec<_> = stores.iter().map(|store| store.peer_address.to_string()).collect();
         let mut command = Command::new(&stores[0].command[0]);
-        command.args(["stores", change]).args(indexes).args(["--stores", &addresses.join(",")]);
+        command.args(["stores", change]).args(&arguments).args(["--stores", &addresses.join(",")]);
         let running = command.stdin(Stdio::null()).kill_on_drop(true).output();
         let late = || format!("`leaseflow stores {change}` took over {RECOVERY_TIMEOUT:?}");
         let output = timeout(RECOVERY_TIMEOUT, running).await.with_context(late)??;
         let complaint = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "cannot {change} {}: {}", names(nodes), complaint.trim());
+        ensure!(
+            output.status.success(),
+            "cannot {change} {}: {}",
+            arguments.join(" "),
+            complaint.trim()
+        );
         Ok(())
     }
 }

@@ -1,0 +1,117 @@
+//! Adding groups to a store that is serving, and handing them their share.
+//!
+//! An operator only asks a parent to beget a child, and watches. The parent's leader does
+//! the rest, so no page is left on its way because a command was stopped. Nothing is
+//! remembered here: each step follows from what the two groups say.
+
+use std::time::Duration;
+
+use leaseflow_protocol::store::{Shard, Unavailable};
+use tokio::time::sleep;
+
+use super::router::misfit;
+use super::{Client, Progress, plan};
+use crate::lineage::SPREAD_GROUPS_MAX;
+use crate::order::{Order, Outcome, Step};
+use crate::shape::Group;
+use crate::status::Handover;
+use crate::territory::{Place, Territory};
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How many groups a store has, or is to have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GroupCounts {
+    /// Of journal groups.
+    pub journals: u16,
+    /// Of record groups.
+    pub records: u16,
+}
+
+impl Client {
+    /// As far as this client has heard. Those that are still being filled count too.
+    pub fn group_counts(&self) -> GroupCounts {
+        let mut counts = GroupCounts { journals: 0, records: 0 };
+        for group in self.directory.groups() {
+            counts.journals += u16::from(matches!(group, Group::Journals(_)));
+            counts.records += u16::from(matches!(group, Group::Records(_)));
+        }
+        counts
+    }
+
+    /// Adds groups, one at a time and on the nodes that have fewest, until there are as many
+    /// as `wanted`. Every node that has a replica must be running.
+    ///
+    /// If this is stopped, the store still finishes the group that it has begun.
+    pub async fn spread(
+        &self,
+        wanted: GroupCounts,
+        mut report: impl FnMut(Progress),
+    ) -> Result<(), Unavailable> {
+        let (shape, now) = (self.shape(), self.group_counts());
+        if wanted.journals < now.journals || wanted.records < now.records {
+            let GroupCounts { journals, records } = now;
+            let has = format!("the store has {journals} journal and {records} record groups");
+            return Err(Unavailable(format!("{has}; to have fewer, back it up and restore it")));
+        }
+        let too_many = |wanted: u16, now: u16| wanted > now.max(SPREAD_GROUPS_MAX);
+        if too_many(wanted.journals, now.journals) || too_many(wanted.records, now.records) {
+            return Err(Unavailable(format!("ask for at most {SPREAD_GROUPS_MAX} of each kind")));
+        }
+        self.directory.survey().await;
+        let zones = self.zones(&self.placement().into_values().flatten().collect()).await?;
+        let journals = (shape.journal_groups..wanted.journals).map(Group::Journals);
+        let records = (shape.record_groups..wanted.records).map(Shard).map(Group::Records);
+        for child in journals.chain(records) {
+            let founders = plan::founders(&self.placement(), &zones, child, shape.replicas.into());
+            self.await_settled(child, Step::Beget(child, founders), &mut report).await;
+        }
+        Ok(())
+    }
+
+    async fn await_settled(&self, child: Group, beget: Step, report: &mut impl FnMut(Progress)) {
+        let shape = self.shape();
+        let parent = shape.parent_of(child).expect("it is not a founding group");
+        let mut reported = None;
+        loop {
+            let progress = match self.show_after(parent, beget.clone()).await {
+                Ok(territory) => match territory.children.iter().find(|had| had.group == child) {
+                    Some(child) if child.is_settled() => return,
+                    _ => Handover::of(shape, parent, &territory).map(Progress::Spreading),
+                },
+                Err(Unavailable(why)) => Some(Progress::Waiting(format!("{parent}: {why}"))),
+            };
+            if progress != reported {
+                progress.iter().cloned().for_each(&mut *report);
+                reported = progress;
+            }
+            sleep(WATCH_INTERVAL).await;
+        }
+    }
+
+    /// Hands `child` all that is its due. Any number of callers may do so at once.
+    pub(crate) async fn hand_down(&self, parent: Group, child: Group) -> Result<(), Unavailable> {
+        let ask_parent = |step| self.router.ask(parent, &Order::Step(step));
+        // Nothing is released until the child has shown that it serves.
+        let mut held = self.show_after(child, Step::Show).await?.places.end;
+        while held < Place::of_slot(self.shape().slots_of(child).end) {
+            let Outcome::Measured(end) = ask_parent(Step::Measure(held.clone())).await? else {
+                return Err(misfit(parent));
+            };
+            let Outcome::Parcel(parcel) = ask_parent(Step::Release(held..end)).await? else {
+                return Err(misfit(parent));
+            };
+            held = self.show_after(child, Step::Adopt(parcel)).await?.places.end;
+        }
+        self.show_after(parent, Step::Settle(child)).await.map(drop)
+    }
+
+    async fn show_after(&self, group: Group, step: Step) -> Result<Territory, Unavailable> {
+        let Outcome::Territory(territory) = self.router.ask(group, &Order::Step(step)).await?
+        else {
+            return Err(misfit(group));
+        };
+        self.router.learn(group, &territory);
+        Ok(*territory)
+    }
+}

@@ -1,0 +1,75 @@
+//! What a group is sent and what it answers: the contract's requests, and the steps of a handover.
+
+use std::ops::Range;
+
+use leaseflow_machines::Records;
+use leaseflow_protocol::Fact;
+use leaseflow_protocol::store::{RecordRequest, Reply, Request};
+use serde::{Deserialize, Serialize};
+
+use crate::chart::Nodes;
+use crate::shape::Group;
+use crate::territory::{Place, Territory};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    Serve(Request),
+    Step(Step),
+}
+
+impl Order {
+    pub(crate) fn about_records(&self) -> Option<&RecordRequest> {
+        if let Self::Serve(Request::Records(_, request)) = self { Some(request) } else { None }
+    }
+}
+
+/// One that is out of turn changes nothing, and gets [`Outcome::Territory`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// Changes nothing. → [`Outcome::Territory`]
+    Show,
+    /// Decides, once and for all, where a child is to be created. → [`Outcome::Territory`]
+    Beget(Group, Nodes),
+    /// Finds the end of a page that starts here, and changes nothing. → [`Outcome::Measured`]
+    Measure(Place),
+    /// Stops serving these places, and reads the first of them or all. → [`Outcome::Parcel`]
+    Release(Range<Place>),
+    /// To the child, which starts serving them. → [`Outcome::Territory`]
+    Adopt(Box<Parcel>),
+    /// Ends the handover to this child. → [`Outcome::Territory`]
+    Settle(Group),
+}
+
+/// All that a parent knows about some places that it has released.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    pub places: Range<Place>,
+    pub facts: Vec<Fact>,
+    /// Who is retired, and what has been removed or forgotten.
+    pub records: Records,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Reply(Reply),
+    /// To a request [for the whole shard](is_for_whole_shard). It holds for this territory only.
+    Partial(Reply, Box<Territory>),
+    /// To a request, this says that not all of it is this group's, and that none of it was done.
+    Territory(Box<Territory>),
+    Measured(Place),
+    Parcel(Box<Parcel>),
+}
+
+/// What a client is sent for each order: an outcome, or why the order made no sense.
+pub(crate) type Answer = Result<Outcome, String>;
+
+/// Whether every group that serves the shard must be sent `request`.
+pub(crate) fn is_for_whole_shard(request: &RecordRequest) -> bool {
+    match request {
+        RecordRequest::Retire(_) | RecordRequest::List(_) | RecordRequest::ForgetIds { .. } => true,
+        RecordRequest::Claim { .. }
+        | RecordRequest::WriteBack(_)
+        | RecordRequest::Read(_)
+        | RecordRequest::Scan { .. } => false,
+    }
+}

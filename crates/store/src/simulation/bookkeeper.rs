@@ -1,0 +1,195 @@
+//! A client that keeps books on keys of its own, and so knows what every reply must be.
+//!
+//! Each round is a whole tenure's life, with late copies of earlier rounds' requests. So it
+//! leans on every rule of the contract that a group must hand down with its keys.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use leaseflow_protocol::id::{encode_date, forgettable_date_ms};
+use leaseflow_protocol::store::{
+    JournalRequest, Listing, RecordRequest, Reply, Request, Sequence, Shard, Store,
+};
+use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Value};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::world::directory;
+use crate::client::Client;
+
+pub(super) const BOOKKEEPERS: u32 = 3;
+const KEYS: usize = 120;
+/// After the tenure that the other clients append to.
+const FIRST_TENURE: u32 = 2;
+/// An id is dated by its tenure, and forgotten this many later.
+const ID_WINDOW: u64 = 30;
+
+pub(super) struct Bookkeeper {
+    client: Client,
+    random: SmallRng,
+    prefix: String,
+    keys: Vec<Key>,
+    /// The last fact written back about each key, even if that removed it.
+    books: BTreeMap<Key, Record>,
+    history: Vec<Fact>,
+    tenures: Vec<Tenure>,
+    /// Only the first bookkeeper has ids, since they are forgotten for everyone.
+    forgotten_before_ms: Option<u64>,
+}
+
+impl Bookkeeper {
+    /// Ends with a full audit, once `is_over`.
+    pub(super) async fn run(client: Client, number: u32, seed: u64, is_over: Rc<Cell<bool>>) {
+        let prefix = format!("books-{number}/");
+        let key = |index: usize| {
+            let space =
+                if number == 0 && index.is_multiple_of(2) { Space::Id } else { Space::User };
+            Key::new(space, &format!("{prefix}{index}"))
+        };
+        let (keys, random) = ((0..KEYS).map(key).collect(), SmallRng::seed_from_u64(seed));
+        let (books, history, tenures) = Default::default();
+        let forgotten_before_ms = (number == 0).then_some(0);
+        let mut keeper =
+            Self { client, random, prefix, keys, books, history, tenures, forgotten_before_ms };
+        for tenure in (FIRST_TENURE + number..).step_by(BOOKKEEPERS as usize).map(Tenure) {
+            let is_last = is_over.get();
+            keeper.live(tenure, if is_last { KEYS } else { KEYS / 6 }).await;
+            for shard in keeper.client.layout().shards() {
+                if is_last || keeper.random.random_ratio(1, 4) {
+                    keeper.check_scan(shard).await;
+                    keeper.check_listing(shard).await;
+                }
+            }
+            if is_last {
+                return keeper.check_journals(&keeper.tenures).await;
+            }
+            // One that has heard of no new group.
+            if keeper.random.random_ratio(1, 10) {
+                keeper.client = Client::over(directory(keeper.client.shape()));
+            }
+        }
+    }
+
+    async fn live(&mut self, tenure: Tenure, key_count: usize) {
+        let append = JournalRequest::Append { sequence: Sequence(1), entry: "only".into() };
+        insist(&self.client, Request::Journal(tenure, append)).await;
+        insist(&self.client, Request::Journal(tenure, JournalRequest::Seal)).await;
+        self.tenures.push(tenure);
+        let some = self.tenures.choose_multiple(&mut self.random, 3).copied().collect_vec();
+        self.check_journals(&some).await;
+
+        let chosen = self.keys.choose_multiple(&mut self.random, key_count).cloned();
+        let by_shard = chosen.into_group_map_by(|key| self.client.layout().shard_of(key));
+        for shard in self.client.layout().shards() {
+            self.use_keys(shard, tenure, by_shard.get(&shard).cloned().unwrap_or_default()).await;
+        }
+        if let Some(before_ms) = &mut self.forgotten_before_ms {
+            *before_ms = u64::from(tenure.0).saturating_sub(ID_WINDOW);
+            let forget = RecordRequest::ForgetIds { before_ms: *before_ms, cursor: None };
+            for shard in self.client.layout().shards() {
+                self.ask(shard, forget.clone()).await;
+            }
+        }
+    }
+
+    async fn use_keys(&mut self, shard: Shard, tenure: Tenure, keys: Vec<Key>) {
+        let late = self.history.choose_multiple(&mut self.random, 20).cloned();
+        let known = late.filter(|fact| self.client.layout().shard_of(&fact.key) == shard).collect();
+        let claim = RecordRequest::Claim { tenure, keys: keys.clone(), known };
+        let Reply::Records(claimed) = self.ask(shard, claim.clone()).await else { panic!() };
+        let mut facts = Vec::new();
+        for (key, mut record) in keys.into_iter().zip_eq(claimed) {
+            let last_token = self.books.get(&key).map(|last| last.token);
+            assert_eq!(record.holder, Some(tenure), "{key:?} is kept by a retired tenure");
+            assert_eq!(record.value.as_ref(), self.value_of(&key), "{key:?} has the wrong value");
+            assert!(Some(record.token) > last_token, "the token of {key:?} has not risen");
+            record.value = self
+                .random
+                .random_ratio(4, 5)
+                .then(|| encode_date(tenure.0.into()).to_vec().into());
+            record.version.0 += 1;
+            if self.random.random() {
+                record.pass_to(None);
+            }
+            facts.push(Fact { key, record });
+        }
+        // Before the write-back, or a late copy of the claim could rightly take a key again.
+        self.ask(shard, RecordRequest::Retire(tenure)).await;
+        self.ask(shard, RecordRequest::WriteBack(facts.clone())).await;
+        self.books.extend(facts.iter().map(|fact| (fact.key.clone(), fact.record.clone())));
+        self.history.extend(facts);
+        let Reply::Records(late) = self.ask(shard, claim).await else { panic!() };
+        assert!(late.iter().all(|record| record.holder.is_none()), "{tenure} is not retired");
+    }
+
+    fn value_of(&self, key: &Key) -> Option<&Value> {
+        let record = self.books.get(key)?;
+        let date_ms = forgettable_date_ms(key, record);
+        record.value.as_ref().filter(|_| date_ms.is_none() || date_ms >= self.forgotten_before_ms)
+    }
+
+    /// In order.
+    fn keys_with_values(&self, shard: Shard, space: Space) -> impl Iterator<Item = &Key> {
+        let keys = self.books.keys().filter(move |key| key.space() == space);
+        keys.filter(move |key| {
+            self.client.layout().shard_of(key) == shard && self.value_of(key).is_some()
+        })
+    }
+
+    async fn check_scan(&self, shard: Shard) {
+        for space in [Space::User, Space::Id] {
+            let (mut found, mut next) = (Vec::new(), Some(None));
+            while let Some(cursor) = next {
+                let page = self.ask(shard, RecordRequest::Scan { space, cursor }).await;
+                let Reply::Page { facts, cursor } = page else { panic!() };
+                found.extend(
+                    facts.into_iter().filter(|fact| fact.key.name().starts_with(&self.prefix)),
+                );
+                next = cursor.map(Some);
+            }
+            let found = found.iter().map(|fact| (&fact.key, fact.record.value.as_ref())).sorted();
+            let expected = self.keys_with_values(shard, space).map(|key| (key, self.value_of(key)));
+            assert_eq!(found.collect_vec(), expected.collect_vec(), "a scan is wrong");
+        }
+    }
+
+    async fn check_listing(&self, shard: Shard) {
+        let (mut found, mut next) = (Vec::new(), Some(String::new()));
+        while let Some(start) = next {
+            let listing = Listing { prefix: self.prefix.clone(), start, limit: 20 };
+            let Reply::Keys(page) = self.ask(shard, RecordRequest::List(listing)).await else {
+                panic!()
+            };
+            found.extend(page.keys);
+            next = page.next;
+        }
+        let expected = self.keys_with_values(shard, Space::User).map(Key::name);
+        assert_eq!(found, expected.collect_vec(), "a listing is wrong");
+    }
+
+    async fn check_journals(&self, tenures: &[Tenure]) {
+        let checks = tenures.iter().map(async |&tenure| {
+            let late = JournalRequest::Append { sequence: Sequence(2), entry: "late".into() };
+            let standing = insist(&self.client, Request::Journal(tenure, late)).await;
+            assert_eq!(standing, Reply::Journal { end: Sequence(1), sealed: true }, "of {tenure}");
+        });
+        futures::future::join_all(checks).await;
+    }
+
+    async fn ask(&self, shard: Shard, request: RecordRequest) -> Reply {
+        insist(&self.client, Request::Records(shard, request)).await
+    }
+}
+
+async fn insist(client: &Client, request: Request) -> Reply {
+    loop {
+        if let Ok(reply) = client.call(request.clone()).await {
+            return reply;
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
