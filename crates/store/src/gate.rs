@@ -22,6 +22,9 @@ use crate::shape::NodeIndex;
 /// How many terms a group skips when it goes on without a node. That node may have
 /// seen later terms than the rest, and must not win with them if it comes back.
 const EXCUSAL_TERMS: u64 = 1 << 20;
+/// Whom that later term is given to. A leader that is shown a later vote for itself
+/// neither steps down nor campaigns, and its group would never serve again.
+const NOBODY: NodeIndex = NodeIndex::MAX;
 
 /// How far a replica has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -162,7 +165,8 @@ pub(crate) fn floor(reports: &Reports, excused: &Nodes) -> Result<Floor, Obstacl
         Ok(Floor { leadership, position, unanimous: true })
     } else {
         let term = leadership.map_or(0, |known| known.term).saturating_add(EXCUSAL_TERMS);
-        Ok(Floor { leadership: Some(Leadership { term, node_id: 0 }), position, unanimous: true })
+        let leadership = Some(Leadership { term, node_id: NOBODY });
+        Ok(Floor { leadership, position, unanimous: true })
     }
 }
 
@@ -276,7 +280,8 @@ mod tests {
     fn a_majority_of_empty_disks_needs_an_operator() {
         let reports = seated(THREE, &[empty(), empty(), starting(4, 10)]);
         assert_eq!(floor(&reports, &[].into()), Err(Obstacle::Lost(vec![0, 1])));
-        assert!(floor(&reports, &[0].into()).is_ok());
+        let vote = floor(&reports, &[0].into()).unwrap().leadership.unwrap();
+        assert!(vote.term > 4 && !THREE.contains(&vote.node_id));
     }
 
     #[test]
