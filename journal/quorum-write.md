@@ -1,0 +1,69 @@
+# Where a quorum write's time goes
+
+## The problem
+
+An idle store takes 1.0 ms over an append. At 100,000 settles a second it took 2.9, and a claim
+4.8, and we could not say why: no thread of the store was much over half busy. So we put
+throwaway timers around each step, and read the kernel's count of each thread's running and
+waiting time.
+
+All figures are from a 32-core AMD virtual machine with the whole cluster and the generator on it,
+in runs of 5 s. It shares its host. When the host kept its cores waiting for 30 s in all, rather than 1,
+the same program's p50 doubled. So only differences that repeat mean anything.
+
+| Step, p50 in ms | 1,000 a second | 30,000 | 100,000 |
+|---|---|---|---|
+| One write and sync of the log | 0.28 | 0.41 | 0.64 |
+| A journal entry, from proposed to applied | 0.79 | 1.13 | 1.85 |
+| An append, as its worker sees it | 1.04 | 1.42 | 2.87 |
+| A claim waits for its group's next proposal | 0.00 | 0.39 | 0.82 |
+| Its rows are looked up | 0.04 | 0.10 | 0.37 |
+| A claim or a write-back, as its worker sees it | 1.25 | 2.14 | 4.80 |
+
+Three things stood out.
+
+- **The disk does one thing at a time.** One thread alone syncs 32 KiB in 0.16 ms. Three take 0.39 ms
+  each, and six 0.58. Three replicas on one machine are three such threads, so a second log thread
+  could gain nothing. Direct writes took 0.29 ms with three threads.
+- **The log's thread was computing, not waiting.** It ran for 55 to 70% of the time: compressing,
+  copying into the page cache, and finding those pages again to sync them. Every group waits for it.
+- **The first limit was not in the store.** Each worker's engine thread was 87 to 100% busy. See
+  [a worker's CPU](worker-speed.md).
+
+## What we changed
+
+The leader compresses an entry once, on its group's thread, where each replica's log thread used to.
+It then crosses the network small too. And the log is written in whole blocks, past the page cache.
+
+Alternate runs at 80,000 a second, on 6 workers and 4.2 million accounts:
+
+| | Log threads, cores | p50 ms | p99 ms | Store CPU, µs a settle |
+|---|---|---|---|---|
+| Before | 1.7, 1.6, 1.6 | 80.9, 17.4, 19.2 | 324, 36.9, 42.5 | 132, 140, 138 |
+| After | 0.8, 0.9, 0.8 | 17.9, 13.9, 16.6 | 42.8, 27.5, 36.1 | 140, 146, 143 |
+
+The host was busy during the first pair. The wait fell by a sixth or so in the others. The store's CPU did
+**not** fall, since quicker rounds make more and smaller entries.
+
+## What did not help
+
+| Tried | Result |
+|---|---|
+| Short time slices for every thread, or only the store's | No change beyond the noise |
+| Real-time priority for the store's threads, or for all | They no longer waited for a core, and p50 was no better |
+| A core of its own for each Raft and engine thread | 8% less CPU in workers, but the rest were crowded: p99 98 and 244 ms, against 66 and 83 |
+| A few cores of its own for each process | p99 56 and 154 ms |
+| An allocator that never gives memory back | p99 43 and 86 ms |
+| One journal group and three record groups | A third less store CPU at 30,000 a second, at the same wait. At 100,000, no better |
+
+We had guessed that the guest's scheduler stacked woken threads on busy cores. They do wait for a core for a
+fifth as long as they run, but removing that changed nothing that a client could see.
+
+## What is left
+
+An entry costs about 0.4 ms of CPU over three replicas, however small it is, and wakes some fourteen
+threads on its way. The profile is flat: at light load half is the kernel, and no function of openraft's has 2%. Entries are
+made as fast as they finish, so this is a tax of three to five cores at any rate, and it keeps each group's
+thread half busy, which doubles its every step. One connection and one round for all the groups between two
+nodes would share that cost. A journal has one writer, so it could also do without a leader, as in BookKeeper,
+and save a hop; but it would need a start-up rule and membership changes of its own.
