@@ -13,6 +13,8 @@
 
 use std::mem;
 
+use leaseflow_protocol::Tenure;
+
 use crate::placement::Escort;
 use crate::{Config, Map};
 
@@ -33,7 +35,8 @@ const SWEEP_INTERVAL_MS: u64 = 1000;
 pub(crate) struct Place {
     pub since_ms: u64,
     is_common: bool,
-    key: Option<Escort>,
+    /// With the worker at which the job entered.
+    key: Option<(Escort, Tenure)>,
 }
 
 struct Lane {
@@ -41,6 +44,8 @@ struct Lane {
     /// The most since the last sweep.
     peak_jobs: usize,
     width: f32,
+    /// For a key's lane, how many of its jobs entered at each worker.
+    by_entry: Map<Tenure, usize>,
 }
 
 pub(crate) struct Lanes {
@@ -55,7 +60,7 @@ pub(crate) struct Lanes {
 
 impl Lane {
     fn new(width: f32) -> Self {
-        Self { jobs: 0, peak_jobs: 0, width }
+        Self { jobs: 0, peak_jobs: 0, width, by_entry: Map::default() }
     }
 
     fn room(&self) -> usize {
@@ -92,7 +97,7 @@ impl Lanes {
         Self {
             common: Lane::new(width_max),
             by_key: Map::default(),
-            width_min: config.backlog_min.min(config.backlog_max) as f32,
+            width_min: config.backlog_min.min(config.backlog_max).max(1) as f32,
             width_max,
             wait_ms_max: config.wait_ms_max as f32,
             round_trip_ms: 0.0,
@@ -115,17 +120,21 @@ impl Lanes {
         })
     }
 
-    /// Puts a job in the lane of its first anchor. False if that has no room.
-    pub(crate) fn join(&mut self, place: &mut Place, key: Escort) -> bool {
+    /// Puts a job in the lane of its first anchor. False if that has no room. Each entry worker
+    /// may have its share even of a full lane, or the holder's own clients would win every race.
+    pub(crate) fn join(&mut self, place: &mut Place, key: Escort, entry: Tenure) -> bool {
         if !place.is_common || place.key.is_some() {
             return true;
         }
         let lane = self.by_key.entry(key).or_insert(Lane::new(self.width_max));
-        if lane.room() == 0 {
+        let (has_room, entries) = (lane.room() > 0, lane.by_entry.len());
+        let own_jobs = lane.by_entry.entry(entry).or_default();
+        if !has_room && *own_jobs * entries >= lane.width as usize {
             return false;
         }
+        *own_jobs += 1;
         lane.add_job();
-        place.key = Some(key);
+        place.key = Some((key, entry));
         if lane.jobs as f32 > self.width_min * KEY_SHARE_MAX {
             self.leave_common(place);
         }
@@ -164,8 +173,10 @@ impl Lanes {
     }
 
     fn leave_key(&mut self, place: &mut Place) -> Option<&mut Lane> {
-        let lane = self.by_key.get_mut(&place.key.take()?).expect("a lane outlasts its jobs");
+        let (key, entry) = place.key.take()?;
+        let lane = self.by_key.get_mut(&key).expect("a lane outlasts its jobs");
         lane.jobs -= 1;
+        lane.by_entry.entry(entry).and_replace_entry_with(|_, jobs| (jobs > 1).then(|| jobs - 1));
         Some(lane)
     }
 

@@ -45,7 +45,7 @@ impl Life {
         let job = &mut self.jobs[id];
         let anchor = self.placement.anchor(job.task.wants(&self.placement).map(|(key, _)| key));
         job.escort = anchor.map_or_else(Escort::default, |anchor| Escort::of(anchor.key));
-        if anchor.is_some() && !self.lanes.join(&mut job.place, job.escort) {
+        if anchor.is_some() && !self.lanes.join(&mut job.place, job.escort, job.task.entry) {
             return self.turn_away(id, "one of its keys has more work than it can do; slow down");
         }
         job.anchor = match (&job.task.submission.operation, anchor) {

@@ -92,6 +92,16 @@ fn a_flood_on_one_key_is_turned_away_where_it_enters_and_other_keys_are_served()
 }
 
 #[test]
+fn a_flooded_key_serves_other_workers_clients_as_well_as_its_holders() {
+    let mut world = small_world();
+    offer(&mut world, Kind::Results, 100, [(A, "hot", 2)]);
+    let streams = [A, B, C].map(|worker| (worker, "hot", 4 * BATCH_JOBS));
+    offer(&mut world, Kind::Results, 200, streams);
+    let fates = offer(&mut world, Kind::Results, 100, streams);
+    assert!(fates.iter().all(|fates| fates.served >= 20 * BATCH_JOBS), "{fates:?}");
+}
+
+#[test]
 fn a_backlog_from_a_stall_of_the_store_is_served_in_full() {
     let mut world = small_world();
     world.place(A, "x");
