@@ -13,7 +13,8 @@ use crate::life::Life;
 use crate::membership::Membership;
 use crate::recovery::Recoveries;
 use crate::{
-    Action, Call, Config, Counter, Envelope, Executed, Gauges, HotKey, Stats, Submission, Ticket,
+    Action, Call, Config, Counter, Envelope, Executed, Gauges, HotKey, Room, Stats, Submission,
+    Ticket,
 };
 
 /// Timers are looked at this often, so this is also how late one can be.
@@ -70,11 +71,6 @@ impl Engine {
             self.actions
                 .push(Action::Answer(ticket, submission.not_run(Code::Unavailable, message)));
         }
-    }
-
-    /// The shell has turned this many requests away for want of [`Engine::room`].
-    pub fn handle_turned_away(&mut self, count: usize) {
-        self.stats.add(Counter::Overloaded, count);
     }
 
     /// Another worker's message has arrived.
@@ -214,9 +210,10 @@ impl Engine {
         self.life.as_ref().is_some_and(|life| life.is_serving() && !life.is_stalled())
     }
 
-    /// How many more requests are worth preparing. The shell should turn the rest away.
-    pub fn room(&self) -> usize {
-        self.life.as_ref().map_or(self.config.backlog_max, |life| life.room())
+    /// Counts what the shell has turned away, and tells it how much room there is now.
+    pub fn renew(&mut self, room: &mut Room) {
+        self.stats.add(Counter::Overloaded, room.turned_away);
+        *room = self.life.as_ref().map(Life::room).unwrap_or_default();
     }
 
     /// What has happened since the engine was made.

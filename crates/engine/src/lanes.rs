@@ -14,9 +14,10 @@
 use std::mem;
 
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::advice::Clue;
 
 use crate::placement::Escort;
-use crate::{Config, Map};
+use crate::{Config, Map, Room};
 
 /// Together these settle where one job in five is late.
 const WIDENING: f32 = 1.0 / 8.0;
@@ -29,6 +30,8 @@ const ROUND_TRIPS_ALLOWED: f32 = 4.0;
 /// About how many appends the round trip is averaged over.
 const ROUND_TRIPS_AVERAGED: f32 = 32.0;
 const SWEEP_INTERVAL_MS: u64 = 1000;
+/// Each request is compared with all of them.
+const FLOODS_MAX: usize = 16;
 
 /// The lanes that count one job.
 #[derive(Debug, Default)]
@@ -51,6 +54,8 @@ struct Lane {
 pub(crate) struct Lanes {
     common: Lane,
     by_key: Map<Escort, Lane>,
+    /// Keys whose lanes have been full since the last sweep, and how to tell their requests.
+    floods: Vec<(Escort, Option<Clue>)>,
     width_min: f32,
     width_max: f32,
     wait_ms_max: f32,
@@ -65,6 +70,15 @@ impl Lane {
 
     fn room(&self) -> usize {
         (self.width as usize).saturating_sub(self.jobs)
+    }
+
+    /// Each entry worker may have its share even of a full lane, or the holder's own clients
+    /// would win every race.
+    fn room_for(&self, entry: Tenure) -> usize {
+        let own_jobs = self.by_entry.get(&entry).copied();
+        let entries = self.by_entry.len() + usize::from(own_jobs.is_none());
+        let share = (self.width as usize).div_ceil(entries);
+        self.room().max(share.saturating_sub(own_jobs.unwrap_or(0)))
     }
 
     fn add_job(&mut self) {
@@ -97,6 +111,7 @@ impl Lanes {
         Self {
             common: Lane::new(width_max),
             by_key: Map::default(),
+            floods: Vec::new(),
             width_min: config.backlog_min.min(config.backlog_max).max(1) as f32,
             width_max,
             wait_ms_max: config.wait_ms_max as f32,
@@ -105,9 +120,18 @@ impl Lanes {
         }
     }
 
-    /// How many more requests the shell should take from clients.
-    pub(crate) fn room(&self) -> usize {
-        self.common.room()
+    /// For the requests that enter at this worker, which is `tenure`.
+    pub(crate) fn room(&self, tenure: Tenure) -> Room {
+        let floods = self.floods.iter();
+        let by_clue =
+            floods.filter_map(|(key, clue)| Some(((*clue)?, self.by_key[key].room_for(tenure))));
+        Room { requests: self.common.room(), by_clue: by_clue.collect(), ..Room::default() }
+    }
+
+    pub(crate) fn record_flood(&mut self, key: Escort, clue: impl FnOnce() -> Option<Clue>) {
+        if self.floods.len() < FLOODS_MAX && self.floods.iter().all(|(known, _)| *known != key) {
+            self.floods.push((key, clue()));
+        }
     }
 
     /// A place in the common lane. It stretches a little for a request that has got this
@@ -120,19 +144,16 @@ impl Lanes {
         })
     }
 
-    /// Puts a job in the lane of its first anchor. False if that has no room. Each entry worker
-    /// may have its share even of a full lane, or the holder's own clients would win every race.
+    /// Puts a job in the lane of its first anchor. False if that has no room.
     pub(crate) fn join(&mut self, place: &mut Place, key: Escort, entry: Tenure) -> bool {
         if !place.is_common || place.key.is_some() {
             return true;
         }
         let lane = self.by_key.entry(key).or_insert(Lane::new(self.width_max));
-        let (has_room, entries) = (lane.room() > 0, lane.by_entry.len());
-        let own_jobs = lane.by_entry.entry(entry).or_default();
-        if !has_room && *own_jobs * entries >= lane.width as usize {
+        if lane.room_for(entry) == 0 {
             return false;
         }
-        *own_jobs += 1;
+        *lane.by_entry.entry(entry).or_default() += 1;
         lane.add_job();
         place.key = Some((key, entry));
         if lane.jobs as f32 > self.width_min * KEY_SHARE_MAX {
@@ -187,6 +208,7 @@ impl Lanes {
     pub(crate) fn sweep(&mut self, now_ms: u64) {
         if now_ms >= self.swept_ms + SWEEP_INTERVAL_MS {
             self.swept_ms = now_ms;
+            self.floods.clear();
             self.common.sweep(self.width_max);
             self.by_key.retain(|_, lane| lane.sweep(self.width_max));
         }

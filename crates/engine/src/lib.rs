@@ -29,6 +29,7 @@ mod pages;
 mod placement;
 mod reach;
 mod recovery;
+mod room;
 #[cfg(test)]
 mod scripts;
 mod stats;
@@ -44,6 +45,7 @@ pub use journal::Entry;
 pub use message::Envelope;
 pub use placement::HotKey;
 pub use recovery::Settlement;
+pub use room::Room;
 pub use stats::{Counter, Gauges, Stats};
 pub use submission::Submission;
 

@@ -189,7 +189,10 @@ impl Driver {
                 Action::Execute(part) => self.parts.push(part),
             }
         }
-        self.engine.handle_turned_away(shell.intake.set_room(self.engine.room()));
+        // The engine waits for no intake thread, and its next poll is never far off.
+        if let Some(mut room) = shell.intake.room.try_lock() {
+            self.engine.renew(&mut room);
+        }
         if self.has_code() && !self.parts.is_empty() {
             shell.parts.put(self.parts.drain(..));
         }

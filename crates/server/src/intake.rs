@@ -4,12 +4,11 @@
 //! user code and may take as long as its limits allow. It is never the engine's
 //! thread that waits for that, nor the connections to peers and the store.
 
-use std::sync::atomic::{AtomicIsize, Ordering};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use leaseflow_engine::Submission;
-use leaseflow_protocol::request::{Answer, Code, Problem};
+use leaseflow_engine::{Room, Submission};
+use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -26,25 +25,13 @@ const RUNAWAY_BAN: Duration = Duration::from_secs(2);
 pub(crate) struct Intake {
     /// One for each thread that reads requests.
     hints: Vec<Mutex<Hints>>,
-    /// What the engine last said, less the requests since. Below zero, it counts those that
-    /// were turned away, which here costs neither parsing nor user code.
-    room: AtomicIsize,
+    pub(crate) room: Mutex<Room>,
 }
 
 impl Intake {
     pub(crate) fn new(slots: &[Slot]) -> Self {
         let hints = |slot: &Slot| Hints { slot: slot.clone(), banned_until: HashMap::default() };
-        Self { hints: slots.iter().map(hints).map(Mutex::new).collect(), room: isize::MAX.into() }
-    }
-
-    /// Gives how many requests found no room since the last call.
-    pub(crate) fn set_room(&self, room: usize) -> usize {
-        self.room.swap(room as isize, Ordering::Relaxed).min(0).unsigned_abs()
-    }
-
-    /// Gives how many of `count` requests have room.
-    fn take_room(&self, count: usize) -> usize {
-        count.min(self.room.fetch_sub(count as isize, Ordering::Relaxed).max(0).unsigned_abs())
+        Self { hints: slots.iter().map(hints).map(Mutex::new).collect(), room: Mutex::default() }
     }
 
     fn hints(&self) -> MutexGuard<'_, Hints> {
@@ -55,17 +42,14 @@ impl Intake {
 /// The requests reach the engine together.
 pub(crate) fn submit(shell: &Shell, requests: impl ExactSizeIterator<Item = Request>) {
     let mut hints = shell.intake.hints();
-    let room = shell.intake.take_room(requests.len());
-    let mut submissions = Vec::with_capacity(room);
+    let mut submissions = Vec::with_capacity(requests.len());
     let now_unix_ms = unix_ms();
-    for (place, Request { operation, asker }) in requests.enumerate() {
-        let submission = if place >= room {
-            let problem = Problem::new(Code::Overloaded, "this worker cannot keep up; slow down");
-            Err(Answer::turned_away(operation.id().is_some(), problem))
-        } else {
+    for Request { operation, asker } in requests {
+        let admitted = shell.intake.room.lock().take(&operation);
+        let submission = admitted.and_then(|()| {
             Submission::new(operation, asker.timeout_ms, now_unix_ms, rand::random(), &mut *hints)
                 .map_err(Answer::Refused)
-        };
+        });
         match submission {
             Ok(submission) => submissions.push((submission, asker)),
             Err(answer) => asker.answer(answer, Instant::now(), shell),

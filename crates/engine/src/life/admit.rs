@@ -4,12 +4,16 @@
 //! [lanes](crate::lanes) keep waits short. A job that has a place is not turned away later,
 //! unless it turns out to need a hot key that has no room.
 
+use leaseflow_protocol::Key;
+use leaseflow_protocol::advice::Clue;
+use leaseflow_protocol::request::{Code, Operation};
+
 use super::Life;
-use crate::Counter;
 use crate::job::{Job, JobId, Origin, Phase, Task};
 use crate::lanes::Place;
 use crate::placement::{Escort, Pull};
-use leaseflow_protocol::request::Code;
+use crate::room::{KEY_IS_FULL, WORKER_IS_FULL};
+use crate::{Counter, Room};
 
 impl Life {
     pub(super) fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
@@ -45,7 +49,7 @@ impl Life {
         if self.queue.len() as f32 * self.pace.run_ms(self.now_ms) > timeout_ms as f32 / 2.0 {
             return Err("it would not run in the time allowed; try again shortly");
         }
-        self.lanes.enter(self.now_ms).ok_or("this worker cannot keep up; slow down")
+        self.lanes.enter(self.now_ms).ok_or(WORKER_IS_FULL)
     }
 
     fn check_bounds(&self) -> Result<(), &'static str> {
@@ -62,15 +66,22 @@ impl Life {
         }
     }
 
-    /// How many more requests would be admitted now.
-    pub(crate) fn room(&self) -> usize {
-        self.check_bounds().map_or(0, |()| self.lanes.room())
+    pub(crate) fn room(&self) -> Room {
+        match self.check_bounds() {
+            Ok(()) => self.lanes.room(self.tenure),
+            Err(reason) => Room { requests: 0, reason, ..Room::default() },
+        }
     }
 
-    pub(super) fn turn_away(&mut self, id: JobId, reason: &str) {
+    /// For a job whose anchor's lane is full.
+    pub(super) fn turn_away(&mut self, id: JobId, anchor: &Key) {
         self.stats.count(Counter::Overloaded);
-        self.lanes.excuse(&mut self.jobs[id].place);
-        self.give_up(id, Code::Overloaded, reason);
+        let job = &mut self.jobs[id];
+        if let Operation::Run { workflow, arguments, .. } = &job.task.submission.operation {
+            self.lanes.record_flood(job.escort, || Clue::to(anchor.name(), workflow, arguments));
+        }
+        self.lanes.excuse(&mut job.place);
+        self.give_up(id, Code::Overloaded, KEY_IS_FULL);
     }
 
     /// Jobs that wait for a lost worker count only against the fixed bounds, so that they

@@ -45,8 +45,11 @@ impl Life {
         let job = &mut self.jobs[id];
         let anchor = self.placement.anchor(job.task.wants(&self.placement).map(|(key, _)| key));
         job.escort = anchor.map_or_else(Escort::default, |anchor| Escort::of(anchor.key));
-        if anchor.is_some() && !self.lanes.join(&mut job.place, job.escort, job.task.entry) {
-            return self.turn_away(id, "one of its keys has more work than it can do; slow down");
+        if let Some(Anchor { key, .. }) = anchor
+            && !self.lanes.join(&mut job.place, job.escort, job.task.entry)
+        {
+            let key = key.clone();
+            return self.turn_away(id, &key);
         }
         job.anchor = match (&job.task.submission.operation, anchor) {
             (Operation::Import { .. } | Operation::Restore { .. }, _) => Pull::FIXED,

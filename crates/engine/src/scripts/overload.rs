@@ -1,5 +1,7 @@
 //! Too much work is turned away, a stall is waited out, and neither harms bystanders.
 
+use leaseflow_protocol::request::Operation;
+
 use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C};
@@ -89,6 +91,15 @@ fn a_flood_on_one_key_is_turned_away_where_it_enters_and_other_keys_are_served()
     assert_eq!((local.refused, forwarded.refused), (0, 0));
     let forwards = world.count(Counter::Forwards) - forwards;
     assert!(forwards < 150 * BATCH_JOBS as u64, "{forwards}");
+
+    let mut room = world.room(B);
+    let mut taken = |key: &str| {
+        let arguments = serde_json::to_vec(&[key]).unwrap().into();
+        let add = Operation::Run { workflow: "add".into(), arguments, id: None };
+        (0..flood).filter(|_| room.take(&add).is_ok()).count()
+    };
+    assert!(taken("hot") < flood / 2);
+    assert_eq!(taken("warm"), flood);
 }
 
 #[test]
@@ -123,10 +134,9 @@ fn a_slow_store_is_not_taken_for_overload() {
         (config.backlog_min, config.backlog_max, config.wait_ms_max) = (16, 4 * BACKLOG_MAX, 0);
     });
     world.place(A, "x");
-    let [fates] = offer(&mut world, Kind::AppendReply, 500, [(A, "x", 8)]);
+    offer(&mut world, Kind::AppendReply, 100, [(A, "x", 1)]);
+    let [fates] = offer(&mut world, Kind::AppendReply, 100, [(A, "x", 64)]);
     assert_eq!(fates.refused, 0);
-    let [burst] = offer(&mut world, Kind::AppendReply, 10, [(A, "x", 64)]);
-    assert_eq!(burst.refused, 0);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use leaseflow_protocol::{Id, Key, Record};
 use super::packet::{Body, Kind, Packet, message_kind, request_kind};
 use super::workflows::Workflows;
 use crate::engine::TICK_MS;
-use crate::{Action, Config, Counter, Engine, Submission, Ticket};
+use crate::{Action, Config, Counter, Engine, Room, Submission, Ticket};
 
 pub(super) struct World {
     /// Makes claims arrive without their leads, which are only a shortcut.
@@ -159,6 +159,13 @@ impl World {
     /// A counter's sum over all workers.
     pub(super) fn count(&self, counter: Counter) -> u64 {
         self.engines.iter().map(|engine| engine.stats().get(counter)).sum()
+    }
+
+    /// What the worker's shell would be told now.
+    pub(super) fn room(&mut self, worker: usize) -> Room {
+        let mut room = Room::default();
+        self.engines[worker].renew(&mut room);
+        room
     }
 
     pub(super) fn leave(&mut self, worker: usize) {
