@@ -19,7 +19,7 @@ use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::roster::Profile;
 use leaseflow_protocol::store::{Layout, Reply, Request};
 
-use self::traffic::{Scenario, Traffic, Workflows};
+use self::traffic::{Class, Scenario, Traffic, Workflows};
 
 const STEP_US: u64 = 50;
 const RUN_US: u64 = 20;
@@ -81,10 +81,10 @@ struct Cluster {
     now_us: u64,
     hop_us: u64,
     quorum_us: u64,
-    /// When each request was sent, and whether it is one of the scenario's extra ones.
-    sent: Vec<(u64, bool)>,
-    /// This second's waits, for ordinary requests and for extra ones.
-    waits_us: [Vec<u64>; 2],
+    /// When each request was sent.
+    sent: Vec<(u64, Class)>,
+    /// This second's waits, by class.
+    waits_us: [Vec<u64>; 3],
 }
 
 impl Cluster {
@@ -115,9 +115,9 @@ impl Cluster {
     fn step(&mut self, traffic: &mut Traffic) {
         self.now_us += STEP_US;
         let now_ms = self.now_us / 1000;
-        while let Some((worker, operation, is_extra)) = traffic.poll(self.now_us) {
+        while let Some((worker, operation, class)) = traffic.poll(self.now_us) {
             let ticket = Ticket(self.sent.len() as u64);
-            self.sent.push((self.now_us, is_extra));
+            self.sent.push((self.now_us, class));
             let submission =
                 Submission::new(operation, 10_000, now_ms, ticket.0, &mut Workflows(0));
             self.engines[worker].handle_request(now_ms, ticket, submission.unwrap());
@@ -155,10 +155,10 @@ impl Cluster {
     fn perform(&mut self, worker: usize, action: Action) {
         match action {
             Action::Answer(Ticket(ticket), answer) => {
-                let (sent_us, is_extra) = self.sent[ticket as usize];
+                let (sent_us, class) = self.sent[ticket as usize];
                 let is_final = matches!(answer, Answer::Decided { .. });
                 let wait_us = if is_final { self.now_us - sent_us } else { 99_999_000 };
-                self.waits_us[usize::from(is_extra)].push(wait_us);
+                self.waits_us[class as usize].push(wait_us);
             }
             Action::Store(call, request) => {
                 self.after(self.hop_us + self.quorum_us, worker, Event::Call(call, request))
@@ -185,7 +185,9 @@ impl Cluster {
         let mut stats = Stats::default();
         self.engines.iter().for_each(|engine| stats.merge(&engine.stats()));
         print!("{:6}", self.now_us / 1_000_000);
-        for mut waits_us in std::mem::take(&mut self.waits_us) {
+        for mut waits_us in
+            std::mem::take(&mut self.waits_us).into_iter().take(Class::Copy as usize)
+        {
             waits_us.sort_unstable();
             for percent in [50, 99] {
                 let wait_us = waits_us.get(waits_us.len() * percent / 100).unwrap_or(&0);

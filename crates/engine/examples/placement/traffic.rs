@@ -33,6 +33,16 @@ pub(crate) enum Scenario {
     Warm,
 }
 
+/// Requests whose waits are kept apart.
+#[derive(Clone, Copy)]
+pub(crate) enum Class {
+    Ordinary,
+    /// One that the scenario adds.
+    Extra,
+    /// The second copy of one that is sent twice.
+    Copy,
+}
+
 pub(crate) struct Traffic {
     pub(crate) promo_holder: Option<usize>,
     scenario: Scenario,
@@ -76,15 +86,15 @@ impl Traffic {
         self.paused == Some(worker) && self.now_us < EVENT_US + 3_000_000
     }
 
-    /// The next request that is due: where it enters, and whether it is an extra one.
-    pub(crate) fn poll(&mut self, now_us: u64) -> Option<(usize, Operation, bool)> {
+    /// The next request that is due: where it enters, and its class.
+    pub(crate) fn poll(&mut self, now_us: u64) -> Option<(usize, Operation, Class)> {
         use Scenario::*;
         self.now_us = now_us;
         if self.scenario == PausedOwner && now_us >= EVENT_US {
             self.paused = self.paused.or(self.promo_holder);
         }
         if let Some(copy) = self.copy.take() {
-            return Some((self.random.random_range(0..self.workers), copy, false));
+            return Some((self.random.random_range(0..self.workers), copy, Class::Copy));
         }
         if self.next_us > now_us as f64 {
             return None;
@@ -126,7 +136,7 @@ impl Traffic {
             (serde_json::to_vec(&keys).unwrap().into(), Some(self.sent.to_string().into()));
         let operation = Operation::Run { workflow: String::new(), arguments, id };
         self.copy = self.random.random_bool(0.01).then(|| operation.clone());
-        Some((entry, operation, is_extra))
+        Some((entry, operation, if is_extra { Class::Extra } else { Class::Ordinary }))
     }
 
     fn counted(&self, sign: char, key: String) -> String {
