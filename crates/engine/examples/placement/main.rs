@@ -22,7 +22,6 @@ use leaseflow_protocol::store::{Layout, Reply, Request};
 use self::traffic::{Class, Scenario, Traffic, Workflows};
 
 const STEP_US: u64 = 50;
-const RUN_US: u64 = 20;
 const SHOWN: [Counter; 13] = {
     use Counter::*;
     [
@@ -61,6 +60,9 @@ struct Args {
     /// The store's time over a call
     #[arg(long, default_value_t = 600)]
     quorum_us: u64,
+    /// An executor's time over a workflow
+    #[arg(long, default_value_t = 20)]
+    run_us: u64,
     /// Record shards
     #[arg(long, default_value_t = 6)]
     shards: u16,
@@ -81,6 +83,7 @@ struct Cluster {
     now_us: u64,
     hop_us: u64,
     quorum_us: u64,
+    run_us: u64,
     /// When each request was sent.
     sent: Vec<(u64, Class)>,
     /// This second's waits, by class.
@@ -88,7 +91,7 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn new(&Args { workers, hop_us, quorum_us, shards, .. }: &Args) -> Self {
+    fn new(&Args { workers, hop_us, quorum_us, run_us, shards, .. }: &Args) -> Self {
         let layout = Layout::even(shards);
         let engine = |index: usize| {
             let (name, url, peer_address) = (index.to_string(), String::new(), index.to_string());
@@ -103,6 +106,7 @@ impl Cluster {
             now_us: 0,
             hop_us,
             quorum_us,
+            run_us,
             sent: Vec::new(),
             waits_us: Default::default(),
         }
@@ -175,7 +179,7 @@ impl Cluster {
             Action::Execute(part) => {
                 let mut workflows = Workflows(0);
                 let executed = part.execute(&mut workflows);
-                self.after(STEP_US + workflows.0 * RUN_US, worker, Event::Executed(executed));
+                self.after(STEP_US + workflows.0 * self.run_us, worker, Event::Executed(executed));
             }
         }
     }
