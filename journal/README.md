@@ -10,6 +10,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [Placement](placement.md): whether keys or work should travel, against its rivals
 - [Two quorum writes where one might do](new-keys.md): the next thing to build
 - [Counters](counters.md): one key that outruns one thread
+- [Learned routes](learned-routes.md): skipping the hop
 - [A consistent cut](consistent-cut.md), without stopping commits
 - [Forgetting ids](id-window.md), with no trust in clocks
 
