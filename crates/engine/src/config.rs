@@ -53,7 +53,7 @@ pub struct Config {
     pub uses_per_write_min: u32,
     /// New keys are handed to nobody at once while more than about this many are made a second.
     pub births_per_second_max: u32,
-    /// How long a hot key stays before it may move for the sake of affinity.
+    /// How long a hot key stays after an optional move, before it may make another.
     pub least_stay_ms: u64,
     /// No optional move starts while this many leases a second are leaving this worker,
     pub moves_per_second_max: u32,

@@ -10,7 +10,7 @@ use std::mem;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::roster::View;
 
-use super::{Placement, Pull, Resident};
+use super::{Placement, Pull, Reason, Resident};
 use crate::Config;
 use crate::message::Message;
 
@@ -151,7 +151,9 @@ impl Placement {
         let mut to_shed = if must_shed && !roomy.is_empty() { total * SHED_SHARE } else { 0.0 };
 
         for (rank, (rate, key, resident)) in anchors.into_iter().enumerate() {
-            if budget <= 0.0 || now_ms < resident.since_ms + config.least_stay_ms {
+            // A key that is here by chance need not stay, for its work may all be coming too.
+            let was_sent = matches!(resident.reason, Reason::Affinity | Reason::Shed);
+            if budget <= 0.0 || was_sent && now_ms < resident.since_ms + config.least_stay_ms {
                 continue;
             }
             resident.invited =
