@@ -58,6 +58,15 @@ impl From<&Member> for Owner {
     }
 }
 
+/// What a part's runs did with a key, as far as that bears on splitting it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Counting {
+    /// One added to it, or took from it.
+    pub is_counted: bool,
+    /// One read it, which would have merged it.
+    pub is_read: bool,
+}
+
 /// A portion that a run has at hand.
 struct Portion {
     key: Key,

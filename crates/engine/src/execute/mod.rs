@@ -24,8 +24,8 @@ use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
 use leaseflow_protocol::{Cut, Fingerprint, Id, IdWindow, Key, Space, Tenure, Value};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::counter::Owner;
 pub use self::counter::Split;
+pub(crate) use self::counter::{Counting, Owner};
 use self::neighbours::Neighbours;
 use self::transaction::Transaction;
 use crate::Submission;
@@ -86,8 +86,7 @@ pub(crate) struct Cell {
     pub writable: bool,
     /// Many workers use it, so if it is a counter it is worth splitting.
     pub is_contended: bool,
-    /// A run has used it as a counter.
-    pub is_counted: bool,
+    pub counting: Counting,
     pub writes: u32,
     /// What its record may add to the journal entry besides any new value: a past keeps
     /// the old one, and so does a key that is only read and let go. Zero once counted.
@@ -208,7 +207,7 @@ fn perform(
         return Ok(refusal);
     }
     let outcome = match operation {
-        Operation::Get { key } => return Ok(Answer::Found(transaction.merge(key)?)),
+        Operation::Get { key } => return Ok(Answer::Found(transaction.read_whole(key)?)),
         Operation::Outcome { .. } => return Ok(Answer::Undecided),
         Operation::Cancel { .. } => {
             aborted("cancelled", "the id was cancelled before it ran".into())

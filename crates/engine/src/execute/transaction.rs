@@ -105,10 +105,24 @@ impl<'a> Transaction<'a> {
 
     /// Notes that a key is used as a counter, and says who should have a portion of it, if anyone.
     pub(super) fn begin_count(&mut self, name: &str) -> Option<Owner> {
+        let guest = self.guest;
+        let cell = self.user_cell(name)?;
+        cell.counting.is_counted = true;
+        guest.filter(|_| cell.is_contended)
+    }
+
+    /// Reads a user's key for the user, which takes the whole count if it is a counter.
+    pub(super) fn read_whole(&mut self, name: &str) -> Result<Option<Value>, Stop> {
+        let value = self.merge(name)?;
+        if let Some(cell) = self.user_cell(name) {
+            cell.counting.is_read = true;
+        }
+        Ok(value)
+    }
+
+    fn user_cell(&mut self, name: &str) -> Option<&mut Cell> {
         let index = *self.gathered.get(self.find(Space::User, name)?)?;
-        let cell = &mut self.cells[index];
-        cell.is_counted = true;
-        self.guest.filter(|_| cell.is_contended)
+        Some(&mut self.cells[index])
     }
 
     /// What the key holds, if it is at hand. This does not make the run need the key.
@@ -217,7 +231,7 @@ impl<'a> Transaction<'a> {
 impl workflow::Transaction for Transaction<'_> {
     fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
         self.check_key(key)?;
-        self.merge(key)
+        self.read_whole(key)
     }
 
     fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {

@@ -92,7 +92,7 @@ impl Life {
     }
 
     fn apply(&mut self, cell: Cell, cut: Cut) {
-        let Cell { slot, key, value, writes, is_counted, .. } = cell;
+        let Cell { slot, key, value, writes, counting, .. } = cell;
         self.stir(slot);
         let entry = &mut self.cache[slot];
         let is_newborn = entry.record().version == Version(0) && writes > 0;
@@ -110,10 +110,7 @@ impl Life {
                 }
                 Space::Portion => false,
             };
-        if is_counted {
-            self.placement.record_count(&key);
-        }
-        self.placement.record_value(&key, value.as_deref(), writes, self.now_ms);
+        self.placement.record_value(&key, value.as_deref(), writes, counting, self.now_ms);
         if writes > 0 {
             if let Some(event) =
                 Split::event(&key, entry.record().value.as_deref(), value.as_deref())

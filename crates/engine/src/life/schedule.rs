@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use super::Life;
 use crate::cache::Slot;
-use crate::execute::{Cell, Run, RunEnd};
+use crate::execute::{Cell, Counting, Run, RunEnd};
 use crate::job::{JobId, Phase};
 use crate::placement::Heat;
 use crate::{Action, Counter, Map, Part, Set, Split};
@@ -149,7 +149,7 @@ impl Life {
                         value,
                         writable,
                         is_contended,
-                        is_counted: false,
+                        counting: Counting::default(),
                         writes: 0,
                         record_bytes,
                     });

@@ -24,7 +24,7 @@ use self::retention::Retention;
 pub(crate) use self::retention::{Escort, Role};
 use self::review::Load;
 pub(crate) use self::usage::{Heat, Pull, Usage};
-use crate::execute::Owner;
+use crate::execute::{Counting, Owner};
 use crate::message::Ask;
 use crate::{Config, Map, Split};
 
@@ -158,12 +158,16 @@ impl Placement {
         key: &Key,
         value: Option<&[u8]>,
         writes: u32,
+        counting: Counting,
         now_ms: u64,
     ) {
         if let Some(resident) = self.residents.get_mut(key) {
             let split = value.and_then(Split::decode);
             resident.usage.record_writes(writes as f32 * self.uses_per_write_min, split.is_some());
-            resident.splitting.record(split, now_ms);
+            if counting.is_counted {
+                resident.usage.record_count();
+            }
+            resident.splitting.record(split, counting.is_read, now_ms);
         } else {
             self.record_if_portion(key, value.is_some(), now_ms);
         }

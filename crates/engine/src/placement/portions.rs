@@ -15,7 +15,7 @@ use crate::message::Message;
 const CONTENDED_WORKERS_MIN: f32 = 1.5;
 /// A worker is a regular user from this count, which is about five uses a second.
 const REGULAR_USES_MIN: f32 = 16.0;
-/// A counter that was merged stays whole for a while, in case its count is wanted again.
+/// A counter stays whole for a while after its count was wanted, in case it is wanted again.
 const WHOLE_MS_MIN: u64 = 100;
 const WHOLE_MS_MAX: u64 = 60_000;
 /// A split that is merged sooner than this was not worth making.
@@ -32,7 +32,7 @@ pub(super) struct Portion {
 pub(super) struct Splitting {
     /// Who has portions, while it is split.
     owners: Option<Vec<Owner>>,
-    /// When it was last split or merged.
+    /// When it was split. While it is whole, when it was last merged or read.
     changed_ms: u64,
     whole_ms: u64,
 }
@@ -42,13 +42,13 @@ impl Splitting {
         Self { owners: None, changed_ms: now_ms, whole_ms: WHOLE_MS_MIN }
     }
 
-    pub(super) fn record(&mut self, split: Option<Split>, now_ms: u64) {
+    pub(super) fn record(&mut self, split: Option<Split>, is_read: bool, now_ms: u64) {
         if self.owners.is_some() && split.is_none() {
             let was_brief = now_ms < self.changed_ms + SPLIT_MS_MIN;
             self.whole_ms =
                 if was_brief { WHOLE_MS_MAX.min(4 * self.whole_ms) } else { WHOLE_MS_MIN };
         }
-        if self.owners.is_some() != split.is_some() {
+        if self.owners.is_some() != split.is_some() || is_read && split.is_none() {
             self.changed_ms = now_ms;
         }
         self.owners = split.map(|split| split.owners);
@@ -64,13 +64,6 @@ impl Placement {
     pub(crate) fn stand_in<'a>(&'a self, key: &'a Key) -> &'a Key {
         let portion = self.portions.get(key).filter(|_| !self.residents.contains_key(key));
         portion.map_or(key, |portion| &portion.key)
-    }
-
-    /// Notes that a workflow has used a held key as a counter.
-    pub(crate) fn record_count(&mut self, key: &Key) {
-        if let Some(resident) = self.residents.get_mut(key) {
-            resident.usage.record_count();
-        }
     }
 
     /// Whether its regular users should have portions, if it is a counter.

@@ -78,14 +78,14 @@ fn clients_are_sent_to_a_hot_keys_home_unless_it_is_a_counter() {
 }
 
 #[test]
-fn a_counter_that_is_often_read_is_seldom_split() {
+fn a_counter_that_is_often_read_is_not_split_again() {
     let mut world = with_three_million();
     for round in 1..=1000 {
         add_everywhere(&mut world);
         assert_eq!(world.run(B, "read", &["budget"]), [3_000_000 + 30_000 * round]);
         world.wait(10);
     }
-    assert!(world.count(Counter::Splits) < 8, "{}", world.count(Counter::Splits));
+    assert_eq!(world.count(Counter::Splits), 1);
 }
 
 #[test]
