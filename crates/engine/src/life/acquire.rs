@@ -130,7 +130,10 @@ impl Life {
             }
             (Step::AwaitingJournal | Step::ToAsk | Step::Asking { .. }, None) if is_recovering => {
                 let until_ms = self.now_ms + self.config.ask_timeout_ms;
-                self.acquisition(slot).step = Step::AwaitingRetirement { until_ms };
+                let acquisition = self.acquisition(slot);
+                // The next holder has not been slow.
+                (acquisition.step, acquisition.backoffs) =
+                    (Step::AwaitingRetirement { until_ms }, 0);
                 self.stir_at(until_ms, slot);
             }
             (Step::AwaitingRetirement { until_ms }, _)
@@ -228,8 +231,12 @@ impl Life {
         from: Tenure,
         key: &Key,
         attempt: Attempt,
-        reply: AskReply,
+        mut reply: AskReply,
     ) {
+        // Even if the grant does not count, or their senders would wait until they timed out.
+        if let AskReply::Grant(grant) = &mut reply {
+            grant.asks.drain(..).for_each(|ask| self.handle_ask(key, ask));
+        }
         let slot = self.cache.find(key);
         let Some(slot) = self.is_current(slot, attempt).then_some(slot).flatten() else { return };
         match reply {
@@ -289,13 +296,12 @@ impl Life {
     }
 
     fn handle_grant(&mut self, slot: Slot, grant: Grant) {
-        let Grant { record, asks, heat, usage } = grant;
+        let Grant { record, heat, usage, .. } = grant;
         let entry = &mut self.cache[slot];
         entry.heat.add(heat, self.now_ms);
-        if !asks.iter().any(|ask| ask.terms.is_lender) {
+        if !entry.is_borrowed() {
             self.placement.handle_arrival(&entry.key, usage, self.now_ms);
         }
-        asks.into_iter().for_each(|ask| self.queue_ask(slot, ask));
         self.adopt(slot, record, true);
     }
 

@@ -54,7 +54,7 @@ impl Life {
     }
 
     /// Keeps the latest ask from each tenure.
-    pub(super) fn queue_ask(&mut self, slot: Slot, ask: Ask) {
+    fn queue_ask(&mut self, slot: Slot, ask: Ask) {
         let mut courtesy = self.courtesy();
         let asks = &mut self.cache[slot].activity_mut().asks;
         if let Some(place) = asks.iter().position(|queued| queued.ask.from == ask.from) {

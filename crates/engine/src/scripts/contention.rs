@@ -45,3 +45,21 @@ fn a_run_finds_an_undeclared_key_among_those_of_its_part() {
     world.start(A, "add", &["switch", "switch/1"]);
     assert_eq!((world.result(choose), world.count(Counter::Reruns)), (vec![2], 0));
 }
+
+#[test]
+fn the_asks_that_ride_on_a_grant_are_answered_even_if_the_grant_is_too_late() {
+    let mut world = World::new();
+    world.place(A, "x");
+    world.hold(A, Kind::Results);
+    world.start(A, "add", &["x"]);
+    world.hold(B, Kind::Grant);
+    let first = world.start(B, "add", &["x"]);
+    world.wait(200);
+    let second = world.start(C, "add", &["x"]);
+    world.release(A, Kind::Results);
+    // B's ask times out, and it finds its name in the record.
+    world.wait(100);
+    assert_eq!(world.result(first), [3]);
+    world.release(B, Kind::Grant);
+    assert_eq!(world.result(second), [4]);
+}
