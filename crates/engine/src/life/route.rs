@@ -84,7 +84,9 @@ impl Life {
 
     pub(super) fn handle_answer(&mut self, id: JobId, answer: Answer) {
         if self.jobs.get(id).is_some_and(|job| matches!(job.phase, Phase::Forwarded { .. })) {
-            if answer.is_overloaded() {
+            // A job in a great hurry is turned away by a holder that has room for all others.
+            let is_patient = self.jobs[id].deadline_ms > self.now_ms + 2 * self.config.wait_ms_max;
+            if answer.is_overloaded() && is_patient {
                 self.lanes.back_off(&mut self.jobs[id].place);
             }
             let job = self.remove(id);
