@@ -9,9 +9,6 @@ use std::cmp::Reverse;
 use crate::Map;
 use crate::cache::Slot;
 
-/// Waking another executor costs about as much as running a few workflows.
-const PART_JOBS_MIN: usize = 8;
-
 #[derive(Default)]
 pub(crate) struct Graph {
     /// For each workflow, an earlier one in its group, or itself if it is the first.
@@ -53,7 +50,7 @@ impl Graph {
         let mut groups: Vec<usize> = (0..roots.len()).filter(|node| sizes[*node] > 0).collect();
         groups.sort_by_key(|root| Reverse(sizes[*root]));
 
-        let part_count = parts_max.min(groups.len()).min(roots.len().div_ceil(PART_JOBS_MIN));
+        let part_count = parts_max.min(groups.len());
         let mut loads = vec![0; part_count];
         let mut part_of = vec![0; roots.len()];
         for root in groups {

@@ -4,6 +4,9 @@
 //! has is passed over, and so is every younger job that it shares a key with,
 //! so that each key sees its jobs in order. There is no barrier between
 //! batches: a slow workflow delays only its own part and its own keys.
+//!
+//! Waking an executor costs as much as several workflows. So a few jobs wait for one that has
+//! only just begun, rather than waking another.
 
 use std::mem;
 use std::sync::Arc;
@@ -23,16 +26,26 @@ const LOOKAHEAD_BATCHES: usize = 4;
 /// do not make it seem endless.
 const RUNS_PER_WORKFLOW_MAX: f32 = 8.0;
 
+/// Less work than this is not worth another executor,
+const PART_MS_MIN: f32 = 1.0;
+/// unless it is this share of a full batch,
+const PARTS_PER_BATCH_MAX: usize = 8;
+/// or the latest part has been out for this long. That is noticed by the next tick.
+const PATIENCE_MS: u64 = 2;
+
 /// How long workflows have lately taken to run, counting the runs that missed.
 #[derive(Default)]
 pub(super) struct Pace {
     runs: Heat,
     finished: Heat,
     busy_ms: Heat,
+    /// Until then, an executor is expected back at any moment.
+    patient_until_ms: u64,
 }
 
 impl Pace {
     pub(super) fn record(&mut self, part: &Part, now_ms: u64) {
+        self.patient_until_ms = 0;
         if !part.has_suspects {
             let finished = part.runs.iter().filter(|run| matches!(run.end, RunEnd::Answered(_)));
             self.finished.add(finished.count() as f32, now_ms);
@@ -52,6 +65,9 @@ impl Pace {
 impl Life {
     pub(super) fn schedule(&mut self) {
         while self.queue_changed && self.parts_running < self.config.executors {
+            if self.now_ms < self.pace.patient_until_ms && self.queue.len() < self.part_jobs_min() {
+                return;
+            }
             self.queue_changed = false;
             if self.runaways.have_turn(self.now_ms) {
                 self.start_batch(true, 1);
@@ -62,9 +78,14 @@ impl Life {
         }
     }
 
+    fn part_jobs_min(&self) -> usize {
+        let jobs = (PART_MS_MIN / self.pace.run_ms(self.now_ms)) as usize;
+        jobs.min(self.config.batch_jobs_max / PARTS_PER_BATCH_MAX).max(1)
+    }
+
     fn start_batch(&mut self, of_suspects: bool, parts_max: usize) {
         let (batch, bereft) = self.choose_batch(of_suspects);
-        for part in self.graph.split(parts_max) {
+        for part in self.graph.split((batch.len() / self.part_jobs_min()).clamp(1, parts_max)) {
             self.dispatch(part.into_iter().map(|node| batch[node]), of_suspects);
         }
         self.queue_changed |= batch.len() == self.config.batch_jobs_max;
@@ -170,6 +191,9 @@ impl Life {
             });
         }
         self.parts_running += 1;
+        if !has_suspects {
+            self.pace.patient_until_ms = self.now_ms + PATIENCE_MS;
+        }
         self.runaways.is_running |= has_suspects;
         self.stats.count(Counter::Parts);
         self.actions.push(Action::Execute(part));
