@@ -23,6 +23,7 @@ use slab::Slab;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::coop::unconstrained;
 
+use crate::breather::Duty;
 use crate::overview::{Tally, WorkflowSlot};
 use crate::peers::Peers;
 use crate::request::Asker;
@@ -101,6 +102,7 @@ impl Driver {
     }
 
     async fn drive(mut self, mut inbox: mpsc::UnboundedReceiver<Input>) {
+        let mut duty = Duty::new(self.origin);
         let mut calls = FuturesUnordered::new();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let (mut inputs, mut replies) = (Vec::new(), Vec::new());
@@ -111,9 +113,10 @@ impl Driver {
                 Some(reply) = calls.next() => replies.push(reply),
                 () = &mut timer => {}
             }
+            let woke = Instant::now();
             replies.extend(std::iter::from_fn(|| calls.next().now_or_never().flatten()));
 
-            let now_ms = self.origin.elapsed().as_millis() as u64;
+            let now_ms = (woke - self.origin).as_millis() as u64;
             for (call, reply) in replies.drain(..) {
                 self.engine.handle_store(now_ms, call, reply);
             }
@@ -131,6 +134,7 @@ impl Driver {
             }
             // The connections share this thread. They now write what it gave them, and read more.
             tokio::task::yield_now().await;
+            duty.record(woke, Instant::now(), &self.shell.breather);
         }
     }
 

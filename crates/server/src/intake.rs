@@ -56,6 +56,7 @@ pub(crate) fn submit(shell: &Shell, requests: impl ExactSizeIterator<Item = Requ
         }
     }
     if !submissions.is_empty() {
+        shell.breather.handle_read();
         shell.tell_engine(Input::Submissions(submissions));
     }
 }

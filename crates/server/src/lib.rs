@@ -15,6 +15,7 @@
 //! renewal or another worker.
 
 mod admission;
+mod breather;
 mod config;
 mod deployments;
 mod door;

@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::Config;
 use crate::admission::Admission;
+use crate::breather::Breather;
 use crate::deployments::Deployment;
 use crate::driver::{Input, Report};
 use crate::http::Turns;
@@ -41,6 +42,7 @@ pub(crate) struct Shell {
     pub(crate) standing: watch::Sender<Standing>,
     pub(crate) deployment: watch::Sender<Deployment>,
     pub(crate) intake: Intake,
+    pub(crate) breather: Arc<Breather>,
     /// Bounded by the engine, which knows how many executors there are.
     pub(crate) parts: Queue<Part>,
     /// Each kind of [`Input`] has a bound of its own.

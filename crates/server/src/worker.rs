@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::admission::Admission;
+use crate::breather::Breather;
 use crate::driver::{Driver, Input, Report};
 use crate::intake::Intake;
 use crate::metrics::Metrics;
@@ -85,6 +86,11 @@ impl Worker {
         config.check().map_err(StartError::Config)?;
         let mut builder = runtime::Builder::new_multi_thread();
         builder.worker_threads(config.intake_threads).thread_name("intake").enable_all();
+        let breather = Arc::new(Breather::default());
+        builder.on_thread_park({
+            let breather = breather.clone();
+            move || breather.pause()
+        });
         let intake = builder.build().map_err(StartError::Thread)?;
         let (on_intake, _intake) = (intake.handle().clone(), IntakeThreads(Some(intake)));
         let (http_listener, http_address) = {
@@ -110,6 +116,7 @@ impl Worker {
             standing: watch::Sender::default(),
             deployment: watch::Sender::default(),
             intake: Intake::new(intake_slots),
+            breather,
             parts: Queue::new(),
             inputs,
         });
