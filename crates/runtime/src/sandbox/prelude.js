@@ -86,3 +86,9 @@ for (const level of ["log", "info", "warn", "error", "debug"]) {
 }
 
 Math.random = host.random;
+
+// QuickJS makes each built-in function when it is first used, and every rollback would undo that.
+for (const builtIn of [Object, Array, String, Number, Math, JSON, Map, Set]) {
+  Object.getOwnPropertyDescriptors(builtIn);
+  Object.getOwnPropertyDescriptors(builtIn.prototype ?? {});
+}
