@@ -226,3 +226,23 @@ fn six_evictions_take_one_more_append_however_small_entries_are() {
     world.run(A, "read", &["a", "b", "c", "d", "e", "f"]);
     assert_eq!((world.count(Counter::Releases), world.count(Counter::Appends) - before), (6, 2));
 }
+
+#[test]
+fn a_second_executor_is_woken_for_much_work_or_when_the_first_is_slow() {
+    let mut world = World::new();
+    let keys: Vec<_> = (0..50).map(|key| key.to_string()).collect();
+    keys.iter().for_each(|key| world.place(A, key));
+    let parts_while_one_is_stuck = |world: &mut World, keys: &[String], wait_ms| {
+        let before = world.count(Counter::Parts);
+        world.hold(A, Kind::Results);
+        let tickets: Vec<_> = keys.iter().map(|key| world.start(A, "add", &[key])).collect();
+        world.wait(wait_ms);
+        let parts = world.count(Counter::Parts) - before;
+        world.release(A, Kind::Results);
+        assert!(tickets.into_iter().all(|ticket| world.answer(ticket).is_some()));
+        parts
+    };
+    assert_eq!(parts_while_one_is_stuck(&mut world, &keys[..5], 0), 1);
+    assert_eq!(parts_while_one_is_stuck(&mut world, &keys, 0), 2);
+    assert_eq!(parts_while_one_is_stuck(&mut world, &keys[..5], 10), 2);
+}
