@@ -78,6 +78,7 @@ impl Life {
         if activity.users.len() >= CROWD_JOBS_MIN && entry.is_at_home() {
             self.placement.record_crowd(&entry.key, self.now_ms);
         }
+        self.count_sharers(slot);
         let mut asks = mem::take(&mut self.cache[slot].activity_mut().asks).into_iter();
         let mut waiting = Vec::new();
         while let Some(queued @ QueuedAsk { ask, .. }) = asks.next() {
@@ -93,16 +94,22 @@ impl Life {
                 }
                 Ruling::Share => self.share(slot, ask),
                 ruling => {
-                    return self.hand_off(
-                        slot,
-                        ask,
-                        ruling,
-                        asks.map(|queued| queued.ask).collect(),
-                    );
+                    let mut asks: Vec<Ask> = asks.map(|queued| queued.ask).collect();
+                    // A borrowed key goes by way of its home, which may share it or keep it.
+                    // From here it could only go to each asker in turn.
+                    let (ask, ruling) = match asks.iter_mut().find(|it| self.is_owed(it)) {
+                        Some(lender) => (mem::replace(lender, ask), Ruling::Give),
+                        None => (ask, ruling),
+                    };
+                    return self.hand_off(slot, ask, ruling, asks);
                 }
             }
         }
         self.cache[slot].activity_mut().asks = waiting;
+    }
+
+    fn is_owed(&self, ask: &Ask) -> bool {
+        ask.terms.is_lender && !self.view.has_ended(ask.from)
     }
 
     /// Whether a local job comes before the ask. If so, the key will be stirred when it

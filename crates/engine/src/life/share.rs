@@ -69,7 +69,17 @@ impl Life {
         self.send(holder, Message::Released(key, stamp));
     }
 
+    /// Tells placement that a key is being read elsewhere, which it cannot see from here.
+    pub(super) fn count_sharers(&mut self, slot: Slot) {
+        let entry = &self.cache[slot];
+        let sharers = entry.record().sharers().len();
+        if sharers > 0 && entry.is_at_home() {
+            self.placement.record_sharers(&entry.key, sharers, self.now_ms);
+        }
+    }
+
     pub(super) fn begin_recall(&mut self, slot: Slot) {
+        self.count_sharers(slot);
         let entry = &mut self.cache[slot];
         if entry.activity_mut().recall.is_none() {
             self.stats.count(Counter::Recalls);

@@ -122,6 +122,14 @@ impl Placement {
         }
     }
 
+    /// Notes that a held key has read leases out. It may have no other use here.
+    pub(crate) fn record_sharers(&mut self, key: &Key, sharers: usize, now_ms: u64) {
+        self.record_crowd(key, now_ms);
+        if let Some(resident) = self.residents.get_mut(key) {
+            resident.usage.record_sharers(self.tenure, sharers);
+        }
+    }
+
     /// Notes that a key has come from the store. If it was hot at a worker that has
     /// died, it pulls as hard here at once, or it would bounce just when most wait for it.
     pub(crate) fn handle_claim(&mut self, key: &Key, now_ms: u64) {

@@ -138,17 +138,28 @@ impl Usage {
     }
 
     pub(super) fn record_use(&mut self, entry: Tenure, anchor: Pull) {
+        // The pull has drifted a little since the workflow was routed.
+        self.as_anchor += f32::from(self.pull().strength >= anchor.strength / 3 * 2);
+        self.add_uses(entry, 1.0);
+    }
+
+    /// Makes sure of a few uses for each sharer, without counting them again and again.
+    /// That outweighs rare writes, but not frequent ones.
+    pub(super) fn record_sharers(&mut self, holder: Tenure, sharers: usize) {
+        let uses_min = HOT_USES * (2 + sharers) as f32;
+        self.add_uses(holder, (uses_min - self.uses).max(0.0));
+    }
+
+    fn add_uses(&mut self, entry: Tenure, uses: f32) {
         let search = self.by_entry.binary_search_by_key(&entry, |(tenure, _)| *tenure);
         let place = search.unwrap_or_else(|place| {
             self.by_entry.insert(place, (entry, 0.0));
             place
         });
-        // The pull has drifted a little since the workflow was routed.
-        self.as_anchor += f32::from(self.pull().strength >= anchor.strength / 3 * 2);
         let count = &mut self.by_entry[place].1;
-        self.squares += 2.0 * *count + 1.0;
-        *count += 1.0;
-        self.uses += 1.0;
+        self.squares += (2.0 * *count + uses) * uses;
+        *count += uses;
+        self.uses += uses;
     }
 
     pub(super) fn record_writes(&mut self, cost: f32, is_split: bool) {

@@ -73,6 +73,23 @@ fn of_two_hot_keys_the_one_that_fewer_want_is_lent_and_comes_back() {
 }
 
 #[test]
+fn whoever_wants_a_key_that_is_on_loan_is_sent_to_its_home() {
+    let mut world = World::new();
+    drive(&mut world, 1, &[(A, &["global"]), (B, &["local"])]);
+    drive(&mut world, 3, &[(A, &["global"]), (B, &["global"]), (C, &["global"]), (B, &["local"])]);
+    let handoffs = world.count(Counter::Handoffs);
+    world.hold(A, Kind::Results);
+    world.hold(C, Kind::Claim);
+    let stranger = world.start(C, "add", &["local"]);
+    let borrower = world.start(A, "add", &["global", "local"]);
+    world.wait(100);
+    world.release(C, Kind::Claim);
+    world.release(A, Kind::Results);
+    assert_eq!([world.result(borrower)[1], world.result(stranger)[0]], [401, 402]);
+    assert_eq!(world.count(Counter::Handoffs) - handoffs, 2);
+}
+
+#[test]
 fn keys_made_in_bulk_go_to_nobody_at_once_and_idle_ones_in_time() {
     let mut world = World::with(|config| config.idle_timeout_ms = 1000);
     world.place(A, "old");

@@ -33,6 +33,19 @@ fn a_sharer_reads_without_the_holder_until_a_write_recalls_it() {
 }
 
 #[test]
+fn a_key_is_shared_again_after_a_write_though_its_holder_never_reads_it() {
+    let mut world = with_a_read_mostly_key();
+    assert_eq!([B, C].map(|worker| world.run(worker, "read", &["tariff"])), [[1], [1]]);
+    world.wait(30_000);
+    world.run(B, "add", &["tariff"]);
+    let handoffs = world.count(Counter::Handoffs);
+    for worker in [C, B, C, B] {
+        assert_eq!(world.run(worker, "read", &["tariff"]), [2]);
+    }
+    assert_eq!(world.count(Counter::Handoffs), handoffs);
+}
+
+#[test]
 fn a_write_waits_until_a_silent_sharer_is_retired() {
     let mut world = with_a_read_mostly_key();
     world.run(B, "read", &["tariff"]);
