@@ -24,6 +24,8 @@ const OVERHEAD_BYTES: usize = 24;
 /// Before each key come its length, its row's, and whether that is an offer.
 const HEADER_BYTES: usize = 9;
 const CACHE_LINE_BYTES: usize = 64;
+/// A listing takes a few keys from every index. So the rest are sorted only if they are reached.
+const HEAD_KEYS: usize = 32;
 
 /// How a key begins, which for a record is its space and its slot. Keys that begin alike
 /// have an index of their own. So no index is large enough to stop its thread while it
@@ -171,22 +173,34 @@ impl Changes {
     pub(crate) fn sorted_from(&self, first: Vec<u8>) -> impl Iterator<Item = (&[u8], Change<'_>)> {
         let first_stem: Stem = first_bytes(&first);
         let indexes = self.indexes.iter().filter(|(stem, _)| **stem >= first_stem);
+        let indexes = indexes.sorted_unstable_by_key(|(stem, _)| **stem);
+        let starts = indexes.flat_map(move |(_, index)| self.sort(index, &first));
+        starts.map(|start| read(&self.bytes, start))
+    }
+
+    /// Where the keys of `index` start, in their order, from `first` on.
+    fn sort<'a>(&'a self, index: &Index, first: &[u8]) -> impl Iterator<Item = u32> + use<'a> {
         let key_at = |start| read(&self.bytes, start).0;
-        indexes.sorted_unstable_by_key(|(stem, _)| **stem).flat_map(move |(_, index)| {
-            let starts = index.starts().collect_vec();
-            self.touch(&starts);
-            // Numbers are much quicker to compare than keys, and seldom tie.
-            let numbered =
-                starts.into_iter().filter(|start| *key_at(*start) >= *first).map(|start| {
-                    let rest = key_at(start).get(size_of::<Stem>()..).unwrap_or_default();
-                    (u128::from_be_bytes(first_bytes(rest)), start)
-                });
-            let sorted =
-                numbered.sorted_unstable_by(|(left_number, left), (right_number, right)| {
-                    left_number.cmp(right_number).then_with(|| key_at(*left).cmp(key_at(*right)))
-                });
-            sorted.map(|(_, start)| read(&self.bytes, start))
-        })
+        // Numbers are much quicker to compare than keys, and seldom tie.
+        let number = |key: &[u8]| {
+            u128::from_be_bytes(first_bytes(key.get(size_of::<Stem>()..).unwrap_or_default()))
+        };
+        let order = move |left: &(u128, u32), right: &(u128, u32)| {
+            left.0.cmp(&right.0).then_with(|| key_at(left.1).cmp(key_at(right.1)))
+        };
+        let starts = index.starts().collect_vec();
+        self.touch(&starts);
+        let wanted = starts.into_iter().filter(|start| key_at(*start) >= first);
+        let mut rest = wanted.map(|start| (number(key_at(start)), start)).collect_vec();
+        let mut head = Vec::new();
+        if rest.len() > HEAD_KEYS {
+            rest.select_nth_unstable_by(HEAD_KEYS, order);
+            head.extend(rest.drain(..HEAD_KEYS));
+        }
+        let sorted = [head, rest]
+            .into_iter()
+            .flat_map(move |keys| keys.into_iter().sorted_unstable_by(order));
+        sorted.map(|(_, start)| start)
     }
 
     /// Keeps the memory that was used, which costs more to map than to fill.
@@ -196,5 +210,51 @@ impl Changes {
         // Otherwise each index would stay as large as it has ever been.
         self.indexes.retain(|_, index| !index.is_sparse());
         self.indexes.values_mut().for_each(Index::clear);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Short ones, and many that share an index and more than sixteen bytes.
+    fn any_key() -> impl Strategy<Value = Vec<u8>> {
+        (prop_oneof![Just(0), Just(3), Just(20)], vec(0..3_u8, 0..6))
+            .prop_map(|(zeros, end)| [vec![0; zeros], end].concat())
+    }
+
+    proptest! {
+        #[test]
+        fn changes_are_kept_and_sorted_as_by_a_map(
+            rounds in vec(vec((any_key(), vec(0..3_u8, 0..5), any::<bool>()), 0..400), 2),
+            first in any_key(),
+        ) {
+            let mut changes = Changes::default();
+            for round in &rounds {
+                let mut expected = BTreeMap::new();
+                for (key, row, is_offer) in round {
+                    let change = if *is_offer { Change::Offer(row) } else { Change::Put(row) };
+                    changes.add(key, change);
+                    let both = match (expected.get(&**key), change) {
+                        (Some(Change::Put(old)), _) => Change::Put(change.made_to(old)),
+                        (Some(Change::Offer(old)), Change::Offer(new)) => {
+                            Change::Offer(settle(old, new))
+                        }
+                        _ => change,
+                    };
+                    expected.insert(&**key, both);
+                    prop_assert_eq!(changes.get(key), Some(both));
+                }
+                changes.warm([&first].into_iter());
+                prop_assert_eq!(changes.get(&first), expected.get(&*first).copied());
+                prop_assert!(changes.sorted_from(first.clone()).eq(expected.split_off(&*first)));
+                changes.clear();
+            }
+        }
     }
 }

@@ -5,18 +5,21 @@
 //! group is deleted, when its last reader lets go or at the next start.
 
 use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::iter;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{io, iter};
 
 use rocksdb::{
-    DB, DBRawIterator, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter,
-    WriteBatch, WriteOptions,
+    DB, DBRawIterator, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, ReadTier,
+    SstFileWriter, WriteBatch, WriteOptions,
 };
+use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::reclaim::{Horizon, Reclaimer};
-use super::tuning::Tuning;
+use super::tuning::{Tuning, WRITE_BYTES_MAX};
 use super::{Damage, sync_directory};
 use crate::changes::Change;
 use crate::config::NodeConfig;
@@ -82,8 +85,17 @@ impl Tables {
         let database = Arc::new(opened.map_err(|error| explain(&self.damage, &error))?);
         let (reclaimer, damage) =
             (Reclaimer::start(database.clone(), horizon)?, self.damage.clone());
+        let mut cache_only = ReadOptions::default();
+        cache_only.set_read_tier(ReadTier::BlockCache);
         let run_options = self.tuning.run.clone();
-        Ok(Arc::new(RocksTable { reclaimer, database, run_options, generation, damage }))
+        Ok(Arc::new(RocksTable {
+            reclaimer,
+            database,
+            run_options,
+            cache_only,
+            generation,
+            damage,
+        }))
     }
 }
 
@@ -101,6 +113,17 @@ fn latest_adopted(home: &Path) -> io::Result<Option<u64>> {
         }
     }
     Ok(latest)
+}
+
+/// Copies a file with only one small write at the disk at a time.
+fn trickle(from: &mut File, to: &Path) -> io::Result<()> {
+    let (mut to, mut piece) = (File::create_new(to)?, Vec::new());
+    while Read::take(&mut *from, WRITE_BYTES_MAX).read_to_end(&mut piece)? > 0 {
+        to.write_all(&piece)?;
+        to.sync_data()?;
+        piece.clear();
+    }
+    Ok(())
 }
 
 /// Tells damage from trouble that passes, such as a full disk.
@@ -139,6 +162,7 @@ struct RocksTable {
     /// Before `generation`, so that it is closed before its files are deleted.
     database: Arc<DB>,
     run_options: Options,
+    cache_only: ReadOptions,
     generation: Generation,
     damage: Damage,
 }
@@ -159,27 +183,28 @@ impl RocksTable {
     }
 
     /// Makes the file that a flush would, without the two copies on the way to it.
-    fn ingest(&self, changes: Sorted<'_, '_>) -> Result<(), rocksdb::Error> {
+    fn ingest(&self, changes: Sorted<'_, '_>) -> io::Result<()> {
         // Only an insert waits while compaction is too far behind.
-        self.insert(&mut iter::empty())?;
+        self.check(self.insert(&mut iter::empty()))?;
+        let mut run = SstFileWriter::create(&self.run_options);
+        // In memory, or RocksDB would write it in large pieces, and drop each from the page cache.
+        let mut draft = File::from(memfd_create(NEXT_RUN, MemfdFlags::CLOEXEC)?);
+        self.check(run.open(format!("/proc/self/fd/{}", draft.as_raw_fd())))?;
+        for (key, change) in changes {
+            self.check(match change {
+                Change::Put([]) => run.delete(key),
+                Change::Put(row) => run.put(key, row),
+                Change::Offer(row) => run.merge(key, row),
+            })?;
+        }
+        self.check(run.finish())?;
         // RocksDB keeps a link to the last one, which must not be written over.
         let path = self.generation.path().join(NEXT_RUN);
         fs::remove_file(&path).ok();
-        let mut run = SstFileWriter::create(&self.run_options);
-        run.open(&path)?;
-        for (key, change) in changes {
-            match change {
-                Change::Put([]) => run.delete(key)?,
-                Change::Put(row) => run.put(key, row)?,
-                Change::Offer(row) => run.merge(key, row)?,
-            }
-        }
-        run.finish()?;
-        // The writer drops its file from the page cache, and the next claims would wait for it.
-        File::open(&path).and_then(|mut file| io::copy(&mut file, &mut io::sink())).ok();
+        trickle(&mut draft, &path)?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        self.database.ingest_external_file_opts(&options, vec![path])
+        self.check(self.database.ingest_external_file_opts(&options, vec![path]))
     }
 
     fn check<T>(&self, result: Result<T, rocksdb::Error>) -> io::Result<T> {
@@ -190,6 +215,13 @@ impl RocksTable {
 impl Table for RocksTable {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         Ok(self.check(self.database.get(key))?.filter(|row| !row.is_empty()))
+    }
+
+    fn get_cached(&self, key: &[u8]) -> io::Result<Option<Option<Vec<u8>>>> {
+        match self.database.get_opt(key, &self.cache_only) {
+            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(None),
+            read => Ok(Some(self.check(read)?.filter(|row| !row.is_empty()))),
+        }
     }
 
     fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor {
@@ -207,7 +239,7 @@ impl Table for RocksTable {
         let first: Vec<_> = (&mut *changes).take(RUN_ROWS_MIN).collect();
         let is_run = first.len() == RUN_ROWS_MIN;
         let changes = &mut first.into_iter().chain(changes);
-        self.check(if is_run { self.ingest(changes) } else { self.insert(changes) })
+        if is_run { self.ingest(changes) } else { self.check(self.insert(changes)) }
     }
 
     fn flush(&self) -> io::Result<()> {

@@ -13,7 +13,7 @@ use crate::changes::settle;
 use crate::config::NodeConfig;
 
 /// The most that a sync of the log should find ahead of it, from any one file.
-const WRITE_BYTES_MAX: u64 = 256 << 10;
+pub(super) const WRITE_BYTES_MAX: u64 = 256 << 10;
 /// Compaction finds the lowest pace that keeps up, between a twentieth of this and this.
 const COMPACTION_BYTES_PER_SECOND_MAX: i64 = 1 << 30;
 const PACING_INTERVAL_US: i64 = 5000;
@@ -27,6 +27,8 @@ const MERGED_RUNS_MIN: i32 = 6;
 const RUNS_WANTED_MAX: i32 = 16;
 /// Beyond this many, checkpoints wait, and in the end so do claims.
 const RUNS_MAX: i32 = 48;
+/// Most claims are of keys that are new, and should read no file, though they try every run.
+const FILTER_BITS_PER_KEY: f64 = 14.0;
 /// Fewer, larger pieces are found sooner, but cost more to read when they are not cached.
 const FILTER_PIECE_BYTES: usize = 16 << 10;
 
@@ -80,8 +82,7 @@ fn tiered() -> Result<Options, rocksdb::Error> {
 fn blocks(cache: &Cache) -> BlockBasedOptions {
     let mut blocks = BlockBasedOptions::default();
     blocks.set_block_cache(cache);
-    // Most claims are of keys that are new, and should read nothing.
-    blocks.set_bloom_filter(10.0, false);
+    blocks.set_bloom_filter(FILTER_BITS_PER_KEY, false);
     blocks.set_cache_index_and_filter_blocks(true);
     blocks.set_top_level_index_pinning_tier(BlockBasedTablePinningTier::All);
     blocks.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);

@@ -134,7 +134,7 @@ impl Applier {
     }
 
     /// What it returns must be written before this is called again.
-    pub(super) fn freeze(&mut self) -> io::Result<Frozen> {
+    pub(super) fn freeze(&mut self, spare: Changes) -> io::Result<Frozen> {
         if self.is_torn {
             return Err(io::Error::other("an entry could not be applied"));
         }
@@ -142,7 +142,7 @@ impl Applier {
             table: self.table.clone(),
             applied: self.applied.clone(),
             state: self.state.clone(),
-            changes: self.buffer.freeze(self.applied.last_log_id.next_index()),
+            changes: self.buffer.freeze(self.applied.last_log_id.next_index(), spare),
         })
     }
 }

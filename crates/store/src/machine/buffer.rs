@@ -90,11 +90,15 @@ impl Buffer {
         self.fresh.add(key, change);
     }
 
-    /// Returns the changes of the entries before `next_index` that the table lacks.
-    /// They must be written to it before this is called again.
-    pub(super) fn freeze(&mut self, next_index: u64) -> Arc<Changes> {
-        let mut spare = Arc::into_inner(std::mem::take(&mut self.frozen)).unwrap_or_default();
-        spare.clear();
+    /// Gives up the frozen half, which the table must have by now.
+    pub(super) fn take_frozen(&mut self) -> Changes {
+        self.frozen_since = self.fresh_since;
+        Arc::into_inner(std::mem::take(&mut self.frozen)).unwrap_or_default()
+    }
+
+    /// Returns the changes of the entries before `next_index` that the table lacks, and goes
+    /// on in `spare`, which is empty. They must be written before this is called again.
+    pub(super) fn freeze(&mut self, next_index: u64, spare: Changes) -> Arc<Changes> {
         self.frozen = Arc::new(std::mem::replace(&mut self.fresh, spare));
         self.frozen_since = std::mem::replace(&mut self.fresh_since, next_index);
         self.frozen.clone()

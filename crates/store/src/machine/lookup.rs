@@ -27,7 +27,11 @@ use crate::shape::Group;
 const FOUND_BYTES_MAX: usize = 1 << 20;
 /// A thread takes at least this many keys, or waking it would cost more than it saves.
 const READER_KEYS_MIN: usize = 64;
+/// Or this many that are known to need a file, which may be a wait for the disk each.
+const READER_UNCACHED_KEYS_MIN: usize = 8;
 const READERS_MAX: usize = 8;
+/// So few are sought in the table's cache on the group's own thread, sooner than wake another.
+const CACHED_KEYS_MAX: usize = 128;
 
 /// The rows that a proposal's requests will read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +47,12 @@ struct Unread {
     place: usize,
     key: RowKey,
     offers: [Vec<u8>; 2],
+}
+
+impl Unread {
+    fn row_over(&self, stored: &[u8]) -> Value {
+        self.offers.iter().map(Vec::as_slice).fold(stored, settle).into()
+    }
 }
 
 /// The keys that every replica reads to apply `order`.
@@ -79,7 +89,21 @@ impl Machine {
         let (table, next_index) = (applier.table.clone(), applier.applied.last_log_id.next_index());
         drop(applier);
 
-        let share = unread.len().div_ceil(READERS_MAX).max(READER_KEYS_MIN);
+        let is_few = unread.len() <= CACHED_KEYS_MAX;
+        if is_few {
+            for one in std::mem::take(&mut unread) {
+                match table.get_cached(&one.key)? {
+                    Some(Some(stored)) => {
+                        rows[one.place] = one.row_over(&stored);
+                        bytes += rows[one.place].len();
+                    }
+                    Some(None) => {}
+                    None => unread.push(one),
+                }
+            }
+        }
+        let share_min = if is_few { READER_UNCACHED_KEYS_MIN } else { READER_KEYS_MIN };
+        let share = unread.len().div_ceil(READERS_MAX).max(share_min);
         let shares = std::iter::from_fn(|| {
             (!unread.is_empty()).then(|| unread.split_off(unread.len().saturating_sub(share)))
         });
@@ -96,11 +120,11 @@ impl Machine {
 async fn read(table: Arc<dyn Table>, unread: Vec<Unread>) -> io::Result<Vec<(usize, Value)>> {
     blocking(move || {
         let (mut rows, mut bytes) = (Vec::new(), 0);
-        for Unread { place, key, offers: [older, newer] } in unread {
-            let Some(stored) = table.get(&key)? else { continue };
-            let row = settle(settle(&stored, &older), &newer);
+        for one in unread {
+            let Some(stored) = table.get(&one.key)? else { continue };
+            let row = one.row_over(&stored);
             bytes += row.len();
-            rows.push((place, row.into()));
+            rows.push((one.place, row));
             if bytes > FOUND_BYTES_MAX {
                 break;
             }

@@ -123,7 +123,14 @@ impl Machine {
         if !std::mem::take(&mut *is_written) {
             return Err(io::Error::other("an earlier write to the table has failed"));
         }
-        let frozen = self.applier.lock().await.freeze()?;
+        let mut spare = self.applier.lock().await.buffer.take_frozen();
+        // Emptying a large half takes milliseconds, which entries should not wait for.
+        let spare = blocking(move || {
+            spare.clear();
+            Ok(spare)
+        })
+        .await?;
+        let frozen = self.applier.lock().await.freeze(spare)?;
         let table = blocking(move || frozen.write().map(|()| frozen.table)).await?;
         *is_written = true;
         Ok(table)

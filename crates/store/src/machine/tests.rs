@@ -176,3 +176,26 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
         assert!(applier.buffer.fresh_bytes() > 0);
     }
 }
+
+#[tokio::test]
+async fn a_row_is_never_taken_from_the_cache_while_part_of_it_is_not_there() {
+    let mut replicas = Replicas::new();
+    let keys: Vec<_> = (0..40_000).map(|number| Key::user(&number.to_string())).collect();
+    let (tenure, known) = (Tenure(1), Vec::new());
+    replicas.call(RecordRequest::Claim { tenure, keys: keys.clone(), known }).await;
+    let table = replicas.machines[0].write_buffer().await.unwrap();
+    let row_keys: Vec<_> = keys.iter().map(records::row_key).collect();
+    let claimed = table.get(&row_keys[0]).unwrap();
+
+    let record = Record { value: Some("1".into()), token: Token(2), ..Record::default() };
+    let facts = keys.iter().map(|key| Fact { key: key.clone(), record: record.clone() });
+    replicas.call(RecordRequest::WriteBack(facts.collect())).await;
+    replicas.machines[0].write_buffer().await.unwrap();
+    assert_eq!(table.get_cached(&row_keys[0]).unwrap(), None, "only the claim is cached");
+    for key in &row_keys {
+        let (before, row) = (table.get_cached(key).unwrap(), table.get(key).unwrap());
+        assert!(row.is_some() && row != claimed);
+        assert!(before.is_none_or(|before| before == row));
+        assert_eq!(table.get_cached(key).unwrap(), Some(row));
+    }
+}

@@ -180,6 +180,11 @@ impl Table for SimulatedTable {
         Ok(self.rows.lock().unwrap().get(key).cloned())
     }
 
+    fn get_cached(&self, key: &[u8]) -> io::Result<Option<Option<Vec<u8>>>> {
+        let is_cached = key.last().is_some_and(|last| last % 2 == 0);
+        is_cached.then(|| self.get(key)).transpose()
+    }
+
     fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor {
         Box::new(self.rows.lock().unwrap().clone().split_off(from).into_iter().map(Ok))
     }
