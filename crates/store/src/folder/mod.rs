@@ -19,7 +19,9 @@ mod identity;
 mod log;
 mod marker;
 mod reclaim;
+mod run;
 mod seal;
+mod shredder;
 mod table;
 mod tuning;
 
@@ -162,9 +164,10 @@ pub(crate) struct OpenFolder {
 }
 
 impl OpenFolder {
-    /// Gives back the space of purged entries. Call it now and then.
+    /// Gives back the space of purged entries and deleted files. Call it now and then.
     pub(crate) fn reclaim(&self) -> io::Result<()> {
         self.logs.reclaim()?;
+        self.tables.reclaim();
         // Whoever found damage may have been serving a peer, which stops nothing.
         self.damage.reported().map_or(Ok(()), |reason| Err(io::Error::other(reason)))
     }

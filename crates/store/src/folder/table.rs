@@ -5,22 +5,20 @@
 //! group is deleted, when its last reader lets go or at the next start.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
-use std::iter;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::{io, iter};
 
 use rocksdb::{
     DB, DBRawIterator, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, ReadTier,
-    SstFileWriter, WriteBatch, WriteOptions,
+    WriteBatch, WriteOptions,
 };
-use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::reclaim::{Horizon, Reclaimer};
-use super::tuning::{Tuning, WRITE_BYTES_MAX};
-use super::{Damage, sync_directory};
+use super::shredder::Shredder;
+use super::tuning::Tuning;
+use super::{Damage, run, sync_directory};
 use crate::changes::Change;
 use crate::config::NodeConfig;
 use crate::disk::{Cursor, Sorted, Table};
@@ -34,6 +32,7 @@ const RUN_ROWS_MIN: usize = 32 << 10;
 pub(super) struct Tables {
     root: PathBuf,
     tuning: Tuning,
+    shredder: Mutex<Shredder>,
     damage: Damage,
 }
 
@@ -42,6 +41,7 @@ impl Tables {
         let root = data.join("tables");
         fs::create_dir_all(&root)?;
         Ok(Self {
+            shredder: Shredder::of(root.clone()).into(),
             root,
             tuning: Tuning::new(node).map_err(io::Error::other)?,
             damage: Damage::in_folder(data),
@@ -73,6 +73,10 @@ impl Tables {
             fs::remove_dir_all(home)?;
         }
         sync_directory(&self.root)
+    }
+
+    pub(super) fn reclaim(&self) {
+        self.shredder.lock().expect("no holder panics").work();
     }
 
     fn open_generation(&self, home: PathBuf, number: u64, new: bool) -> io::Result<Arc<dyn Table>> {
@@ -113,17 +117,6 @@ fn latest_adopted(home: &Path) -> io::Result<Option<u64>> {
         }
     }
     Ok(latest)
-}
-
-/// Copies a file with only one small write at the disk at a time.
-fn trickle(from: &mut File, to: &Path) -> io::Result<()> {
-    let (mut to, mut piece) = (File::create_new(to)?, Vec::new());
-    while Read::take(&mut *from, WRITE_BYTES_MAX).read_to_end(&mut piece)? > 0 {
-        to.write_all(&piece)?;
-        to.sync_data()?;
-        piece.clear();
-    }
-    Ok(())
 }
 
 /// Tells damage from trouble that passes, such as a full disk.
@@ -186,22 +179,8 @@ impl RocksTable {
     fn ingest(&self, changes: Sorted<'_, '_>) -> io::Result<()> {
         // Only an insert waits while compaction is too far behind.
         self.check(self.insert(&mut iter::empty()))?;
-        let mut run = SstFileWriter::create(&self.run_options);
-        // In memory, or RocksDB would write it in large pieces, and drop each from the page cache.
-        let mut draft = File::from(memfd_create(NEXT_RUN, MemfdFlags::CLOEXEC)?);
-        self.check(run.open(format!("/proc/self/fd/{}", draft.as_raw_fd())))?;
-        for (key, change) in changes {
-            self.check(match change {
-                Change::Put([]) => run.delete(key),
-                Change::Put(row) => run.put(key, row),
-                Change::Offer(row) => run.merge(key, row),
-            })?;
-        }
-        self.check(run.finish())?;
-        // RocksDB keeps a link to the last one, which must not be written over.
         let path = self.generation.path().join(NEXT_RUN);
-        fs::remove_file(&path).ok();
-        trickle(&mut draft, &path)?;
+        run::write(&path, changes, &self.run_options)?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         self.check(self.database.ingest_external_file_opts(&options, vec![path]))

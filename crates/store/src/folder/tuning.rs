@@ -1,12 +1,11 @@
 //! How RocksDB is set up, for tables that share their disk and their cores with the log.
 //!
 //! Nothing here affects what is correct. A node's tables share one cache, which also pays
-//! for their filters, indexes and memtables, and one pace at which they write and delete.
+//! for their filters, indexes and memtables, and one pace at which they write.
 
-use librocksdb_sys as ffi;
 use rocksdb::{
-    AsRawPtr, BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache,
-    DBCompactionStyle, DBCompressionType, Env, MergeOperands, Options, WriteBufferManager,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompactionStyle,
+    DBCompressionType, Env, MergeOperands, Options, WriteBufferManager,
 };
 
 use crate::changes::settle;
@@ -17,9 +16,7 @@ pub(super) const WRITE_BYTES_MAX: u64 = 256 << 10;
 /// Compaction finds the lowest pace that keeps up, between a twentieth of this and this.
 const COMPACTION_BYTES_PER_SECOND_MAX: i64 = 1 << 30;
 const PACING_INTERVAL_US: i64 = 5000;
-/// A disk may be told of each deleted file, and serve nothing else until it has taken note.
-const FILE_BYTES: u64 = 16 << 20;
-const DELETED_BYTES_PER_SECOND: i64 = 512 << 20;
+const MEMTABLE_BYTES_MAX: usize = 32 << 20;
 
 /// A merge takes at least this many runs, and then any older one that is no larger than they.
 const MERGED_RUNS_MIN: i32 = 6;
@@ -68,7 +65,7 @@ fn tiered() -> Result<Options, rocksdb::Error> {
          allow_trivial_move=true}}"
     ))?;
     options.set_compaction_style(DBCompactionStyle::Universal);
-    // Each run that has a level of its own is cut into files, which are deleted one by one.
+    // Each run that has a level of its own is cut into files, so that none is huge.
     options.set_num_levels(RUNS_MAX);
     options.set_level_zero_file_num_compaction_trigger(MERGED_RUNS_MIN);
     options.set_level_zero_slowdown_writes_trigger(RUNS_MAX);
@@ -94,7 +91,7 @@ fn bound_memtables(options: &mut Options, node: &NodeConfig, cache: &Cache) {
     let manager =
         WriteBufferManager::new_write_buffer_manager_with_cache(bytes_max, false, cache.clone());
     options.set_write_buffer_manager(&manager);
-    options.set_write_buffer_size(node.buffer_bytes_max().min(FILE_BYTES as usize * 2));
+    options.set_write_buffer_size(node.buffer_bytes_max().min(MEMTABLE_BYTES_MAX));
     options.set_max_write_buffer_number(3);
     options.set_memtable_whole_key_filtering(true);
     options.set_memtable_prefix_bloom_ratio(0.02);
@@ -110,25 +107,9 @@ fn pace(options: &mut Options, node: &NodeConfig) -> Result<(), rocksdb::Error> 
     environment.lower_thread_pool_cpu_priority();
     options.set_env(&environment);
     options.set_max_background_jobs(4);
-
     options.set_auto_tuned_ratelimiter(COMPACTION_BYTES_PER_SECOND_MAX, PACING_INTERVAL_US, 10);
     options.set_bytes_per_sync(WRITE_BYTES_MAX);
     options.set_writable_file_max_buffer_size(WRITE_BYTES_MAX);
-    options.set_target_file_size_base(FILE_BYTES);
-    // SAFETY: both pointers are live. The options take a share of the manager, which keeps
-    // the process's one default environment, so our handle can go.
-    unsafe {
-        let manager = ffi::rocksdb_sst_file_manager_create(environment.as_raw_ptr());
-        ffi::rocksdb_sst_file_manager_set_delete_rate_bytes_per_second(
-            manager,
-            DELETED_BYTES_PER_SECOND,
-        );
-        // Otherwise all that a large merge leaves would be deleted at once.
-        ffi::rocksdb_sst_file_manager_set_max_trash_db_ratio(manager, 4.0);
-        ffi::rocksdb_options_set_sst_file_manager(options.as_raw_ptr(), manager);
-        ffi::rocksdb_sst_file_manager_destroy(manager);
-    }
-
     // Or whoever drops the last cursor over a merged file would be the one to delete it.
     options.set_avoid_unnecessary_blocking_io(true);
     Ok(())

@@ -52,6 +52,7 @@ struct State {
     durable_end: Arc<AtomicU64>,
     trusted: bool,
     appended_bytes: u64,
+    appended_entries: u64,
     vote_settles_at: Option<Instant>,
 }
 
@@ -84,9 +85,10 @@ impl Log {
         self.lock().header
     }
 
-    /// How much has been appended since this start.
-    pub(crate) fn appended_bytes(&self) -> u64 {
-        self.lock().appended_bytes
+    /// How much has been appended since this start, with `bytes_per_entry` more for each entry.
+    pub(crate) fn appended_bytes(&self, bytes_per_entry: u64) -> u64 {
+        let state = self.lock();
+        state.appended_bytes + state.appended_entries * bytes_per_entry
     }
 
     /// Whether the election behind the latest vote may still be waiting on disks.
@@ -255,6 +257,7 @@ impl RaftLogStorage<Types> for Log {
                 state.tail.push_back(entry.clone());
                 state.tail_bytes += bytes;
                 state.appended_bytes += bytes as u64;
+                state.appended_entries += 1;
             }
             state.shrink();
         })

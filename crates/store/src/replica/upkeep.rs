@@ -22,6 +22,8 @@ use crate::shape::{Group, Identity};
 const LOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds how much of the log is applied again after a crash.
 const CHECKPOINT_BYTES_MAX: u64 = 128 << 20;
+/// The log keeps a note in memory of where each entry is, however small that is.
+const RETAINED_ENTRIES_MAX: u64 = 1 << 18;
 /// Every group hears at once that ids are forgotten. Their checkpoints are spread over this.
 const FORGETTING_SPREAD: Duration = Duration::from_secs(2);
 
@@ -74,7 +76,7 @@ impl Replica {
             sleep(LOG_CHECK_INTERVAL).await;
             let metrics = raft.metrics().borrow_watched().clone();
             metrics.running_state.map_err(io::Error::other)?;
-            let appended_bytes = self.log.appended_bytes();
+            let appended_bytes = self.log.appended_bytes(retained_bytes / RETAINED_ENTRIES_MAX);
             let unsaved_bytes = appended_bytes - checkpointed_bytes;
             let (buffer_fill, has_ids_to_drop) = self.machine.reasons_to_checkpoint().await;
             let fill = buffer_fill.max(unsaved_bytes as f64 / step_bytes as f64);
