@@ -60,7 +60,10 @@ impl WriteBack {
         layout: &Layout,
         stats: &mut Stats,
     ) {
-        let is_due = now_ms >= self.next_round_ms && self.gathered.through > self.through;
+        // With a full call for each shard, waiting would save no calls, and make a larger burst.
+        let is_full = self.facts.len() >= layout.shards().len() * config.call_keys_max;
+        let is_due =
+            (is_full || now_ms >= self.next_round_ms) && self.gathered.through > self.through;
         if is_due && self.errands.is_empty() && self.round.is_none() {
             stats.add(Counter::FactsWrittenBack, self.facts.len());
             let share = self.facts.len().div_ceil(layout.shards().len() * ROUND_TRIPS_WANTED);
