@@ -60,8 +60,13 @@ impl Http {
         let request = first_sent_ms
             .into_iter()
             .fold(request, |request, time| request.header("leaseflow-first-sent", time));
+        // Timed apart. Otherwise, behind a long line, each request would be sent just before
+        // its time ran out and then hung up on, and the sender would do little but reconnect.
+        let turn = tokio::time::timeout(timeout, self.connections[entry].acquire());
+        let Ok(_connection) = turn.await else {
+            return Answer::Unknown(Problem::new(Code::Timeout, "no connection came free"));
+        };
         let exchange = async {
-            let _connection = self.connections[entry].acquire().await;
             let request = request.header("leaseflow-timeout-ms", timeout.as_millis() as u64);
             let response = request.send().await?;
             let replayed = response.headers().contains_key("idempotent-replayed");
