@@ -29,6 +29,8 @@ const KEY_SHARE_MAX: f32 = 1.0 / 4.0;
 const ROUND_TRIPS_ALLOWED: f32 = 4.0;
 /// About how many appends the round trip is averaged over.
 const ROUND_TRIPS_AVERAGED: f32 = 32.0;
+/// An overloaded holder goes on refusing. After this long without that, it was only a stall.
+const BACK_OFF_MS: u64 = 250;
 const SWEEP_INTERVAL_MS: u64 = 1000;
 /// Each request is compared with all of them.
 const FLOODS_MAX: usize = 16;
@@ -49,6 +51,8 @@ struct Lane {
     width: f32,
     /// For a key's lane, how many of its jobs entered at each worker.
     by_entry: Map<Tenure, usize>,
+    /// When the key's holder last turned one of them away, if that still narrows it.
+    refused_ms: Option<u64>,
 }
 
 pub(crate) struct Lanes {
@@ -65,7 +69,7 @@ pub(crate) struct Lanes {
 
 impl Lane {
     fn new(width: f32) -> Self {
-        Self { jobs: 0, peak_jobs: 0, width, by_entry: Map::default() }
+        Self { jobs: 0, peak_jobs: 0, width, by_entry: Map::default(), refused_ms: None }
     }
 
     fn room(&self) -> usize {
@@ -150,6 +154,13 @@ impl Lanes {
             return true;
         }
         let lane = self.by_key.entry(key).or_insert(Lane::new(self.width_max));
+        if lane
+            .refused_ms
+            .take_if(|refused_ms| place.since_ms >= *refused_ms + BACK_OFF_MS)
+            .is_some()
+        {
+            lane.width = self.width_max;
+        }
         if lane.room_for(entry) == 0 {
             return false;
         }
@@ -187,8 +198,9 @@ impl Lanes {
     }
 
     /// Notes that the key's holder had no room for a job.
-    pub(crate) fn back_off(&mut self, place: &mut Place) {
+    pub(crate) fn back_off(&mut self, place: &mut Place, now_ms: u64) {
         if let Some(lane) = self.leave_key(place) {
+            lane.refused_ms = Some(now_ms);
             lane.width = lane.width.min(lane.jobs.max(1) as f32);
         }
     }

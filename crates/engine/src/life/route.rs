@@ -87,7 +87,7 @@ impl Life {
             // A job in a great hurry is turned away by a holder that has room for all others.
             let is_patient = self.jobs[id].deadline_ms > self.now_ms + 2 * self.config.wait_ms_max;
             if answer.is_overloaded() && is_patient {
-                self.lanes.back_off(&mut self.jobs[id].place);
+                self.lanes.back_off(&mut self.jobs[id].place, self.now_ms);
             }
             let job = self.remove(id);
             if let (Origin::Client(ticket), Answer::Decided { .. }) = (job.origin, &answer) {

@@ -129,6 +129,18 @@ fn a_backlog_from_a_stall_of_the_store_is_served_in_full() {
 }
 
 #[test]
+fn a_holder_that_was_full_for_a_moment_is_soon_sent_all_its_work_again() {
+    let mut world = small_world();
+    offer(&mut world, Kind::Results, 100, [(A, "hot", 2)]);
+    let [_, forwarded] = offer(&mut world, Kind::Results, 1, [(A, "cold", 400), (B, "hot", 1)]);
+    assert_eq!(forwarded.refused, 1);
+    world.release(A, Kind::Results);
+    world.wait(300);
+    let [burst] = offer(&mut world, Kind::Results, 1, [(B, "hot", 50)]);
+    assert_eq!(burst.refused, 0);
+}
+
+#[test]
 fn a_slow_store_is_not_taken_for_overload() {
     let mut world = World::with(|config| {
         (config.backlog_min, config.backlog_max, config.wait_ms_max) = (16, 4 * BACKLOG_MAX, 0);
