@@ -27,7 +27,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 
 - [Rust for the system, TypeScript for its users](language.md)
 - [Running workflows](function-runtime.md): a heap that is rolled back
-- [The shell](worker-shell.md) around the engine, and [its CPU and memory](worker-speed.md)
+- [The shell](worker-shell.md) around the engine, [its CPU and memory](worker-speed.md), and [its threads and delays](worker-threads.md)
 - [Overload](overload.md): admitting by how long work takes, and pacing refusals
 
 **What users hold**

@@ -58,6 +58,22 @@ Tried without a gain that stood out from the noise, and dropped:
 
 The AVX-512 median was worse (23.9 against 19.7), so it is worth another look on a quiet machine. A JSON parser of our own was not tried: QuickJS's tokenizer and number parsing were under 5% of the profile.
 
+QuickJS makes each built-in function when it is first used, so every call made `map`, `floor` and the rest anew. The prelude now touches the common ones before the snapshot. Kestrel's `run` went from 37 hot pages to 34, and from 15.1 µs to 14.0 in the quietest of three rounds on a busy machine. Writing plain strings without serde gained nothing.
+
+## Not calling `keys`
+
+Half of all calls, and so of all rollbacks, were for `keys`. But it is only a hint, and nearly every one joins fixed text to its arguments. So a worker [learns that pattern](../crates/runtime/src/patterns/mod.rs) for each shape of arguments, and then calls `keys` one time in 32, to check it.
+
+On an 8-core virtual machine, the thread that reads requests took 14.8, 15.1 and 15.9 µs a settle before, and 10.0 to 11.1 after, in separate runs at 45,000 a second. [Pausing](worker-threads.md) then made it 8.
+
+We thought of three other ways, and built none:
+
+- **One rollback for many calls** would let a request's arguments be seen by the next.
+- **Reading the pattern from the source** needs an interpreter for `map`, `push`, conditions and imports.
+- **Calling `keys` on made-up arguments** gives the pattern exactly, but a made-up count can send it into a long loop.
+
+A pattern that is guessed from real requests could keep something of them: after a run of requests for `ANNIKA`, `toLowerCase` looks like the fixed text `annika`. So fixed text must appear in the module's own code. A `keys` that looks at a value fools a pattern until a check catches it, which takes about 32 wrong hints however rare the case is. After eight guesses, that shape is always called for.
+
 ## The hard stop
 
 Once all of the interpreter's state is in a heap that will be rolled back, a call need not unwind. It runs on a stack of its own, and is simply never resumed. That is how `abort`, a missing key and running out of memory end a call, and why no `finally` sees them. A missing key costs about 2 µs.

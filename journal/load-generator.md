@@ -6,7 +6,9 @@ All figures here are single runs of 3 s after 1 s of warm-up, against a throwawa
 
 ## Pacing
 
-Tokio's timers tick in milliseconds, which is as long as a commit. Spinning would take a core for each sender. So each sender has a plain thread that sleeps until the next arrival, and releases what is due at most every 200 µs. Requests go out about 0.2 ms late at the median, and that is counted in their waits. A Linux timerfd would save one wake-up in two; it was not tried.
+Tokio's timers tick in milliseconds, which is as long as a commit. Spinning would take a core for each sender. So each sender had a plain thread that slept until the next arrival, and released what was due at most every 200 µs. Requests went out about 0.2 ms late at the median, which is counted in their waits. That thread has since given way to a timerfd on the sender's own, which saves one wake-up in two. Side by side on an 8-core virtual machine at 15,000 a second, a request cost 16.3, 16.1 and 15.5 µs against 18.7, 18.4 and 17.6, and the p99 of lateness was 0.37 to 0.49 ms against 0.52 to 0.68.
+
+Releasing only once a millisecond made the generator cheaper in both of two runs, and the cluster too in one. We left it, since arrivals would no longer be Poisson. The [worker makes such waves itself](worker-threads.md), for any client.
 
 Each sender draws the whole Poisson stream and keeps what enters at its own workers. That needs no word between senders, so it will also split over machines, and it fills a few connections rather than all.
 

@@ -22,7 +22,7 @@ So no gain in CPU was shown. The tail was shorter in these runs.
 
 ## What it costs
 
-These figures are for the first shape. [Later ones](worker-speed.md) are for the present one.
+These figures are for the first shape. [Later ones](worker-speed.md) are for the present one, and so is [the trace of its hops](worker-threads.md).
 
 One worker on an in-memory store that answers after 0.3 ms. Each request has an id and adds to four of 20,000 keys. Closed loop, 4 s each, on a shared 32-core machine with a load average of 17 to 20. CPU is in µs a request.
 

@@ -1,6 +1,6 @@
 # A worker's CPU and memory
 
-On a quiet 32-core AMD machine at 120,000 settles a second, workers spent about 95 µs a settle: 40 on the engine's thread, 33 in executors and 22 at intake. We also wanted a cached key to cost at most 150 bytes beyond its name and value, a faster import, and 50,000 settles a second over plain HTTP. Memory and the import got better. CPU did not.
+On a quiet 32-core AMD machine at 120,000 settles a second, workers spent about 95 µs a settle: 40 on the engine's thread, 33 in executors and 22 at intake. We also wanted a cached key to cost at most 150 bytes beyond its name and value, a faster import, and 50,000 settles a second over plain HTTP. Memory and the import got better. CPU did not, until [a second attempt](worker-threads.md).
 
 Every figure below is from a shared 32-core Intel machine, at a load average of 40 to 115.
 
@@ -21,6 +21,16 @@ A throwaway test filled a `Cache` with 8 million keys, whose names and values va
 The cache used to count 145, so it passed its bound by a seventh, and by far more while the slab was being copied. That copy was the worse fault, since the engine's thread also renews the tenure. Now no entry ever moves. Pages of 2^19 are a little smaller, but still copy 27 MB once. The last column includes waits for a core.
 
 The entry is 104 bytes, the index 6 to 12, and the rest is two counts of 8 and the allocator's rounding. The cache now counts that rounding, and 124 for the entry and index, which comes to about 155 for these keys. So the aim of 150 is met only while the index is well filled. Another 8 bytes would mean narrowing `journaled_at`, which rule 8 rests on, and we left it.
+
+**Later, short names and values moved into the entry**: names of up to 29 bytes, and values of up to 22. They need no allocation and no atomic count. The entry grew to 128 bytes, so long ones pay for it. The same test, without huge pages:
+
+| Names and values | Resident | Counted |
+|---|---|---|
+| 23 and 16 bytes, like a wallet's | 96-106 | 109 |
+| 10 to 50 bytes each | 141-146 | 152 |
+| All too long to fit | 168-172 | 179 |
+
+It saved a worker little CPU. Side by side on an 8-core virtual machine, a settle cost 84.9, 87.4, 85.9 and 86.8 µs, against 85.2, 89.2, 88.1 and 88.5.
 
 `--cache-mib` bounds the keys that are held or shared. Requests, the journal and the sandboxes have bounds of their own, on top of it.
 
@@ -49,7 +59,7 @@ Runs in turn were useless: one binary gave 109 to 140 µs a commit. So the varia
 | Compare 128 bytes at a time with AVX2, and copy those that differ | 124, 123, 122 |
 | The same with `memcmp`, 512 bytes at a time | 123, 123, 125 |
 
-It was not tried on the AMD machine. Rolling back once for a whole batch of `keys` calls would avoid nearly half of the copying, but one request's arguments could then be seen by the next, so it was not built.
+On an AMD machine, comparing 256 bytes at a time with AVX-512 lost too: 12.7 and 12.9 µs for a settle alone, against 12.2 and 11.8. Rolling back once for a whole batch of `keys` calls would avoid nearly half of the copying, but one request's arguments could then be seen by the next, so it was not built. Instead, `keys` is now [seldom called](function-runtime.md#not-calling-keys).
 
 **Another allocator.** Values are made on one thread and freed on another, and mimalloc's slow path shows in the profile. These are µs of user time, over all of the worker's threads:
 
