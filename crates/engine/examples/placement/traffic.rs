@@ -1,13 +1,14 @@
 //! Traffic with the shape of Kestrel's, and some with none.
 
 use leaseflow_protocol::request::{Operation, Outcome};
-use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
 
 use super::Args;
 
 const CITIES: usize = 600;
+const CHASED_KEYS: u64 = 16;
 const HOT_RIDES_PER_SECOND: f64 = 5000.0;
 /// When a scenario's event happens.
 const EVENT_US: u64 = 6_000_000;
@@ -31,6 +32,8 @@ pub(crate) enum Scenario {
     Dense,
     /// The same among 2,000.
     Warm,
+    /// Each follows two pointers among 16 keys, from a random worker, and declares only the first.
+    Chase,
 }
 
 /// Requests whose waits are kept apart.
@@ -116,6 +119,7 @@ impl Traffic {
                 let accounts = if self.scenario == Dense { 50 } else { 2000 };
                 keys = [(); 2].map(|()| self.random.random_range(0..accounts).to_string()).into();
             }
+            Chase => keys = vec![format!(">{}", self.random.random_range(0..CHASED_KEYS))],
             Mixed if is_extra => keys = vec!["tariff".into()],
             Mixed if self.random.random_bool(0.3) => {
                 let read = |key: &String| format!("?{}", key.trim_start_matches(['+', '-']));
@@ -129,7 +133,7 @@ impl Traffic {
             Reroute if now_us >= EVENT_US => entry = (entry + 1) % self.workers,
             _ => {}
         }
-        if matches!(self.scenario, Scattered | Dense | Warm) || self.is_paused(entry) {
+        if matches!(self.scenario, Scattered | Dense | Warm | Chase) || self.is_paused(entry) {
             entry = self.random.random_range(0..self.workers);
         }
         let (arguments, id) =
@@ -173,18 +177,29 @@ impl Traffic {
 }
 
 /// Writes each key named. After `?` it only reads it, after `+` adds to it, and after `-`
-/// takes from it, opening it first if need be. Counts its runs.
+/// takes from it, opening it first if need be. After `>` it follows pointers. Counts its runs.
 pub(crate) struct Workflows(pub(crate) u64);
 
 fn named(invocation: Invocation<'_>) -> Vec<&str> {
     serde_json::from_slice(invocation.arguments).unwrap()
 }
 
+/// Each key's count picks the next key. Adds one to the third.
+fn chase(transaction: &mut dyn Transaction, first: u64) -> Result<(), Stop> {
+    let (mut key, mut count) = (first, 0);
+    for step in 0..3 {
+        key = if step == 0 { key } else { (key + 1 + count) % CHASED_KEYS };
+        let value = transaction.get(&key.to_string())?;
+        count = value.map_or(0, |value| serde_json::from_slice(&value).unwrap());
+    }
+    transaction.set(&key.to_string(), Some((count + 1).to_string().into()))
+}
+
 impl Runner for Workflows {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
         named(invocation)
             .into_iter()
-            .map(|key| key.trim_start_matches(['?', '+', '-']).into())
+            .map(|key| key.trim_start_matches(['?', '+', '-', '>']).into())
             .collect()
     }
 
@@ -192,6 +207,7 @@ impl Runner for Workflows {
         self.0 += 1;
         let touch = |key: &str| match key.split_at(1) {
             ("?", key) => transaction.get(key).map(drop),
+            (">", key) => chase(transaction, key.parse().unwrap()),
             ("+", key) => transaction.add(key, 1).map(drop),
             ("-", key) => match transaction.take(key, 1)? {
                 Ok(0) => transaction.set(key, Some("1000000000".into())),
