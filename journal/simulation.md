@@ -59,7 +59,7 @@ Options that we tried, each on the same seeds as the row above it:
 | **Twice the last round** | | 220 | 0 | 342,741 |
 
 The long waits come from a few seeds, so those columns are noisy. Wide workflows that all
-contend are still slow: a key moves for one workflow at a time.
+contend were still slow, until [the work moved instead of the keys](contention.md).
 
 ## 100,000 seeds
 
@@ -117,16 +117,25 @@ One did: 110554, the only failure of seeds 100,000 to 129,999 at c4fc2b4. It has
 bytes and entries of 13, and ended 12 requests a second on 57 appends. Not evicting from a full
 cache while the journal is congested let that seed pass, but at the same rate, so we dropped it.
 
-## Still open
+## The last six
 
-At 60edea9, six of 100,004 seeds fail. All break progress, and none breaks a promise about data.
+At 60edea9, six of 100,004 seeds failed. All broke progress, and none a promise about data. We counted
+each one's messages in its last 8 s, and followed the request that timed out.
 
-- 40889 and 88578 have one append in flight and entries of a few bytes, like the long queues above.
-- 23599, 28896, 61281 and 98678 time a request out with no fault. 28896 has ordinary limits, so it is a
-  real weakness. Two workers run workflows that chase pointers through the same few keys, and in some
-  seconds only two finish. We suspect that their patience grows to its cap, so that each side pins keys
-  for over a second. One cure would be to send a workflow that has been set back several times to one
-  agreed worker, where a batch settles the conflict. The other three have not been diagnosed.
+| Seed | Story | Fix |
+|---|---|---|
+| 28896 | Workflows that chase pointers: 589 shares, 588 recalls, and 444 runs that finished. We had suspected patience. | A recall stays behind its share, and [the rest](contention.md). |
+| 98678 | Seven workers fought over a few dozen keys: 21,677 asks for 603 runs. | [Rallies](contention.md). It still failed with those alone, since the oldest tenure was among the slowest, and passed with the next two fixes. |
+| 23599, 61281 | No fight, but a queue of over 10 s for slow executors. Admission reckoned on one run for each job, and most runs missed. | Missed runs count towards a workflow's cost. |
+| 40889, 88578 | One append in flight and entries of a few bytes. Every eviction took a round trip, so a request took three or four. | Releases share an entry, up to 16 KiB. |
+
+A seed keeps its limits and its workload when the engine changes, so the hard ones stay hard: four of
+these six failed again after the first fix, and no other seed of 100,000 did.
+
+The test that every counter is reached then failed on runaways, which 6,000 seeds reached only
+about 20 times. Now one in fifty parts that pass a limit takes 25 ms longer.
+
+Since those fixes, 170,000 seeds over three commits have had no failure.
 
 ## What it leaves out
 
