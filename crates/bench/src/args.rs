@@ -8,7 +8,7 @@ use clap::{ValueEnum, value_parser};
 use tempfile::TempDir;
 
 use crate::job::PARTS_MAX;
-use crate::scenario::Scenario;
+use crate::scenario::{P99_MS_MAX, Scenario};
 use crate::system::System;
 use crate::testbed::Protocol;
 use crate::traffic::Share;
@@ -52,6 +52,10 @@ pub(crate) struct LoadArgs {
     /// Requests a second, or for `overload` the sustainable rate [default: found by a search]
     #[arg(long, value_parser = value_parser!(u32).range(1..=10_000_000))]
     pub(crate) rate: Option<u32>,
+    /// The longest p99 that a search accepts
+    #[arg(long, value_name = "MS", default_value_t = P99_MS_MAX, conflicts_with = "rate")]
+    #[arg(value_parser = within(0.1, 1000.0))]
+    pub(crate) p99_ms: f64,
     /// How long to measure [default: 60, or 120 for a storm]
     #[arg(long, value_parser = value_parser!(u32).range(1..=86_400))]
     pub(crate) seconds: Option<u32>,

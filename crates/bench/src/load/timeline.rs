@@ -58,7 +58,7 @@ struct Second {
 }
 
 /// Some classes of request over some seconds. In JSON an infinite wait is `null`.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub(crate) struct Summary {
     pub(crate) due: u64,
     pub(crate) committed: u64,

@@ -5,7 +5,6 @@ use std::fmt::{Display, Formatter, Result};
 
 use super::text::number;
 use super::{Figures, Measured, Report};
-use crate::scenario::P99_MS_MAX;
 use crate::system::System;
 
 pub(crate) struct Comparison<'a>(pub(crate) &'a [Report]);
@@ -21,9 +20,10 @@ impl Display for Comparison<'_> {
                 systems.entry(setting.system).or_default().push(figures);
             }
         }
-        let is_search = systems.values().flatten().any(|figures| !figures.curve.is_empty());
-        if is_search {
-            writeln!(out, "The highest rate at p99 ≤ {P99_MS_MAX} ms\n")?;
+        let tried = systems.values().flatten().find_map(|figures| figures.curve.first());
+        let is_search = tried.is_some();
+        if let Some(point) = tried {
+            writeln!(out, "The highest rate at p99 ≤ {} ms\n", point.p99_ms_max)?;
         } else {
             writeln!(out, "At the rate given. Leave out --rate to find each one's highest.\n")?;
         }
@@ -56,7 +56,8 @@ impl Display for Comparison<'_> {
 }
 
 fn holds(figures: &Figures) -> bool {
-    figures.curve.last().is_some_and(super::Point::holds)
+    let reported = figures.curve.iter().rfind(|point| point.all == figures.all);
+    reported.is_some_and(super::Point::holds)
 }
 
 fn range(runs: &[&Figures], figure: fn(&Figures) -> f64) -> Range {

@@ -13,7 +13,7 @@ pub(crate) use self::comparison::Comparison;
 pub(crate) use self::text::Ranges;
 use crate::check::Books;
 use crate::load::Summary;
-use crate::scenario::{P99_MS_MAX, Scenario};
+use crate::scenario::Scenario;
 use crate::system::System;
 use crate::testbed::{Floors, Metric};
 use crate::traffic::Class;
@@ -166,6 +166,8 @@ impl Moment {
 pub(crate) struct Point {
     pub(crate) offered_per_second: f64,
     pub(crate) seconds: u32,
+    /// The limit that the search was given.
+    pub(crate) p99_ms_max: f64,
     #[serde(flatten)]
     pub(crate) all: Summary,
 }
@@ -178,7 +180,7 @@ impl Point {
     }
 
     pub(crate) fn holds(&self) -> bool {
-        self.all.p99_ms <= P99_MS_MAX && self.keeps_up()
+        self.all.p99_ms <= self.p99_ms_max && self.keeps_up()
     }
 }
 

@@ -154,11 +154,11 @@ fn write_curve(out: &mut Formatter<'_>, curve: &[Point]) -> Result {
     let mut points = curve.to_vec();
     points.sort_by(|one, other| one.offered_per_second.total_cmp(&other.offered_per_second));
     row(out, "offered/s", WAIT_HEADINGS)?;
-    for Point { offered_per_second, seconds, all } in &points {
+    for Point { offered_per_second, seconds, all, .. } in &points {
         write_waits(out, &format!("{}, {seconds} s", number(*offered_per_second)), all)?;
     }
-    if !curve.iter().any(Point::holds) {
-        writeln!(out, "  No rate held p99 within {P99_MS_MAX} ms.")?;
+    if let Some(point) = curve.first().filter(|_| !curve.iter().any(Point::holds)) {
+        writeln!(out, "  No rate held p99 within {} ms.", point.p99_ms_max)?;
     }
     writeln!(out)
 }

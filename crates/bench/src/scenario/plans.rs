@@ -54,6 +54,11 @@ impl<'a> Plans<'a> {
         }
     }
 
+    /// What a search holds the p99 within.
+    pub(super) fn p99_ms_max(&self) -> f64 {
+        self.args.p99_ms
+    }
+
     /// A short stretch of the scenario's traffic without its event.
     pub(super) fn probe(&self, rate: f64) -> Plan {
         let plan = self.calm(rate);
