@@ -175,9 +175,10 @@ impl ClusterArgs {
             .with_context(|| format!("cannot write in {}; pass another --dir", parent.display()))
     }
 
-    pub(crate) fn postgres_connections(&self) -> usize {
-        let default =
-            (POSTGRES_CONNECTIONS_PER_CORE * core_count()).min(POSTGRES_CONNECTIONS_MAX.into());
+    pub(crate) fn postgres_connections(&self, system: System) -> usize {
+        let per_core =
+            if system == System::PostgresPipelined { 1 } else { POSTGRES_CONNECTIONS_PER_CORE };
+        let default = (per_core * core_count()).min(POSTGRES_CONNECTIONS_MAX.into());
         self.postgres_connections.map_or(default, usize::from)
     }
 

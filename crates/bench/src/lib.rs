@@ -16,6 +16,7 @@ mod check;
 mod job;
 mod load;
 mod peers;
+mod postgres_tuning;
 mod report;
 mod scenario;
 mod system;
@@ -29,7 +30,7 @@ use anyhow::{Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use args::Args;
-use peers::{Isolation, Postgres, Redis};
+use peers::{Postgres, Redis};
 use report::{Comparison, Ranges, Report};
 use scenario::Scenario;
 use system::System;
@@ -80,9 +81,6 @@ async fn run_once(
     kept: &mut Option<Testbed>,
 ) -> Result<Report> {
     let Args { load, cluster, .. } = args;
-    let on_postgres = async |isolation| {
-        scenario.run_on_peer(load, &Postgres::start(cluster, isolation).await?).await
-    };
     let report = match system {
         System::Leaseflow => {
             let testbed = match kept.take() {
@@ -96,8 +94,11 @@ async fn run_once(
             *kept = load.books.is_some().then_some(testbed);
             return report;
         }
-        System::PostgresSerializable => on_postgres(Isolation::Serializable).await?,
-        System::PostgresReadCommitted => on_postgres(Isolation::ReadCommitted).await?,
+        System::PostgresSerializable
+        | System::PostgresReadCommitted
+        | System::PostgresPipelined => {
+            scenario.run_on_peer(load, &Postgres::start(cluster, system).await?).await?
+        }
         System::Redis => scenario.run_on_peer(load, &Redis::start(cluster).await?).await?,
     };
     publish(report, args)

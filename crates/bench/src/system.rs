@@ -23,6 +23,8 @@ pub(crate) enum System {
     PostgresSerializable,
     /// The same function, relying on row locks
     PostgresReadCommitted,
+    /// The same again, but many rides share one wait for a standby, and hold no locks in it
+    PostgresPipelined,
     /// A Lua script, which can lose acknowledged rides in a failover
     Redis,
 }

@@ -9,7 +9,7 @@ mod redis;
 
 use anyhow::{Result, ensure};
 
-pub(crate) use self::postgres::{Isolation, Postgres};
+pub(crate) use self::postgres::Postgres;
 pub(crate) use self::redis::Redis;
 use crate::args::core_count;
 use crate::job::{Call, Names, Request, Ride};
@@ -22,7 +22,9 @@ const REPLICAS: usize = 3;
 pub(crate) fn check_installed(systems: &[System]) -> Result<()> {
     let check = |system: &System| match system {
         System::Leaseflow => Ok(()),
-        System::PostgresSerializable | System::PostgresReadCommitted => postgres::check_installed(),
+        System::PostgresSerializable
+        | System::PostgresReadCommitted
+        | System::PostgresPipelined => postgres::check_installed(),
         System::Redis => redis::check_installed(),
     };
     let complaints = systems.iter().filter_map(|system| check(system).err());
@@ -30,6 +32,11 @@ pub(crate) fn check_installed(systems: &[System]) -> Result<()> {
     complaints.dedup();
     ensure!(complaints.is_empty(), "{}\nOr choose others, with --systems.", complaints.join("\n"));
     Ok(())
+}
+
+/// A peer has one primary, so its entries only divide the traffic among senders.
+fn entry_count() -> usize {
+    core_count().div_ceil(4).max(2)
 }
 
 fn setting(system: System, accounts: u64) -> Setting {

@@ -25,6 +25,7 @@ pub(crate) use self::clients::{Clients, Protocol};
 pub(crate) use self::floors::{Floor, Floors};
 pub(crate) use self::meter::{Meter, Metric, Reading};
 use crate::args::ClusterArgs;
+use crate::postgres_tuning;
 use crate::traffic::Share;
 
 /// The example's modules.
@@ -129,7 +130,10 @@ async fn start(args: &ClusterArgs, folder: &Path) -> Result<(Guard, Ports)> {
     let ports = Ports::reserve(Spec::port_count(workers, stores))?;
     let spec = Spec {
         worker_flags: args.worker_flags.clone(),
-        store_flags: args.store_flags.clone(),
+        store_flags: match args.postgres {
+            Some(_) => postgres_tuning::server_flags(&args.store_flags),
+            None => args.store_flags.clone(),
+        },
         base_port: ports.base(),
         secured: args.tls,
         ..spec

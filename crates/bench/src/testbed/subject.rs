@@ -10,6 +10,7 @@ use super::{Clients, Floors, Meter, Protocol, Testbed};
 use crate::args::{LoadArgs, core_count};
 use crate::check::Audit;
 use crate::job::{Names, Population};
+use crate::postgres_tuning;
 use crate::report::Setting;
 use crate::system::{Subject, System};
 
@@ -69,6 +70,9 @@ impl Subject for Testbed {
                 self.set_id_window(u64::from(seconds) * 1000).await?;
             }
             self.open_accounts(names, population, progress).await?;
+        }
+        if let Some((cluster, _)) = &self.own {
+            postgres_tuning::come_to_rest(cluster).await?;
         }
         self.meet(names, "ready").await
     }

@@ -73,10 +73,16 @@ async fn postgres_and_redis_do_the_same_job_and_are_compared() {
                 --warm-up 0 --seconds 2 --workers 2 --postgres-connections 8 --dir runs";
     let printed = leaseflow(&place.path(""), &line.split(' ').collect::<Vec<_>>()).succeeds();
     assert_eq!(fs::read_dir(place.path("runs")).unwrap().count(), 0);
-    assert_eq!(printed.matches("balanced: ").count(), 4, "{printed}");
+    assert_eq!(printed.matches("balanced: ").count(), 5, "{printed}");
     assert!(!printed.contains(" 0 receipts"), "{printed}");
     let comparison = printed.split_once("settles/s").unwrap().1;
-    for system in ["leaseflow", "postgres-serializable", "postgres-read-committed", "redis"] {
+    for system in [
+        "leaseflow",
+        "postgres-serializable",
+        "postgres-read-committed",
+        "postgres-pipelined",
+        "redis",
+    ] {
         assert!(comparison.contains(&format!("\n  {system} ")), "{printed}");
     }
 }

@@ -28,14 +28,13 @@ use crate::system::{Subject, System};
 use crate::testbed::{Floors, Meter};
 
 const SCRIPT: &str = include_str!("settle.lua");
-const SENDER_PER_SECOND: f64 = 25_000.0;
+const SENDER_PER_SECOND: f64 = 12_000.0;
 const BATCH_KEYS_MAX: usize = 10_000;
 /// Only a server that hangs takes this long.
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Dropping it stops the servers, and removes their folder.
 pub(crate) struct Redis {
-    entries: usize,
     admin: MultiplexedConnection,
     /// Before `folder`, so that the servers are gone before their files are.
     servers: Servers,
@@ -48,7 +47,7 @@ impl Redis {
         eprintln!("starting {REPLICAS} Redis servers in {}", folder.path().display());
         let servers = Servers::start(folder.path()).await?;
         let admin = connect(&servers.primary).await?;
-        Ok(Self { entries: args.worker_count(), admin, servers, folder })
+        Ok(Self { admin, servers, folder })
     }
 
     async fn ask<T: redis::FromRedisValue>(&self, command: &redis::Cmd) -> Result<T> {
@@ -66,7 +65,7 @@ impl Subject for Redis {
     type Gateway = Pipelines;
 
     fn entries(&self) -> usize {
-        self.entries
+        super::entry_count()
     }
 
     fn setting(&self, _: &LoadArgs, accounts: u64) -> Setting {

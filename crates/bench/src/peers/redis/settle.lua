@@ -1,4 +1,5 @@
 -- Settles a ride. A script cannot be undone, so it reads and checks before it writes.
+-- A call costs more than a key does, so it makes one to read and one to write.
 --
 -- KEYS: the id, the driver, the city's fees, each rider's wallet, and the promo if any.
 -- The id's value is its outcome and, if that is a commit, its receipt.
@@ -8,19 +9,19 @@ local fare, ways = tonumber(ARGV[1]), tonumber(ARGV[2])
 local fee_percent, discount_max = tonumber(ARGV[3]), tonumber(ARGV[4])
 local id, driver, fees, promo = KEYS[1], KEYS[2], KEYS[3], KEYS[4 + ways]
 
-local values = redis.call('MGET', id, unpack(KEYS, 4))
+local values = redis.call('MGET', unpack(KEYS))
 if values[1] then
   return { values[1], 1 }
 end
 
-local budget = promo and tonumber(values[2 + ways]) or 0
+local budget = promo and tonumber(values[4 + ways]) or 0
 local discount = math.min(budget, discount_max, fare)
 local fee = math.floor(fare * fee_percent / 100)
 
 local shares = {}
 for place = 1, ways do
   shares[place] = math.floor((fare - discount) / ways) + (place == 1 and (fare - discount) % ways or 0)
-  if tonumber(values[1 + place]) < shares[place] then
+  if tonumber(values[3 + place]) < shares[place] then
     redis.call('SET', id, 'short')
     return { 'short', 0 }
   end
@@ -29,14 +30,19 @@ end
 local record = string.format(
   'committed %d %d %d %d %s %s %s', discount, fee, budget - discount, fare, driver, fees, promo or '-'
 )
+local writes = {}
+local function add(place, cents)
+  writes[#writes + 1] = KEYS[place]
+  writes[#writes + 1] = string.format('%d', values[place] + cents)
+end
 for place = 1, ways do
-  redis.call('DECRBY', KEYS[3 + place], shares[place])
+  add(3 + place, -shares[place])
   record = string.format('%s %s %d', record, KEYS[3 + place], shares[place])
 end
 if discount > 0 then
-  redis.call('DECRBY', promo, discount)
+  add(4 + ways, -discount)
 end
-redis.call('INCRBY', driver, fare - fee)
-redis.call('INCRBY', fees, fee)
-redis.call('SET', id, record)
+add(2, fare - fee)
+add(3, fee)
+redis.call('MSET', id, record, unpack(writes))
 return { record, 0 }
