@@ -6,8 +6,11 @@
 use std::future::ready;
 use std::path::PathBuf;
 
+use futures::TryFutureExt;
+use futures::future::try_join_all;
+use leaseflow_protocol::Fact;
 use leaseflow_protocol::store::{
-    JournalRequest, Layout, PendingReply, RecordRequest, Request, Store, Unavailable,
+    JournalRequest, Layout, PendingReply, RecordRequest, Reply, Request, Shard, Store, Unavailable,
 };
 
 use crate::database::Database;
@@ -17,8 +20,10 @@ use crate::{Durability, Error};
 
 /// With two, a claim need not wait for the one before it to be replicated.
 const CLAIM_CONNECTIONS: usize = 2;
-/// With two, a recovery or a scan need not wait for a write-back.
-const BACKGROUND_CONNECTIONS: usize = 2;
+/// One server process writes back only about ten thousand workflows a second.
+const BACKGROUND_CONNECTIONS: usize = 4;
+/// A larger write-back is shared among those connections.
+const WRITE_BACK_FACTS_MAX: usize = 256;
 
 /// Where the store is, and what is asked of it.
 #[derive(Clone)]
@@ -113,8 +118,22 @@ impl Store for PostgresStore {
 
     fn call(&self, request: Request) -> PendingReply {
         match self.lane_for(&request) {
-            Some(lane) => lane.call(request),
+            Some(lane) => match request {
+                Request::Records(shard, RecordRequest::WriteBack(facts)) => {
+                    write_back(lane, shard, facts)
+                }
+                _ => lane.call(request),
+            },
             None => Box::pin(ready(Err(Unavailable("there is no such shard".to_owned())))),
         }
     }
+}
+
+fn write_back(lane: &Lane, shard: Shard, mut facts: Vec<Fact>) -> PendingReply {
+    // Each connection then works in its own part of the index.
+    facts.sort_unstable_by(|one, other| one.key.cmp(&other.key));
+    let slices = facts
+        .chunks(WRITE_BACK_FACTS_MAX)
+        .map(|slice| lane.call(Request::Records(shard, RecordRequest::WriteBack(slice.to_vec()))));
+    Box::pin(try_join_all(slices).map_ok(|_| Reply::Done))
 }
