@@ -90,8 +90,10 @@ impl Connection {
     async fn serve(mut self, queue: Arc<Mutex<Queue>>) {
         let mut reported = None;
         loop {
-            let Some((batch, mut callers)) = queue.lock().await.take_batch().await else { return };
-            let error = match self.run(batch).await {
+            let mut turn = queue.clone().lock_owned().await;
+            let Some((batch, mut callers)) = turn.take_batch().await else { return };
+            let turn = matches!(batch, Batch::Appends { .. }).then_some(turn);
+            let error = match self.run(batch, turn).await {
                 Ok(replies) => {
                     // A caller may have lost interest.
                     callers.into_iter().zip(replies).for_each(|(to, reply)| _ = to.send(Ok(reply)));
@@ -114,7 +116,11 @@ impl Connection {
     }
 
     /// Keeps the connection only if all goes well.
-    async fn run(&mut self, batch: Batch) -> Result<Vec<Reply>, Error> {
+    async fn run(
+        &mut self,
+        batch: Batch,
+        turn: Option<tokio::sync::OwnedMutexGuard<Queue>>,
+    ) -> Result<Vec<Reply>, Error> {
         let (mut session, mut replay) = match self.open.take() {
             Some(open) => open,
             None => {
@@ -123,6 +129,7 @@ impl Connection {
                 (session, Replay::default())
             }
         };
+        session.turn = turn.map(|turn| Box::new(turn) as _);
         let replies = batch.run(&mut session, &mut replay).await?;
         self.open = Some((session, replay));
         Ok(replies)

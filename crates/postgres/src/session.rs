@@ -55,6 +55,8 @@ pub(crate) struct Session {
     prepared: HashMap<&'static str, Statement>,
     /// Set before the reply that the warning came with is delivered.
     warning: Arc<Mutex<Option<String>>>,
+    /// Dropped once the next statement has run, and before its barrier ends.
+    pub(crate) turn: Option<Box<dyn Send + Sync>>,
     /// Dropping this closes the socket, even in the middle of a call.
     _connection: JoinSet<()>,
 }
@@ -83,7 +85,8 @@ impl Session {
         }
         client.batch_execute(SET_UP).await?;
         let prepared = HashMap::new();
-        let mut session = Self { client, durability, prepared, warning, _connection: task };
+        let mut session =
+            Self { client, durability, prepared, warning, turn: None, _connection: task };
         session.call("select", &[]).await?;
         Ok(session)
     }
@@ -98,10 +101,11 @@ impl Session {
         let barrier = self.prepare(BARRIER).await?;
         let settings = self.prepare(durability::SETTINGS).await?;
         self.warning.lock().take();
+        let turn = self.turn.take();
         // A prepared statement is sent when first polled, and this macro polls in order.
         let (rows, _, settings) = in_time(async {
             Ok(futures::try_join!(
-                self.client.query(&statement, arguments),
+                self.client.query(&statement, arguments).inspect_ok(|_| drop(turn)),
                 self.client.execute(&barrier, &[]),
                 self.client.query_one(&settings, &[]),
             )?)

@@ -81,7 +81,7 @@ impl PostgresStore {
             Lane::start(&databases[usize::from(index)], identity, connections)
         };
         let lanes = |index| Lanes {
-            appends: lane(index, 1),
+            appends: lane(index, 2),
             claims: lane(index, CLAIM_CONNECTIONS),
             background: lane(index, BACKGROUND_CONNECTIONS),
         };
