@@ -3,13 +3,19 @@
 //! A connection that is free takes all that has queued up and fits in one batch, so
 //! batches are small at light load and large at heavy load. Connections are made
 //! when first needed, and each is checked as the first one was. After a failure all
-//! that is queued fails too, so no call waits behind a string of timeouts.
+//! that is queued fails too, and every connection is made anew, so no call waits behind
+//! a string of timeouts.
+//!
+//! Appends run in order: the next starts once the last has committed on the primary. Only
+//! their waits for standbys overlap. Other calls keep their order only on one connection.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use leaseflow_protocol::store::{PendingReply, Reply, Request, Unavailable};
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::sync::{Mutex, OwnedMutexGuard, mpsc, oneshot};
 use tokio::time::sleep;
 
 use crate::Error;
@@ -24,17 +30,20 @@ const QUEUED_CALLS_MAX: usize = 8192;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 
 type Caller = oneshot::Sender<Result<Reply, Unavailable>>;
+/// No other connection takes a call while this is held.
+type Turn = OwnedMutexGuard<Queue>;
 
 /// Its connections close once it is dropped.
 pub(crate) struct Lane(mpsc::Sender<(Batch, Caller)>);
 
 impl Lane {
-    /// Calls keep their order only if there is one connection.
     pub(crate) fn start(database: &Database, identity: Identity, connections: usize) -> Self {
         let (sender, calls) = mpsc::channel(QUEUED_CALLS_MAX);
         let queue = Arc::new(Mutex::new(Queue { calls, next: None }));
+        let generation = Arc::new(AtomicU64::new(0));
         for _ in 0..connections {
-            let connection = Connection { database: database.clone(), identity, open: None };
+            let (database, generation) = (database.clone(), generation.clone());
+            let connection = Connection { database, identity, generation, open: None };
             tokio::spawn(connection.serve(queue.clone()));
         }
         Self(sender)
@@ -83,7 +92,15 @@ impl Queue {
 struct Connection {
     database: Database,
     identity: Identity,
-    open: Option<(Session, Replay)>,
+    /// The lane's. It rises when a connection fails, and the older ones are then dropped.
+    generation: Arc<AtomicU64>,
+    open: Option<Open>,
+}
+
+struct Open {
+    session: Session,
+    replay: Replay,
+    generation: u64,
 }
 
 impl Connection {
@@ -102,7 +119,7 @@ impl Connection {
                 }
                 Err(error) => in_shard(self.identity.index)(error).to_string(),
             };
-            // If another connection has the queue, it is waiting for calls, and there are none.
+            // If another connection has the queue, it is empty, or is that one's to fail.
             if let Ok(mut queue) = queue.try_lock() {
                 callers.extend(queue.take_callers());
             }
@@ -116,22 +133,24 @@ impl Connection {
     }
 
     /// Keeps the connection only if all goes well.
-    async fn run(
-        &mut self,
-        batch: Batch,
-        turn: Option<tokio::sync::OwnedMutexGuard<Queue>>,
-    ) -> Result<Vec<Reply>, Error> {
-        let (mut session, mut replay) = match self.open.take() {
+    async fn run(&mut self, batch: Batch, turn: Option<Turn>) -> Result<Vec<Reply>, Error> {
+        let generation = self.generation.load(Relaxed);
+        let mut open = match self.open.take().filter(|open| open.generation == generation) {
             Some(open) => open,
             None => {
                 let mut session = self.database.connect().await?;
                 self.identity.confirm(&mut session).await?;
-                (session, Replay::default())
+                Open { session, replay: Replay::default(), generation }
             }
         };
-        session.turn = turn.map(|turn| Box::new(turn) as _);
-        let replies = batch.run(&mut session, &mut replay).await?;
-        self.open = Some((session, replay));
-        Ok(replies)
+        if let Some(turn) = turn {
+            open.session.hold_for_one_statement(turn);
+        }
+        let replies = batch.run(&mut open.session, &mut open.replay).await;
+        match replies {
+            Ok(_) => self.open = Some(open),
+            Err(_) => _ = self.generation.fetch_max(generation + 1, Relaxed),
+        }
+        replies
     }
 }

@@ -55,8 +55,7 @@ pub(crate) struct Session {
     prepared: HashMap<&'static str, Statement>,
     /// Set before the reply that the warning came with is delivered.
     warning: Arc<Mutex<Option<String>>>,
-    /// Dropped once the next statement has run, and before its barrier ends.
-    pub(crate) turn: Option<Box<dyn Send + Sync>>,
+    turn: Option<Box<dyn Send + Sync>>,
     /// Dropping this closes the socket, even in the middle of a call.
     _connection: JoinSet<()>,
 }
@@ -89,6 +88,11 @@ impl Session {
             Self { client, durability, prepared, warning, turn: None, _connection: task };
         session.call("select", &[]).await?;
         Ok(session)
+    }
+
+    /// Keeps `turn` until the next statement has run, but not while its barrier waits.
+    pub(crate) fn hold_for_one_statement(&mut self, turn: impl Send + Sync + 'static) {
+        self.turn = Some(Box::new(turn));
     }
 
     /// Runs one statement, and returns its rows once all that they rest on is replicated.

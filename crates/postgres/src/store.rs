@@ -18,7 +18,8 @@ use crate::identity::{self, Identity, in_shard};
 use crate::lane::Lane;
 use crate::{Durability, Error};
 
-/// With two, a claim need not wait for the one before it to be replicated.
+/// With two of each, a call need not wait for the one before it to be replicated.
+const APPEND_CONNECTIONS: usize = 2;
 const CLAIM_CONNECTIONS: usize = 2;
 /// One server process writes back only about ten thousand workflows a second.
 const BACKGROUND_CONNECTIONS: usize = 4;
@@ -81,7 +82,7 @@ impl PostgresStore {
             Lane::start(&databases[usize::from(index)], identity, connections)
         };
         let lanes = |index| Lanes {
-            appends: lane(index, 2),
+            appends: lane(index, APPEND_CONNECTIONS),
             claims: lane(index, CLAIM_CONNECTIONS),
             background: lane(index, BACKGROUND_CONNECTIONS),
         };

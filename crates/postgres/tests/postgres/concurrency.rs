@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tokio_postgres::NoTls;
 
-use crate::servers::{Servers, claim, records, until};
+use crate::servers::{Servers, append, claim, records, until};
 
 fn keys(count: usize) -> Vec<Key> {
     (0..count).map(|number| Key::user(&number.to_string())).collect()
@@ -75,6 +75,34 @@ async fn a_write_back_of_many_slices_is_applied_whole() {
     let facts = keys.iter().cloned().zip(held.clone()).map(|(key, record)| Fact { key, record });
     insist(&store, records(RecordRequest::WriteBack(facts.collect()))).await;
     assert_eq!(in_reply(insist(&store, records(RecordRequest::Read(keys))).await), held);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn appends_on_several_connections_keep_their_order() {
+    let servers = Servers::start().await;
+    let store = servers.open().await;
+    let replies: Vec<_> = (1..=2000).map(|sequence| store.call(append(sequence))).collect();
+    for (sequence, reply) in (1..).zip(join_all(replies).await) {
+        assert!(matches!(reply, Ok(Reply::Journal { end, .. }) if end.0 >= sequence), "{reply:?}");
+    }
+}
+
+/// Behind a deposed primary, each failure would take a whole timeout.
+#[tokio::test]
+async fn one_failure_ends_all_of_a_lanes_connections() {
+    let servers = Servers::start().await;
+    let (store, read) = (servers.open().await, records(RecordRequest::Read(keys(1))));
+    for _ in 0..10 {
+        insist(&store, read.clone()).await;
+    }
+    let ours = "from pg_stat_activity where application_name = 'leaseflow'";
+    servers.primary().sql(&format!("select pg_terminate_backend(pid) {ours}")).await.unwrap();
+    until(servers.primary(), &format!("select count(*) {ours} having count(*) = 0")).await;
+
+    assert!(store.call(read.clone()).await.is_err());
+    for _ in 0..10 {
+        store.call(read.clone()).await.unwrap();
+    }
 }
 
 #[tokio::test]
