@@ -131,7 +131,7 @@ async fn start(args: &ClusterArgs, folder: &Path) -> Result<(Guard, Ports)> {
     let spec = Spec {
         worker_flags: args.worker_flags.clone(),
         store_flags: match args.postgres {
-            Some(_) => postgres_tuning::server_flags(&args.store_flags),
+            Some(shards) => postgres_tuning::server_flags(shards.into(), &args.store_flags),
             None => args.store_flags.clone(),
         },
         base_port: ports.base(),

@@ -63,6 +63,9 @@ impl Subject for Testbed {
         args: &LoadArgs,
         progress: &ProgressBar,
     ) -> Result<()> {
+        if let Some((cluster, _)) = &self.own {
+            postgres_tuning::make_spare_log_files(cluster, args).await?;
+        }
         self.check_run_is_new(names).await?;
         if self.part.index == 0 {
             self.deploy(args.counters).await?;

@@ -49,7 +49,7 @@ impl Postgres {
         let (folder, ports) = (args.new_folder()?, Ports::reserve(Spec::port_count(0, REPLICAS))?);
         eprintln!("starting {REPLICAS} PostgreSQL servers in {}", folder.path().display());
         let spec = Spec::new(env::current_exe()?, folder.path(), 0, REPLICAS, ports.base());
-        let store_flags = postgres_tuning::server_flags(&args.store_flags);
+        let store_flags = postgres_tuning::server_flags(1, &args.store_flags);
         let cluster = Cluster::up(&Spec { store_flags, ..spec.on_postgres(Some(1)) }).await?;
         let cluster = cluster.down_on_drop();
         let primary: Config = cluster.nodes()[0].url.parse()?;
@@ -83,9 +83,10 @@ impl Subject for Postgres {
         &self,
         names: Names,
         population: &Population,
-        _: &LoadArgs,
+        args: &LoadArgs,
         progress: &ProgressBar,
     ) -> Result<()> {
+        postgres_tuning::make_spare_log_files(&self.cluster, args).await?;
         self.admin.batch_execute(include_str!("tables.sql")).await?;
         self.admin.batch_execute(include_str!("settle.sql")).await?;
         books::open_accounts(&self.admin, names, population, progress).await?;
