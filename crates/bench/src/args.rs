@@ -121,7 +121,7 @@ pub(crate) struct ClusterArgs {
     /// Start PostgreSQL as the store: this many shards, each a primary and two standbys
     #[arg(long, value_name = "SHARDS", conflicts_with = "stores")]
     pub(crate) postgres: Option<u8>,
-    /// Connections for the job's PostgreSQL version [default: three for each core]
+    /// Connections for the job's PostgreSQL versions [default: to suit the cores]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=POSTGRES_CONNECTIONS_MAX.into()))]
     postgres_connections: Option<u16>,
     /// Where to make the cluster's temporary folder [default: the system's place for them]
@@ -130,7 +130,7 @@ pub(crate) struct ClusterArgs {
     /// Added to each worker's command, such as "--cache-mib 512"
     #[arg(long, value_name = "FLAGS", allow_hyphen_values = true, value_delimiter = ' ')]
     pub(crate) worker_flags: Vec<String>,
-    /// Added to each store node's command
+    /// Added to each store node's command, and to each PostgreSQL server's
     #[arg(long, value_name = "FLAGS", allow_hyphen_values = true, value_delimiter = ' ')]
     pub(crate) store_flags: Vec<String>,
     /// Start the cluster with TLS and tokens
@@ -176,9 +176,12 @@ impl ClusterArgs {
     }
 
     pub(crate) fn postgres_connections(&self, system: System) -> usize {
-        let per_core =
-            if system == System::PostgresPipelined { 1 } else { POSTGRES_CONNECTIONS_PER_CORE };
-        let default = (per_core * core_count()).min(POSTGRES_CONNECTIONS_MAX.into());
+        let default = match system {
+            // These seldom wait, so more than the cores could run would only contend.
+            System::PostgresPipelined => core_count() - core_count() / 4,
+            _ => POSTGRES_CONNECTIONS_PER_CORE * core_count(),
+        };
+        let default = default.min(POSTGRES_CONNECTIONS_MAX.into());
         self.postgres_connections.map_or(default, usize::from)
     }
 

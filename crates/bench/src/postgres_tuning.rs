@@ -27,9 +27,12 @@ const LOG_FILE_MIB: u64 = 16;
 /// A server that has just started is still some way before this one.
 const FIRST_UNUSED_LOG_FILE: u64 = 4;
 
-/// Checkpoints are rare, a new log file does not stall commits while it is filled, vacuum
-/// keeps up with hot rows, and the errors that a retry expects are not logged.
-const SERVER_FLAGS: [&str; 7] = [
+/// Commits share syncs, checkpoints are rare and their page images small, a new log file
+/// does not stall commits while it is filled, vacuum keeps up with hot rows, and the errors
+/// that a retry expects are not logged.
+const SERVER_FLAGS: [&str; 9] = [
+    "--commit_delay=200",
+    "--wal_compression=lz4",
     "--checkpoint_timeout=15min",
     "--wal_init_zero=off",
     "--wal_keep_size=128MB",

@@ -15,7 +15,7 @@ use crate::job::{Call, DISCOUNT_CENTS, Kind, Names, fee_percent};
 use crate::load::{Attempt, Gateway};
 use crate::peers::id_and_ride;
 
-const CONNECTIONS: usize = 4;
+const CONNECTIONS: usize = 8;
 const PIPELINE_COMMANDS_MAX: usize = 256;
 const QUEUED_COMMANDS_MAX: usize = 16 << 10;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
