@@ -9,7 +9,7 @@ removal of deleted keys, and shared read leases. `crates/model` checks them toge
 exhaustively within small bounds.
 
 ```sh
-cargo run --release -p leaseflow-model -- hold     # the whole protocol, in 13 scenarios
+cargo run --release -p leaseflow-model -- hold     # the whole protocol, in 17 scenarios
 cargo run --release -p leaseflow-model -- break    # a shortest story for each rule left out
 cargo run --release -p leaseflow-model -- explore --tenures 3 --attempts 4 --writes 1 \
     --reads 1 --handoffs 3 --evictions 1 --recoveries 1
@@ -79,6 +79,13 @@ These larger bounds were explored once each, on six threads of a busy machine. A
 One search did not finish: three tenures, four attempts, and one each of write, delete, handoff,
 release, hint, eviction and recovery. It reached a 19 GB limit on address space after 92 s,
 with no violation so far.
+
+## Forecasts
+
+[Forecasts](new-keys.md) came later, with six more rules, whose shortest counterexamples have 10 to 20 steps.
+The whole protocol holds in their scenarios: forecasts (157,316 states), forecast backup (17,259),
+forecast handoffs (175,653) and forecast two keys (728,869). The model leaves out how a leader avoids wrong
+forecasts, since any may be wrong, and how a shard forgets the claims that are vouched for.
 
 ## What it leaves out
 

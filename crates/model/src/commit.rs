@@ -4,9 +4,10 @@
 //! yet. Nothing that depends on an append leaves the worker until it is durable.
 
 use crate::Rule;
+use crate::forecast::{Premise, Premises};
 use crate::leases::Role;
 use crate::ledger::{Effect, Transaction};
-use crate::network::{Facts, Message, Sequence};
+use crate::network::{Entry, Facts, Message, Sequence};
 use crate::record::{KEYS, Key, PerKey, Record, Stamp, Tenure, Tenures, Value};
 use crate::world::{World, require, spend, tell};
 
@@ -23,7 +24,12 @@ pub(crate) enum Access {
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Pipeline {
     appended: Sequence,
+    /// The last entry that the store is known to have.
+    stored: Sequence,
+    /// The same, but short of any that rests on an unconfirmed premise.
     durable: Sequence,
+    /// Each with the first entry that rests on it.
+    unconfirmed: PerKey<Option<(Premise, Sequence)>>,
     /// Messages that wait for an entry to be durable.
     held_back: Vec<(Sequence, Message)>,
     /// Facts that no acknowledged write-back covers yet.
@@ -40,6 +46,19 @@ struct Unwritten {
 impl Pipeline {
     pub(crate) fn has_sent(&self, sequence: Sequence) -> bool {
         sequence <= self.appended
+    }
+
+    pub(crate) fn premises(&self) -> Premises {
+        self.unconfirmed.map(|unconfirmed| unconfirmed.map(|(premise, _)| premise))
+    }
+
+    pub(crate) fn assume(&mut self, key: Key, premise: Premise) {
+        self.unconfirmed[key] = Some((premise, self.appended + 1));
+    }
+
+    /// Says whether it was waiting for that.
+    pub(crate) fn confirm(&mut self, key: Key, met: Premise) -> bool {
+        self.unconfirmed[key].take_if(|(premise, _)| *premise == met).is_some()
     }
 
     pub(crate) fn has_written_back(&self, key: Key) -> bool {
@@ -122,7 +141,8 @@ impl World {
     fn append(&mut self, from: Tenure, facts: Facts) -> Sequence {
         self.pipelines[from].appended += 1;
         let sequence = self.pipelines[from].appended;
-        self.network.send(Message::Append { from, sequence, facts });
+        let premises = self.pipelines[from].premises();
+        self.network.send(Message::Append(from, Entry { sequence, facts, premises }));
         tell!(self, "It appends entry {sequence}.");
         for key in KEYS {
             let Some(record) = facts[key] else { continue };
@@ -151,9 +171,17 @@ impl World {
     }
 
     /// The worker hears that its journal has reached `end`.
-    pub(crate) fn on_durable(&mut self, tenure: Tenure, end: Sequence) {
+    pub(crate) fn on_stored(&mut self, tenure: Tenure, end: Sequence) {
+        self.pipelines[tenure].stored = end.min(self.pipelines[tenure].appended);
+        self.release_durable(tenure);
+    }
+
+    pub(crate) fn release_durable(&mut self, tenure: Tenure) {
+        let waits = self.follows(Rule::DurableAwaitsConfirmation);
         let pipeline = &mut self.pipelines[tenure];
-        pipeline.durable = end.min(pipeline.appended);
+        let doubts = pipeline.unconfirmed.into_iter().flatten().filter(|_| waits);
+        let end = doubts.fold(pipeline.stored, |end, (_, first)| end.min(first - 1));
+        pipeline.durable = end;
         for (_, message) in pipeline.held_back.extract_if(.., |(sequence, _)| *sequence <= end) {
             self.network.send(message);
         }
@@ -162,8 +190,9 @@ impl World {
 
     /// Tells the ledger which of the tenure's transactions have met their fate.
     pub(crate) fn settle_ledger(&mut self, tenure: Tenure) {
-        self.ledger.commit_through(tenure, self.pipelines[tenure].durable);
-        if !self.takes_appends(tenure) {
+        let Pipeline { stored, durable, .. } = self.pipelines[tenure];
+        self.ledger.commit_through(tenure, self.last_met(tenure).min(stored).max(durable));
+        if !self.takes_appends(tenure) && self.is_past_doubt(tenure) {
             self.ledger.abort_the_rest(tenure);
         }
     }
@@ -176,9 +205,9 @@ impl World {
             _ => pipeline.durable,
         };
         let tail = &mut self.journals[tenure].tail;
-        require(tail.first().is_some_and(|&(sequence, _)| sequence <= through))?;
+        require(tail.first().is_some_and(|entry| entry.sequence <= through))?;
         spend(&mut self.left.trims)?;
-        tail.retain(|&(sequence, _)| sequence > through);
+        tail.retain(|entry| entry.sequence > through);
         tell!(self, "{tenure} trims its journal through entry {through}.");
         Some(())
     }

@@ -116,7 +116,7 @@ impl World {
         Some(())
     }
 
-    fn adopt(&mut self, tenure: Tenure, key: Key, record: Record) -> Option<()> {
+    pub(crate) fn adopt(&mut self, tenure: Tenure, key: Key, record: Record) -> Option<()> {
         let is_higher = record.stamp.token > self.leases[tenure][key].record.stamp.token;
         require(is_higher || self.lacks(Rule::AdoptOnlyHigherToken))?;
         let lease = &mut self.leases[tenure][key];

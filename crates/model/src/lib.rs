@@ -20,10 +20,12 @@
 //! | `world` | The whole state, and every step that can follow it |
 //! | `leases`, `commit`, `sharing` | What a worker does |
 //! | `store` | What the store and recovery do |
+//! | `forecast` | What both do so that a claim need not be waited for |
 //! | `ledger` | What it means to be right |
 //! | `rule`, `scenario`, `search` | What is checked, and how |
 
 mod commit;
+mod forecast;
 mod leases;
 mod ledger;
 mod network;

@@ -7,13 +7,21 @@
 
 use std::fmt;
 
+use crate::forecast::Premises;
 use crate::record::{Key, PerKey, Record, Stamp, Tenure};
 
 /// A position in a journal. The first entry is number 1.
 pub(crate) type Sequence = u8;
 
-/// A journal entry: the new state of each key that it changes.
+/// The new state of each key that an entry changes.
 pub(crate) type Facts = PerKey<Option<Record>>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Entry {
+    pub sequence: Sequence,
+    pub facts: Facts,
+    pub premises: Premises,
+}
 
 /// One tenure's try at getting one key. It spans any number of claims and asks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,11 +40,8 @@ pub(crate) enum Message {
         known: Option<Record>,
     },
     Answer(Answer, Attempt, Record),
-    Append {
-        from: Tenure,
-        sequence: Sequence,
-        facts: Facts,
-    },
+    Forecast(Attempt, Record),
+    Append(Tenure, Entry),
     WriteBack {
         from: Tenure,
         key: Key,

@@ -61,6 +61,12 @@ pub struct Budget {
     /// Recalls begun.
     #[arg(long, default_value_t)]
     pub recalls: u8,
+    /// Claims forecast.
+    #[arg(long, default_value_t)]
+    pub forecasts: u8,
+    /// Times that a backup writes one key back from a journal.
+    #[arg(long, default_value_t)]
+    pub backups: u8,
 }
 
 const NOTHING: Budget = Budget {
@@ -76,6 +82,8 @@ const NOTHING: Budget = Budget {
     recoveries: 0,
     shares: 0,
     recalls: 0,
+    forecasts: 0,
+    backups: 0,
 };
 
 impl Scenario {
@@ -229,8 +237,61 @@ impl Scenario {
         budget: Budget { attempts: 3, writes: 2, reads: 1, shares: 1, recalls: 1, ..NOTHING },
     };
 
+    /// Two tenures run on forecasts of one key, which is used and freed in between.
+    pub const FORECASTS: Self = Self {
+        tenures: 2,
+        keys: 1,
+        budget: Budget {
+            attempts: 2,
+            writes: 1,
+            reads: 1,
+            releases: 1,
+            forecasts: 2,
+            recoveries: 1,
+            ..NOTHING
+        },
+    };
+
+    /// A backup reads a journal that is in doubt.
+    pub const FORECAST_BACKUP: Self = Self {
+        tenures: 2,
+        keys: 1,
+        budget: Budget {
+            attempts: 2,
+            writes: 1,
+            reads: 1,
+            forecasts: 1,
+            backups: 1,
+            trims: 1,
+            recoveries: 1,
+            ..NOTHING
+        },
+    };
+
+    /// A key that was only forecast is handed on.
+    pub const FORECAST_HANDOFFS: Self = Self {
+        tenures: 2,
+        keys: 1,
+        budget: Budget {
+            attempts: 3,
+            writes: 1,
+            reads: 1,
+            handoffs: 1,
+            forecasts: 1,
+            recoveries: 1,
+            ..NOTHING
+        },
+    };
+
+    /// An entry that is in doubt writes a second key, which is really held.
+    pub const FORECAST_TWO_KEYS: Self = Self {
+        tenures: 2,
+        keys: 2,
+        budget: Budget { attempts: 3, writes: 1, reads: 1, forecasts: 1, recoveries: 1, ..NOTHING },
+    };
+
     /// Every scenario that the tests explore, by name.
-    pub const ALL: [(&str, Self); 13] = [
+    pub const ALL: [(&str, Self); 17] = [
         ("recovery", Self::RECOVERY),
         ("handoffs", Self::HANDOFFS),
         ("three tenures", Self::THREE_TENURES),
@@ -244,5 +305,9 @@ impl Scenario {
         ("share handoffs", Self::SHARE_HANDOFFS),
         ("share recovery", Self::SHARE_RECOVERY),
         ("share two keys", Self::SHARE_TWO_KEYS),
+        ("forecasts", Self::FORECASTS),
+        ("forecast backup", Self::FORECAST_BACKUP),
+        ("forecast handoffs", Self::FORECAST_HANDOFFS),
+        ("forecast two keys", Self::FORECAST_TWO_KEYS),
     ];
 }

@@ -9,7 +9,7 @@ use crate::commit::{Access, Pipeline};
 use crate::leases::Lease;
 use crate::ledger::Ledger;
 use crate::network::{Answer, Attempt, Message, Network};
-use crate::record::{Key, PerKey, PerTenure, Tenure};
+use crate::record::{Key, PerKey, PerTenure, Record, Tenure};
 use crate::store::{Journal, Shard};
 use crate::{Budget, Rule, Scenario};
 
@@ -31,6 +31,7 @@ pub(crate) struct World {
 #[derive(Clone, Copy)]
 pub(crate) enum Step {
     Deliver(Message),
+    Forecast(Attempt, Option<Record>),
 
     BeginAttempt(Tenure, Key),
     HandOff(Tenure, Attempt),
@@ -47,8 +48,10 @@ pub(crate) enum Step {
     ClearSharers(Tenure, Key),
 
     Seal(Tenure),
+    Audit(Tenure, Key),
     WriteTailBack(Tenure, Key),
     Retire(Tenure, Key),
+    BackUp(Tenure, Key),
 }
 
 /// Adds a sentence to the story, if one is being told.
@@ -88,6 +91,11 @@ impl World {
     /// Every step worth trying. Not all will be allowed.
     pub(crate) fn steps(&self, scenario: &Scenario) -> Vec<Step> {
         let mut steps: Vec<Step> = self.network.messages().map(Step::Deliver).collect();
+        for message in self.network.messages().filter(|_| self.left.forecasts > 0) {
+            if let Message::Claim { attempt, known } = message {
+                steps.push(Step::Forecast(attempt, known));
+            }
+        }
         for tenure in (0..scenario.tenures).map(Tenure) {
             let keys = (0..scenario.keys).map(Key);
             steps.extend(keys.clone().map(|key| Step::BeginAttempt(tenure, key)));
@@ -114,6 +122,7 @@ impl World {
     pub(crate) fn take(&mut self, step: Step) -> Option<()> {
         match step {
             Step::Deliver(message) => self.deliver(message),
+            Step::Forecast(attempt, known) => self.forecast(attempt, known),
             Step::BeginAttempt(tenure, key) => self.begin_attempt(tenure, key),
             Step::HandOff(holder, ask) => self.hand_off(holder, ask),
             Step::Redirect(tenure, ask) => self.redirect(tenure, ask),
@@ -126,6 +135,8 @@ impl World {
             Step::Recall(holder, key) => self.recall(holder, key),
             Step::ClearSharers(holder, key) => self.clear_sharers(holder, key),
             Step::Seal(tenure) => self.seal(tenure),
+            Step::Audit(tenure, key) => self.audit(tenure, key),
+            Step::BackUp(tenure, key) => self.back_up(tenure, key),
             Step::WriteTailBack(tenure, key) => self.write_tail_back(tenure, key),
             Step::Retire(tenure, key) => self.retire(tenure, key),
         }?;
@@ -140,7 +151,8 @@ impl World {
             Message::Claim { attempt, known } => self.on_claim(attempt, known),
             Message::Answer(Answer::Share, attempt, record) => self.on_share(attempt, record),
             Message::Answer(answer, attempt, record) => self.on_answer(answer, attempt, record),
-            Message::Append { from, sequence, facts } => self.on_append(from, sequence, facts),
+            Message::Forecast(attempt, record) => self.on_forecast(attempt, record),
+            Message::Append(from, entry) => self.on_append(from, entry),
             Message::WriteBack { from, key, record } => self.on_write_back(from, key, record),
             Message::Recall(recall) => self.on_recall(recall),
             Message::Released(recall) => self.on_released(recall),
@@ -155,20 +167,23 @@ impl World {
             Message::Answer(answer, attempt, _) => {
                 self.follows(answer.attempt_rule()) && !self.is_in_progress(attempt)
             }
+            Message::Forecast(attempt, _) => !self.is_in_progress(attempt),
             _ => false,
         });
         self.network = network;
     }
 }
 
-const STEPS_ON_A_KEY: [fn(Tenure, Key) -> Step; 7] = [
+const STEPS_ON_A_KEY: [fn(Tenure, Key) -> Step; 9] = [
     Step::HandToNobody,
     Step::Forget,
     Step::DropShare,
     Step::Recall,
     Step::ClearSharers,
+    Step::Audit,
     Step::WriteTailBack,
     Step::Retire,
+    Step::BackUp,
 ];
 
 const STEPS_ON_AN_ASK: [fn(Tenure, Attempt) -> Step; 3] =
