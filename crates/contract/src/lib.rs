@@ -2,8 +2,10 @@
 //!
 //! Each is an async function that takes a new, empty store, and panics if that
 //! breaks the contract. [`tests!`] makes a test of every one. They inject no
-//! faults, since those differ from store to store.
+//! faults, since those differ from store to store. Those in [`forecasts`] are optional,
+//! so a store that gives forecasts names them itself.
 
+pub mod forecasts;
 pub mod journals;
 pub mod meta;
 pub mod records;

@@ -21,7 +21,7 @@ fn only_record(reply: Reply) -> Record {
 }
 
 async fn claim(store: &dyn Store, tenure: u32, key: &Key, known: Vec<Fact>) -> Record {
-    let claim = RecordRequest::Claim { tenure: Tenure(tenure), keys: vec![key.clone()], known };
+    let claim = RecordRequest::claim(Tenure(tenure), vec![key.clone()], known);
     only_record(ask_about(store, key, claim).await)
 }
 

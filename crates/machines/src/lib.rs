@@ -17,7 +17,7 @@ mod table;
 pub use journals::Journals;
 pub use memory::MemoryStore;
 pub use meta::Meta;
-pub use records::Records;
+pub use records::{Footprint, Records, Unapplied};
 pub use table::{MemoryTable, Table};
 
 /// A page of a journal or of a scan ends once it has this many bytes.

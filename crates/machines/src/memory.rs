@@ -1,9 +1,10 @@
 //! A whole store in memory, which answers at once. For tests and simulation.
 
+use leaseflow_protocol::forecast::Forecast;
 use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request, Unavailable};
 use leaseflow_protocol::{Key, Record};
 
-use crate::{Journals, MemoryTable, Meta, Records};
+use crate::{Journals, MemoryTable, Meta, Records, Unapplied};
 
 /// One meta shard, one journal shard and the record shards of a [`Layout`].
 #[derive(Clone, Debug)]
@@ -19,6 +20,23 @@ impl MemoryStore {
     pub fn new(layout: Layout) -> Self {
         let shards = layout.shards().map(|_| Default::default()).collect();
         Self { layout, meta: Meta::default(), journals: Journals::default(), shards }
+    }
+
+    /// An empty store whose shards remember only this many removals one by one. With
+    /// none, every new record starts above all that its shard has removed.
+    pub fn remembering(layout: Layout, removals_max: usize) -> Self {
+        let shard = |_| (Records::remembering(removals_max), MemoryTable::new());
+        Self { shards: layout.shards().map(shard).collect(), ..Self::new(layout) }
+    }
+
+    /// A forecast for a claim, which is right if that is the next request to be applied.
+    pub fn forecast(&self, request: &Request) -> Option<Forecast> {
+        let Request::Records(shard, request) = request else { return None };
+        let (records, table) = self.shards.get(usize::from(shard.0))?;
+        let mut unapplied = Unapplied::default();
+        records.register(request, &mut unapplied);
+        let Ok(forecast) = records.forecast(table, request, &unapplied);
+        forecast
     }
 
     /// Carries out a request. Fails only if it is sent to the wrong record shard.

@@ -41,7 +41,7 @@ impl Batch {
                 Self::Appends { tenure, first: sequence, entries: vec![entry] }
             }
             Request::Journal(tenure, request) => Self::Journal(tenure, request),
-            Request::Records(_, RecordRequest::Claim { tenure, keys, known }) => {
+            Request::Records(_, RecordRequest::Claim { tenure, keys, known, .. }) => {
                 Self::Claims { tenure, key_counts: vec![keys.len()], keys, known }
             }
             Request::Records(_, request) => Self::Records(request),

@@ -71,9 +71,11 @@ impl Stored {
 
 pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Result<Reply, Error> {
     match request {
-        RecordRequest::Claim { tenure, keys, known } => {
+        RecordRequest::Claim { tenure, keys, known, .. } => {
             claim(session, tenure, &keys, known).await.map(Reply::Records)
         }
+        // This store gives no forecasts, so no journal in it has a premise.
+        RecordRequest::Audit { .. } => Err(Error::malformed("a journal with premises")),
         RecordRequest::WriteBack(facts) => {
             session.call("call leaseflow.write_back($1)", &[&newest_by_key(facts)?]).await?;
             Ok(Reply::Done)

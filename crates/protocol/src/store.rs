@@ -9,6 +9,8 @@
 //!   whatever it reports is durable on a majority. But a store may spread a record
 //!   shard over several machines, so a request takes effect on each key at its own moment.
 //! - Any request may be repeated, or arrive late, without harm.
+//!
+//! A store may also give a [forecast](crate::forecast) of a claim's reply, ahead of it.
 
 use std::pin::Pin;
 
@@ -16,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::TokenList;
 use crate::admin::KeyPage;
+use crate::forecast::{Forecast, Premise, Serial};
 use crate::overview::StoreHealth;
 use crate::roster::{CutStanding, Deployment, DeploymentId, Profile, Renewal, View};
 use crate::{Fact, IdWindow, Key, Record, SLOT_COUNT, Space, Tenure, Value};
@@ -30,6 +33,12 @@ pub trait Store: Send + Sync + 'static {
     /// order of these calls, which is what lets appends be pipelined.
     fn call(&self, request: Request) -> PendingReply;
 
+    /// The same, and a forecast of the reply to a claim, if this store ever gives them.
+    /// One that does must answer [`RecordRequest::Audit`].
+    fn call_with_forecast(&self, request: Request) -> (PendingReply, Option<PendingForecast>) {
+        (self.call(request), None)
+    }
+
     /// What its nodes say of themselves, if it can tell. Only people read this.
     fn health(&self) -> PendingHealth<'_> {
         Box::pin(async { Vec::new() })
@@ -38,6 +47,9 @@ pub trait Store: Send + Sync + 'static {
 
 /// The store's reply, once it comes.
 pub type PendingReply = Pin<Box<dyn Future<Output = Result<Reply, Unavailable>> + Send>>;
+
+/// Comes no later than the reply. `None` if there is no forecast this time.
+pub type PendingForecast = Pin<Box<dyn Future<Output = Option<Forecast>> + Send>>;
 
 /// Comes within a few seconds, even if no node answers.
 pub type PendingHealth<'a> = Pin<Box<dyn Future<Output = Vec<StoreHealth>> + Send + 'a>>;
@@ -190,12 +202,12 @@ pub enum JournalRequest {
 ///
 /// A record that becomes [vacant](Record::is_vacant) is removed. Two rules keep
 /// a late fact from bringing it back: a fact never applies where there is no
-/// record, and a new record's token is above that of any the shard has removed.
+/// record, and a new record's token is above any that its key has had.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecordRequest {
     /// Applies `known` as a write-back. Then passes each key that has no
     /// holder, or one retired at this shard, to `tenure`, unless that is
-    /// retired itself. → [`Reply::Records`], taken or not
+    /// retired or closed itself. → [`Reply::Records`], taken or not
     Claim {
         /// The taker.
         tenure: Tenure,
@@ -203,6 +215,18 @@ pub enum RecordRequest {
         keys: Vec<Key>,
         /// Durable facts that their journal's owner may not have written back yet.
         known: Vec<Fact>,
+        /// How premises name it.
+        serial: Serial,
+    },
+    /// Says which premises are not met. Never sent to a store that gives no
+    /// forecasts. → [`Reply::Unmet`]
+    Audit {
+        /// Whose journal has them.
+        tenure: Tenure,
+        /// If it closes, all that the sealed journal leaves in doubt at this shard.
+        premises: Vec<Premise>,
+        /// Whether the tenure's claims take nothing from now on, so that the answer is final.
+        closes: bool,
     },
     /// Applies each fact that has a newer stamp than its record. → [`Reply::Done`]
     WriteBack(Vec<Fact>),
@@ -232,17 +256,24 @@ pub enum RecordRequest {
 }
 
 impl RecordRequest {
+    /// A claim whose taker will wait for the reply.
+    pub fn claim(tenure: Tenure, keys: Vec<Key>, known: Vec<Fact>) -> Self {
+        Self::Claim { tenure, keys, known, serial: Serial::default() }
+    }
+
     /// Every key that it names, all of which its shard must own.
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
-        let (keys, facts): (&[Key], &[Fact]) = match self {
-            Self::Claim { keys, known, .. } => (keys, known),
-            Self::WriteBack(facts) => (&[], facts),
-            Self::Read(keys) => (keys, &[]),
+        let (keys, facts, premises): (&[Key], &[Fact], &[Premise]) = match self {
+            Self::Claim { keys, known, .. } => (keys, known, &[]),
+            Self::Audit { premises, .. } => (&[], &[], premises),
+            Self::WriteBack(facts) => (&[], facts, &[]),
+            Self::Read(keys) => (keys, &[], &[]),
             Self::Retire(_) | Self::Scan { .. } | Self::List(_) | Self::ForgetIds { .. } => {
-                (&[], &[])
+                (&[], &[], &[])
             }
         };
-        keys.iter().chain(facts.iter().map(|fact| &fact.key))
+        let keys = keys.iter().chain(facts.iter().map(|fact| &fact.key));
+        keys.chain(premises.iter().map(|premise| &premise.key))
     }
 }
 
@@ -295,6 +326,8 @@ pub enum Reply {
     },
     /// One record for each key named, in the same order.
     Records(Vec<Record>),
+    /// Those of the premises asked about that are not met.
+    Unmet(Vec<Premise>),
     /// A page of a scan.
     Page {
         /// May be empty even when there is more.

@@ -84,6 +84,10 @@ impl Faults {
             Request::Journal(_, JournalRequest::Seal) => {
                 return dice.within(self.seal_delay_us / 2..=self.seal_delay_us);
             }
+            // So that one recovery overtakes another.
+            Request::Records(_, RecordRequest::Audit { .. }) if dice.chance(0.3) => {
+                return dice.magnitude(MS..=1000 * MS);
+            }
             Request::Records(_, RecordRequest::Claim { known, .. }) => {
                 known.retain(|_| !dice.chance(self.lead_loss_chance));
             }
@@ -99,7 +103,7 @@ impl World {
         let is_recovering = matches!(
             request,
             Request::Journal(_, JournalRequest::Seal)
-                | Request::Records(_, RecordRequest::Retire(_))
+                | Request::Records(_, RecordRequest::Audit { .. } | RecordRequest::Retire(_))
         );
         if is_recovering && self.faults.are_on && self.dice.chance(self.faults.ambush_chance) {
             self.tally.add("ambushes", 1);

@@ -11,6 +11,7 @@ use crate::backups::Backup;
 use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::faults::Faults;
+use crate::forecasts::Forecasts;
 use crate::history::History;
 use crate::ledger::Ledger;
 use crate::network::{Network, Node};
@@ -54,6 +55,7 @@ pub(crate) struct World {
     pub(crate) ledger: Ledger,
     pub(crate) clients: Clients,
     pub(crate) faults: Faults,
+    pub(crate) forecasts: Forecasts,
     pub(crate) history: History,
     pub(crate) tally: Tally,
     store_timeout_us: u64,
@@ -71,11 +73,15 @@ impl World {
             agenda,
             network: Network::draw(&mut dice),
             workers,
-            store: MemoryStore::new(Layout::even(dice.within(1..=3) as u16)),
+            store: MemoryStore::remembering(
+                Layout::even(dice.within(1..=3) as u16),
+                dice.pick(&[0, 3, 1000]),
+            ),
             store_clock_error_ms: 0,
             ledger: Ledger::default(),
             clients: Clients::draw(&mut dice),
             faults: Faults::draw(&mut dice),
+            forecasts: Forecasts::draw(&mut dice),
             history: History::default(),
             tally: Tally::default(),
             store_timeout_us: dice.magnitude(100 * MS..=2000 * MS),
@@ -166,6 +172,9 @@ impl World {
 
     fn serve(&mut self, worker: usize, number: u64, request: Request) -> Checked {
         debug!("{} store takes call {number} of worker {worker}", self.now_us());
+        if !self.forecast(worker, number, &request) {
+            return Ok(());
+        }
         let mut reply = self.apply(request.clone())?;
         // No journal here is long enough to fill a page, but any page may be short.
         if let Reply::Entries { entries, .. } = &mut reply {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use leaseflow_protocol::Value;
 use leaseflow_tls::{Stream, Transport};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -96,6 +97,19 @@ pub(crate) enum Service {
     TransferLeader,
     /// The caller names the voters that it wants, and a leader takes one step towards them.
     Move,
+}
+
+/// What a leader sends to a client. Each [`Value`] is an encoded answer.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Response {
+    /// It is at work, and has its quorum.
+    Busy,
+    /// To the oldest request that has had none.
+    Answer(Value),
+    /// That request's answer is just what was forecast on this connection.
+    AsForecast,
+    /// For the request that had this many before it on this connection.
+    Forecast(u64, Value),
 }
 
 /// All that a client needs to know, from any one node.

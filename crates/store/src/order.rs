@@ -45,7 +45,7 @@ pub(crate) enum Step {
 pub(crate) struct Parcel {
     pub places: Range<Place>,
     pub facts: Vec<Fact>,
-    /// Who is retired, and what has been removed or forgotten.
+    /// Who is retired, what claims have given, and what has been removed or forgotten.
     pub records: Records,
 }
 
@@ -68,6 +68,7 @@ pub(crate) fn is_for_whole_shard(request: &RecordRequest) -> bool {
     match request {
         RecordRequest::Retire(_) | RecordRequest::List(_) | RecordRequest::ForgetIds { .. } => true,
         RecordRequest::Claim { .. }
+        | RecordRequest::Audit { .. }
         | RecordRequest::WriteBack(_)
         | RecordRequest::Read(_)
         | RecordRequest::Scan { .. } => false,

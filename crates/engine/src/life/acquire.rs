@@ -4,10 +4,11 @@
 //! lately. Whenever a lead goes cold it claims again, and passes the store its
 //! best lead, so that it never has to wait for somebody else's write-back.
 
-use leaseflow_protocol::store::{RecordRequest, Reply, Request, Shard, Unavailable};
+use leaseflow_protocol::store::Request;
 use leaseflow_protocol::{Fact, Key, Record, Stamp, Tenure};
 
 use super::Life;
+use super::claims::{Claimed, Heard};
 use super::commit::Waiter;
 use crate::Counter;
 use crate::action::OwnPurpose;
@@ -188,42 +189,68 @@ impl Life {
                 keys.push(key);
             }
             self.stats.add(Counter::Claims, keys.len());
-            let request = RecordRequest::Claim { tenure: self.tenure, keys, known };
-            self.call_store(OwnPurpose::Claim(shard, batch), Request::Records(shard, request));
+            self.claims.open(shard, batch, keys, known);
+        }
+        for (shard, number, request) in self.claims.poll_requests(self.tenure, self.now_ms) {
+            self.call_store(OwnPurpose::Claim(shard, number), Request::Records(shard, request));
         }
     }
 
-    pub(super) fn handle_claimed(
-        &mut self,
-        shard: Shard,
-        claimed: Vec<(Slot, Attempt)>,
-        reply: Result<Reply, Unavailable>,
-    ) {
-        self.claims.finish(shard, &claimed);
-        let mut records =
-            if let Ok(Reply::Records(records)) = reply { records } else { Vec::new() }.into_iter();
-        for (slot, attempt) in claimed {
-            let record = records.next();
-            if !self.is_current(Some(slot), attempt) {
-                continue;
-            }
-            match record {
-                Some(record) if self.may_adopt(slot, &record) => {
-                    self.placement.handle_claim(&self.cache[slot].key, self.now_ms);
-                    self.adopt(slot, record, false);
-                }
-                Some(record) if record.holder.is_some_and(|holder| holder != self.tenure) => {
-                    self.follow(slot, record);
-                    self.acquisition(slot).step = Step::ToAsk;
-                    self.redirect_all_asks(slot);
-                }
-                _ => {
-                    self.acquisition(slot).step =
-                        Step::ToClaim { at_ms: self.now_ms + RETRY_PAUSE_MS }
-                }
-            }
-            self.stir(slot);
+    /// Takes what the store's reply says of one key, or that there was no reply.
+    pub(super) fn handle_claimed_key(&mut self, claimed: Claimed, record: Option<Record>) {
+        let Claimed { slot, attempt, heard } = claimed;
+        let has_moved_on = match heard {
+            Heard::Nothing => !self.is_current(Some(slot), attempt),
+            Heard::Lead | Heard::Premise(_) => !is_in_progress(&self.cache, slot, attempt),
+        };
+        if has_moved_on {
+            return;
         }
+        // If it has been following a forecast's lead, it may be at any step.
+        let is_waiting = heard == Heard::Nothing;
+        match record {
+            Some(record) if self.may_adopt(slot, &record) => self.adopt_claimed(slot, record),
+            Some(record) if record.holder.is_some_and(|holder| holder != self.tenure) => {
+                let has_moved = self.follow(slot, record);
+                if is_waiting {
+                    self.acquisition(slot).step = Step::ToAsk;
+                } else if has_moved {
+                    self.ask_again(slot);
+                }
+                self.redirect_all_asks(slot);
+            }
+            _ if is_waiting => {
+                self.acquisition(slot).step = Step::ToClaim { at_ms: self.now_ms + RETRY_PAUSE_MS }
+            }
+            _ => {}
+        }
+        self.stir(slot);
+    }
+
+    /// Acts on what a forecast says of one key, if that is of any use.
+    pub(super) fn handle_forecast_key(&mut self, claimed: Claimed, record: Record) -> Heard {
+        let Claimed { slot, attempt, .. } = claimed;
+        if !is_in_progress(&self.cache, slot, attempt) {
+            return Heard::Nothing;
+        }
+        if self.may_adopt(slot, &record) {
+            let stamp = record.stamp();
+            self.adopt_claimed(slot, record);
+            return Heard::Premise(stamp);
+        }
+        // Only news is acted on, or a lead that had gone cold would be chased at full speed.
+        let is_lead = record.holder.is_some_and(|holder| holder != self.tenure);
+        if is_lead && self.acquisition(slot).terms.is_some() && self.follow(slot, record) {
+            self.acquisition(slot).step = Step::ToAsk;
+            self.stir(slot);
+            return Heard::Lead;
+        }
+        Heard::Nothing
+    }
+
+    fn adopt_claimed(&mut self, slot: Slot, record: Record) {
+        self.placement.handle_claim(&self.cache[slot].key, self.now_ms);
+        self.adopt(slot, record, false);
     }
 
     pub(super) fn handle_ask_reply(

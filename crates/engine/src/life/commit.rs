@@ -167,13 +167,18 @@ impl Life {
         if let Ok(Reply::Journal { end, sealed }) = reply {
             self.sealed |= sealed;
             self.lanes.record_round_trip(self.now_ms - append.sent_ms);
-            while let Some(entry) = self.journal.pop_durable(end, self.now_ms) {
-                self.write_back.push(entry.sequence, entry.facts, entry.fact_bytes);
-                entry.waiting.into_iter().for_each(|waiter| self.wake(waiter));
-            }
+            self.journal.handle_end(end);
+            self.release_durable();
         }
-        if self.journal.rewind_unless_durable(append, self.now_ms) {
+        if self.journal.rewind_unless_appended(append, self.now_ms) {
             self.stats.count(Counter::AppendsRewound);
+        }
+    }
+
+    pub(super) fn release_durable(&mut self) {
+        while let Some(entry) = self.journal.pop_durable(self.now_ms) {
+            self.write_back.push(entry.sequence, entry.facts, entry.fact_bytes);
+            entry.waiting.into_iter().for_each(|waiter| self.wake(waiter));
         }
     }
 

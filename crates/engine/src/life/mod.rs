@@ -1,9 +1,9 @@
 //! Everything that belongs to one tenure, and ends with it.
 //!
 //! The modules follow a workflow's path: [`admit`], [`route`], [`gather`], [`schedule`]
-//! and [`commit`]. Beside it runs a key's: [`acquire`], [`hand_off`], [`share`]
-//! and [`evict`]. Workflows that fight over keys [`rally`] at one worker.
-//! A [`cut`] divides the workflows into those before a backup and those after.
+//! and [`commit`]. Beside it runs a key's: [`acquire`], perhaps on a [`forecast`],
+//! [`hand_off`], [`share`] and [`evict`]. Workflows that fight over keys [`rally`] at one
+//! worker. A [`cut`] divides the workflows into those before a backup and those after.
 //!
 //! An event never moves a key by itself. It changes some state and *stirs* the
 //! key, and each poll *tends* the stirred keys: it looks at how things stand,
@@ -16,6 +16,7 @@ mod claims;
 mod commit;
 mod cut;
 mod evict;
+mod forecast;
 mod gather;
 mod hand_off;
 mod peers;
@@ -65,6 +66,8 @@ pub(crate) struct Life {
     now_ms: u64,
     ticked_ms: u64,
     sealed: bool,
+    /// It has run on a forecast that turned out wrong.
+    is_misled: bool,
 
     jobs: SlotMap<JobId, Job>,
     job_bytes: usize,
@@ -113,6 +116,7 @@ impl Life {
             now_ms,
             ticked_ms: now_ms,
             sealed: false,
+            is_misled: false,
             jobs: SlotMap::with_key(),
             job_bytes: 0,
             lanes: Lanes::new(&config),
@@ -152,7 +156,7 @@ impl Life {
     }
 
     pub(crate) fn is_fenced(&self) -> bool {
-        self.sealed || self.view.has_ended(self.tenure)
+        self.sealed || self.is_misled || self.view.has_ended(self.tenure)
     }
 
     pub(crate) fn is_stalled(&self) -> bool {
@@ -188,7 +192,7 @@ impl Life {
     pub(crate) fn handle_store(&mut self, purpose: OwnPurpose, reply: Result<Reply, Unavailable>) {
         match purpose {
             OwnPurpose::Append(append) => self.handle_appended(append, reply),
-            OwnPurpose::Claim(shard, claimed) => self.handle_claimed(shard, claimed, reply),
+            OwnPurpose::Claim(shard, number) => self.handle_claimed(shard, number, reply),
             OwnPurpose::WriteBack(errand) => {
                 self.write_back.handle(errand, reply == Ok(Reply::Done), self.now_ms);
             }

@@ -4,6 +4,7 @@
 mod contention;
 mod counters;
 mod cuts;
+mod forecasts;
 mod gathering;
 mod id_window;
 mod overload;

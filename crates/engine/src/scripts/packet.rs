@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use leaseflow_protocol::forecast::Forecast;
 use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request};
 
 use crate::message::{AskReply, Message};
@@ -17,6 +18,7 @@ pub(super) enum Kind {
     ClaimReply,
     WriteBack,
     Seal,
+    Retire,
     Roster,
     Grant,
     Share,
@@ -47,6 +49,7 @@ impl Packet {
 pub(super) enum Body {
     Call(Call, Request),
     Reply(Call, Reply),
+    Forecast(Call, Forecast),
     Peer(Envelope),
     Results(Rc<RefCell<Option<Executed>>>),
 }
@@ -57,6 +60,7 @@ pub(super) fn request_kind(request: &Request) -> Kind {
         Request::Records(_, RecordRequest::Claim { .. }) => Kind::Claim,
         Request::Records(_, RecordRequest::WriteBack(_)) => Kind::WriteBack,
         Request::Journal(_, JournalRequest::Seal) => Kind::Seal,
+        Request::Records(_, RecordRequest::Retire(_)) => Kind::Retire,
         Request::Meta(_) => Kind::Roster,
         _ => Kind::Other,
     }

@@ -6,19 +6,23 @@ use std::rc::Rc;
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use leaseflow_protocol::roster::Profile;
-use leaseflow_protocol::store::{JournalRequest, Layout, RecordRequest, Reply, Request};
+use leaseflow_protocol::store::{
+    JournalRequest, Layout, RecordRequest, Reply, Request, Unavailable,
+};
 use leaseflow_protocol::{Id, Key, Record};
 
 use super::packet::{Body, Kind, Packet, message_kind, request_kind};
 use super::workflows::Workflows;
 use crate::engine::TICK_MS;
-use crate::{Action, Config, Counter, Engine, Room, Submission, Ticket};
+use crate::{Action, Config, Counter, Engine, Room, Settlement, Submission, Ticket};
 
 pub(super) struct World {
     /// Makes claims arrive without their leads, which are only a shortcut.
     pub drops_leads: bool,
     /// Gives all requests one priority, as copies of one forwarded request have.
     pub ties_priorities: bool,
+    /// Has each claim forecast as soon as it is sent.
+    pub gives_forecasts: bool,
     store: MemoryStore,
     engines: Vec<Engine>,
     paused: Vec<usize>,
@@ -50,6 +54,7 @@ impl World {
         let mut world = Self {
             drops_leads: false,
             ties_priorities: false,
+            gives_forecasts: false,
             engines: (0..3).map(engine).collect(),
             store: MemoryStore::new(layout),
             paused: Vec::new(),
@@ -135,6 +140,19 @@ impl World {
         self.store.apply(request, self.now_ms).unwrap()
     }
 
+    pub(super) fn layout(&self) -> Layout {
+        self.store.layout().clone()
+    }
+
+    /// Makes a settlement's next calls, from outside the workers.
+    pub(super) fn advance(&mut self, settlement: &mut Settlement, calls_max: usize) {
+        for _ in 0..calls_max {
+            let Some((errand, request)) = settlement.poll(self.now_ms) else { return };
+            let reply = self.ask(request);
+            settlement.handle(self.now_ms, errand, Ok(reply));
+        }
+    }
+
     /// The key's record, as the store gives it.
     pub(super) fn record(&mut self, key: Key) -> Record {
         let shard = self.store.layout().shard_of(&key);
@@ -211,6 +229,16 @@ impl World {
         self.settle();
     }
 
+    /// Tells a worker that a call of its own got no reply.
+    pub(super) fn fail(&mut self, packet: Packet) {
+        let Body::Call(call, _) = packet.body else { panic!("this packet is not a call") };
+        self.engines[packet.worker].handle_store(
+            self.now_ms,
+            call,
+            Err(Unavailable(String::new())),
+        );
+    }
+
     pub(super) fn wait(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms / TICK_MS {
             self.now_ms += TICK_MS;
@@ -248,6 +276,12 @@ impl World {
                     self.packets.push(Packet { worker, kind: Kind::Results, body });
                 }
                 Action::Store(call, request) => {
+                    if let Some(forecast) =
+                        self.store.forecast(&request).filter(|_| self.gives_forecasts)
+                    {
+                        let body = Body::Forecast(call.clone(), forecast);
+                        self.packets.push(Packet { worker, kind: Kind::Other, body });
+                    }
                     let kind = request_kind(&request);
                     self.packets.push(Packet { worker, kind, body: Body::Call(call, request) });
                 }
@@ -281,6 +315,9 @@ impl World {
             }
             Body::Reply(call, reply) => {
                 self.engines[worker].handle_store(self.now_ms, call, Ok(reply))
+            }
+            Body::Forecast(call, forecast) => {
+                self.engines[worker].handle_forecast(self.now_ms, &call, forecast)
             }
             Body::Results(results) => {
                 self.engines[worker]

@@ -1,5 +1,6 @@
 //! One short script for each rule of the store contract.
 
+mod forecasts;
 mod journals;
 mod meta;
 mod records;

@@ -24,7 +24,7 @@ impl OneShard {
     }
 
     fn claim(&mut self, tenure: Tenure, key: &Key) -> Record {
-        self.only_record(RecordRequest::Claim { tenure, keys: vec![key.clone()], known: vec![] })
+        self.only_record(RecordRequest::claim(tenure, vec![key.clone()], vec![]))
     }
 
     fn read(&mut self, key: &Key) -> Record {
@@ -81,7 +81,7 @@ fn a_claim_applies_known_facts_first() {
     let (mut shard, key) = (OneShard::new(), Key::user("k"));
     let freed = passed(written(shard.claim(FIRST, &key), Some("1".into())), None);
     let known = vec![Fact { key: key.clone(), record: freed.clone() }];
-    let taken = shard.only_record(RecordRequest::Claim { tenure: SECOND, keys: vec![key], known });
+    let taken = shard.only_record(RecordRequest::claim(SECOND, vec![key], known));
     assert_eq!(taken, passed(freed, Some(SECOND)));
 }
 

@@ -41,7 +41,7 @@ fn next_fact(key: &Key, mut record: Record, random: &mut StdRng) -> Fact {
 async fn records_behave_just_as_the_state_machine_does() {
     let servers = Servers::start().await;
     let store = servers.open().await;
-    let mut reference = MemoryStore::new(store.layout().clone());
+    let mut reference = MemoryStore::remembering(store.layout().clone(), 0);
     let (all_keys, mut random) = (keys(12), StdRng::seed_from_u64(1));
     let mut facts: Vec<Fact> = Vec::new();
     for step in 0..600 {
@@ -55,7 +55,7 @@ async fn records_behave_just_as_the_state_machine_does() {
             0 => RecordRequest::Retire(tenure),
             1..10 => RecordRequest::Read(keys.clone()),
             10..20 => RecordRequest::WriteBack(known),
-            _ => RecordRequest::Claim { tenure, keys: keys.clone(), known },
+            _ => RecordRequest::claim(tenure, keys.clone(), known),
         });
         let reply = insist(&store, request.clone()).await;
         assert_eq!(reply, reference.apply(request.clone(), 0).unwrap(), "{request:?}");

@@ -98,7 +98,7 @@ pub(crate) fn append(sequence: u64) -> Request {
 }
 
 pub(crate) fn claim(tenure: u32, keys: &[Key]) -> Request {
-    records(RecordRequest::Claim { tenure: Tenure(tenure), keys: keys.into(), known: Vec::new() })
+    records(RecordRequest::claim(Tenure(tenure), keys.into(), Vec::new()))
 }
 
 pub(crate) fn records(request: RecordRequest) -> Request {

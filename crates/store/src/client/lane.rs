@@ -19,14 +19,14 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use leaseflow_protocol::Value;
-use leaseflow_protocol::store::Unavailable;
+use leaseflow_protocol::store::{PendingForecast, Reply, Unavailable};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, Interval, MissedTickBehavior, sleep};
 
 use crate::chart::Nodes;
 use crate::consensus::{Leadership, decode, encode, request_bytes};
 use crate::directory::Directory;
-use crate::net::{Connection, MESSAGE_BYTES_MAX, Purpose, Service, Writer, within};
+use crate::net::{Connection, MESSAGE_BYTES_MAX, Purpose, Response, Service, Writer, within};
 use crate::order::{Answer, Order, Outcome};
 use crate::shape::{Group, NodeIndex};
 
@@ -47,6 +47,9 @@ const FLUSH_BYTES: usize = 256 << 10;
 
 pub(super) type Pending<T> = BoxFuture<'static, Result<T, Unavailable>>;
 
+/// Is given a call's first forecast.
+pub(super) type Listener = oneshot::Sender<Value>;
+
 pub(super) struct Lane {
     group: Group,
     calls: mpsc::UnboundedSender<Call>,
@@ -64,6 +67,28 @@ struct Call {
     deadline: Instant,
     /// Dropped if no answer comes in time.
     answer: oneshot::Sender<Value>,
+    listener: Option<Listener>,
+    /// The latest, which may be from a later leader.
+    forecast: Option<Value>,
+}
+
+impl Call {
+    fn hear_forecast(&mut self, forecast: Value) {
+        if let Some(listener) = self.listener.take() {
+            listener.send(forecast.clone()).ok();
+        }
+        self.forecast = Some(forecast);
+    }
+}
+
+pub(super) fn forecast_from(heard: oneshot::Receiver<Value>) -> PendingForecast {
+    Box::pin(async move {
+        let Ok(Ok(Outcome::Reply(Reply::Records(forecast)))) = decode::<Answer>(&heard.await.ok()?)
+        else {
+            return None;
+        };
+        Some(forecast)
+    })
 }
 
 impl Lane {
@@ -77,7 +102,11 @@ impl Lane {
         Self { group, calls, room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)) }
     }
 
-    pub(super) fn call(&self, order: &Order) -> Result<Pending<Outcome>, Unavailable> {
+    pub(super) fn call(
+        &self,
+        order: &Order,
+        listener: Option<Listener>,
+    ) -> Result<Pending<Outcome>, Unavailable> {
         let (group, request) = (self.group, Value::from(encode(order)));
         if request.len() > MESSAGE_BYTES_MAX {
             return Err(Unavailable(format!("a request is over {MESSAGE_BYTES_MAX} bytes")));
@@ -87,7 +116,7 @@ impl Lane {
         let (answer, answered) = oneshot::channel();
         let deadline = Instant::now() + CALL_TIMEOUT;
         let request = Arc::new(Queued { bytes: request, _room: room });
-        self.calls.send(Call { request, deadline, answer }).ok();
+        self.calls.send(Call { request, deadline, answer, listener, forecast: None }).ok();
         Ok(Box::pin(async move {
             let silent = |_| Unavailable(format!("no leader of {group} answered in time"));
             let answer = decode::<Answer>(&answered.await.map_err(silent)?);
@@ -149,19 +178,29 @@ impl Driver {
         let mut sending = pin!(transmit(writer, unsent));
         self.waiting.iter().for_each(send);
 
+        let mut answered = 0;
         let mut rival: Option<BoxFuture<'static, Leader>> = None;
         let (mut heard_at, mut answered_at) = (Instant::now(), Instant::now());
         loop {
             let owed = self.waiting.len();
             tokio::select! {
                 biased;
-                frame = reader.next::<Value>() => {
-                    let frame = frame.ok()?;
+                response = reader.next::<Response>() => {
+                    let answer = match response.ok()? {
+                        // A leader can give one without its quorum, so it is no sign of health.
+                        Response::Forecast(ordinal, forecast) => {
+                            let place = usize::try_from(ordinal.checked_sub(answered)?).ok()?;
+                            self.waiting.get_mut(place)?.hear_forecast(forecast);
+                            continue;
+                        }
+                        Response::Busy => None,
+                        Response::Answer(answer) => Some(answer),
+                        Response::AsForecast => Some(self.waiting.front_mut()?.forecast.take()?),
+                    };
                     (heard_at, rival) = (Instant::now(), None);
-                    // An empty frame only says that the leader is at work.
-                    if !frame.is_empty() {
-                        answered_at = heard_at;
-                        self.waiting.pop_front()?.answer.send(frame).ok();
+                    if let Some(answer) = answer {
+                        (answered, answered_at) = (answered + 1, heard_at);
+                        self.waiting.pop_front()?.answer.send(answer).ok();
                     }
                 }
                 _ = self.ticks.tick(), if owed > 0 => {

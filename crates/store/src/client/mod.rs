@@ -17,7 +17,9 @@ use std::time::Duration;
 use futures::future::{self, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, Store, Unavailable};
+use leaseflow_protocol::store::{
+    Layout, PendingForecast, PendingHealth, PendingReply, Request, Store, Unavailable,
+};
 use leaseflow_tls::Transport;
 
 pub use self::rearrange::Progress;
@@ -147,6 +149,10 @@ impl Store for Client {
     }
 
     fn call(&self, request: Request) -> PendingReply {
+        self.router.send(request, 0).0
+    }
+
+    fn call_with_forecast(&self, request: Request) -> (PendingReply, Option<PendingForecast>) {
         self.router.send(request, 0)
     }
 

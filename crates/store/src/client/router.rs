@@ -8,15 +8,19 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
 
-use futures::future::{self, try_join_all};
+use futures::future::{self, join_all, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
 use leaseflow_protocol::admin::KeyPage;
-use leaseflow_protocol::store::{PendingReply, RecordRequest, Reply, Request, Shard, Unavailable};
+use leaseflow_protocol::forecast::Forecast;
+use leaseflow_protocol::store::{
+    PendingForecast, PendingReply, RecordRequest, Reply, Request, Shard, Unavailable,
+};
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::lane::{Lane, Pending};
+use super::lane::{Lane, Listener, Pending, forecast_from};
 use crate::chart::Chart;
 use crate::directory::Directory;
 use crate::order::{Order, Outcome, is_for_whole_shard};
@@ -28,6 +32,9 @@ const DETOURS_MAX: u64 = 45;
 
 /// The latest that each group has shown. One that is not here may have any of its share.
 type Territories = BTreeMap<Group, Territory>;
+
+/// Only a claim has a forecast.
+type Sent = (PendingReply, Option<PendingForecast>);
 
 pub(super) struct Router {
     directory: Directory,
@@ -45,9 +52,20 @@ impl Router {
 
     /// Sends `order` now.
     pub(super) fn ask(&self, group: Group, order: &Order) -> Pending<Outcome> {
+        self.ask_and_listen(group, order, None)
+    }
+
+    fn ask_and_listen(
+        &self,
+        group: Group,
+        order: &Order,
+        listener: Option<Listener>,
+    ) -> Pending<Outcome> {
         let lanes = self.lanes.read().expect("nothing panics while it holds the lanes");
         if let Some(lane) = lanes.get(&group) {
-            return lane.call(order).unwrap_or_else(|refusal| future::err(refusal).boxed());
+            return lane
+                .call(order, listener)
+                .unwrap_or_else(|refusal| future::err(refusal).boxed());
         }
         drop(lanes);
         if !self.directory.groups().contains(&group) {
@@ -58,7 +76,7 @@ impl Router {
         let mut lanes = self.lanes.write().expect("nothing panics while it holds the lanes");
         lanes.entry(group).or_insert_with(open);
         drop(lanes);
-        self.ask(group, order)
+        self.ask_and_listen(group, order, listener)
     }
 
     /// Says whether it was news.
@@ -72,12 +90,12 @@ impl Router {
         is_news
     }
 
-    pub(super) fn send(self: &Arc<Self>, request: Request, detours: u64) -> PendingReply {
+    pub(super) fn send(self: &Arc<Self>, request: Request, detours: u64) -> Sent {
         let (shape, root) = (self.directory.shape, self.directory.shape.group_of(&request));
         let known = self.territories.lock().expect("nothing panics while it is held").clone();
         let group = match &request {
             Request::Records(_, whole) if is_for_whole_shard(whole) => {
-                return self.send_to_all(root, request);
+                return (self.send_to_all(root, request), None);
             }
             _ if !known.contains_key(&root) => root,
             Request::Meta(_) => root,
@@ -100,10 +118,12 @@ impl Router {
         self.send_to(group, request, detours)
     }
 
-    fn send_to(self: &Arc<Self>, group: Group, request: Request, detours: u64) -> PendingReply {
+    fn send_to(self: &Arc<Self>, group: Group, request: Request, detours: u64) -> Sent {
+        let is_claim = matches!(request, Request::Records(_, RecordRequest::Claim { .. }));
+        let (listener, forecast) = is_claim.then(oneshot::channel).unzip();
         let (router, order) = (self.clone(), Order::Serve(request));
-        let sent = self.ask(group, &order);
-        Box::pin(async move {
+        let sent = self.ask_and_listen(group, &order, listener);
+        let reply = Box::pin(async move {
             match (sent.await?, order) {
                 (Outcome::Reply(reply), _) => Ok(reply),
                 (Outcome::Territory(territory), Order::Serve(request)) => {
@@ -111,11 +131,12 @@ impl Router {
                     if !is_news || detours >= DETOURS_MAX {
                         await_page(group, detours).await?;
                     }
-                    router.send(request, detours + 1).await
+                    router.send(request, detours + 1).0.await
                 }
                 _ => Err(misfit(group)),
             }
-        })
+        });
+        (reply, forecast.map(forecast_from))
     }
 
     /// `owners` has the group of each of the request's keys.
@@ -125,28 +146,30 @@ impl Router {
         request: &RecordRequest,
         owners: Vec<Group>,
         detours: u64,
-    ) -> PendingReply {
+    ) -> Sent {
+        let groups: Vec<Group> = owners.iter().copied().sorted().dedup().collect();
         let send_part = |&group: &Group| {
             let part = part_of(request, owners.iter().map(|owner| *owner == group));
             self.send_to(group, Request::Records(shard, part), detours)
-                .map_ok(move |reply| (group, reply))
         };
-        let parts = try_join_all(owners.iter().sorted().dedup().map(send_part));
+        let (replies, forecasts): (Vec<_>, Vec<_>) = groups.iter().map(send_part).unzip();
+        let (replies, first) = (try_join_all(replies), groups[0]);
         let record_count = match request {
             RecordRequest::Claim { keys, .. } | RecordRequest::Read(keys) => keys.len(),
-            _ => return parts.map_ok(|_| Reply::Done).boxed(),
-        };
-        Box::pin(async move {
-            let mut records = BTreeMap::new();
-            for (group, reply) in parts.await? {
-                let Reply::Records(part) = reply else { return Err(misfit(group)) };
-                records.insert(group, part.into_iter());
+            RecordRequest::Audit { .. } => {
+                let joined =
+                    replies.map(move |replies| join_audits(replies?).ok_or_else(|| misfit(first)));
+                return (joined.boxed(), None);
             }
-            let next = |group: &Group| {
-                records.get_mut(group).and_then(Iterator::next).ok_or_else(|| misfit(*group))
-            };
-            owners[..record_count].iter().map(next).try_collect().map(Reply::Records)
-        })
+            _ => return (replies.map_ok(|_| Reply::Done).boxed(), None),
+        };
+        let part_of_key = |owner| groups.partition_point(|group| group < owner);
+        let parts: Arc<[usize]> = owners[..record_count].iter().map(part_of_key).collect();
+        let forecasts: Option<Vec<_>> = forecasts.into_iter().collect();
+        let forecast = forecasts.map(|forecasts| join_forecasts(forecasts, parts.clone()).boxed());
+        let joined =
+            replies.map(move |replies| join_records(replies?, &parts).ok_or_else(|| misfit(first)));
+        (joined.boxed(), forecast)
     }
 
     fn send_to_all(self: &Arc<Self>, root: Group, request: Request) -> PendingReply {
@@ -216,7 +239,31 @@ fn part_of(request: &RecordRequest, mut is_kept: impl Iterator<Item = bool>) -> 
     if let RecordRequest::Claim { known: facts, .. } | RecordRequest::WriteBack(facts) = &mut part {
         facts.retain(|_| is_kept());
     }
+    if let RecordRequest::Audit { premises, .. } = &mut part {
+        premises.retain(|_| is_kept());
+    }
     part
+}
+
+/// `parts` says which reply has each key's record.
+fn join_records(replies: Vec<Reply>, parts: &[usize]) -> Option<Reply> {
+    let records =
+        |reply| if let Reply::Records(records) = reply { Some(records.into_iter()) } else { None };
+    let mut records: Vec<_> = replies.into_iter().map(records).collect::<Option<_>>()?;
+    parts.iter().map(|part| records[*part].next()).collect::<Option<_>>().map(Reply::Records)
+}
+
+/// The keys of a part that has no forecast get records that say nothing.
+async fn join_forecasts(forecasts: Vec<PendingForecast>, parts: Arc<[usize]>) -> Option<Forecast> {
+    let forecasts = join_all(forecasts).await.into_iter();
+    let mut records: Vec<_> = forecasts.map(|forecast| forecast.into_iter().flatten()).collect();
+    Some(parts.iter().map(|part| records[*part].next().unwrap_or_default()).collect())
+}
+
+fn join_audits(replies: Vec<Reply>) -> Option<Reply> {
+    let unmet = |reply| if let Reply::Unmet(unmet) = reply { Some(unmet) } else { None };
+    let unmet: Vec<_> = replies.into_iter().map(unmet).collect::<Option<_>>()?;
+    Some(Reply::Unmet(unmet.concat()))
 }
 
 async fn await_page(group: Group, detours: u64) -> Result<(), Unavailable> {

@@ -16,9 +16,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Machine;
 use super::buffer::Buffered;
+use super::forecast::Registration;
 use super::records::{RowKey, row_key};
 use crate::changes::settle;
-use crate::consensus::{blocking, decode, encode};
+use crate::consensus::{Leadership, blocking, decode, encode};
 use crate::disk::Table;
 use crate::order::Order;
 use crate::shape::Group;
@@ -42,6 +43,39 @@ pub(crate) struct Found {
     pub rows: Value,
 }
 
+impl Found {
+    /// For the requests of all these lookups, in order.
+    pub(crate) fn take_from(lookups: &mut [Lookup]) -> Option<Self> {
+        let (mut next_index, mut rows) = (u64::MAX, Vec::new());
+        for lookup in lookups {
+            let read = lookup.read.take()?;
+            next_index = next_index.min(read.next_index);
+            rows.extend(read.rows);
+        }
+        Some(Self { next_index, rows: encode(&rows).into() })
+    }
+}
+
+/// Some requests on their way into the log. Drop it once they are applied, or have failed.
+#[derive(Default)]
+pub(crate) struct Lookup {
+    read: Option<Read>,
+    _registration: Option<Registration>,
+}
+
+impl Lookup {
+    pub(crate) fn bytes(&self) -> usize {
+        self.read.as_ref().map_or(0, |read| read.bytes)
+    }
+}
+
+/// What will be [`Found`].
+pub(super) struct Read {
+    pub next_index: u64,
+    pub rows: Vec<Value>,
+    bytes: usize,
+}
+
 /// A row that is in the table, but for these offers.
 struct Unread {
     place: usize,
@@ -61,13 +95,25 @@ pub(super) fn keys_read(order: &Order) -> impl Iterator<Item = &Key> {
 }
 
 impl Machine {
-    pub(crate) async fn look_up(&self, requests: &[Value]) -> io::Result<Option<Found>> {
+    /// Also gives the answers that it expects, request by request, if it is `leading`.
+    pub(crate) async fn look_up(
+        &self,
+        requests: &[Value],
+        leading: impl FnOnce() -> Option<Leadership>,
+    ) -> io::Result<(Lookup, Vec<Option<Value>>)> {
         if !matches!(self.group, Group::Records(_)) {
-            return Ok(None);
+            return Ok(Default::default());
         }
-        let requests: Vec<Order> = requests.iter().flat_map(|bytes| decode(bytes)).collect();
+        let requests: Vec<Option<Order>> =
+            requests.iter().map(|bytes| decode(bytes).ok()).collect();
+        let read = self.read_rows(&requests).await?;
+        let (registration, forecasts) = self.forecast(&requests, read.as_ref(), leading()).await?;
+        Ok((Lookup { read, _registration: Some(registration) }, forecasts))
+    }
+
+    async fn read_rows(&self, requests: &[Option<Order>]) -> io::Result<Option<Read>> {
         let (mut rows, mut unread, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let keys: Vec<_> = requests.iter().flat_map(keys_read).map(row_key).collect();
+        let keys: Vec<_> = requests.iter().flatten().flat_map(keys_read).map(row_key).collect();
         let applier = self.applier.lock().await;
         applier.buffer.warm(&keys);
         for (place, key) in keys.into_iter().enumerate() {
@@ -112,7 +158,7 @@ impl Machine {
             bytes += row.len();
             rows[place] = row;
         }
-        Ok((bytes <= FOUND_BYTES_MAX).then(|| Found { next_index, rows: encode(&rows).into() }))
+        Ok((bytes <= FOUND_BYTES_MAX).then_some(Read { next_index, rows, bytes }))
     }
 }
 

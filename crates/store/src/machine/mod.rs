@@ -7,6 +7,7 @@
 
 mod applier;
 mod buffer;
+mod forecast;
 mod lookup;
 mod records;
 mod saved;
@@ -25,7 +26,8 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::Mutex;
 
 use self::applier::Applier;
-pub(crate) use self::lookup::Found;
+use self::forecast::Outstanding;
+pub(crate) use self::lookup::{Found, Lookup};
 pub(crate) use self::records::is_forgotten_row;
 pub(crate) use self::saved::{Applied, Saved};
 use crate::consensus::{Entry, LogId, Types, blocking, encode};
@@ -55,6 +57,7 @@ pub(crate) struct Machine {
     shape: Shape,
     buffer_bytes_max: usize,
     applier: Arc<Mutex<Applier>>,
+    outstanding: Outstanding,
     /// Whether the table has all that was frozen. Held from a freeze until it has.
     is_written: Arc<Mutex<bool>>,
 }
@@ -74,6 +77,7 @@ impl Machine {
             shape,
             buffer_bytes_max,
             applier: Arc::new(Mutex::new(applier)),
+            outstanding: Outstanding::default(),
             is_written: Arc::new(Mutex::new(true)),
         };
         Ok((machine, applied))

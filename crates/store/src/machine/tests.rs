@@ -20,11 +20,21 @@ use crate::{ClusterId, NodeConfig};
 const GROUP: Group = Group::Records(Shard(0));
 const SHAPE: Shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_groups: 1 };
 
+const LEADERSHIP: Leadership = Leadership { term: 1, node_id: 0 };
+
+struct Proposed {
+    request: RecordRequest,
+    proposal: Proposal,
+    forecast: Option<Value>,
+    _lookups: [Lookup; 1],
+}
+
 struct Replicas {
     /// The first leads.
     machines: Vec<Machine>,
     model: (Records, MemoryTable),
-    proposed: VecDeque<(RecordRequest, Proposal)>,
+    proposed: VecDeque<Proposed>,
+    forecasts_checked: usize,
     next_index: u64,
     _scratch: tempfile::TempDir,
 }
@@ -40,20 +50,32 @@ impl Replicas {
             Machine::over(table, GROUP, SHAPE, 64 << 20).unwrap().0
         });
         let (machines, model, proposed) = (machines.collect(), Default::default(), VecDeque::new());
-        Self { machines, model, proposed, next_index: 0, _scratch: scratch }
+        Self { machines, model, proposed, forecasts_checked: 0, next_index: 0, _scratch: scratch }
     }
 
     async fn propose(&mut self, request: RecordRequest) {
         let requests =
             vec![encode(&Order::Serve(Request::Records(Shard(0), request.clone()))).into()];
-        let found = self.machines[0].look_up(&requests).await.unwrap();
-        self.proposed.push_back((request, Proposal { wall_ms: 0, requests, found }));
+        let (lookup, forecasts) =
+            self.machines[0].look_up(&requests, || Some(LEADERSHIP)).await.unwrap();
+        // These tests make facts up, so any request that comes first could spoil a forecast.
+        let forecast = forecasts[0].clone().filter(|_| self.proposed.is_empty());
+        let mut lookups = [lookup];
+        let proposal = Proposal { wall_ms: 0, requests, found: Found::take_from(&mut lookups) };
+        self.proposed.push_back(Proposed { request, proposal, forecast, _lookups: lookups });
     }
 
     async fn apply_next(&mut self) {
-        let Some((request, proposal)) = self.proposed.pop_front() else { return };
+        let Some(Proposed { request, proposal, forecast, _lookups }) = self.proposed.pop_front()
+        else {
+            return;
+        };
         let Ok(expected) = self.model.0.apply(&mut self.model.1, &request);
-        let log_id = LogId::new(Leadership { term: 1, node_id: 0 }, self.next_index);
+        if let Some(forecast) = forecast {
+            assert_eq!(forecast, encode_answer(&Ok(Outcome::Reply(expected.clone()))));
+            self.forecasts_checked += 1;
+        }
+        let log_id = LogId::new(LEADERSHIP, self.next_index);
         self.next_index += 1;
         for machine in &self.machines {
             let entry = Entry { log_id, payload: EntryPayload::Normal(proposal.pack()) };
@@ -96,8 +118,8 @@ fn any_request(random: &mut SmallRng, model: &MemoryTable) -> RecordRequest {
             RecordRequest::List(Listing { prefix: String::new(), start, limit: 3 })
         }
         0 => RecordRequest::Read(keys),
-        1 => RecordRequest::Claim { tenure: Tenure(1), keys, known: facts },
-        2..4 => RecordRequest::Claim { tenure: Tenure(2), keys, known: Vec::new() },
+        1 => RecordRequest::claim(Tenure(1), keys, facts),
+        2..4 => RecordRequest::claim(Tenure(2), keys, Vec::new()),
         _ => RecordRequest::WriteBack(facts),
     }
 }
@@ -114,6 +136,7 @@ async fn checkpoints_and_stale_lookups_change_no_answer() {
             _ => replicas.checkpoint(random.random_range(0..2), random.random_ratio(1, 8)).await,
         }
     }
+    assert!(replicas.forecasts_checked > 100);
 }
 
 #[tokio::test]
@@ -121,7 +144,7 @@ async fn large_runs_hold_claims_offers_and_removals() {
     let mut replicas = Replicas::new();
     let keys: Vec<_> = (0..40_000).map(|number| Key::user(&number.to_string())).collect();
     let claimed = keys[1000..].to_vec();
-    replicas.call(RecordRequest::Claim { tenure: Tenure(1), keys: claimed, known: vec![] }).await;
+    replicas.call(RecordRequest::claim(Tenure(1), claimed, vec![])).await;
     for round in 0..3 {
         replicas.checkpoint(0, true).await;
         let facts = keys.iter().zip(0..).map(|(key, number)| {
@@ -140,7 +163,7 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
     let mut replicas = Replicas::new();
     let keys: Vec<_> = (0..9000).map(|number| Key::user(&format!("{number:020}"))).collect();
     let (tenure, known) = (Tenure(1), Vec::new());
-    replicas.call(RecordRequest::Claim { tenure, keys: keys.clone(), known }).await;
+    replicas.call(RecordRequest::claim(tenure, keys.clone(), known)).await;
     // One round ends up in the table, one in the frozen half, and one in the fresh half.
     for round in 2..5 {
         replicas.checkpoint(0, false).await;
@@ -182,7 +205,7 @@ async fn a_row_is_never_taken_from_the_cache_while_part_of_it_is_not_there() {
     let mut replicas = Replicas::new();
     let keys: Vec<_> = (0..40_000).map(|number| Key::user(&number.to_string())).collect();
     let (tenure, known) = (Tenure(1), Vec::new());
-    replicas.call(RecordRequest::Claim { tenure, keys: keys.clone(), known }).await;
+    replicas.call(RecordRequest::claim(tenure, keys.clone(), known)).await;
     let table = replicas.machines[0].write_buffer().await.unwrap();
     let row_keys: Vec<_> = keys.iter().map(records::row_key).collect();
     let claimed = table.get(&row_keys[0]).unwrap();

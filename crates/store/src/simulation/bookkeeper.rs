@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use itertools::Itertools;
+use leaseflow_protocol::forecast::{ClaimNumber, Premise, Serial};
 use leaseflow_protocol::id::{encode_date, forgettable_date_ms};
 use leaseflow_protocol::store::{
     JournalRequest, Listing, RecordRequest, Reply, Request, Sequence, Shard, Store,
@@ -27,6 +28,8 @@ const KEYS: usize = 120;
 const FIRST_TENURE: u32 = 2;
 /// An id is dated by its tenure, and forgotten this many later.
 const ID_WINDOW: u64 = 30;
+const CLAIM: ClaimNumber = ClaimNumber(1);
+const LOST_CLAIM: ClaimNumber = ClaimNumber(2);
 
 pub(super) struct Bookkeeper {
     client: Client,
@@ -37,6 +40,7 @@ pub(super) struct Bookkeeper {
     books: BTreeMap<Key, Record>,
     history: Vec<Fact>,
     tenures: Vec<Tenure>,
+    audits: Vec<(Shard, RecordRequest)>,
     /// Only the first bookkeeper has ids, since they are forgotten for everyone.
     forgotten_before_ms: Option<u64>,
 }
@@ -51,10 +55,19 @@ impl Bookkeeper {
             Key::new(space, &format!("{prefix}{index}"))
         };
         let (keys, random) = ((0..KEYS).map(key).collect(), SmallRng::seed_from_u64(seed));
-        let (books, history, tenures) = Default::default();
+        let (books, history, tenures, audits) = Default::default();
         let forgotten_before_ms = (number == 0).then_some(0);
-        let mut keeper =
-            Self { client, random, prefix, keys, books, history, tenures, forgotten_before_ms };
+        let mut keeper = Self {
+            client,
+            random,
+            prefix,
+            keys,
+            books,
+            history,
+            tenures,
+            audits,
+            forgotten_before_ms,
+        };
         for tenure in (FIRST_TENURE + number..).step_by(BOOKKEEPERS as usize).map(Tenure) {
             let is_last = is_over.get();
             keeper.live(tenure, if is_last { KEYS } else { KEYS / 6 }).await;
@@ -99,8 +112,10 @@ impl Bookkeeper {
     async fn use_keys(&mut self, shard: Shard, tenure: Tenure, keys: Vec<Key>) {
         let late = self.history.choose_multiple(&mut self.random, 20).cloned();
         let known = late.filter(|fact| self.client.layout().shard_of(&fact.key) == shard).collect();
-        let claim = RecordRequest::Claim { tenure, keys: keys.clone(), known };
+        let serial = Serial { number: CLAIM, ..Serial::default() };
+        let claim = RecordRequest::Claim { tenure, keys: keys.clone(), known, serial };
         let Reply::Records(claimed) = self.ask(shard, claim.clone()).await else { panic!() };
+        let audit = self.close(shard, tenure, &keys, &claimed).await;
         let mut facts = Vec::new();
         for (key, mut record) in keys.into_iter().zip_eq(claimed) {
             let last_token = self.books.get(&key).map(|last| last.token);
@@ -124,6 +139,36 @@ impl Bookkeeper {
         self.history.extend(facts);
         let Reply::Records(late) = self.ask(shard, claim).await else { panic!() };
         assert!(late.iter().all(|record| record.holder.is_none()), "{tenure} is not retired");
+        self.audits.push(audit);
+        let (shard, audit) = self.audits.choose(&mut self.random).unwrap().clone();
+        self.check_audit(shard, audit).await;
+    }
+
+    /// Audits what the claim gave, beside premises that name a claim which was never made.
+    async fn close(
+        &self,
+        shard: Shard,
+        tenure: Tenure,
+        keys: &[Key],
+        claimed: &[Record],
+    ) -> (Shard, RecordRequest) {
+        let premises = keys.iter().zip(claimed).flat_map(|(key, record)| {
+            [CLAIM, LOST_CLAIM].map(|claim| Premise {
+                claim,
+                key: key.clone(),
+                stamp: record.stamp(),
+            })
+        });
+        let audit = RecordRequest::Audit { tenure, premises: premises.collect(), closes: true };
+        self.check_audit(shard, audit.clone()).await;
+        (shard, audit)
+    }
+
+    async fn check_audit(&self, shard: Shard, audit: RecordRequest) {
+        let Reply::Unmet(unmet) = self.ask(shard, audit.clone()).await else { panic!() };
+        let RecordRequest::Audit { tenure, premises, .. } = audit else { panic!() };
+        let lost = premises.into_iter().filter(|premise| premise.claim == LOST_CLAIM);
+        assert!(unmet.into_iter().sorted().eq(lost.sorted()), "{tenure} was misjudged");
     }
 
     fn value_of(&self, key: &Key) -> Option<&Value> {

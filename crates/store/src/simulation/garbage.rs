@@ -19,7 +19,7 @@ use crate::consensus::{Entry, decode, encode};
 use crate::disk::{Header, LogWrite};
 use crate::gate::Report;
 use crate::machine::Applied;
-use crate::net::{Introduction, Purpose, Service, within};
+use crate::net::{Introduction, Purpose, Response, Service, within};
 use crate::order::{Answer, Order, Step};
 use crate::shape::{ClusterId, Group, Identity, Shape};
 use crate::status::NodeStatus;
@@ -52,7 +52,7 @@ fn mangled(valid: Vec<u8>) -> impl Strategy<Value = Vec<u8>> {
 fn request() -> impl Strategy<Value = Vec<u8>> {
     let key = Key::user("key");
     let known = vec![Fact { key: key.clone(), record: Record::default() }];
-    let claim = RecordRequest::Claim { tenure: Tenure(1), keys: vec![key], known };
+    let claim = RecordRequest::claim(Tenure(1), vec![key], known);
     let orders = [
         Order::Serve(Request::Records(Shard(0), claim)),
         Order::Step(Step::Measure(Place::after(&Key::user("key")))),
@@ -87,7 +87,14 @@ proptest! {
             node.receive::<()>().await.unwrap();
             for request in requests {
                 node.send(&Value::from(request)).await.unwrap();
-                decode::<Answer>(&node.receive::<Value>().await.unwrap()).unwrap().ok();
+                loop {
+                    match node.receive().await.unwrap() {
+                        Response::Answer(answer) => break drop(decode::<Answer>(&answer).unwrap()),
+                        Response::AsForecast => break,
+                        Response::Forecast(_, answer) => drop(decode::<Answer>(&answer).unwrap()),
+                        Response::Busy => panic!("a node that is alone was slow to answer"),
+                    }
+                }
             }
         });
     }
@@ -118,6 +125,7 @@ proptest! {
         bytes in prop_oneof![noise(), mangled(encode(&founding_entry()))],
     ) {
         decode::<Answer>(&bytes).ok();
+        decode::<Response>(&bytes).ok();
         decode::<Introduction>(&bytes).ok();
         decode::<NodeStatus>(&bytes).ok();
         decode::<Report>(&bytes).ok();

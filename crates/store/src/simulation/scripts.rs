@@ -48,7 +48,7 @@ fn isolate(world: &mut World, node: usize) {
 
 fn claim(tenure: u32) -> Request {
     let (tenure, keys) = (Tenure(tenure), vec![Key::user("key")]);
-    Request::Records(Shard(0), RecordRequest::Claim { tenure, keys, known: Vec::new() })
+    Request::Records(Shard(0), RecordRequest::claim(tenure, keys, Vec::new()))
 }
 
 fn append(sequence: u64) -> Request {
@@ -75,6 +75,28 @@ fn rule_11_a_deposed_leader_answers_nothing_even_if_it_changes_nothing() {
     }
     let term = |node| world.status(node).unwrap().groups[1].term;
     assert!(term(0) < term(1), "node 0 was meant not to know");
+}
+
+#[test]
+fn a_leader_stops_giving_forecasts_before_it_can_have_been_replaced() {
+    let is_forecast = |world: &mut World, name: &'static str| {
+        let heard = Rc::new(RefCell::new(None));
+        let slot = heard.clone();
+        let client = world.add_client(async move |client| {
+            let claim = RecordRequest::claim(Tenure(1), vec![Key::user(name)], Vec::new());
+            let (_reply, forecast) = client.call_with_forecast(Request::Records(Shard(0), claim));
+            slot.replace(Some(forecast.unwrap().await.is_some()));
+        });
+        [1, 2].into_iter().for_each(|node| world.cut(client, node));
+        world.run_until("heard or gave up", |_| heard.borrow().is_some());
+        heard.take().unwrap()
+    };
+    let mut world = settled();
+    call(&mut world, &[0], claim(1)).unwrap();
+    assert!(is_forecast(&mut world, "before"));
+    isolate(&mut world, 0);
+    world.run_for(200);
+    assert!(!is_forecast(&mut world, "after"));
 }
 
 #[test]

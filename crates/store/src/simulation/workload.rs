@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use leaseflow_protocol::forecast::{ClaimNumber, Premise, Serial};
 use leaseflow_protocol::roster::DeploymentId;
 use leaseflow_protocol::store::{
     JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence, Store,
@@ -20,6 +21,8 @@ use crate::client::Client;
 use crate::shape::Group;
 
 const JOURNAL: Tenure = Tenure(1);
+/// Each claim is by a tenure of its own.
+const CLAIM: ClaimNumber = ClaimNumber(1);
 
 /// All that any client has been told.
 #[derive(Debug, Default, PartialEq)]
@@ -86,8 +89,12 @@ impl Workload {
     async fn call(&self, request: Request) -> Option<Reply> {
         let group = self.client.shape().group_of(&request);
         let reply = self.client.call(request).await.ok()?;
-        *self.knowledge.borrow_mut().replies.entry(group).or_default() += 1;
+        self.count_reply(group);
         Some(reply)
+    }
+
+    fn count_reply(&self, group: Group) {
+        *self.knowledge.borrow_mut().replies.entry(group).or_default() += 1;
     }
 
     async fn append(&self) -> Option<()> {
@@ -127,12 +134,27 @@ impl Workload {
     async fn claim(&self, number: u32) -> Option<()> {
         let (key, tenure) = (Key::user(&number.to_string()), self.random.borrow_mut().random());
         let shard = self.client.layout().shard_of(&key);
-        let claim = RecordRequest::Claim { tenure: Tenure(tenure), keys: vec![key], known: vec![] };
-        let reply = self.call(Request::Records(shard, claim)).await?;
+        let (tenure, serial) = (Tenure(tenure), Serial { number: CLAIM, ..Serial::default() });
+        let claim = RecordRequest::Claim { tenure, keys: vec![key.clone()], known: vec![], serial };
+        let (reply, forecast) = self.client.call_with_forecast(Request::Records(shard, claim));
+        let forecast = forecast.expect("it is a claim").await.map(|mut records| records.remove(0));
+        let reply = reply.await.ok()?;
+        self.count_reply(Group::Records(shard));
         let Reply::Records(records) = reply else { panic!("{reply:?}") };
-        let mut knowledge = self.knowledge.borrow_mut();
-        let first_seen = knowledge.claimed.entry(number).or_insert_with(|| records[0].clone());
-        assert_eq!(*first_seen, records[0], "key {number} was given to two tenures");
+        let record = &records[0];
+        let first_seen =
+            self.knowledge.borrow_mut().claimed.entry(number).or_insert(record.clone()).clone();
+        assert_eq!(first_seen, *record, "key {number} was given to two tenures");
+
+        let Some(forecast) = forecast else { return Some(()) };
+        if forecast.holder != Some(tenure) {
+            assert_eq!(forecast, *record, "the lead for key {number} was never durable");
+            return Some(());
+        }
+        let premises = vec![Premise { claim: CLAIM, key, stamp: forecast.stamp() }];
+        let unmet = if forecast == *record { Vec::new() } else { premises.clone() };
+        let audit = RecordRequest::Audit { tenure, premises, closes: false };
+        assert_eq!(self.call(Request::Records(shard, audit)).await?, Reply::Unmet(unmet));
         Some(())
     }
 

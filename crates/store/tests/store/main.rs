@@ -15,6 +15,11 @@ mod replicated {
     }
 
     leaseflow_contract::tests!(open);
+    leaseflow_contract::tests!(open =>
+        forecasts::only_the_winner_of_a_race_is_forecast_to_win,
+        forecasts::a_claim_of_many_keys_is_forecast_whole,
+        forecasts::an_audit_that_closes_is_final,
+    );
 }
 
 /// Through a client that has not heard which group has what.
@@ -27,6 +32,11 @@ mod spread {
     }
 
     leaseflow_contract::tests!(open);
+    leaseflow_contract::tests!(open =>
+        forecasts::only_the_winner_of_a_race_is_forecast_to_win,
+        forecasts::a_claim_of_many_keys_is_forecast_whole,
+        forecasts::an_audit_that_closes_is_final,
+    );
 }
 
 mod embedded {
@@ -36,4 +46,9 @@ mod embedded {
     }
 
     leaseflow_contract::tests!(open);
+    leaseflow_contract::tests!(open =>
+        forecasts::only_the_winner_of_a_race_is_forecast_to_win,
+        forecasts::a_claim_of_many_keys_is_forecast_whole,
+        forecasts::an_audit_that_closes_is_final,
+    );
 }

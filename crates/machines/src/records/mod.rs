@@ -1,12 +1,17 @@
 //! The rules of one record shard: claims, write-backs and retirement.
 //!
 //! A key's stamp never falls, even across the removal of its record, because
-//! only a claim makes a record and it starts above every token ever removed.
+//! only a claim makes a record and it starts above the key's [`floor`].
 //!
 //! Forgetting ids touches no row. From then on their records read as absent, so
 //! each replica can drop them whenever it likes, and all still give one answer.
 
+mod floor;
+mod forecast;
+mod takings;
+
 use leaseflow_protocol::admin::KeyPage;
+use leaseflow_protocol::forecast::{Premise, Serial};
 use leaseflow_protocol::id::forgettable_date_ms;
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply};
@@ -14,6 +19,9 @@ use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Token, Value};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use self::floor::Floor;
+pub use self::forecast::{Footprint, Unapplied};
+use self::takings::Takings;
 use crate::{PAGE_BYTES, Table};
 
 /// Bounds the work of one page of a scan or a listing, which the shard's claims wait behind.
@@ -23,14 +31,19 @@ const SCAN_RECORDS_MAX: usize = 2 << 10;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Records {
     retired: RoaringBitmap,
-    /// The highest token of any record that was removed.
-    token_floor: Token,
+    takings: Takings,
+    floor: Floor,
     /// The highest token of any id that could be forgotten.
     id_token_max: Token,
     ids_forgotten_before_ms: u64,
 }
 
 impl Records {
+    /// An empty shard that remembers only this many removals one by one.
+    pub fn remembering(removals_max: usize) -> Self {
+        Self { floor: Floor::remembering(removals_max), ..Self::default() }
+    }
+
     /// Carries out a request. After an error, both `self` and the table's
     /// unsaved writes must be thrown away.
     pub fn apply<T: Table>(
@@ -39,23 +52,29 @@ impl Records {
         request: &RecordRequest,
     ) -> Result<Reply, T::Error> {
         match request {
-            RecordRequest::Claim { tenure, keys, known } => {
+            RecordRequest::Claim { tenure, keys, known, serial } => {
                 self.write_back(table, known)?;
-                let records = keys.iter().map(|key| self.claim(table, *tenure, key));
-                records.collect::<Result<_, _>>().map(Reply::Records)
+                self.claim(table, *tenure, keys, *serial).map(Reply::Records)
+            }
+            RecordRequest::Audit { tenure, premises, .. } if self.is_retired(*tenure) => {
+                Ok(Reply::Unmet(self.takings.audit_retired(*tenure, premises)))
+            }
+            RecordRequest::Audit { tenure, premises, closes } => {
+                Ok(Reply::Unmet(self.takings.audit(*tenure, premises, *closes)))
             }
             RecordRequest::WriteBack(facts) => self.write_back(table, facts).map(|()| Reply::Done),
             RecordRequest::Retire(tenure) => {
                 self.retired.insert(tenure.0);
                 self.retired.optimize();
+                self.takings.retire(*tenure);
                 Ok(Reply::Done)
             }
-            RecordRequest::Read(keys) => self.read(table, keys),
+            RecordRequest::Read(keys) => self.read(table, keys).map(Reply::Records),
             RecordRequest::Scan { space, cursor } => self.scan(table, *space, cursor.as_ref()),
             RecordRequest::List(listing) => list(table, listing),
             RecordRequest::ForgetIds { before_ms, .. } => {
                 self.ids_forgotten_before_ms = self.ids_forgotten_before_ms.max(*before_ms);
-                self.token_floor = self.token_floor.max(self.id_token_max);
+                self.floor.raise(self.id_token_max);
                 Ok(Reply::Page { facts: Vec::new(), cursor: None })
             }
         }
@@ -70,7 +89,8 @@ impl Records {
             self.ids_forgotten_before_ms.max(former.ids_forgotten_before_ms);
         self.id_token_max = self.id_token_max.max(former.id_token_max);
         // Its ids may be ones that are forgotten here already.
-        self.token_floor = self.token_floor.max(former.token_floor).max(self.id_token_max);
+        self.floor.raise(former.floor.highest().max(self.id_token_max));
+        self.takings.inherit(&former.takings, |tenure| self.retired.contains(tenure.0));
     }
 
     /// Once this state is saved, the table may drop [idle ids](forgettable_date_ms) dated
@@ -108,12 +128,50 @@ impl Records {
         Record { holder: record.holder.filter(|holder| !self.is_retired(*holder)), ..record }
     }
 
-    fn claim<T: Table>(&self, table: &mut T, taker: Tenure, key: &Key) -> Result<Record, T::Error> {
-        let stored = self.get(table, key)?.map(|record| self.without_retired_holder(record));
-        if self.is_retired(taker) {
-            return Ok(stored.unwrap_or_default());
+    fn is_removal(&self, key: &Key, record: &Record) -> bool {
+        record.is_vacant() || self.is_forgotten(key, record)
+    }
+
+    fn unborn(&self, key: &Key) -> Record {
+        Record { token: self.floor.of(key), ..Record::default() }
+    }
+
+    fn admits_claims(&self, tenure: Tenure) -> bool {
+        !self.is_retired(tenure) && self.takings.admits_claims(tenure)
+    }
+
+    /// A reply names the taker as a holder only if that would also meet a premise.
+    fn claim<T: Table>(
+        &mut self,
+        table: &mut T,
+        taker: Tenure,
+        keys: &[Key],
+        serial: Serial,
+    ) -> Result<Vec<Record>, T::Error> {
+        if !self.is_retired(taker) {
+            self.takings.account(taker).vouch(serial.vouched);
         }
-        let mut record = stored.unwrap_or(Record { token: self.token_floor, ..Record::default() });
+        if !self.admits_claims(taker) {
+            let mut records = self.read(table, keys)?;
+            records
+                .iter_mut()
+                .for_each(|record| _ = record.holder.take_if(|holder| *holder == taker));
+            return Ok(records);
+        }
+        let records = keys.iter().map(|key| self.take(table, taker, key));
+        let records = records.collect::<Result<Vec<_>, _>>()?;
+        let taken = keys.iter().zip(&records).filter(|(_, record)| record.holder == Some(taker));
+        self.takings.account(taker).record(taken.map(|(key, record)| Premise {
+            claim: serial.number,
+            key: key.clone(),
+            stamp: record.stamp(),
+        }));
+        Ok(records)
+    }
+
+    fn take<T: Table>(&self, table: &mut T, taker: Tenure, key: &Key) -> Result<Record, T::Error> {
+        let stored = self.get(table, key)?.map(|record| self.without_retired_holder(record));
+        let mut record = stored.unwrap_or_else(|| self.unborn(key));
         // Only a forged fact could have used up the tokens.
         if record.holder.is_none() && record.token.0 < u64::MAX {
             record.pass_to(Some(taker));
@@ -134,8 +192,8 @@ impl Records {
             if self.get(table, key)?.is_none_or(|stored| stored.stamp() >= record.stamp()) {
                 continue;
             }
-            if record.is_vacant() || self.is_forgotten(key, record) {
-                self.token_floor = self.token_floor.max(record.token);
+            if self.is_removal(key, record) {
+                self.floor.record_removal(key, record.token);
                 table.delete(key);
             } else {
                 if forgettable_date_ms(key, record).is_some() {
@@ -147,9 +205,9 @@ impl Records {
         Ok(())
     }
 
-    fn read<T: Table>(&self, table: &T, keys: &[Key]) -> Result<Reply, T::Error> {
+    fn read<T: Table>(&self, table: &T, keys: &[Key]) -> Result<Vec<Record>, T::Error> {
         let read = |key| Ok(self.without_retired_holder(self.get(table, key)?.unwrap_or_default()));
-        keys.iter().map(read).collect::<Result<_, _>>().map(Reply::Records)
+        keys.iter().map(read).collect()
     }
 
     /// The cursor is the last key looked at. Nothing follows one that no scan gave out.
