@@ -9,7 +9,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [One append commits; sealing fences](commit-protocol.md). Start here.
 - [Placement](placement.md): whether keys or work should travel, against its rivals
 - [Contended work](contention.md): ending a fight over keys by moving the work
-- [Two quorum writes where one might do](new-keys.md): the next thing to build
+- [One quorum write for new and cold keys](new-keys.md): running on a forecast of the claim
 - [Counters](counters.md): one key that outruns one thread
 - [Learned routes](learned-routes.md): skipping the hop
 - [A consistent cut](consistent-cut.md), without stopping commits

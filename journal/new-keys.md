@@ -1,23 +1,17 @@
-# Two quorum writes where one might do
-
-**Nothing here is built.** This is the largest known cost in a settle's wait, and these are
-the notes for whoever takes it on.
+# One quorum write for new and cold keys
 
 ## The problem
 
-Every settle has a new id and a new receipt. Each must be claimed before the workflow may
-run, and a claim is a quorum write. So a settle waits for two in series, however well its
-other keys are cached, and for three if one of them must be handed over.
+Every settle has a new id and a new receipt, and at full scale most riders are cold. Each such
+key had to be claimed before the workflow ran, and a claim is a quorum write. So a settle
+waited for two in series, however well its other keys were cached. With a handoff it was three:
+the claim that found the holder, the holder's append, and its own.
 
-`leaseflow bench transfer` shows the steps, one request at a time on an idle 32-core machine:
-p50 was 1.10 ms with the key cached, 1.85 ms with a claim, and 2.78 ms with a handoff. Under
-load each step grows. At 50,000 settles a second a store node's log thread was busy 93% of
-the time, with 1,640 syncs a second of 0.57 ms each, and one append took about 2.1 ms.
+`leaseflow bench transfer` showed the steps, one request at a time on an idle 32-core machine:
+p50 was 1.10 ms with the key cached, 1.85 ms with a claim, and 2.78 ms with a handoff.
 
-## What was tried instead
-
-Each is one five-second run at 30,000 a second on 32 cores with 4 workers, so only the large
-differences mean anything. The usual settings gave a p50 of 7.6 to 9.0 ms, and a p99 of 17 to 22.
+No setting helped. Each of these is one five-second run at 30,000 a second on 32 cores with 4
+workers, where the usual settings gave a p50 of 7.6 to 9.0 ms, and a p99 of 17 to 22.
 
 | Change | p50 ms | p99 ms |
 |---|---|---|
@@ -28,32 +22,105 @@ differences mean anything. The usual settings gave a p50 of 7.6 to 9.0 ms, and a
 | Every idle core kept spinning, in case waking was the cost | 19.2 | 41 |
 | The store's files in memory, as a diagnosis only | 4.4 | 11.6 |
 
-So no setting helps, and the disk is about half of it. The chain has to get shorter.
+## Options
 
-## Designs
+The first three were ruled out on paper.
 
-**Leases on ranges of unborn keys.** Ids are random and global, so an id's range belongs to a
-random worker, and its receipt's to another. That trades a claim for two handoffs.
+| Option | Why not |
+|---|---|
+| Leases on ranges of unborn keys | Ids are random and global, so an id's range belongs to a random worker, and its receipt's to another. That trades a claim for two handoffs, and does nothing for cold keys. |
+| Run as if new keys were absent, and claim beside the append | The next batch runs on this one's results, so every duplicate id would undo a chain of workflows. A cold key's value cannot be guessed at all. |
+| Answer a claim from memory, and have a new leader wait until every tenure has restated its claims | Recovery would have to *create* records, which is what brings deleted keys back. And a store failover would wait for the slowest worker: a whole lease, if one is paused. |
 
-**Claim and commit at once.** Run as if the new keys were absent, and send the append beside
-the claims. But the next batch runs on this one's results, so a duplicate id would undo a
-chain of workflows, and recovery would have to ask the record shards which appends count.
+Chosen: the leader's early answer is a **forecast**, which promises nothing. It resembles
+CockroachDB's parallel commits.
 
-**Answer a claim before it is durable, behind a barrier.** A record group's leader replies from
-memory, and logs the claim afterwards. A new leader serves no claim until every unretired
-tenure has restated its unconfirmed claims, or has been recovered. This is the one to build.
-Two things stopped us:
+1. The leader reads a claim's rows as soon as it arrives, and says what it will give.
+2. The worker adopts the free keys, runs, and appends. The entry names each such key, with
+   its claim's number and its stamp, as a **premise**. If a key has a holder, the worker asks
+   that at once: a lead never needed to be linearizable.
+3. The claim and the append become durable side by side. Nothing leaves the worker until both
+   have, since "durable" now means appended and confirmed.
+4. The shard keeps what each tenure's latest claims gave, until a later claim vouches for them.
+5. Recovery **audits** the premises that the journal leaves in doubt, which also closes the tenure
+   at those shards. It keeps the entries before the first that is unmet.
 
-- A dead worker's journal may hold the only trace of a key whose claim was lost, so its recovery
-  must be able to *create* a record. But "a fact never applies where there is no record" is
-  what keeps a deleted key, or a forgotten id, from coming back. The two can be told apart if a
-  new record's token names the proposal that made it, and if nothing is removed while the
-  barrier is up. That needs the model first.
-- A store failover would then wait for the slowest worker, and for a whole lease if one is
-  paused. Today it takes half a second, whatever the workers are doing.
+A new leader waits for nobody. The claim is just sent to it again, and nearly always gives the
+same stamps. If it does not, the worker ends its tenure, and its clients retry by id.
 
-It would also be an optional part of the store contract, since PostgreSQL cannot do it.
+## What changed while building it
 
-A smaller step is safe as things are. A claim that finds another holder yields only a lead,
-which need not be linearizable. The leader could send those at once, and take one of the three
-writes out of the handoffs that set the p99.
+**The shard knows nothing of forecasts.** The plan was for it to count the claims that were applied
+"as forecast". But a client resends a claim to the next leader by itself, and that leader makes
+a forecast of its own, which the worker may never have seen. So the shard records only what it
+really gave, and the entry says what it needed. Then no forecast can do harm, from however stale a
+leader, and the care that a leader takes is only for speed.
+
+**Stamps, not digests.** A stamp names one state of a key, so it is an exact test, and a key
+that was taken, used and freed in between fails it.
+
+**The token floor had to lag.** A new record started above every token that its shard had removed.
+Each aborted settle removes a receipt, so the floor would have moved between most forecasts and their
+claims, with no failover at all. The shard now remembers its last 8,192 removals one by one, and
+folds them into the floor together. A leader forecasts no new record while a fold may be ahead of it.
+
+**Write-backs need no tracking.** A free record is its key's latest state, so only another claim can
+change it. The leader counts just the keys of unapplied claims, and how many removals are
+pending. A random test found the one gap in that, after 66,868 requests: behind an unapplied
+`ForgetIds`, an ordinary write-back of an id becomes a removal.
+
+**What was unmet outlives retirement.** A slow recoverer may audit a shard that a quick one has
+retired, while another shard still lacks its share of the tail. Both must stop at the same entry. Keeping
+the few unmet premises for ever does that, and needs no second phase.
+
+**Premises go with their keys.** A shard may be spread over several groups, and one claim cut between
+them. So a premise is about one key, an audit is routed like a write-back, and a group that adopts
+keys inherits all that their former group knew of premises.
+
+**Other readers of journals.** A backup audits too, without closing. The route that shows a lease looks in
+journals only to name a key's holder, and takes premises on trust. The taker of a lost grant reads no journal.
+
+## What it costs
+
+- **A record group that is down now stops more than its own keys.** A worker with an unconfirmed premise
+  there can answer nothing, and cannot be recovered, until the group is back. For an election that is half a
+  second, as when its journal's leader is lost. For a group that has lost its majority it has no bound.
+  Any commit that spans shards has this doubt. Recovery asks only the shards that are in doubt.
+- **A failover can end a tenure**, if two workers wanted one free key just then, or if the floor rose.
+- A worker's answers wait for all its earlier premises, even those of workflows whose keys were all cached.
+- An entry carries each forecast key's name a second time.
+
+## How it is checked
+
+The [model](model.md) has four more scenarios and six more rules, each of which breaks it when left out.
+The simulator gives forecasts, loses them, and loses their leaders, so that some are wrong.
+Besides a short script, the simulator catches each of seven [planted bugs](../planted/bugs.toml).
+
+Three sweeps of the simulator were made as the code around this changed, 120,000 seeds in all. None broke
+a promise of safety. Two seeds failed on progress: 9765 in the first, and 147574 in the third. In both, a backlog
+was still being worked through when time ran out. Whether forecasts made that likelier was not settled.
+
+`leaseflow verify` kept every promise in two runs at 1,500 jobs a second on an 8-core virtual machine, across 38
+faults, most of them at store leaders. After a killed leader the longest wait was 0.49 to 0.55 s. The worst case
+is a leader that workers can reach and its followers cannot, since it forecasts for up to 150 ms in vain:
+there the longest wait was 0.64 to 1.09 s.
+
+## Figures
+
+`bench steady` on one 8-core virtual machine with two workers and three store nodes, five seconds a run. The
+program with forecasts alternated with the same program without them. Every run is here, in order.
+
+| Settles a second | p50 ms before | p50 ms after | p99 ms before | p99 ms after |
+|--:|---|---|---|---|
+| 200 | 3.15, 3.33, 4.06 | 2.45, 2.59, 2.75 | 5.66, 7.71, 15.6 | 5.18, 5.09, 7.90 |
+| 5,000 | 7.49, 8.06, 9.15 | 5.76, 7.23, 8.03 | 20.5, 20.0, 21.5 | 16.5, 17.3, 19.2 |
+| 15,000 | 10.6, 15.0, 16.1 | 9.54, 16.1, 15.1 | 31.7, 50.2, 96.3 | 61.7, 71.2, 93.7 |
+
+At 15,000 a second, a settle took 116 to 125 µs of the workers' CPU before and 122 to 131 after, and 198 to
+210 µs of the store's before and 198 to 219 after.
+
+That machine syncs in under 0.2 ms, and at 15,000 a second five of its cores are busy. So its waits are mostly for
+threads to wake, and at that rate forecasts gained nothing. They should gain more where a quorum write is
+dearer, which was not measured. Nor were rates from 30,000 up: the 32-core machine was too busy.
+
+Four claims in flight to a shard, rather than two, made no clear difference in two runs at each of three rates.
