@@ -7,7 +7,6 @@ use anyhow::Context;
 use clap::{ValueEnum, value_parser};
 use tempfile::TempDir;
 
-use crate::job::PARTS_MAX;
 use crate::scenario::{P99_MS_MAX, Scenario};
 use crate::system::System;
 use crate::testbed::Protocol;
@@ -17,6 +16,8 @@ use crate::traffic::Share;
 const POSTGRES_CONNECTIONS_PER_CORE: usize = 3;
 /// The servers take 400, and one stretch's may still be closing as the next one's open.
 const POSTGRES_CONNECTIONS_MAX: u16 = 180;
+/// Generators that can share one run.
+const PARTS_MAX: usize = 256;
 /// With fewer cores, the fixed rates of `hot-promo` and `storm-flood` are scaled down.
 const FULL_RATE_CORES: usize = 16;
 

@@ -8,7 +8,7 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 
 use crate::args::LoadArgs;
-use crate::check::Audit;
+use crate::check::{Audit, Books, Page};
 use crate::job::{Names, Population};
 use crate::load::Gateway;
 use crate::report::Setting;
@@ -67,6 +67,16 @@ pub(crate) trait Subject {
         args: &LoadArgs,
         senders: usize,
     ) -> impl Fn() -> Result<Self::Gateway> + Clone + Send + 'static;
+
+    /// Has `audit` made, over this generator's ledger and those of any that shared the run.
+    async fn check(
+        &self,
+        _names: Names,
+        ledger: Vec<Page>,
+        audit: impl AsyncFnOnce(Vec<Page>) -> Result<Books>,
+    ) -> Result<Books> {
+        audit(ledger).await
+    }
 
     /// Enters every balance and every receipt in `audit`.
     async fn read_books(

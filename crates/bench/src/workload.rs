@@ -56,7 +56,7 @@ impl<'a, S: Subject> Workload<'a, S> {
             // The seed is all that the parts of a run have in common.
             let run = if args.part.count > 1 { seed } else { rand::random() };
             let books = format!("{books} {} {}", args.scale(), args.counters);
-            Names::shared(&books, run, args.part.index)
+            Names::shared(&books, run)
         });
         let population = population.with_counters(args.counters);
         testbed.set_up(names, &population, args, &progress("opening accounts", count)).await?;
@@ -95,12 +95,17 @@ impl<'a, S: Subject> Workload<'a, S> {
     }
 
     pub(crate) async fn check(self) -> Result<Books> {
-        let mut audit = Audit::new(&self.population, &self.ledger);
-        let expected = self.population.account_count()
-            + self.ledger.iter().map(Page::receipt_count).sum::<u64>();
-        let progress = progress("checking the books", expected);
-        self.testbed.read_books(self.names, &mut audit, &progress).await?;
-        Ok(audit.finish())
+        let Self { testbed, names, population, ledger, .. } = self;
+        let audit = async |ledger: Vec<Page>| {
+            let mut audit = Audit::new(&population, &ledger);
+            let expected =
+                population.account_count() + ledger.iter().map(Page::receipt_count).sum::<u64>();
+            testbed
+                .read_books(names, &mut audit, &progress("checking the books", expected))
+                .await?;
+            Ok(audit.finish())
+        };
+        testbed.check(names, ledger, audit).await
     }
 }
 

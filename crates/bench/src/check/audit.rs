@@ -10,7 +10,7 @@ use super::{Page, Violations};
 use crate::job::{Account, DISCOUNT_CENTS, Kind, Population, Receipt, Ticket};
 
 /// What an audit found.
-#[derive(Clone, Debug, Default, serde::Serialize)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Books {
     pub(crate) accounts: u64,
     pub(crate) receipts: u64,
@@ -107,12 +107,7 @@ impl<'a> Audit<'a> {
         self.object(format!("{ticket:?} {fault}: {receipt:?}"));
     }
 
-    /// Takes on trust a receipt of another part of this run, which checks it.
-    pub(crate) fn receipt_of_other_part(&mut self, receipt: &Receipt) {
-        self.explain(receipt.postings());
-    }
-
-    /// The same for an earlier run, whose global promo this run's has replaced.
+    /// Takes on trust a receipt of an earlier run, whose global promo this run's has replaced.
     pub(crate) fn receipt_of_other_run(&mut self, mut receipt: Receipt) {
         if receipt.promo.take_if(|promo| *promo == self.population.global_promo()).is_some() {
             self.created_cents -= i128::from(receipt.discount);

@@ -15,7 +15,7 @@ pub(crate) use self::referee::{Bounds, Referee};
 const EXAMPLES_MAX: usize = 10;
 
 /// What was found to be wrong.
-#[derive(Clone, Debug, Default, serde::Serialize)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Violations {
     pub(crate) count: u64,
     /// The first few.

@@ -7,7 +7,7 @@ mod names;
 mod population;
 mod request;
 
-pub(crate) use self::names::{Issuer, Names, PARTS_MAX, Ticket};
+pub(crate) use self::names::{Names, Ticket};
 pub(crate) use self::population::{Account, CITY_COUNT, Kind, Population, zipf_weights};
 pub(crate) use self::request::{
     Call, DISCOUNT_CENTS, Receipt, Reply, Request, Ride, Settled, Statement, Transfer, fee_percent,

@@ -10,8 +10,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Account;
 
-/// Generators that can share one run.
-pub(crate) const PARTS_MAX: usize = 256;
 const FEISTEL_ROUNDS: u64 = 4;
 /// The part of a UUID's lower half that its variant leaves free.
 const UUID_LOW_MASK: u64 = u64::MAX >> 2;
@@ -23,20 +21,11 @@ pub(crate) struct Ticket {
     pub(crate) line: u32,
 }
 
-/// Whose an id is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Issuer {
-    Us(Ticket),
-    OtherPart,
-    OtherRun,
-}
-
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Names {
     salt: u64,
-    /// For ids. The generators of one run have the same, and each its own pages.
+    /// For ids. The generators of one run have the same, and each its own pages of the ledger.
     run_salt: u64,
-    first_page: u32,
     is_shared: bool,
 }
 
@@ -46,16 +35,16 @@ impl Names {
     }
 
     fn salted(salt: u64) -> Self {
-        Self { salt, run_salt: salt, first_page: 0, is_shared: false }
+        Self { salt, run_salt: salt, is_shared: false }
     }
 
-    /// For one `part` of a `run` on the accounts that are called `books`.
-    pub(crate) fn shared(books: &str, run: u64, part: usize) -> Self {
+    /// For a `run` on the accounts that are called `books`.
+    pub(crate) fn shared(books: &str, run: u64) -> Self {
         let salt = xxh3_64_with_seed(books.as_bytes(), 0);
-        Self { salt, run_salt: hash(run, salt), first_page: (part as u32) << 16, is_shared: true }
+        Self { salt, run_salt: hash(run, salt), is_shared: true }
     }
 
-    /// Whether other generators may have used the accounts.
+    /// Whether earlier runs may have used the accounts.
     pub(crate) fn is_shared(self) -> bool {
         self.is_shared
     }
@@ -121,11 +110,7 @@ impl Names {
     }
 
     pub(crate) fn id(self, ticket: Ticket) -> Uuid {
-        let page = self.first_page + u32::from(ticket.page);
-        self.id_of(u64::from(page) << 32 | u64::from(ticket.line))
-    }
-
-    fn id_of(self, number: u64) -> Uuid {
+        let number = u64::from(ticket.page) << 32 | u64::from(ticket.line);
         let version_4 = |high, low| {
             Builder::from_random_bytes(Uuid::from_u64_pair(high, low).into_bytes()).into_uuid()
         };
@@ -133,19 +118,12 @@ impl Names {
         version_4(high, number ^ hash(high, self.run_salt))
     }
 
-    /// The inverse of [`Names::id`], or `None` for an id that is not this generator's.
+    /// The inverse of [`Names::id`], or `None` for an id that is not this run's.
     pub(crate) fn ticket(self, id: Uuid) -> Option<Ticket> {
-        if let Issuer::Us(ticket) = self.issuer(id) { Some(ticket) } else { None }
-    }
-
-    pub(crate) fn issuer(self, id: Uuid) -> Issuer {
         let (high, low) = id.as_u64_pair();
         let number = (low ^ hash(high, self.run_salt)) & UUID_LOW_MASK;
-        match u16::try_from((number >> 32).wrapping_sub(self.first_page.into())) {
-            _ if self.id_of(number) != id => Issuer::OtherRun,
-            Ok(page) => Issuer::Us(Ticket { page, line: number as u32 }),
-            Err(_) => Issuer::OtherPart,
-        }
+        let ticket = Ticket { page: u16::try_from(number >> 32).ok()?, line: number as u32 };
+        (self.id(ticket) == id).then_some(ticket)
     }
 
     fn mark(self) -> u32 {
@@ -180,12 +158,8 @@ mod tests {
             let (account, ticket) = (Kind::ALL[kind].account(index), Ticket { page, line });
             prop_assert_eq!(ours.account(&ours.key(account)), Some(account));
             prop_assert_eq!(ours.account(&theirs.key(account)), None);
-            prop_assert_eq!(ours.issuer(ours.id(ticket)), Issuer::Us(ticket));
-            let [first, second] = [0, 1].map(|part| Names::shared("books", salt, part));
-            prop_assert_eq!(second.issuer(second.id(ticket)), Issuer::Us(ticket));
-            prop_assert_eq!(second.issuer(first.id(ticket)), Issuer::OtherPart);
-            prop_assert_eq!(first.issuer(second.id(ticket)), Issuer::OtherPart);
-            prop_assert_eq!(ours.issuer(theirs.id(ticket)), Issuer::OtherRun);
+            prop_assert_eq!(ours.ticket(ours.id(ticket)), Some(ticket));
+            prop_assert_eq!(ours.ticket(theirs.id(ticket)), None);
             prop_assert_eq!(ours.id(ticket).get_version_num(), 4);
         }
     }

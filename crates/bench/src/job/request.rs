@@ -1,7 +1,7 @@
 //! What Kestrel's clients ask, what they hear back, and what a ride should leave behind.
 
 use arrayvec::ArrayVec;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::{Account, Kind, Ticket};
 
@@ -42,7 +42,7 @@ impl Request {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Ride {
     /// Whoever booked it, then anyone who splits the fare.
     pub(crate) riders: ArrayVec<u32, 4>,
@@ -68,7 +68,7 @@ impl Ride {
 }
 
 /// Between two savings accounts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Transfer {
     pub(crate) from: u32,
     pub(crate) to: u32,

@@ -56,9 +56,8 @@ impl Load {
     ) -> Result<Timeline> {
         let count = sender_count.min(self.traffic.worker_count);
         let senders = (0..count).map(|index| {
-            let page_number = ledger.len() + index;
-            let seed =
-                xxh3_64_with_seed(&(page_number * part.count + part.index).to_le_bytes(), seed);
+            let page_number = (ledger.len() + index) * part.count + part.index;
+            let seed = xxh3_64_with_seed(&page_number.to_le_bytes(), seed);
             let schedule = Schedule::new(self.traffic.clone(), part.divided(index, count), seed);
             let page = Page::new(page_number as u16, self.requests_max());
             let (load, connect) = (self.clone(), connect.clone());

@@ -18,7 +18,7 @@ use uuid::Uuid;
 
 use super::Testbed;
 use crate::check::Audit;
-use crate::job::{Account, DISCOUNT_CENTS, Issuer, Kind, Names, Population, Receipt, fee_percent};
+use crate::job::{Account, DISCOUNT_CENTS, Kind, Names, Population, Receipt, fee_percent};
 
 const IMPORT_ACCOUNTS_MAX: usize = 1000;
 const IMPORTS_AT_ONCE_PER_WORKER: usize = 2;
@@ -56,7 +56,7 @@ impl Testbed {
             .try_for_each_concurrent(at_once, import)
             .await
             .context("cannot open the accounts")?;
-        self.leave_note(opened).await
+        self.leave_note(&opened, &()).await
     }
 
     pub(crate) async fn balance(&self, key: &str) -> Result<i64> {
@@ -140,18 +140,13 @@ fn enter(line: &str, names: Names, audit: &mut Audit<'_>) -> Option<()> {
     if let Some(account) = names.account(&key) {
         audit.balance(account, cents_in(value.get()).ok()?);
     } else if let Some(id) = key.strip_prefix("receipt:") {
-        let issuer = Uuid::try_parse(id).map_or(Issuer::OtherRun, |id| names.issuer(id));
+        let ticket = Uuid::try_parse(id).ok().and_then(|id| names.ticket(id));
         let stored = serde_json::from_str::<StoredReceipt<'_>>(value.get()).ok();
-        match (issuer, stored.and_then(|stored| stored.resolve(names))) {
-            (Issuer::Us(ticket), Some(receipt)) => audit.receipt(ticket, &receipt),
-            (Issuer::OtherRun, None) => {}
-            (Issuer::OtherPart, Some(receipt)) if names.is_shared() => {
-                audit.receipt_of_other_part(&receipt);
-            }
-            (Issuer::OtherRun, Some(receipt)) if names.is_shared() => {
-                audit.receipt_of_other_run(receipt);
-            }
-            _ => return None,
+        match (ticket, stored.and_then(|stored| stored.resolve(names))) {
+            (Some(ticket), Some(receipt)) => audit.receipt(ticket, &receipt),
+            (None, None) => {}
+            (None, Some(receipt)) if names.is_shared() => audit.receipt_of_other_run(receipt),
+            (Some(_), None) | (None, Some(_)) => return None,
         }
     }
     Some(())

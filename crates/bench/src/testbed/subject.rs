@@ -8,7 +8,7 @@ use leaseflow_cluster::{Node, UsageWatch};
 
 use super::{Clients, Floors, Meter, Protocol, Testbed};
 use crate::args::{LoadArgs, core_count};
-use crate::check::Audit;
+use crate::check::{Audit, Books, Page};
 use crate::job::{Names, Population};
 use crate::postgres_tuning;
 use crate::report::Setting;
@@ -77,7 +77,7 @@ impl Subject for Testbed {
         if let Some((cluster, _)) = &self.own {
             postgres_tuning::come_to_rest(cluster).await?;
         }
-        self.meet(names, "ready").await
+        self.start_together(names).await
     }
 
     fn sender_per_second(&self, args: &LoadArgs) -> f64 {
@@ -104,10 +104,15 @@ impl Subject for Testbed {
         audit: &mut Audit<'_>,
         progress: &ProgressBar,
     ) -> Result<()> {
-        self.meet(names, "finished").await?;
-        // A cluster serves one export at a time.
-        self.hear(names, "checked", 0..self.part.index).await?;
-        let exported = self.export_books(names, audit, progress).await;
-        exported.and(self.announce(names, "checked").await)
+        self.export_books(names, audit, progress).await
+    }
+
+    async fn check(
+        &self,
+        names: Names,
+        ledger: Vec<Page>,
+        audit: impl AsyncFnOnce(Vec<Page>) -> Result<Books>,
+    ) -> Result<Books> {
+        self.audit_together(names, ledger, audit).await
     }
 }

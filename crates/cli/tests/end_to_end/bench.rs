@@ -45,8 +45,10 @@ async fn named_books_serve_later_runs_and_several_generators() {
         });
         parts.map(|part| part.join().unwrap())
     });
-    let receipts = |report: &Value| report["books"]["receipts"].as_u64().unwrap();
-    assert!(parts.iter().all(|part| (1..receipts(&alone)).contains(&receipts(part))));
+    let due = |report: &Value| report["load"]["all"]["due"].as_u64().unwrap();
+    assert!(parts.iter().all(|part| (1..due(&alone)).contains(&due(part))));
+    assert_eq!(parts[0]["books"], parts[1]["books"]);
+    assert!(parts[0]["books"]["receipts"].as_u64() > Some(due(&parts[0]) + due(&parts[1])));
     let export = test.worker(0).command(&["export"]).succeeds();
     assert_eq!(export.matches(r#""fees:"#).count(), 600);
 }
