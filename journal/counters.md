@@ -17,7 +17,7 @@ Only the last was built, so the others lost on argument and not on figures.
 
 A split counter is a pool, in its own key, and a portion for each worker, in a key of its own. Splitting, refilling and merging are parts of the transactions that need them. So a dead worker's portion is recovered like any key, and the lease protocol did not change. That is also why `crates/model` has no scenario for it.
 
-A counter splits only when its uses are spread over workers. A refill is a thirty-second of the pool or less, so portions shrink as the budget does. Once a refill would cover fewer than four takes the counter is merged, and only a plain number ever says "nothing left".
+A counter splits only when its uses are spread over workers ([how](#the-stall-at-scale)). A refill is a thirty-second of the pool or less, so portions shrink as the budget does. Once a refill would cover fewer than four takes the counter is merged, and only a plain number ever says "nothing left".
 
 ## How it is checked
 
@@ -56,9 +56,35 @@ Earlier runs shared 32 cores with a load of 94 to 125, and all four were overloa
 | `get` and `put` | 6,889 and 6,588 | 11% and 20% | 4,027 and 0 |
 | `--counters` | 14,437 and 9,213 | 32% and 26% | 12,125 and 7,479 |
 
+## The stall at scale
+
+On [separate machines](separate-machines.md), runs with counters stalled for seconds, and one left 101,928 requests unanswered. We added counters, repeats and a slow network to the program that runs engines in virtual time, and it stalled too:
+
+```sh
+cargo run --release -p leaseflow-engine --example placement -- \
+  steady 300 40000 12 --counters --riders 4e5 --hop-us 1500 --quorum-us 8000 --shards 15
+```
+
+**A worker got its portion by fetching the counter's own key.** At the moment of a split the key stopped drawing work, so all its users asked for it at once, and it toured them at one append a visit. A ride with a promo needed two touring keys at one worker at one time. A request that was sent twice made yet another worker fetch it. And the rides that had been waiting for the key went on waiting for it after their portion was open.
+
+We had suspected a timer, since both real stalls began after 21 s. In virtual time they begin when a large city's counters are split, at no fixed time. We have not explained the 21 s.
+
+Now **the key stays at home and keeps its pull**. Work from a worker with no portion is forwarded as for any hot key, and uses the pool. If that worker sends about five a second, the same transaction opens its portion, and it is told. Nothing waits for a tour, and portions are opened side by side. A refill goes the same way. The change is "engine: keep a split counter at home, and open portions there".
+
+| In virtual time, a call taking 11 ms | Worst second's p99 before | After |
+|---|---|---|
+| The run above, after its first second | 3,816 ms | 84 ms |
+| `wake 68 60000 18 --counters`, on the same network | 1,378 ms | 82 ms |
+
+These runs are deterministic, so each was made once. With 300 workers, 400,000 a second and 100 µs a workflow, a cold start refuses over 1% for two seconds, while the top fee account's one worker opens portions. From the fourth second p99 is under 57 ms, and 96% of rides are local. **None of this has been repeated on separate machines yet.**
+
+With every ride on one promo, three workers on a busy 8-core virtual machine were offered 50,000 a second, alternately. Plain keys did 28,702, 26,345 and 26,089, and counters 34,003, 33,472 and 32,116. That is the machine's limit more than the counter's. 12,000 seeds of the simulator passed, with 3,201 splits.
+
+A counter that was also read used to be split and merged over and over. Now it is not split within 100 ms of a read, and four times as long after each split that did not last a second.
+
 ## What it costs
 
 - An exact read waits for every worker that has a portion, so one paused worker delays it until failover. So does the take that finds the pool low.
-- A split counter draws no work to its holder. Rides then run where they enter, and their other keys come to them.
-- The counter's own key moves with each refill: ten times a second in one `hot-promo` run on four workers.
+- Such a read is forwarded to the counter's home, as for any hot key. With no id, its outcome is unknown if that worker dies.
+- A worker with a portion runs its rides where they enter, so a city with several entries cannot keep its drivers in one cache. They are [let go](placement.md#which-cold-keys-to-keep) instead.
 - A merge searches its keys linearly, so its cost is the square of their number. Dozens of counters, each split hundreds of ways, could pass the CPU limit in one workflow. That has not been measured.

@@ -144,6 +144,71 @@ Overload on a single key is much worse: see [counters](counters.md#figures).
 | Affinity beats no caching | **Not shown.** p99 is 1 to 5 ms lower, in too few runs, for the same CPU. |
 | Overload: 80% of peak goodput, and normal waits within 5 s | Met in one run, and **narrowly missed** in the other. Bounded memory was not shown. |
 
-## The choice
+## The first choice
 
 `Affinity` stays. `MoveOnMiss` and `Pinned` collapse, and `Gather` gets worse as workers are added. `SeldomKeep` is the one to try again: it makes a third of the moves at the same p99. But runs this short cannot show what it would lose by letting go of riders who come back, and that is also the question that `NoCache` leaves open. Both need scale 1 and a warm cache.
+
+## Which cold keys to keep
+
+Above, affinity could not be told from no caching. The rule was one for all keys: keep them unless three in five are next wanted elsewhere. That weighs CPU, but the goal is a p99. Every ride claims its id anyway, and a wallet's claim goes beside that one for nothing. A handoff comes *after* it, with a round trip and an append. So a kept wallet saves no time, and makes a visitor wait, and again when the visitor is home.
+
+Drivers are different, for they are never wanted elsewhere. Names may not be used to tell them apart, and one key's own history is too short. But **a key's place among its workflow's keys** says what it is for. Each such role now has its own share of kept keys that were lost, and keys are let go above one in sixteen. One key in 64 is kept regardless, to notice a change. The change is "engine: keep cold keys by the role they play, and only if few are lost".
+
+In virtual time, with 0.15 ms a hop and 0.6 ms a quorum write, in the twelfth second:
+
+| Traffic | Policy | p99, ms | Handoffs a second | Claims a second |
+|---|---|---|---|---|
+| `steady 8 30000` | By role | 3.1 | 452 | 96,083 |
+| | `AlwaysKeep` | 3.8 | 1,298 | 93,368 |
+| | `NoCache` | 6.2 | 2,349 | 153,376 |
+| `steady 40 15000` | By role | 3.1 | 507 | 53,239 |
+| | `NoCache` | 14.8 | 1,941 | 80,313 |
+| `reroute 8 30000` | By role | 3.7 | 1,183 | 115,288 |
+| | `NoCache` | 6.2 | 2,471 | 153,334 |
+
+Against the old rule, 300 workers with counters went from 17,982 handoffs a second to 4,061, and `scattered` from 5,017 to 885, for a tenth to a fifth more claims.
+
+Real processes ran on an 8-core virtual machine whose host took 6 to 13% of its CPU, so **its waits are ten times a quiet machine's and rank nothing**. Three workers and `--scale 0.02`, alternately:
+
+| Offered | Policy | Commits a second | p99, ms | Lease moves a second | Claims a second |
+|---|---|---|---|---|---|
+| `steady`, 15,000 | By role | all | 247, 268, 155 | 452, 491, 467 | 45,653, 45,639, 45,802 |
+| | `AlwaysKeep` | all | 322, 221, 188 | 2,040, 2,058, 2,050 | 38,501, 38,553, 38,672 |
+| | `NoCache` | all | 180, 96, 149 | 1,647, 1,483, 1,686 | 70,917, 71,836, 71,361 |
+| `steady`, 50,000 | By role | 40,804, 38,177, 46,703 | seconds | | |
+| | `NoCache` | 17,069, 28,560, 36,985 | seconds | | |
+| `storm-reroute`, 50,000 | By role | 38,344, 37,086, 36,658 | seconds | | |
+| | `NoCache` | 22,335, 18,555, 32,114 | seconds | | |
+
+So at a low rate caching saves nothing that shows: the CPU was the same, since the store pays for calls and not for keys, and no caching had the lower p99 in all three rounds. **It pays at saturation.** With two workers and `--scale 0.1`, offered 60,000, the margin was less clear: 19,745, 19,618 and 19,841 against 15,143, 16,594 and 25,945.
+
+Most handoffs that remain are the two copies of a repeated request, fighting over its keys. We meant to stop that, but with no repeats at all p99 fell only from 3.1 ms to 3.0.
+
+## A tariff on tour
+
+`mixed` had seconds with a p99 ten times the usual, in virtual time with 40 workers and a slow network. Each followed a write of the tariff.
+
+- Its holder judged it by the reads made there. Sharers' reads cannot be seen, so a holder with little work of its own forgot that it was hot. Sharers now count as uses.
+- While it was on loan to its writer, every reader asked for it again. The borrower could not share it, and so gave it to each in turn. A borrowed key now goes home first, with the asks.
+
+The worst second of `mixed 40 30000 16` fell from 335 ms to 107, where a second with no write has 38.
+
+Offered 50,000 a second in turn on the 8-core machine, which is about its limit, `steady` did 51,858, 50,155 and 36,082, `mixed` 50,027, 46,960 and 50,100, and `scattered` 48,571, 47,126 and 48,349. That is too noisy to show a difference, and says nothing of their rates at a p99 of 10 ms.
+
+## What a hot promo adds
+
+Bystanders' p99 is 4.9 ms in virtual time, against 3.1 without the promo. A loan keeps their fee account away for two appends and two hops, and with 5,000 hot rides a second more than 1% of them meet one. We see no way round that with plain keys. Counters need no loans.
+
+At a cold start the promo's holder also collected the fee accounts, and with them every city's work, for the 2 s of the least stay. That now applies only after an optional move, and forwards are back to normal in the second second, not the fourth.
+
+## Many workers
+
+A settle cost 1,000 µs over 300 workers, and we suspected something that grows with their number. **It is mostly the low rate at each.** On the same 8-core machine, 60 workers at 67 settles a second each cost as much, and three at 5,000 each cost 125 µs. A thin worker has nothing to batch, and makes a call for nearly every key.
+
+What did grow with the cluster was smaller:
+
+- Hints went to every worker that had used a key once, and repeats make that nearly all. They now go to those who come back.
+- A link was probed after any message, which tripled the packets of a stray one. Now only after an answer is missed.
+- A round of write-back calls every shard, so beyond six shards rounds are now rarer.
+
+With those, roles, and that hour's other changes, the 60 workers cost 886, 899 and 859 µs a settle, against 952, 958 and 880. Lease moves nearly halved. p99 was 187, 240 and 227 ms, against 268, 252 and 120. Calls to the store remain: at 1,333 settles a second for each worker, there are 1.3 a settle with 8 record shards, 2.1 with 15, and 3.2 with 30.
