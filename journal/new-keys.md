@@ -107,8 +107,19 @@ there the longest wait was 0.64 to 1.09 s.
 
 ## Figures
 
-`bench steady` on one 8-core virtual machine with two workers and three store nodes, five seconds a run. The
-program with forecasts alternated with the same program without them. Every run is here, in order.
+All are from one 8-core virtual machine, with two workers and three store nodes. The program with forecasts
+alternated with the same program without them, three times, and the runs are given in order.
+
+`bench transfer` sends one request at a time. One that needs a claim waited 1.74 to 1.84 times as long as one
+that needs only its append, and now waits 1.17 to 1.26 times as long.
+
+| The key is | p50 ms before | p50 ms after |
+|---|---|---|
+| Cached | 1.25, 1.27, 1.28 | 1.00, 1.36, 1.49 |
+| Claimed | 2.29, 2.21, 2.35 | 1.26, 1.62, 1.74 |
+| Handed over | 3.39, 3.02, 3.31 | 2.13, 2.75, 3.17 |
+
+`bench steady`, five seconds a run:
 
 | Settles a second | p50 ms before | p50 ms after | p99 ms before | p99 ms after |
 |--:|---|---|---|---|
@@ -123,4 +134,4 @@ That machine syncs in under 0.2 ms, and at 15,000 a second five of its cores are
 threads to wake, and at that rate forecasts gained nothing. They should gain more where a quorum write is
 dearer, which was not measured. Nor were rates from 30,000 up: the 32-core machine was too busy.
 
-Four claims in flight to a shard, rather than two, made no clear difference in two runs at each of three rates.
+An earlier two rounds of `steady` told the same story. Four claims in flight to a shard, rather than two, made no clear difference in two runs at each of three rates.
