@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rocksdb::compaction_filter::{CompactionFilter, Decision};
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
@@ -21,7 +21,9 @@ use crate::machine::is_forgotten_row;
 
 const NAME: &CStr = c"forgotten ids";
 /// The pause after a merge of a whole table, as a multiple of the time that it took.
-const REST_PER_WORK: u32 = 20;
+const REST_PER_WORK: u32 = 100;
+/// This much of a merge is not counted, so a small table shrinks at once.
+const FREE_WORK: Duration = Duration::from_secs(1);
 
 /// The date before which one table's ids may be dropped. Clones are the same.
 #[derive(Clone, Default)]
@@ -100,7 +102,7 @@ fn merge_when_asked(database: &DB, requested: &Receiver<()>, is_stopping: &Atomi
         }
         let began = Instant::now();
         database.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
-        next_at = Instant::now() + began.elapsed() * REST_PER_WORK;
+        next_at = Instant::now() + began.elapsed().saturating_sub(FREE_WORK) * REST_PER_WORK;
     }
 }
 
