@@ -66,3 +66,21 @@ together took only 0.05 to 0.10 ms off a p50 of 1.4 to 1.7. And a runaway would 
 version, which followed the number of requests inside. By our arithmetic that could slow a closed loop of 64
 clients by a third on an idle worker. Answers wait out the pause too, so it adds up to 1 ms each way. Making the engine's
 own loop sleep instead saved CPU in three runs of four, but lengthened p99 in three.
+
+## The result
+
+The morning's program against this one, which has other changes too. Two workers, run alternately:
+
+| | p50 ms | p99 ms | Workers, µs a settle | Of that, the engine's thread |
+|---|---|---|---|---|
+| 45,000 a second, before | 8.3, 7.1, 6.2 | 29.2, 22.8, 16.0 | 64.3, 64.2, 66.7 | 24.9, 25.0, 26.2 |
+| After | 8.2, 4.4, 4.3 | 24.8, 10.8, 10.3 | 57.4, 58.1, 57.8 | 25.9, 27.2, 26.9 |
+| 25,000 over HTTP, before | 11.8, 9.3, 20.1 | 102, 55.6, 163 | 107, 109, 108 | 35.4, 37.2, 35.3 |
+| After | 3.8, 5.3, 5.8 | 9.2, 15.8, 31.6 | 99.6, 102, 102 | 40.3, 39.9, 39.2 |
+
+**The engine's thread got no cheaper**, and the aim of 50 µs is missed. A third of that thread is in the kernel,
+sending and waking. The rest is flat: the dearest function, `Cache::find`, takes 1.3 µs.
+
+Offered 50,000 a second over HTTP, these 8 cores committed 47,722, with p99 at 520 ms. On 32 cores that were
+full of builds, the generator fell behind and opened some 16,000 connections, and the run collapsed, before and after.
+A quiet machine of that size was not tried.
