@@ -135,7 +135,8 @@ these six failed again after the first fix, and no other seed of 100,000 did.
 The test that every counter is reached then failed on runaways, which 6,000 seeds reached only
 about 20 times. Now one in fifty parts that pass a limit takes 25 ms longer.
 
-Since those fixes, 170,000 seeds over three commits have had no failure.
+Since those fixes, 170,000 seeds over three commits have had no failure. Nor have 125,000 at "engine: stop
+backing off a holder soon after it stops refusing", which is before claims were forecast.
 
 ## What it leaves out
 
