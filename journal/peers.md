@@ -5,7 +5,8 @@
 A comparison is worth only as much as the loser's version of the job. It must have the same
 traffic, ids, receipts and checks, and be what a competent operator would write.
 
-The choices below were reasoned, not raced: the machine had a load average near 90 throughout.
+The first choices were reasoned, and left PostgreSQL at 5,424 a second, where an earlier
+prototype had made 26,000. So they were then [raced](#what-held-the-peers-back).
 [docs/benchmarks.md](../docs/benchmarks.md) says how to run the comparison.
 
 ## PostgreSQL
@@ -30,6 +31,53 @@ With quorum commit a row stays locked until a standby has synced, so hot rows se
 the sync time. Rides are pipelined, with one `WAIT` after each pipeline. The client library
 leaves Nagle's algorithm on by default, which could have cost Redis its tail, so it is turned off.
 
+## What held the peers back
+
+On an idle 32-core machine, at scale 0.2 (Redis at 0.02). Each figure is **one run of 2 or 3 s**,
+and like runs differed by a fifth or more, so only large differences count. Waits are p50 / p99 in ms.
+
+**New log files.** A new server fills each 16 MB file with zeros while every commit waits. One
+that has run for an hour reuses old files, so a short benchmark was unfair to it.
+
+| Read committed, at 8,000 a second | |
+|---|---|
+| As it was | 303 / 447 |
+| Files of 1 MB | 4.2 / 83 |
+| `wal_init_zero = off` | 3.8 / 7.7 |
+| Spare files made beforehand | 3.0 / 5.8 |
+
+The last two are now both used. At 13,000 a second they gave 561 / 848, and 3.5 / 11.9 with
+`open_datasync`, and 3.2 / 8.9 with `commit_delay = 200` and compressed page images, which were
+kept. Neither 48 nor 176 connections beat 96, and 24 were too few for serializable.
+
+**The busiest city's first promo.** Its row stays locked through a quorum commit, which takes about
+3 ms under load: two syncs in series, on a disk that three servers share. It has 2.4% of rides at
+this scale, and 7% at the scale of our first comparison. Past the limit, the commonest wait was for a row lock.
+
+No setting lifts that limit, but the barrier that [our own store](postgresql-store.md) uses does.
+It would be unfair to keep it for ourselves, so it is a system of its own, `postgres-pipelined`.
+Its limit is CPU and the log's insertion locks.
+
+**Redis** is bound by one thread, where the script took 28 µs in a flat profile. We cut its
+calls to two, without racing that, and doubled the senders. At 16,000 a second, 2 connections for each
+sender gave 5.4 / 11.6 and 8 gave 4.3 / 8.1. Its tail follows the disk: at 12,000, p99 was 5 ms one
+time and 11 another. It is no faster at 10 ms than we first measured.
+
+| Rides a second | At p99 ≤ 10 ms, by search | Highest kept up with (p99) | A fifth on one promo: at 10 ms | Highest (p99) |
+|---|---|---|---|---|
+| Serializable | 9,712 | 11,300 (13 and 229) | 2,000 | 2,000 (9) |
+| Read committed | 12,438 | 15,300 (10 to 20) | 2,500 | 3,000 (243) |
+| Pipelined | 14,301 | 32,000 (35 and 72) | 12,000 and 16,000 | 24,000 (46 and 65) |
+| Redis | 11,541 | 24,000 (32 and 55) | not run | not run |
+
+We did not get the prototype's figures. It had a simpler ride, and a closed loop, which hides queues.
+
+## The search
+
+One spoiled probe used to become a ceiling that no later probe could pass. Now the miss that
+bounds the answer is tried again, which usually costs one probe. That flatters the probes, so runs
+of full length step down from their rate until one holds, and then narrow the gap.
+
 ## That the harness is sound
 
 - With both Redis replicas stopped for 13 s, 890 of 4,151 rides went unanswered, so answers do
@@ -38,4 +86,4 @@ leaves Nagle's algorithm on by default, which could have cost Redis its tail, so
   the books balanced.
 - During a serializable run, both standbys showed as `quorum`, and predicate locks were held.
 
-These three were checked by hand. `make test` runs all four systems for two seconds each.
+These three were checked by hand. `make test` runs all five systems for two seconds each.

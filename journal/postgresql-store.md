@@ -84,3 +84,47 @@ replay, which is one process, took 39% of a core, and is likely to be one shard'
 
 `verify --postgres 2` kept every promise across 29 faults in 200 s. A deposed primary that
 lives on costs the most, about 6 s, because calls to it end only at the 3 s statement timeout.
+
+## Making it faster
+
+From here on the 32-core machine was idle, with 4 workers, but runs lasted only 2 s. Waits are p99, in ms.
+
+The largest cause of the tail was not ours: the servers were [filling new log files](peers.md#what-held-the-peers-back).
+With spare files, and write-backs shared as below, single runs at 10,000, 20,000 and 40,000 a second went
+from 65, 87 and 82 to 21, 29 and 34. Then, alternately, on one shard at scale 0.01:
+
+| | 10,000 a second | 30,000 | 70,000 |
+|---|---|---|---|
+| One connection for appends | 19.7, 17.5, 20.2 | 43.0, 26.1, 28.5 | 1,860, 63, 69 |
+| Two, whose waits for standbys overlap | 15.0, 13.6, 14.5 | 29.1, 27.1, 28.9 | 565, 61, 1,204 |
+| And write-backs shared among four | 16.5, 13.3, 13.4 | 25.7, 20.5, 19.8 | 1,614, 61, 66 |
+| And `commit_delay`, and compressed page images | 16.1, 14.6, 13.2 | 21.9, 24.6, 21.1 | 1,090, 168, 56 |
+
+A barrier blocks its connection, so appends cannot be pipelined on one. With two, the second
+starts when the first's rows come back, which keeps their order. Each still has its own barrier.
+
+More connections would have made a failover slower, since each found the deposed primary by its
+own timeout. Now one failure ends all of a lane's connections.
+
+Single runs showed no gain from four connections for claims with smaller slices, `open_datasync`,
+or a lazier log writer. Log files of 1 MB were much worse. A fill factor of 70 looked a little
+better, once, and was not taken.
+
+A ride makes about 2.5 rows to claim and 6 to write back, and the primary's profile is flat: the
+index, the buffer table, and pruning. The wait is two or three quorum commits in series.
+
+**Against the stored function**, on the same servers at scale 0.2, in single runs:
+
+| | One shard | Two shards | Serializable | Read committed | Pipelined |
+|---|---|---|---|---|---|
+| At p99 ≤ 10 ms | 2,000, barely | 2,000 | 9,712 | 12,438 | 14,301 |
+| Highest kept up with (p99) | 50,000 (57) | 65,000 (117) | 11,300 (13) | 15,300 (10) | 32,000 (35) |
+| The same, with a fifth on one promo | 20,000 (37) | 30,000 (75) | 2,000 (9) | 3,000 (243) | 24,000 (46) |
+
+The one-shard run was cut short after 50,000. **The goal of ten times the serializable function is
+not met:** it is 4.4 and 5.8 times at the peak, and a fifth of it at 10 ms. With the hot promo it is
+7 and 10 times the ordinary function, but only level with the pipelined one. Both shards shared
+one disk. We did not measure whether a standby's replay keeps up at these rates.
+
+Next would be to answer a claim from its statement's rows, before its barrier, which would
+take one commit out of the wait. That needs recovery to check such claims in SQL.
