@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use leaseflow_protocol::store::{Shard, Unavailable};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::router::misfit;
 use super::{Client, Progress, plan};
@@ -26,6 +26,15 @@ pub struct GroupCounts {
     pub journals: u16,
     /// Of record groups.
     pub records: u16,
+}
+
+/// For how long pages had no group, at most.
+#[derive(Default)]
+struct Holds {
+    keys: usize,
+    pages: u32,
+    total: Duration,
+    longest: Duration,
 }
 
 impl Client {
@@ -94,16 +103,26 @@ impl Client {
         let ask_parent = |step| self.router.ask(parent, &Order::Step(step));
         // Nothing is released until the child has shown that it serves.
         let mut held = self.show_after(child, Step::Show).await?.places.end;
+        let mut holds = Holds::default();
         while held < Place::of_slot(self.shape().slots_of(child).end) {
             let Outcome::Measured(end) = ask_parent(Step::Measure(held.clone())).await? else {
                 return Err(misfit(parent));
             };
+            let released_at = Instant::now();
             let Outcome::Parcel(parcel) = ask_parent(Step::Release(held..end)).await? else {
                 return Err(misfit(parent));
             };
+            holds.keys += parcel.facts.len();
             held = self.show_after(child, Step::Adopt(parcel)).await?.places.end;
+            let hold = released_at.elapsed();
+            (holds.pages, holds.total) = (holds.pages + 1, holds.total + hold);
+            holds.longest = holds.longest.max(hold);
         }
-        self.show_after(parent, Step::Settle(child)).await.map(drop)
+        self.show_after(parent, Step::Settle(child)).await?;
+        let Holds { keys, pages, total, longest } = holds;
+        let (mean_hold, longest_hold) = (total / pages.max(1), longest);
+        tracing::info!(%child, keys, pages, ?mean_hold, ?longest_hold, "a new group has its share");
+        Ok(())
     }
 
     async fn show_after(&self, group: Group, step: Step) -> Result<Territory, Unavailable> {
