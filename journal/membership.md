@@ -13,11 +13,10 @@ not, and it asked "every replica" from a fixed list. An old disk has an old list
 |---|---|
 | Keep Raft's members fixed, and move a *seat* as if its disk had been emptied | No new consensus. But a group is a copy short for the whole transfer, and a restored disk puts two nodes in one seat. |
 | Raft's joint consensus, with a learner first | Chosen. A group never has fewer voters. |
-| Also split record groups, and move slots between them | **Not built.** It needs a freeze, a copy with the retired set and the token floor, and a layout that changes under the engine, recovery and cuts. |
+| Also split record groups, and move slots between them | [Built later](moving-slots.md). |
 
-Only the second was tried. So groups move whole, and their number is fixed: three founders
-make ten groups, which can use six nodes well and ten at most as leaders. A store that is to
-grow further should be created with more.
+Only the second was tried here. Three founders make ten groups, which can use six nodes well
+and ten at most as leaders. A store that grows further needs more groups.
 
 The operator's command keeps no state. It names the voters that it wants, and the leader
 takes the one step that its log calls for. That is what makes it safe to interrupt.
@@ -109,6 +108,11 @@ A client also shows its chart to the nodes whenever it looks for a leader.
 
 The price is that a group with no leader and no markers waits for nodes that have no part in it.
 So the chart lists the nodes that an operator has removed, and nobody waits for those.
+
+Seven tests had relied on two empty disks going on in silence, and now give the operator's word.
+They then hung twice in about forty runs, on a bug that `go-on-without` had always had. The term
+that it skips to was given to node 0. If node 0 won an election and was then shown such a term, it
+neither stepped down nor campaigned. The term now names nobody.
 
 **What is left cannot be closed.** Take old nodes whose disks, markers, settings and clients all
 date from before the newcomer, and cut them off. Each has exactly the state, and gets exactly the

@@ -94,5 +94,5 @@ one table's trouble held up all the rest. It now has several.
 
 At first every replica read each record before it wrote it, and a store's nodes were fixed.
 [Making the store fast](store-speed.md) and [changing its nodes](membership.md) tell how both
-ended. The number of groups is still fixed at creation, and a client that can reach a
+ended. [Groups can be added](moving-slots.md) too. A client that can reach a
 follower but not the leader is not forwarded.

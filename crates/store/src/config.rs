@@ -103,10 +103,8 @@ impl NodeConfig {
 
     /// A group may have twice this: fresh and frozen.
     pub(crate) fn buffer_bytes_max(&self) -> usize {
-        let Shape { nodes, replicas, record_groups, .. } = self.shape;
-        let record_groups =
-            (usize::from(record_groups) * usize::from(replicas)).div_ceil(nodes.into());
-        let share_bytes = (self.cache_mib << 20) / 2 / record_groups.max(1) / 2;
+        let share_bytes =
+            (self.cache_mib << 20) / 2 / self.shape.record_groups_per_node().max(1) / 2;
         share_bytes.clamp(BUFFER_BYTES_MIN, BUFFER_BYTES_MAX)
     }
 

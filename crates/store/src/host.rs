@@ -45,7 +45,7 @@ pub(crate) struct Context {
     pub directory: Directory,
     pub disk: Arc<dyn Disk>,
     pub log_retained_bytes: u64,
-    /// For the changes that each record group has not yet frozen.
+    /// For the changes that each record group has not yet frozen, if there are as many as at first.
     pub buffer_bytes_max: usize,
     /// Dealt out to the groups. All that a group does stays on one, so it wakes no other.
     pub runtimes: Vec<Handle>,
@@ -57,6 +57,15 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// For a replica that is opened now. It is less once the node has more record groups.
+    pub(crate) fn buffer_share_bytes(&self) -> usize {
+        let groups = self.directory.groups().into_iter();
+        let records = groups.filter(|group| matches!(group, Group::Records(_)));
+        let at_first = self.identity.shape.record_groups_per_node();
+        let now = records.filter(|group| self.has_seat_in(*group)).count();
+        self.buffer_bytes_max * at_first / now.max(at_first)
+    }
+
     fn has_seat_in(&self, group: Group) -> bool {
         self.directory.seating(group).nodes().contains(&self.identity.index)
     }

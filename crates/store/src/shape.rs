@@ -98,6 +98,11 @@ impl Shape {
         (self.groups().count() * usize::from(self.replicas)).div_ceil(self.nodes.into())
     }
 
+    /// How many of those are of records.
+    pub(crate) fn record_groups_per_node(&self) -> usize {
+        (usize::from(self.record_groups) * usize::from(self.replicas)).div_ceil(self.nodes.into())
+    }
+
     #[cfg(test)]
     pub(crate) fn majority(&self) -> usize {
         usize::from(self.replicas / 2 + 1)

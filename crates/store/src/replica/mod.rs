@@ -65,7 +65,7 @@ impl Replica {
         mark: Option<Standing>,
     ) -> io::Result<Self> {
         let (table, shape) = (context.disk.open_table(group)?, context.identity.shape);
-        let (machine, applied) = Machine::over(table, group, shape, context.buffer_bytes_max)?;
+        let (machine, applied) = Machine::over(table, group, shape, context.buffer_share_bytes())?;
         if !log.header().continues(applied) {
             return Err(context.disk.condemn(format!("the log of {group} does not fit its table")));
         }
