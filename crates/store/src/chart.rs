@@ -162,13 +162,14 @@ impl Chart {
 
     /// Who should lead `group` whenever it can, so that every node leads about as many.
     pub(crate) fn preferred_leader(&self, shape: Shape, group: Group) -> Option<NodeIndex> {
-        if self.moved.is_empty() && self.added.is_empty() {
-            return shape.replicas_of(group).first().copied();
-        }
         let mut led = BTreeMap::<NodeIndex, usize>::new();
         for earlier in self.groups(shape) {
-            let voters = self.seating(shape, earlier).voters;
-            let leader = voters.into_iter().min_by_key(|node| led.get(node).copied());
+            let leader = if self.moved.is_empty() && !self.added.contains_key(&earlier) {
+                shape.replicas_of(earlier).first().copied()
+            } else {
+                let voters = self.seating(shape, earlier).voters;
+                voters.into_iter().min_by_key(|node| led.get(node).copied())
+            };
             if earlier == group {
                 return leader;
             }
