@@ -119,7 +119,8 @@ pub(crate) trait Table: Send + Sync + 'static {
     /// that forgot them must be flushed, or the entries before it could replay differently.
     fn drop_ids(&self, before_ms: u64) -> io::Result<()>;
 
-    /// Drops every row in `ranges`, and gives their space back sooner or later.
+    /// Drops every row in `ranges`, and gives their space back sooner or later. It costs
+    /// little if they are gone already.
     fn drop_ranges(&self, ranges: &[Range<Vec<u8>>]) -> io::Result<()>;
 
     /// Durably makes this staged table its group's own, in place of the one before.

@@ -7,6 +7,7 @@
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::{io, iter};
 
@@ -99,6 +100,7 @@ impl Tables {
             cache_only,
             generation,
             damage,
+            may_owe_a_merge: true.into(),
         }))
     }
 }
@@ -158,6 +160,8 @@ struct RocksTable {
     cache_only: ReadOptions,
     generation: Generation,
     damage: Damage,
+    /// The last run may have ended between dropping rows and freeing their space.
+    may_owe_a_merge: AtomicBool,
 }
 
 impl RocksTable {
@@ -231,10 +235,22 @@ impl Table for RocksTable {
     }
 
     fn drop_ranges(&self, ranges: &[Range<Vec<u8>>]) -> io::Result<()> {
-        let mut batch = WriteBatch::default();
-        ranges.iter().for_each(|keys| batch.delete_range(&keys.start, &keys.end));
-        self.check(self.database.write_without_wal(batch))?;
-        self.reclaimer.request_merge();
+        let (mut rows, mut deletions) = (self.database.raw_iterator(), WriteBatch::default());
+        for keys in ranges {
+            rows.seek(&keys.start);
+            self.check(rows.status())?;
+            if rows.key().is_some_and(|key| key < keys.end.as_slice()) {
+                deletions.delete_range(&keys.start, &keys.end);
+            }
+        }
+        let ranges = ranges.iter().map(|keys| rocksdb::Range::new(&keys.start, &keys.end));
+        let sizes = self.database.get_approximate_sizes(&ranges.collect::<Vec<_>>());
+        let was_cut_short = self.may_owe_a_merge.swap(false, Ordering::Relaxed)
+            && sizes.iter().any(|bytes| *bytes > 0);
+        if was_cut_short || !deletions.is_empty() {
+            self.check(self.database.write_without_wal(deletions))?;
+            self.reclaimer.request_merge();
+        }
         Ok(())
     }
 

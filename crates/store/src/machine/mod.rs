@@ -168,7 +168,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
             // Taken first, so that it claims no more than the flush makes durable.
             let snapshot = snapshot_of(table.clone())?;
             table.flush()?;
-            records::drop_slots(&table, obsolete.slots_before)?;
+            records::drop_slots(table.as_ref(), obsolete.slots_before)?;
             table.drop_ids(obsolete.ids_before_ms).map(|()| snapshot)
         })
         .await

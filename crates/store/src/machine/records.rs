@@ -134,20 +134,14 @@ fn merged(
 }
 
 /// Drops the rows of the slots before `end`. The state that gave them up must be flushed.
-pub(super) fn drop_slots(table: &Arc<dyn Table>, end: u16) -> io::Result<()> {
+pub(super) fn drop_slots(table: &dyn Table, end: u16) -> io::Result<()> {
     if end == 0 {
         return Ok(());
     }
     let ranges = Space::ALL.map(|space| {
         first_row_key(space, &Place::default())..first_row_key(space, &Place::of_slot(end))
     });
-    for range in &ranges {
-        let first = table.clone().cursor(&range.start).next().transpose()?;
-        if first.is_some_and(|(key, _)| key < range.end) {
-            return table.drop_ranges(&ranges);
-        }
-    }
-    Ok(())
+    table.drop_ranges(&ranges)
 }
 
 /// Whether a row is an idle id that is dated before `before_ms`. A damaged one is not.
