@@ -20,9 +20,8 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [What it is built on](store.md), and its shape
 - [Starting a replica whose disk may be old](start-up-rule.md)
 - [Changing its nodes while it serves](membership.md)
-- [Making it fast](store-speed.md), and [where a quorum write's time goes](quorum-write.md)
 - [Moving slots to new groups](moving-slots.md)
-- [Making it fast](store-speed.md)
+- [Making it fast](store-speed.md), and [where a quorum write's time goes](quorum-write.md)
 - [Listing keys by prefix](listing-keys.md)
 - [PostgreSQL as the store](postgresql-store.md)
 
