@@ -100,16 +100,16 @@ impl Client {
 
     /// Hands `child` all that is its due. Any number of callers may do so at once.
     pub(crate) async fn hand_down(&self, parent: Group, child: Group) -> Result<(), Unavailable> {
-        let ask_parent = |step| self.router.ask(parent, &Order::Step(step));
         // Nothing is released until the child has shown that it serves.
         let mut held = self.show_after(child, Step::Show).await?.places.end;
         let mut holds = Holds::default();
         while held < Place::of_slot(self.shape().slots_of(child).end) {
-            let Outcome::Measured(end) = ask_parent(Step::Measure(held.clone())).await? else {
+            let Outcome::Measured(end) = self.take(parent, Step::Measure(held.clone())).await?
+            else {
                 return Err(misfit(parent));
             };
             let released_at = Instant::now();
-            let Outcome::Parcel(parcel) = ask_parent(Step::Release(held..end)).await? else {
+            let Outcome::Parcel(parcel) = self.take(parent, Step::Release(held..end)).await? else {
                 return Err(misfit(parent));
             };
             holds.keys += parcel.facts.len();
@@ -125,9 +125,16 @@ impl Client {
         Ok(())
     }
 
-    async fn show_after(&self, group: Group, step: Step) -> Result<Territory, Unavailable> {
-        let Outcome::Territory(territory) = self.router.ask(group, &Order::Step(step)).await?
-        else {
+    pub(crate) async fn take(&self, group: Group, step: Step) -> Result<Outcome, Unavailable> {
+        self.router.ask(group, &Order::Step(step)).await
+    }
+
+    pub(crate) async fn show_after(
+        &self,
+        group: Group,
+        step: Step,
+    ) -> Result<Territory, Unavailable> {
+        let Outcome::Territory(territory) = self.take(group, step).await? else {
             return Err(misfit(group));
         };
         self.router.learn(group, &territory);

@@ -6,6 +6,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use leaseflow_contract::records::{put, scan_all};
+use leaseflow_protocol::store::{Listing, RecordRequest, Request, Shard, Store};
+use leaseflow_protocol::{Key, Space, Value};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
@@ -15,6 +19,9 @@ use super::faults::{FAULTS, Run, Story};
 use super::moves::choose;
 use super::world::World;
 use crate::client::{Client, GroupCounts};
+use crate::order::{Outcome, Parcel, Step};
+use crate::shape::{Group, Shape};
+use crate::territory::Place;
 
 const FINALLY: GroupCounts = GroupCounts { journals: 4, records: 9 };
 
@@ -91,4 +98,61 @@ fn await_end(world: &mut World, client: usize) {
         world.run_for(100);
     }
     panic!("client {client} is stuck: {:#?}", world.statuses().collect::<Vec<_>>());
+}
+
+const PARENT: Group = Group::Records(Shard(0));
+const CHILD: Group = Group::Records(Shard(1));
+
+/// Cuts the parent off from its child amid a handover. Then releases all that is left, and
+/// plays `script` with the first page of that.
+fn with_a_page_on_its_way(script: impl AsyncFnOnce(Client, Box<Parcel>) + 'static) -> World {
+    let shape = Shape { nodes: 2, replicas: 1, journal_groups: 1, record_groups: 1 };
+    let mut world = World::new(0, shape, 1 << 10);
+    world.add_client(async |client| {
+        let keys: Vec<_> = (0..100).map(|number| Key::user(&number.to_string())).collect();
+        join_all(keys.iter().map(|key| put(&client, key, "old".into()))).await;
+        client.take(PARENT, Step::Beget(CHILD, [1].into())).await.unwrap();
+    });
+    world.run_until("began a handover", is_amid_a_handover);
+    world.cut(0, 1);
+    world.cut(1, 0);
+    world.run_for(100);
+    let player = world.add_client(async move |client| {
+        client.show_after(PARENT, Step::Show).await.unwrap();
+        let held = client.show_after(CHILD, Step::Show).await.unwrap().places.end;
+        let release = Step::Release(held..Place::of_slot(shape.slots_of(CHILD).end));
+        let Ok(Outcome::Parcel(parcel)) = client.take(PARENT, release).await else { panic!() };
+        script(client, parcel).await;
+    });
+    await_end(&mut world, player);
+    world
+}
+
+#[test]
+fn a_listing_or_a_scan_waits_for_a_page_that_is_on_its_way() {
+    with_a_page_on_its_way(async |client, parcel| {
+        let listing = Listing { prefix: String::new(), start: String::new(), limit: 100 };
+        let scan =
+            RecordRequest::Scan { space: Space::User, cursor: parcel.places.end.to_cursor() };
+        for request in [RecordRequest::List(listing), scan] {
+            let refusal = client.call(Request::Records(Shard(0), request)).await.unwrap_err();
+            assert!(refusal.0.contains("on their way"), "{refusal}");
+        }
+    });
+}
+
+#[test]
+fn a_late_copy_of_a_page_undoes_no_write() {
+    let mut world = with_a_page_on_its_way(async |client, parcel| {
+        client.take(CHILD, Step::Adopt(parcel.clone())).await.unwrap();
+        put(&client, &parcel.facts[0].key, "new".into()).await;
+        client.take(CHILD, Step::Adopt(parcel)).await.unwrap();
+    });
+    world.heal();
+    let reader = world.add_client(async |client| {
+        let values = scan_all(&client, Space::User).await;
+        let new_count = values.values().filter(|value| **value == Value::from("new")).count();
+        assert_eq!((values.len(), new_count), (100, 1));
+    });
+    await_end(&mut world, reader);
 }
