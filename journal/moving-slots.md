@@ -75,6 +75,10 @@ That is 59,000 to 74,000 keys a second, so doubling a store of 2 billion would t
 hours, if the rate held. Nothing in a step grows with the table, but none that large was tried.
 Groups could be filled side by side. One at a time bounds the extra load and the extra disk.
 
+A store that has not been spread pays nothing that we could measure. At 15,000 a second on the same
+machine, in six alternate runs each, it used 148 to 187 µs of CPU a commit before this work (mean 169)
+and 146 to 179 after (mean 168). The p50 ranged from 8.6 to 29.6 ms before, and from 13.6 to 30.5 after.
+
 ## How it is tested
 
 The store's simulation gains [bookkeepers](../crates/store/src/simulation/bookkeeper.rs), which
