@@ -105,6 +105,7 @@ The last three need a page to be stuck, which chance did not arrange. They now h
 The contract's suite also runs on a store that has been spread. One of its tests took a scan's first
 page for the whole, which the contract never promised, and now reads them all. On real processes,
 `verify` has `crash-in-spread`, and `reshape-store` adds groups once it has grown to six nodes.
+Three runs of about 70 s, with six such crashes and three such growths, kept every promise.
 
 ## Limits
 
