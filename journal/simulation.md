@@ -135,8 +135,15 @@ these six failed again after the first fix, and no other seed of 100,000 did.
 The test that every counter is reached then failed on runaways, which 6,000 seeds reached only
 about 20 times. Now one in fifty parts that pass a limit takes 25 ms longer.
 
-Since those fixes, 170,000 seeds over three commits have had no failure. Nor have 125,000 at "engine: stop
-backing off a holder soon after it stops refusing", which is before claims were forecast.
+Since those fixes, 170,000 seeds over three commits have had no failure.
+
+## Still open
+
+At "engine: stop backing off a holder soon after it stops refusing", which is before claims were forecast,
+one of seeds 0 to 199,999 fails, on progress. 97648 has one worker, ordinary limits and no fault. Each
+workflow names a new key after one counter, so they take a claim each, in turn, and about 100 finish a
+second. Over 10 s of them are admitted, and one times out. It seems that admission sees no queue, since
+it reckons only the executors' time and these wait for the store.
 
 ## What it leaves out
 
