@@ -22,6 +22,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [Changing its nodes while it serves](membership.md)
 - [Moving slots to new groups](moving-slots.md)
 - [Making it fast](store-speed.md), and [where a quorum write's time goes](quorum-write.md)
+- [Keeping its tables out of the way](pacing.md) of its log and its answers
 - [Listing keys by prefix](listing-keys.md)
 - [PostgreSQL as the store](postgresql-store.md)
 

@@ -54,6 +54,8 @@ On the large machine the threads that read and write tables took 2.7 cores, with
 
 ## Left open
 
+[Pacing](pacing.md) takes up the first two, and has since chosen universal compaction.
+
 - A scan or a listing writes the buffer out first, and its group waits for that.
 - A leader looks up one proposal at a time, on up to eight threads. With data far larger than memory, that bounds a group's cold claims. It has not been measured there.
 - Raft's cost for each round is the largest part left. One connection for all the groups between two nodes would share its system calls.
