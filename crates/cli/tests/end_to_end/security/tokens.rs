@@ -1,7 +1,7 @@
 //! Scopes and revocation in the batched protocol, and ids that are not the caller's.
 
 use futures::future::join_all;
-use leaseflow_client::{Answer, Code, Error, Operation};
+use leaseflow_client::{Answer, Client, Code, Error, Operation};
 use reqwest::Method;
 use serde_json::json;
 
@@ -12,12 +12,16 @@ fn run(workflow: &str, arguments: &str, id: &str) -> Operation {
     Operation::Run { workflow: workflow.into(), arguments: arguments.into(), id: Some(id.into()) }
 }
 
-fn refusal(answer: Answer) -> Option<Code> {
-    match answer {
-        Answer::Refused(problem) => Some(problem.code),
+/// A client whose first try was slow cannot say that a request had no effect, even if its
+/// second is refused. So that is asked again, until the refusal is plain.
+async fn refusal(client: &Client, operation: &Operation) -> Option<Code> {
+    let ask = async || match client.submit(operation.clone()).await {
+        Answer::Refused(problem) => Some(Some(problem.code)),
+        Answer::Unknown(why) if matches!(why.code, Code::Unauthenticated | Code::Forbidden) => None,
         Answer::Unknown(problem) => panic!("{problem:?}"),
-        _ => None,
-    }
+        _ => Some(None),
+    };
+    eventually("a plain answer", ask).await
 }
 
 #[tokio::test]
@@ -44,13 +48,13 @@ async fn each_batched_operation_is_checked_and_revocation_reaches_an_open_connec
         let token = test.token("app", scopes);
         let client = test.client(&token).await.unwrap();
         for (operation, mark) in operations.iter().zip(allowed.chars()) {
-            let found = refusal(client.submit(operation.clone()).await);
+            let found = refusal(&client, operation).await;
             assert_eq!(found, (mark == '-').then_some(Code::Forbidden), "{scopes}: {operation:?}");
         }
         assert!(test.operate(&["tokens", "list"]).succeeds().contains(&format!(" {scopes}\n")));
         test.operate(&["tokens", "revoke", "app"]).succeeds();
         let is_ended = async |operation: &Operation| {
-            refusal(client.submit(operation.clone()).await) == Some(Code::Unauthenticated)
+            refusal(&client, operation).await == Some(Code::Unauthenticated)
         };
         eventually("the revocation", async || is_ended(&operations[0]).await.then_some(())).await;
         for operation in &operations {
@@ -72,8 +76,8 @@ async fn a_token_for_one_workflow_learns_nothing_of_anothers_outcome() {
     let reused = nosy.run_as("theirs", "put", arguments).await;
     reused.message(422, "refused", "id_reused");
     assert_eq!(reused.body.get("original"), None);
-    let batched = test.client(&token).await.unwrap().submit(run("put", arguments, "theirs")).await;
-    assert_eq!(refusal(batched), Some(Code::IdReused));
+    let client = test.client(&token).await.unwrap();
+    assert_eq!(refusal(&client, &run("put", arguments, "theirs")).await, Some(Code::IdReused));
     nosy.call(Method::GET, "/v1/outcomes/theirs").await.message(403, "refused", "forbidden");
     nosy.call(Method::POST, "/v1/outcomes/theirs/cancel").await.message(
         403,
