@@ -1,6 +1,7 @@
 //! A counter that is split behaves as one number.
 
 use leaseflow_protocol::Key;
+use leaseflow_protocol::request::Answer;
 
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
@@ -92,12 +93,17 @@ fn a_counter_that_is_often_read_is_not_split_again() {
 fn a_dead_workers_portion_is_not_lost() {
     for (dead, reader) in [(A, B), (B, C), (C, A)] {
         let mut world = with_three_million();
-        // A request that is forwarded to a worker that then dies needs an id to be run again.
-        let id = (world.holder("budget") == Some(dead)).then_some("id");
+        let portions = (world.count(Counter::Portions), world.count(Counter::Merges));
+        assert_eq!(portions, (2, 0), "one worker has the pool, and each of the others a portion");
+        let is_home = world.holder("budget") == Some(dead);
         world.pause(dead);
-        let read = world.submit(reader, "read", &["budget"], id);
+        // A request that is forwarded to a worker that then dies needs an id to be run again.
+        let named = is_home.then(|| world.submit(reader, "read", &["budget"], Some("id")));
+        let plain = world.start(reader, "read", &["budget"]);
         world.wait(FAILOVER_MS);
-        assert_eq!(world.result(read), [3_000_000]);
+        assert_eq!(world.result(named.unwrap_or(plain)), [3_000_000]);
+        assert_eq!(matches!(world.answer(plain), Some(Answer::Unknown(_))), is_home);
+        assert_eq!(world.run(reader, "read", &["budget"]), [3_000_000]);
     }
 }
 
