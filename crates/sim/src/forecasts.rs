@@ -1,8 +1,10 @@
 //! Shards that forecast claims, and leaders that are lost before they commit them.
 //!
 //! A lost leader's claim is applied late or never. Whatever reaches the shard in
-//! between may make its forecast wrong, as it could at the next leader.
+//! between may make its forecast wrong, as it could at the next leader. It may also
+//! go on forecasting, from a state that is older than the claims it is sent.
 
+use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::store::Request;
 
 use crate::agenda::MS;
@@ -18,6 +20,10 @@ pub(crate) struct Forecasts {
     failover_chance: f64,
     /// That a fault strikes its worker just then, so that recovery finds it in doubt.
     ambush_chance: f64,
+    /// That a forecast comes from a lost leader, while faults are on.
+    stale_chance: f64,
+    /// The store as one such leader last saw it.
+    stale: Option<MemoryStore>,
 }
 
 impl Forecasts {
@@ -26,6 +32,8 @@ impl Forecasts {
             chance: dice.pick(&[0.0, 0.5, 1.0, 1.0, 1.0]),
             failover_chance: dice.pick(&[0.0, 0.01, 0.05, 0.3]),
             ambush_chance: dice.pick(&[0.0, 0.2]),
+            stale_chance: dice.pick(&[0.0, 0.0, 0.02, 0.2]),
+            stale: None,
         }
     }
 }
@@ -33,7 +41,10 @@ impl Forecasts {
 impl World {
     /// Perhaps sends a forecast. Says whether the request is to be applied now.
     pub(crate) fn forecast(&mut self, worker: usize, number: u64, request: &Request) -> bool {
-        let forecast = self.store.forecast(request);
+        let is_stale = self.faults.are_on && self.dice.chance(self.forecasts.stale_chance);
+        let stale = self.forecasts.stale.as_ref().filter(|_| is_stale);
+        let forecast = stale.unwrap_or(&self.store).forecast(request);
+        self.tally.add("stale_forecasts", stale.and(forecast.as_ref()).is_some().into());
         let Some(forecast) = forecast.filter(|_| self.dice.chance(self.forecasts.chance)) else {
             return true;
         };
@@ -45,6 +56,9 @@ impl World {
             return true;
         }
         self.tally.add("failovers_after_forecasts", 1);
+        if self.forecasts.stale_chance > 0.0 && self.dice.chance(0.5) {
+            self.forecasts.stale = Some(self.store.clone());
+        }
         if self.dice.chance(0.8) {
             let again = Event::Store { worker, number, request: request.clone() };
             self.agenda.after(self.dice.magnitude(MS..=1000 * MS), again);

@@ -30,8 +30,9 @@ pub(crate) struct Ledger {
     retired: BTreeSet<(Tenure, Shard)>,
     /// All that claims have ever given.
     met: BTreeSet<(Tenure, Premise)>,
-    /// Entries that are appended, from the first with a premise that is not met.
-    in_doubt: BTreeMap<Tenure, VecDeque<Entry>>,
+    /// Entries that are appended, from the first with a premise that is not met. Each has
+    /// the verdict on its sharers as they were then, which stands if it ever becomes durable.
+    in_doubt: BTreeMap<Tenure, VecDeque<(Entry, Checked)>>,
     ids_forgotten_before_ms: u64,
 }
 
@@ -56,7 +57,9 @@ impl Ledger {
                 if self.ends.insert(*tenure, *end).unwrap_or_default() < *end {
                     require!(!is_sealed, Fencing, "the sealed journal of {tenure} took {end:?}");
                     let entry = Entry::decode(entry).expect("the engine wrote it");
-                    self.in_doubt.entry(*tenure).or_default().push_back(entry);
+                    let (Entry::Facts(facts) | Entry::Premised { facts, .. }) = &entry;
+                    let recalled = facts.iter().try_for_each(|it| self.check_recalled(it, workers));
+                    self.in_doubt.entry(*tenure).or_default().push_back((entry, recalled));
                     self.commit(*tenure, workers)?;
                     tally
                         .add("entries_ahead_of_claims", (!self.in_doubt[tenure].is_empty()).into());
@@ -127,12 +130,13 @@ impl Ledger {
     /// Takes in those of the tenure's entries that are no longer in doubt.
     fn commit(&mut self, tenure: Tenure, workers: &[Worker]) -> Checked {
         let mut entries = self.in_doubt.remove(&tenure).unwrap_or_default();
-        while let Some(entry) = entries.pop_front_if(|entry| match entry {
+        while let Some((entry, recalled)) = entries.pop_front_if(|(entry, _)| match entry {
             Entry::Facts(_) => true,
             Entry::Premised { premises, .. } => {
                 premises.iter().all(|premise| self.is_met(tenure, premise))
             }
         }) {
+            recalled?;
             for fact in entry.into_facts() {
                 self.check_recalled(&fact, workers)?;
                 self.journaled(tenure, fact)?;

@@ -17,7 +17,7 @@ const SEEDS: u64 = 400;
 const THREADS: u64 = 4;
 
 /// What the simulator counts for itself, besides faults and answers.
-const RARE_EVENTS: [&str; 15] = [
+const RARE_EVENTS: [&str; 16] = [
     "ambushes",
     "appends_after_seal",
     "audits_after_retirement",
@@ -33,6 +33,7 @@ const RARE_EVENTS: [&str; 15] = [
     "premises_met_at_closing",
     "premises_unmet_at_closing",
     "splits_read",
+    "stale_forecasts",
 ];
 
 #[test]
