@@ -144,3 +144,28 @@ fn a_backup_writes_back_no_entry_that_is_in_doubt_and_disturbs_none() {
     world.release(A, Kind::Claim);
     assert_eq!(world.result(add), [1, 2]);
 }
+
+#[test]
+fn a_claim_that_is_made_again_after_a_backup_wrote_its_key_back_loses_nothing() {
+    let mut world = World::new();
+    world.gives_forecasts = true;
+    world.place(A, "y");
+    world.hold(A, Kind::Claim);
+    let add = world.submit(A, "add", &["x", "y"], Some("id"));
+    world.settle();
+    // Each is applied, but the leader is lost with the reply.
+    world.hold(A, Kind::ClaimReply);
+    let claims = world.intercept_all(A, Kind::Claim);
+    claims.iter().for_each(|claim| world.inject(claim.clone()));
+    world.intercept_all(A, Kind::ClaimReply);
+    let mut backup = Settlement::new(tenure_of_a(&mut world), world.layout());
+    world.advance(&mut backup, usize::MAX);
+    assert_eq!((world.stored("y"), world.answer(add)), (2, None));
+
+    claims.into_iter().for_each(|claim| world.inject(claim));
+    [Kind::Claim, Kind::ClaimReply].into_iter().for_each(|kind| world.release(A, kind));
+    let retry = world.submit(B, "add", &["x", "y"], Some("id"));
+    world.wait(FAILOVER_MS);
+    assert_eq!(world.result(retry), [1, 2]);
+    assert_eq!(world.run(C, "read", &["x", "y"]), [1, 2]);
+}

@@ -209,10 +209,12 @@ impl World {
 
     /// Delivers those that are in flight now, and goes on holding later ones.
     pub(super) fn let_through(&mut self, worker: usize, kind: Kind) {
-        let is_due = |packet: &mut Packet| (packet.worker, packet.kind) == (worker, kind);
-        let due: Vec<_> = self.packets.extract_if(.., is_due).collect();
-        due.into_iter().for_each(|packet| self.deliver(packet));
+        self.intercept_all(worker, kind).into_iter().for_each(|packet| self.deliver(packet));
         self.settle();
+    }
+
+    pub(super) fn intercept_all(&mut self, worker: usize, kind: Kind) -> Vec<Packet> {
+        self.packets.extract_if(.., |it| (it.worker, it.kind) == (worker, kind)).collect()
     }
 
     /// Takes the oldest such packet out of the network.
