@@ -100,6 +100,10 @@ Three sweeps of the simulator were made as the code around this changed, 120,000
 a promise of safety. Two seeds failed on progress: 9765 in the first, and 147574 in the third. In both, a backlog
 was still being worked through when time ran out. Whether forecasts made that likelier was not settled.
 
+A review then noticed that no simulated forecast was older than its claim, as a deposed leader's can be. Now some
+are. 20,000 seeds, with 501,968 such forecasts, all passed. A [random test](../crates/machines/tests/machines/inheritance.rs)
+also vouches, audits and retires while keys move to a new group.
+
 `leaseflow verify` kept every promise in two runs at 1,500 jobs a second on an 8-core virtual machine, across 38
 faults, most of them at store leaders. After a killed leader the longest wait was 0.49 to 0.55 s. The worst case
 is a leader that workers can reach and its followers cannot, since it forecasts for up to 150 ms in vain:
