@@ -8,6 +8,7 @@
 //! - A crowd on one key leaves the common lane, so only that key's work is turned away.
 //! - A lane also narrows to what the key's holder accepts, so the excess is turned away
 //!   where it enters, and the holder spends its time on work.
+//! - However wide, a key's lane takes no job that it would not [drain](Drain) in time.
 //!
 //! None of this bounds memory, or is needed for a right answer.
 
@@ -16,6 +17,7 @@ use std::mem;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::advice::Clue;
 
+use crate::drain::Drain;
 use crate::placement::Escort;
 use crate::{Config, Map, Room};
 
@@ -53,6 +55,8 @@ struct Lane {
     by_entry: Map<Tenure, usize>,
     /// When the key's holder last turned one of them away, if that still narrows it.
     refused_ms: Option<u64>,
+    /// For a key's lane, since it was last empty.
+    drain: Drain,
 }
 
 pub(crate) struct Lanes {
@@ -69,7 +73,8 @@ pub(crate) struct Lanes {
 
 impl Lane {
     fn new(width: f32) -> Self {
-        Self { jobs: 0, peak_jobs: 0, width, by_entry: Map::default(), refused_ms: None }
+        let (by_entry, drain) = Default::default();
+        Self { jobs: 0, peak_jobs: 0, width, by_entry, refused_ms: None, drain }
     }
 
     fn room(&self) -> usize {
@@ -148,8 +153,16 @@ impl Lanes {
         })
     }
 
-    /// Puts a job in the lane of its first anchor. False if that has no room.
-    pub(crate) fn join(&mut self, place: &mut Place, key: Escort, entry: Tenure) -> bool {
+    /// Puts a job in the lane of its first anchor. False if that has no room, or if the wait
+    /// there would be over `wait_ms_max`.
+    pub(crate) fn join(
+        &mut self,
+        place: &mut Place,
+        key: Escort,
+        entry: Tenure,
+        wait_ms_max: f32,
+        now_ms: u64,
+    ) -> bool {
         if !place.is_common || place.key.is_some() {
             return true;
         }
@@ -161,7 +174,10 @@ impl Lanes {
         {
             lane.width = self.width_max;
         }
-        if lane.room_for(entry) == 0 {
+        if lane.jobs == 0 {
+            lane.drain = Drain::default();
+        }
+        if lane.room_for(entry) == 0 || lane.drain.wait_ms(lane.jobs, now_ms) > wait_ms_max {
             return false;
         }
         *lane.by_entry.entry(entry).or_default() += 1;
@@ -187,13 +203,15 @@ impl Lanes {
     pub(crate) fn leave(&mut self, place: &mut Place, now_ms: u64) {
         let Self { width_min, width_max, .. } = *self;
         let allowed_ms = self.wait_ms_max + ROUND_TRIPS_ALLOWED * self.round_trip_ms;
-        let is_late = (now_ms - place.since_ms) as f32 > allowed_ms;
+        let due_ms = place.since_ms + allowed_ms as u64;
+        let is_late = now_ms > due_ms;
         if place.is_common {
             self.common.adapt(is_late, width_min, width_max);
         }
         self.leave_common(place);
         if let Some(lane) = self.leave_key(place) {
             lane.adapt(is_late, width_min, width_max);
+            lane.drain.record(due_ms, now_ms);
         }
     }
 

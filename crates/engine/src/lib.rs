@@ -14,6 +14,7 @@
 mod action;
 mod cache;
 mod config;
+mod drain;
 mod engine;
 mod errands;
 mod execute;

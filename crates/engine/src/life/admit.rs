@@ -15,6 +15,11 @@ use crate::placement::{Escort, Pull};
 use crate::room::{KEY_IS_FULL, WORKER_IS_FULL};
 use crate::{Counter, Room};
 
+/// Half of a request's time is left for what cannot be foreseen.
+pub(super) fn foreseen_wait_ms_max(time_left_ms: u64) -> f32 {
+    time_left_ms as f32 / 2.0
+}
+
 impl Life {
     pub(super) fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
         let place = match self.find_place(timeout_ms) {
@@ -45,8 +50,8 @@ impl Life {
 
     fn find_place(&mut self, timeout_ms: u32) -> Result<Place, &'static str> {
         self.check_bounds()?;
-        // Half is left for what cannot be foreseen.
-        if self.queue.len() as f32 * self.pace.run_ms(self.now_ms) > timeout_ms as f32 / 2.0 {
+        let wait_ms = self.queue.len() as f32 * self.pace.run_ms(self.now_ms);
+        if wait_ms > foreseen_wait_ms_max(timeout_ms.into()) {
             return Err("it would not run in the time allowed; try again shortly");
         }
         self.lanes.enter(self.now_ms).ok_or(WORKER_IS_FULL)

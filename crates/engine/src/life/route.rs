@@ -10,6 +10,7 @@ use leaseflow_protocol::advice::{Advice, Clue};
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 
 use super::Life;
+use super::admit::foreseen_wait_ms_max;
 use crate::job::{Job, JobId, Origin, Phase, Task};
 use crate::message::Message;
 use crate::placement::{Anchor, Escort, Pull};
@@ -45,8 +46,15 @@ impl Life {
         let job = &mut self.jobs[id];
         let anchor = self.placement.anchor(job.task.wants(&self.placement).map(|(key, _)| key));
         job.escort = anchor.map_or_else(Escort::default, |anchor| Escort::of(anchor.key));
+        let wait_ms_max = foreseen_wait_ms_max(job.deadline_ms.saturating_sub(self.now_ms));
         if let Some(Anchor { key, .. }) = anchor
-            && !self.lanes.join(&mut job.place, job.escort, job.task.entry)
+            && !self.lanes.join(
+                &mut job.place,
+                job.escort,
+                job.task.entry,
+                wait_ms_max,
+                self.now_ms,
+            )
         {
             let key = key.clone();
             return self.turn_away(id, &key);

@@ -113,6 +113,26 @@ fn a_flooded_key_serves_other_workers_clients_as_well_as_its_holders() {
 }
 
 #[test]
+fn workflows_that_take_turns_at_the_store_are_turned_away_rather_than_timed_out() {
+    const CLAIM_MS: u64 = 40;
+    let mut world = World::new();
+    world.place(A, "tickets");
+    world.hold(A, Kind::Claim);
+    let mut requests = Vec::new();
+    for step in 0..450 {
+        if step < 150 {
+            requests.extend([(); 3].map(|()| world.submit(A, "issue", &["tickets"], None)));
+        }
+        world.wait(CLAIM_MS);
+        world.let_through(A, Kind::Claim);
+    }
+    assert_eq!(world.count(Counter::TimedOut), 0);
+    requests.retain(|ticket| !world.answer(*ticket).unwrap().is_overloaded());
+    let issued = requests.iter().map(|ticket| world.result(*ticket)[0]).max();
+    assert!(issued > Some(200), "{issued:?}");
+}
+
+#[test]
 fn a_backlog_from_a_stall_of_the_store_is_served_in_full() {
     let mut world = small_world();
     world.place(A, "x");
