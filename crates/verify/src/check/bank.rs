@@ -43,10 +43,13 @@ impl Bank {
 
     pub(super) fn check(&self, findings: &mut Findings) {
         let accounts: BTreeSet<_> = self.ledger.keys().chain(self.final_balances.keys()).collect();
-        if self.final_balances.is_empty() && !accounts.is_empty() {
-            return findings.add(Anomaly::NoFinalAnswer, &[], "no final audit saw a bank".into());
-        }
+        let audited: BTreeSet<_> = self.final_balances.keys().map(|name| bank_of(name)).collect();
         for account in accounts {
+            if !audited.contains(&bank_of(account)) {
+                let explanation = format!("no final audit saw the bank of {account}");
+                findings.add(Anomaly::NoFinalAnswer, &[], explanation);
+                continue;
+            }
             let [due, found] = [&self.ledger, &self.final_balances]
                 .map(|balances| balances.get(account).copied().unwrap_or(0));
             if due != found {
@@ -56,4 +59,8 @@ impl Bank {
             }
         }
     }
+}
+
+fn bank_of(account: &str) -> Option<&str> {
+    account.rsplit_once('/').map(|(bank, _)| bank)
 }

@@ -93,7 +93,7 @@ impl Checker {
         let author = testimony.as_ref().map(|testimony| testimony.number);
         let is_news = self.ids.observe_outcome(id, call, outcome, author, &mut self.findings);
         if is_news && let Some(testimony) = testimony {
-            self.hear(&testimony, Fate::of(outcome), call.purpose);
+            self.hear(&testimony, Fate::of(outcome), call);
         }
     }
 
@@ -117,7 +117,7 @@ impl Checker {
         transaction.known_us = call.answered_us;
         match testimony {
             Some(testimony) if testimony.number != call.number => self.garbage(call),
-            Some(testimony) => self.hear(&testimony, fate, call.purpose),
+            Some(testimony) => self.hear(&testimony, fate, call),
             None => {}
         }
     }
@@ -139,8 +139,10 @@ impl Checker {
     }
 
     /// What an aborted job read counts too: its client may act on the reason that it gave.
-    fn hear(&mut self, testimony: &Testimony, fate: Fate, purpose: Purpose) {
-        let is_final = purpose == Purpose::Final;
+    fn hear(&mut self, testimony: &Testimony, fate: Fate, call: &Call) {
+        // A lookup at the end may be the first news of an old job, which read what was there then.
+        let is_lookup = matches!(call.request, Request::Outcome { .. });
+        let is_final = call.purpose == Purpose::Final && !is_lookup;
         self.lists.observe(testimony, fate, is_final, &mut self.findings);
         self.counters.observe(testimony, is_final);
         self.bank.observe(testimony, is_final, &mut self.findings);

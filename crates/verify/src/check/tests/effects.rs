@@ -61,3 +61,20 @@ fn audits_must_balance_and_match_the_transfers() {
     end(history(), json!({ "a": 400, "b": 400 })).shows(&[Anomaly::WrongBooks]);
     history().shows(&[Anomaly::NoFinalAnswer]);
 }
+
+#[test]
+fn a_bank_with_no_final_audit_is_unanswered_rather_than_empty() {
+    let opened = script().bank(1, 0..1, "changes", json!({ "0/a": 800, "1/a": 800 }));
+    opened.bank(2, 1000..1001, "balances", json!({ "0/a": 800 })).shows(&[Anomaly::NoFinalAnswer]);
+}
+
+#[test]
+fn an_outcome_first_heard_at_the_end_is_not_a_final_read() {
+    let history = || {
+        let sent = script().call(1, 0..1, run(Some(1), FIRST_APPEND), Reply::Unknown("".into()));
+        sent.call(1, 1002..1003, Request::Outcome { id: 1 }, replay(committed(1, FIRST_APPEND)))
+    };
+    history().ends_as("x", &[1]).shows(&[]);
+    history().ends_as("x", &[]).shows(&[Anomaly::LostWrite]);
+    history().shows(&[Anomaly::NoFinalAnswer]);
+}
