@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SignatureAlgorithm,
 };
 use tempfile::NamedTempFile;
 use time::{Duration, OffsetDateTime};
@@ -28,6 +28,9 @@ const KEY_FILE: &str = "ca.key";
 const AUTHORITY_DAYS: u16 = 20 * 365;
 /// A certificate is good at once, even on a machine whose clock is behind.
 const CLOCK_SLACK: Duration = Duration::days(1);
+/// rcgen's default is P-384, for which ring has no fast code. Nodes make handshakes by
+/// the hundred as they start, and with that a cluster could not start on one core.
+const KEY_KIND: &SignatureAlgorithm = &PKCS_ECDSA_P256_SHA256;
 const PEM_END: &str = "-----END CERTIFICATE-----\n";
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
@@ -72,7 +75,7 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate().map_err(Error::at(&dir))?;
+        let key = KeyPair::generate_for(KEY_KIND).map_err(Error::at(&dir))?;
         let certificate = parameters.signed_by(&key, &issuer).map_err(Error::at(&dir))?.pem();
 
         let earlier = if issued.exists() { read(&issued)? } else { String::new() };
@@ -109,7 +112,7 @@ impl Authority {
     }
 
     fn begin_before(&self, older_authorities: &str) -> Result<(), Error> {
-        let key = KeyPair::generate().map_err(Error::at(&self.dir))?;
+        let key = KeyPair::generate_for(KEY_KIND).map_err(Error::at(&self.dir))?;
         let own = authority_parameters(&key).self_signed(&key).map_err(Error::at(&self.dir))?;
         write(&self.dir.join(KEY_FILE), &key.serialize_pem(), SECRET)?;
         write(&self.ca_file(), &(own.pem() + older_authorities), PUBLIC)
