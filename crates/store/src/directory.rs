@@ -3,14 +3,17 @@
 //! An address that the process was given always wins over one that it has heard,
 //! since two processes may well reach the same node in different ways.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::chart::{Chart, Nodes, Seating};
 use crate::net::{Connection, DIAL_TIMEOUT, Network, Purpose, within};
+use crate::pace::Pace;
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 
 /// Clones learn together.
@@ -22,6 +25,7 @@ pub(crate) struct Directory {
     /// By index, from 0. Nodes that joined later may be missing.
     pub given: Arc<[String]>,
     chart: Arc<Mutex<Arc<Chart>>>,
+    paces: Arc<Mutex<BTreeMap<NodeIndex, Arc<Pace>>>>,
 }
 
 impl Directory {
@@ -31,7 +35,7 @@ impl Directory {
         shape: Shape,
         given: Arc<[String]>,
     ) -> Self {
-        Self { network, cluster, shape, given, chart: Arc::default() }
+        Self { network, cluster, shape, given, chart: Arc::default(), paces: Arc::default() }
     }
 
     /// One that learns apart from this, as a node's own client must: its news is not saved.
@@ -67,11 +71,30 @@ impl Directory {
         self.given.get(usize::from(node)).cloned().or_else(heard)
     }
 
+    /// How long to wait for `node`: the `usual` time, or more while it is slow.
+    pub(crate) fn patience(&self, node: NodeIndex, usual: Duration) -> Duration {
+        self.pace(node).patience(usual)
+    }
+
+    fn pace(&self, node: NodeIndex) -> Arc<Pace> {
+        let mut paces = self.paces.lock().expect("nothing panics while it holds the paces");
+        paces.entry(node).or_default().clone()
+    }
+
     pub(crate) async fn dial(&self, index: NodeIndex, purpose: Purpose) -> io::Result<Connection> {
         let address = self.address(index);
         let address = address.ok_or_else(|| io::Error::other(format!("no store node {index}")))?;
         let to = Identity { cluster: self.cluster, shape: self.shape, index };
-        let dialed = Connection::dial(self.network.as_ref(), &address, Some(to), purpose).await;
+        let pace = self.pace(index);
+        let dialing = Connection::dial(self.network.as_ref(), &address, Some(to), purpose);
+        let dialed = pace.time(pace.patience(DIAL_TIMEOUT), dialing).await;
+        if dialed.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            let route = (self.network.clone(), address.clone());
+            pace.scout(move || {
+                let (network, address) = route.clone();
+                async move { Connection::dial(&*network, &address, None, Purpose::Introduction).await }
+            });
+        }
         dialed
             .map_err(|error| io::Error::other(format!("store node {index} at {address}: {error}")))
     }
@@ -83,7 +106,7 @@ impl Directory {
         purpose: Purpose,
     ) -> io::Result<T> {
         let mut connection = self.dial(index, purpose).await?;
-        within(DIAL_TIMEOUT, connection.receive()).await
+        within(self.patience(index, DIAL_TIMEOUT), connection.receive()).await
     }
 
     /// For the purposes that take one message, and give one.
@@ -94,7 +117,7 @@ impl Directory {
         message: &impl Serialize,
     ) -> io::Result<T> {
         let mut connection = self.dial(index, purpose).await?;
-        within(purpose.patience(), async {
+        within(self.patience(index, purpose.patience()), async {
             connection.send(message).await?;
             connection.receive().await
         })

@@ -34,6 +34,7 @@ mod metrics;
 mod net;
 mod node;
 mod order;
+mod pace;
 mod peer;
 mod replica;
 mod shape;

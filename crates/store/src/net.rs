@@ -2,7 +2,7 @@
 //!
 //! A connection has one [`Purpose`], and most serve one group. So heartbeats never
 //! queue behind entries, nor journals behind records, and whoever is at the other
-//! end has not restarted since the greeting. Nothing here waits for ever.
+//! end has not restarted since the greeting.
 
 use std::io;
 use std::time::Duration;
@@ -28,6 +28,8 @@ pub(crate) const MESSAGE_BYTES_MAX: usize = 96 << 20;
 pub(crate) const FRAME_BYTES_MAX: usize = MESSAGE_BYTES_MAX + (8 << 20);
 const MAGIC: [u8; 8] = *b"lf-store";
 pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How far a timeout may grow for a node that is slow. See `pace`.
+pub(crate) const PATIENCE_MAX: Duration = Duration::from_secs(16);
 /// For one step of a move, which may ask other nodes and wait for a commit.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(6);
 /// Frees the connections of machines that vanished.
@@ -166,25 +168,23 @@ impl Connection {
         Ok(Self::split(socket))
     }
 
+    /// The caller must limit how long this takes.
     pub(crate) async fn dial(
         network: &dyn Network,
         address: &str,
         to: Option<Identity>,
         purpose: Purpose,
     ) -> io::Result<Self> {
-        within(DIAL_TIMEOUT, async {
-            let mut connection = network.connect(address).await?;
-            connection.writer.push(&Preamble { magic: MAGIC, format: FORMAT });
-            connection.send(&Hello { to, purpose }).await?;
-            connection.receive::<Welcome>().await?.map_err(io::Error::other)?;
-            Ok(connection)
-        })
-        .await
+        let mut connection = network.connect(address).await?;
+        connection.writer.push(&Preamble { magic: MAGIC, format: FORMAT });
+        connection.send(&Hello { to, purpose }).await?;
+        connection.receive::<Welcome>().await?.map_err(io::Error::other)?;
+        Ok(connection)
     }
 
     /// Reads a greeting, and turns it away unless it is meant for `me`.
     pub(crate) async fn accept(&mut self, me: Identity) -> io::Result<Purpose> {
-        let greeting = within(DIAL_TIMEOUT, async {
+        let greeting = within(PATIENCE_MAX, async {
             let Preamble { magic, format } = self.receive().await?;
             if (magic, format) != (MAGIC, FORMAT) {
                 let advice = "run one version of Leaseflow everywhere";

@@ -155,11 +155,13 @@ impl Driver {
         }
     }
 
-    /// Gives up once no call is waiting.
+    /// Gives up once no call is waiting, but not before a dial has had its time: one that
+    /// takes longer than a call may wait can still serve the next.
     async fn find_leader(&mut self) -> Option<Leader> {
         self.expire();
-        let mut seeking = self.seek(None);
-        while !self.waiting.is_empty() {
+        self.waiting.front()?;
+        let (mut seeking, began) = (self.seek(None), Instant::now());
+        while !self.waiting.is_empty() || began.elapsed() < self.seeking_min() {
             tokio::select! {
                 biased;
                 _ = self.ticks.tick() => self.expire(),
@@ -168,6 +170,11 @@ impl Driver {
             }
         }
         None
+    }
+
+    fn seeking_min(&self) -> Duration {
+        let nodes = self.directory.seating(self.group).nodes().into_iter();
+        2 * nodes.map(|node| self.directory.patience(node, CALL_TIMEOUT)).max().unwrap_or_default()
     }
 
     /// Talks to `leader` until it is lost, or until a later one is found.
@@ -204,7 +211,8 @@ impl Driver {
                     }
                 }
                 _ = self.ticks.tick(), if owed > 0 => {
-                    if heard_at.elapsed() >= CALL_TIMEOUT || answered_at.elapsed() >= BUSY_MAX {
+                    let patience = self.directory.patience(leader.leadership.node_id, CALL_TIMEOUT);
+                    if heard_at.elapsed() >= patience || answered_at.elapsed() >= BUSY_MAX {
                         return None;
                     }
                     if heard_at.elapsed() >= QUIET_MAX && rival.is_none() {
@@ -271,7 +279,7 @@ async fn court(
     after: Option<Leadership>,
 ) -> Leader {
     loop {
-        match within(CALL_TIMEOUT, await_election(directory, group, node)).await {
+        match await_election(directory, group, node).await {
             Ok(leader) if Some(leader.leadership) > after => return leader,
             Ok(_) => sleep(QUIET_MAX).await,
             Err(_) => sleep(REDIAL_PAUSE).await,
@@ -285,7 +293,8 @@ async fn await_election(
     node: NodeIndex,
 ) -> io::Result<Leader> {
     let mut connection = directory.dial(node, Purpose::Replica(group, Service::Requests)).await?;
-    Ok(Leader { leadership: connection.receive().await?, connection })
+    let leadership = within(directory.patience(node, CALL_TIMEOUT), connection.receive()).await?;
+    Ok(Leader { leadership, connection })
 }
 
 /// Apart from reading, so that neither waits for the other.

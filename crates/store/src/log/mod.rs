@@ -91,10 +91,11 @@ impl Log {
         state.appended_bytes + state.appended_entries * bytes_per_entry
     }
 
-    /// Whether the election behind the latest vote may still be waiting on disks.
+    /// Whether the election behind the latest vote may still be waiting on disks, or on dials
+    /// that take up to `slack`.
     /// Timeouts are fixed, so on slow disks each election would cut the last one short.
-    pub(crate) fn is_vote_settling(&self) -> bool {
-        self.lock().vote_settles_at.is_some_and(|settles_at| Instant::now() < settles_at)
+    pub(crate) fn is_vote_settling(&self, slack: Duration) -> bool {
+        self.lock().vote_settles_at.is_some_and(|settles_at| Instant::now() < settles_at + slack)
     }
 
     /// How the log stands now, once all of that is durable and marked.

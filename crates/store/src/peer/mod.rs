@@ -86,6 +86,10 @@ impl Peer {
     async fn dial(&self, service: Service) -> io::Result<Connection> {
         self.peers.directory.dial(self.target, Purpose::Replica(self.peers.group, service)).await
     }
+
+    fn patience(&self, usual: Duration) -> Duration {
+        self.peers.directory.patience(self.target, usual)
+    }
 }
 
 impl RaftNetworkFactory<Types> for Peers {
@@ -125,7 +129,8 @@ impl RaftNetworkV2<Types> for Peer {
                 Some(pipeline) => pipeline,
                 None => Pipeline::new(self.dial(Service::Append).await.map_err(unreachable)?),
             };
-            let results = self.pipeline.insert(pipeline).send(requests, self.append_timeout);
+            let timeout = self.patience(self.append_timeout);
+            let results = self.pipeline.insert(pipeline).send(requests, timeout);
             let (peers, mut least_lag) = (&self.peers, u64::MAX);
             let check = move |result: io::Result<AppendResult<Types>>| {
                 if let Ok(Ok(matched)) = result {
@@ -149,7 +154,7 @@ impl RaftNetworkV2<Types> for Peer {
             let seating = Seating::of(&metrics.borrow_watched().membership_config);
             self.peers.ballots.request((self.target, connection), &request, seating).await
         };
-        Ok(within(DISK_TIMEOUT, voting).await.map_err(unreachable)?)
+        Ok(within(self.patience(DISK_TIMEOUT), voting).await.map_err(unreachable)?)
     }
 
     async fn pre_vote(
@@ -158,7 +163,10 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Outcome<VoteResponse<Types>> {
         let voting = async { vote::ask(&mut self.dial(Service::PreVote).await?, &request).await };
-        Ok(within(DISK_TIMEOUT, voting).await.map_err(unreachable)?)
+        let (voting, slack) =
+            (within(self.patience(DISK_TIMEOUT), voting), self.patience(Duration::ZERO));
+        let canvassed = self.peers.ballots.canvass(self.target, request.vote, slack, voting).await;
+        Ok(canvassed.map_err(unreachable)?)
     }
 
     async fn full_snapshot(
@@ -190,7 +198,7 @@ impl RaftNetworkV2<Types> for Peer {
             connection.send(&request).await?;
             connection.receive().await
         };
-        Ok(within(DISK_TIMEOUT, transferring).await.map_err(unreachable)?)
+        Ok(within(self.patience(DISK_TIMEOUT), transferring).await.map_err(unreachable)?)
     }
 }
 

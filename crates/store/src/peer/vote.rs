@@ -6,10 +6,14 @@
 //! votes asks for each again on the same connection, which a voter that has
 //! restarted cannot answer. Whoever restarts after that is told of the election.
 
+use std::collections::BTreeMap;
+use std::f64::consts::GOLDEN_RATIO;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use openraft::raft::{VoteRequest, VoteResponse};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken as Latch;
 
 use crate::chart::{Nodes, Seating};
@@ -21,6 +25,13 @@ use crate::shape::NodeIndex;
 #[derive(Default)]
 pub(crate) struct Ballots {
     latest: Mutex<Option<Arc<Ballot>>>,
+    canvasses: Mutex<BTreeMap<NodeIndex, Canvass>>,
+}
+
+/// The last time that one voter was asked for a pre-vote.
+struct Canvass {
+    began: Instant,
+    granted: Option<(Vote, VoteResponse<Types>)>,
 }
 
 struct Ballot {
@@ -35,6 +46,32 @@ struct Ballot {
 }
 
 impl Ballots {
+    /// Asks for a pre-vote, unless `voter` was asked within `slack`, which an election needs.
+    /// Then its grant is repeated, since Raft counts only those that come in one round.
+    pub(super) async fn canvass(
+        &self,
+        voter: NodeIndex,
+        vote: Vote,
+        slack: Duration,
+        asking: impl Future<Output = io::Result<VoteResponse<Types>>>,
+    ) -> io::Result<VoteResponse<Types>> {
+        // Raft's random timeouts keep candidates apart only if dials are quicker than they are.
+        let period =
+            slack.mul_f64(1.0 + (f64::from(vote.leader_id.node_id) * GOLDEN_RATIO).fract());
+        if let Some(last) = lock(&self.canvasses).get(&voter)
+            && last.began.elapsed() < period
+        {
+            let granted = last.granted.clone().filter(|(granted, _)| *granted == vote);
+            let (_, response) = granted.ok_or_else(|| io::Error::other("it was asked lately"))?;
+            return Ok(response);
+        }
+        lock(&self.canvasses).insert(voter, Canvass { began: Instant::now(), granted: None });
+        let response = asking.await?;
+        let granted = response.vote_granted.then(|| (vote, response.clone()));
+        lock(&self.canvasses).entry(voter).and_modify(|last| last.granted = granted);
+        Ok(response)
+    }
+
     pub(super) async fn request(
         &self,
         (node, mut voter): (NodeIndex, Connection),
@@ -129,7 +166,7 @@ mod tests {
     /// How many votes reach Raft at node 0, from nodes 2 and 3.
     async fn votes_counted(seating: &Seating, voters: [Connection; 2]) -> usize {
         let (ballots, request) = (Ballots::default(), VoteRequest::new(Vote::new(7, 0), None));
-        let patience = std::time::Duration::from_secs(1);
+        let patience = Duration::from_secs(1);
         let asking = (2..).zip(voters).map(|voter| {
             let asking = ballots.request(voter, &request, seating.clone());
             crate::net::within(patience, asking).map(|vote| vote.is_ok())

@@ -14,6 +14,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 
 use openraft::StorageHelper;
 use openraft::raft::VoteRequest;
@@ -129,7 +130,9 @@ impl Replica {
             },
             (Service::PreVote, Some(raft)) => {
                 let request = self.hear_candidate(&mut caller).await?;
-                if self.log.is_vote_settling() {
+                let candidate = request.vote.leader_id.node_id;
+                let slack = self.context.directory.patience(candidate, Duration::ZERO);
+                if self.log.is_vote_settling(slack) {
                     return Err(io::Error::other("the last election has not had time to end"));
                 }
                 caller.send(&raft.pre_vote(request).await.map_err(io::Error::other)?).await

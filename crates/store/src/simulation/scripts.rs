@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use leaseflow_protocol::store::{
     JournalRequest, RecordRequest, Reply, Request, Sequence, Shard, Store, Unavailable,
@@ -9,7 +10,7 @@ use leaseflow_protocol::store::{
 use leaseflow_protocol::{Key, Tenure};
 
 use super::disk::Durable;
-use super::world::World;
+use super::world::{HANDSHAKE, World};
 use crate::shape::Shape;
 
 pub(super) const SHAPE: Shape =
@@ -181,6 +182,29 @@ fn elections_end_though_a_sync_outlasts_their_timeout() {
     world.nodes.iter().for_each(|node| node.disk.state().sync_ms_max = 500);
     world.kill(&[0]);
     assert!((0..10).any(|_| call(&mut world, &[1, 2], append(1)).is_ok()));
+}
+
+#[test]
+fn a_store_starts_and_fails_over_though_every_dial_outlasts_its_timeout() {
+    for (seed, nodes) in (0..).zip([3, 3, 3, 5, 5]) {
+        let mut world = World::new(seed, Shape { nodes, replicas: nodes, ..SHAPE }, 1 << 20);
+        HANDSHAKE.set(Duration::from_millis(1500));
+        let appended = Rc::new(RefCell::new(0));
+        let count = appended.clone();
+        world.add_client(async move |client| {
+            for sequence in 1.. {
+                while client.call(append(sequence)).await.is_err() {}
+                count.replace(sequence);
+            }
+        });
+        world.run_for(10_000);
+        world.run_until("served", |_| *appended.borrow() > 0);
+        world.run_for(10_000);
+        let leader = world.status(0).unwrap().groups[1].leader.unwrap();
+        world.kill(&[leader.into()]);
+        let before = *appended.borrow();
+        world.run_until("served again", |_| *appended.borrow() > before + 1);
+    }
 }
 
 #[test]

@@ -49,11 +49,21 @@ pub(super) struct SimulatedNode {
     pub addresses_given: Cell<NodeIndex>,
 }
 
+thread_local! {
+    /// Added to every dial, as by a handshake on a machine that is short of CPU.
+    pub(super) static HANDSHAKE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
 struct Turmoil;
 
 impl Network for Turmoil {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
-        Box::pin(async move { Ok(Connection::over(TcpStream::connect((address, PORT)).await?)) })
+        Box::pin(async move {
+            if !HANDSHAKE.get().is_zero() {
+                tokio::time::sleep(HANDSHAKE.get()).await;
+            }
+            Ok(Connection::over(TcpStream::connect((address, PORT)).await?))
+        })
     }
 }
 
@@ -81,6 +91,7 @@ impl World {
         joiners: NodeIndex,
     ) -> Self {
         NEXT_SEED.set(seed << 32);
+        HANDSHAKE.take();
         let sim = turmoil::Builder::new()
             .rng_seed(seed)
             .simulation_duration(Duration::MAX)

@@ -1,0 +1,88 @@
+//! How long to wait for a node, going by how long it now takes to answer a dial.
+//!
+//! With fixed timeouts, a node that is short of CPU has every handshake cut off and begun
+//! again, and finishes none. So patience grows, but only for a node that is seen to be slow.
+//! One that is silent earns none, or all who wait for it would wait longer for nothing.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::net::{PATIENCE_MAX, within};
+
+/// How many dials' time a wait is given.
+const SLACK: u32 = 4;
+
+/// Of one node, as one process sees it.
+#[derive(Default)]
+pub(crate) struct Pace {
+    last_dial: Mutex<Duration>,
+    scouting: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Pace {
+    pub(crate) fn patience(&self, usual: Duration) -> Duration {
+        (*self.last_dial() * SLACK).min(PATIENCE_MAX).max(usual)
+    }
+
+    /// Makes a dial, and notes how long it took if it succeeds within `limit`.
+    pub(crate) async fn time<T>(
+        &self,
+        limit: Duration,
+        dial: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let began = Instant::now();
+        let dialed = within(limit, dial).await?;
+        *self.last_dial() = began.elapsed();
+        Ok(dialed)
+    }
+
+    /// Finds out, in the background, whether a node that missed a timeout is slow or silent.
+    pub(crate) fn scout<T, F>(self: Arc<Self>, dial: impl Fn() -> F + Send + 'static)
+    where
+        F: Future<Output = io::Result<T>> + Send,
+    {
+        let Ok(alone) = self.scouting.clone().try_lock_owned() else { return };
+        tokio::spawn(async move {
+            let _alone = alone;
+            // The first is not timed, since it may only have waited out a pause or a cut.
+            let is_heard = within(PATIENCE_MAX, dial()).await.is_ok();
+            if !is_heard || self.time(PATIENCE_MAX, dial()).await.is_err() {
+                *self.last_dial() = Duration::ZERO;
+            }
+        });
+    }
+
+    fn last_dial(&self) -> MutexGuard<'_, Duration> {
+        self.last_dial.lock().expect("nothing panics while it is held")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{sleep, sleep_until};
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_node_earns_patience_and_a_paused_or_silent_one_does_not() {
+        let pace = Arc::new(Pace::default());
+        let scouted = async |wakes_after: Duration, takes: Duration| {
+            let wakes_at = Instant::now() + wakes_after;
+            pace.clone().scout(move || async move {
+                sleep_until(wakes_at).await;
+                sleep(takes).await;
+                Ok(())
+            });
+            sleep(3 * PATIENCE_MAX).await;
+            pace.patience(SECOND)
+        };
+        assert_eq!(scouted(5 * SECOND, Duration::ZERO).await, SECOND);
+        assert_eq!(scouted(Duration::ZERO, 2 * SECOND).await, 8 * SECOND);
+        assert_eq!(scouted(2 * PATIENCE_MAX, Duration::ZERO).await, SECOND);
+    }
+}
