@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use leaseflow_cluster::Cluster;
@@ -15,9 +16,13 @@ const SMALL: &str = "--json --scale 0.0001 --rate 300 --hot-rate 100 --warm-up 1
 
 /// Succeeding means that every answer was right and the books balanced.
 fn bench(place: &Place, flags: &str) -> Vec<Value> {
+    bench_in(&place.path(""), flags)
+}
+
+fn bench_in(dir: &Path, flags: &str) -> Vec<Value> {
     let line = format!("bench {flags} {SMALL} --dir runs");
-    let printed = leaseflow(&place.path(""), &line.split(' ').collect::<Vec<_>>()).succeeds();
-    assert_eq!(fs::read_dir(place.path("runs")).unwrap().count(), 0);
+    let printed = leaseflow(dir, &line.split(' ').collect::<Vec<_>>()).succeeds();
+    assert_eq!(fs::read_dir(dir.join("runs")).unwrap().count(), 0);
     printed.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
@@ -34,14 +39,15 @@ async fn the_books_balance_run_after_run_on_one_cluster() {
 
 #[tokio::test]
 async fn named_books_serve_later_runs_and_several_generators() {
-    let (test, other) = (TestCluster::start().await, Place::new().await);
+    // Not a second `Place`: a small machine has only one turn to give.
+    let (test, other) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let flags =
         format!("hot-promo --books kept --counters --seconds 2 --url {}", test.worker(0).url);
     let alone = bench(&test.place, &flags).remove(0);
     let parts = std::thread::scope(|scope| {
-        let parts = [(&test.place, 1), (&other, 2)].map(|(place, part)| {
+        let parts = [(test.place.path(""), 1), (other.path().into(), 2)].map(|(dir, part)| {
             let flags = format!("{flags} --seed 1 --part {part}/2");
-            scope.spawn(move || bench(place, &flags).remove(0))
+            scope.spawn(move || bench_in(&dir, &flags).remove(0))
         });
         parts.map(|part| part.join().unwrap())
     });
