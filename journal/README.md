@@ -46,6 +46,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [Seeded simulation](simulation.md)
 - [Checking the promises from outside](verify.md)
 - [Separate machines](separate-machines.md): power loss, partitions and scale
+- [A machine that is short of CPU](starvation.md): a false alarm, and timeouts that grow
 - [The baseline](baseline.md) that later versions are measured against
 - [The load generator](load-generator.md) and its checks
 - [Writing the job for PostgreSQL and Redis](peers.md)
