@@ -96,6 +96,9 @@ pub(crate) struct LoadArgs {
     /// Keep the accounts under this name, so that later runs need not open them again
     #[arg(long, value_name = "NAME")]
     pub(crate) books: Option<String>,
+    /// Check each answer, but do not read the books, which takes long in a large cluster
+    #[arg(long)]
+    pub(crate) answers_only: bool,
     /// Send this part of the load, such as 2/4. The other parts need the same flags
     #[arg(long, value_name = "N/OF", default_value = "1/1", value_parser = parse_part)]
     #[arg(requires_all = ["url", "books", "rate", "seed"], conflicts_with = "runs")]

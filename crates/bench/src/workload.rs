@@ -95,7 +95,10 @@ impl<'a, S: Subject> Workload<'a, S> {
     }
 
     pub(crate) async fn check(self) -> Result<Books> {
-        let Self { testbed, names, population, ledger, .. } = self;
+        let Self { testbed, names, population, ledger, args, .. } = self;
+        if args.answers_only {
+            return Ok(Books::unread(&ledger));
+        }
         let audit = async |ledger: Vec<Page>| {
             let mut audit = Audit::new(&population, &ledger);
             let expected =

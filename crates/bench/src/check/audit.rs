@@ -12,10 +12,21 @@ use crate::job::{Account, DISCOUNT_CENTS, Kind, Population, Receipt, Ticket};
 /// What an audit found.
 #[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Books {
+    /// If not, only answers were checked.
+    pub(crate) were_read: bool,
     pub(crate) accounts: u64,
     pub(crate) receipts: u64,
     /// Wrong answers during the run, and then faults in the books.
     pub(crate) violations: Violations,
+}
+
+impl Books {
+    /// Holds only the wrong answers in `ledger`.
+    pub(crate) fn unread(ledger: &[Page]) -> Self {
+        let mut books = Self::default();
+        ledger.iter().for_each(|page| books.violations.merge(&page.violations));
+        books
+    }
 }
 
 pub(crate) struct Audit<'a> {
@@ -50,10 +61,9 @@ impl<'a> Audit<'a> {
             unspent_promos: BTreeSet::new(),
             short_promos: BTreeSet::new(),
             created_cents: 0,
-            books: Books::default(),
+            books: Books { were_read: true, ..Books::unread(ledger) },
         };
         for page in ledger {
-            audit.books.violations.merge(&page.violations);
             page.transfers.iter().for_each(|transfer| audit.explain(transfer.postings()));
         }
         audit

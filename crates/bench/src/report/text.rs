@@ -203,8 +203,12 @@ fn write_books(out: &mut Formatter<'_>, books: &Books) -> Result {
     let [accounts, receipts, wrong] =
         [books.accounts, books.receipts, books.violations.count].map(HumanCount);
     if books.violations.count == 0 {
-        let text = format!("balanced: {accounts} accounts, {receipts} receipts, no wrong answer");
-        return note(out, "books", &text);
+        let state = if books.were_read {
+            format!("balanced: {accounts} accounts, {receipts} receipts")
+        } else {
+            "NOT READ".to_owned()
+        };
+        return note(out, "books", &format!("{state}, no wrong answer"));
     }
     note(out, "books", &format!("WRONG in {wrong} places, among them:"))?;
     books.violations.examples.iter().try_for_each(|example| writeln!(out, "    {example}"))

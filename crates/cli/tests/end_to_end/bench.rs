@@ -43,7 +43,8 @@ async fn named_books_serve_later_runs_and_several_generators() {
     let (test, other) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let flags =
         format!("hot-promo --books kept --counters --seconds 2 --url {}", test.worker(0).url);
-    let alone = bench(&test.place, &flags).remove(0);
+    let alone = bench(&test.place, &format!("{flags} --answers-only")).remove(0);
+    assert_eq!(alone["books"]["were_read"], false);
     let parts = std::thread::scope(|scope| {
         let parts = [(test.place.path(""), 1), (other.path().into(), 2)].map(|(dir, part)| {
             let flags = format!("{flags} --seed 1 --part {part}/2");
@@ -54,6 +55,7 @@ async fn named_books_serve_later_runs_and_several_generators() {
     let due = |report: &Value| report["load"]["all"]["due"].as_u64().unwrap();
     assert!(parts.iter().all(|part| (1..due(&alone)).contains(&due(part))));
     assert_eq!(parts[0]["books"], parts[1]["books"]);
+    assert_eq!(parts[0]["books"]["were_read"], true);
     assert!(parts[0]["books"]["receipts"].as_u64() > Some(due(&parts[0]) + due(&parts[1])));
     let export = test.worker(0).command(&["export"]).succeeds();
     assert_eq!(export.matches(r#""fees:"#).count(), 600);
