@@ -1,0 +1,91 @@
+//! All that a worker may ask of the store.
+//!
+//! The store has three kinds of shard: one *meta* shard with the roster, the
+//! deployments and the access tokens, *journal* shards, and *record* shards. These
+//! always hold:
+//!
+//! - No request spans shards.
+//! - Every reply is linearizable, even to a request that changed nothing, and
+//!   whatever it reports is durable on a majority. But a store may spread a record
+//!   shard over several machines, so a request takes effect on each key at its own moment.
+//! - Any request may be repeated, or arrive late, without harm.
+//!
+//! A store may also give a [forecast](crate::forecast) of a claim's reply, ahead of it.
+
+mod requests;
+
+use std::pin::Pin;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::requests::{
+    JournalRequest, Listing, MetaRequest, RecordRequest, Reply, Request, Sequence,
+};
+use crate::forecast::Forecast;
+use crate::overview::StoreHealth;
+use crate::{Key, SLOT_COUNT};
+
+/// A connection to a store.
+pub trait Store: Send + Sync + 'static {
+    /// How this store is sharded.
+    fn layout(&self) -> &Layout;
+
+    /// Sends `request` now, whether or not the future is polled, and fails
+    /// rather than wait long. Requests to one shard normally arrive in the
+    /// order of these calls, which is what lets appends be pipelined.
+    fn call(&self, request: Request) -> PendingReply;
+
+    /// The same, and a forecast of the reply to a claim, if this store ever gives them.
+    /// One that does must answer [`RecordRequest::Audit`].
+    fn call_with_forecast(&self, request: Request) -> (PendingReply, Option<PendingForecast>) {
+        (self.call(request), None)
+    }
+
+    /// What its nodes say of themselves, if it can tell. Only people read this.
+    fn health(&self) -> PendingHealth<'_> {
+        Box::pin(async { Vec::new() })
+    }
+}
+
+/// The store's reply, once it comes.
+pub type PendingReply = Pin<Box<dyn Future<Output = Result<Reply, Unavailable>> + Send>>;
+
+/// Comes no later than the reply. `None` if there is no forecast this time.
+pub type PendingForecast = Pin<Box<dyn Future<Output = Option<Forecast>> + Send>>;
+
+/// Comes within a few seconds, even if no node answers.
+pub type PendingHealth<'a> = Pin<Box<dyn Future<Output = Vec<StoreHealth>> + Send + 'a>>;
+
+/// No reply came. The request may have taken effect, or may yet.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the store is unavailable: {0}")]
+pub struct Unavailable(pub String);
+
+/// The index of a record shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Shard(pub u16);
+
+/// Which record shard owns each slot. That never changes, however the store grows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    owners: Vec<Shard>,
+    shard_count: u16,
+}
+
+impl Layout {
+    /// Deals the slots out evenly.
+    pub fn even(shard_count: u16) -> Self {
+        let owners = (0..SLOT_COUNT as u16).map(|slot| Shard(slot % shard_count)).collect();
+        Self { owners, shard_count }
+    }
+
+    /// The shard that has `key`'s record.
+    pub fn shard_of(&self, key: &Key) -> Shard {
+        self.owners[key.slot()]
+    }
+
+    /// Every record shard.
+    pub fn shards(&self) -> impl ExactSizeIterator<Item = Shard> + use<> {
+        (0..self.shard_count).map(Shard)
+    }
+}
