@@ -2,8 +2,8 @@
 //!
 //! Each is an async function that takes a new, empty store, and panics if that
 //! breaks the contract. [`tests!`] makes a test of every one. They inject no
-//! faults, since those differ from store to store. Those in [`forecasts`] are optional,
-//! so a store that gives forecasts names them itself.
+//! faults, since those differ from store to store. A store that gives forecasts must also
+//! pass [`forecast_tests!`].
 
 pub mod forecasts;
 pub mod journals;
@@ -48,6 +48,18 @@ macro_rules! tests {
             drop(store);
         }
     )*};
+}
+
+/// The same as [`tests!`], for the part of the contract that is about [`forecasts`].
+#[macro_export]
+macro_rules! forecast_tests {
+    ($open:path) => {
+        $crate::tests!($open =>
+            forecasts::only_the_winner_of_a_race_is_forecast_to_win,
+            forecasts::a_claim_of_many_keys_is_forecast_whole,
+            forecasts::an_audit_that_closes_is_final,
+        );
+    };
 }
 
 /// Repeats `request` until it is answered, as a worker would.

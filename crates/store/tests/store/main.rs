@@ -15,11 +15,7 @@ mod replicated {
     }
 
     leaseflow_contract::tests!(open);
-    leaseflow_contract::tests!(open =>
-        forecasts::only_the_winner_of_a_race_is_forecast_to_win,
-        forecasts::a_claim_of_many_keys_is_forecast_whole,
-        forecasts::an_audit_that_closes_is_final,
-    );
+    leaseflow_contract::forecast_tests!(open);
 }
 
 /// Through a client that has not heard which group has what.
@@ -32,11 +28,7 @@ mod spread {
     }
 
     leaseflow_contract::tests!(open);
-    leaseflow_contract::tests!(open =>
-        forecasts::only_the_winner_of_a_race_is_forecast_to_win,
-        forecasts::a_claim_of_many_keys_is_forecast_whole,
-        forecasts::an_audit_that_closes_is_final,
-    );
+    leaseflow_contract::forecast_tests!(open);
 }
 
 mod embedded {
@@ -46,9 +38,5 @@ mod embedded {
     }
 
     leaseflow_contract::tests!(open);
-    leaseflow_contract::tests!(open =>
-        forecasts::only_the_winner_of_a_race_is_forecast_to_win,
-        forecasts::a_claim_of_many_keys_is_forecast_whole,
-        forecasts::an_audit_that_closes_is_final,
-    );
+    leaseflow_contract::forecast_tests!(open);
 }
