@@ -83,10 +83,13 @@ fn outdate(world: &mut World) {
     world.inject(reply);
 }
 
+/// A workflow reserves its keys once they have changed more often than it keeps spares for.
 fn outdate_until_reserved(world: &mut World) {
-    while world.count(Counter::Reservations) == 0 {
+    for _ in 0..4 {
+        assert_eq!(world.count(Counter::Reservations), 0);
         outdate(world);
     }
+    assert_ne!(world.count(Counter::Reservations), 0);
 }
 
 #[test]
