@@ -12,12 +12,12 @@ use super::moves::{JOINERS, THREE_REPLICAS, rearrange};
 use super::world::World;
 use crate::status::Phase;
 
-/// Returns the founders' disks as they were before anyone had heard of another node.
+/// Returns the founders' disks as they were before the move. Node 2 is left with no chart.
 fn leave_the_founders() -> (Run, Vec<Durable>) {
     let mut run = Run::start(THREE_REPLICAS, JOINERS);
     run.world.run_for(500);
     let disks = run.world.nodes.iter().map(|node| node.disk.state().durable.clone());
-    let mut disks: Vec<_> = disks.take(3).collect();
+    let disks: Vec<_> = disks.take(3).collect();
     run.world.kill(&[2]);
     rearrange(&mut run.world, &[3, 4, 5], &[0, 1, 2]);
     run.world.run_for(1000);
@@ -26,7 +26,6 @@ fn leave_the_founders() -> (Run, Vec<Durable>) {
     (0..2).for_each(|node| run.world.start(node));
     run.world.run_for(500);
     run.world.kill(&[0, 1, 3, 4, 5]);
-    disks.iter_mut().for_each(|disk| disk.chart = Default::default());
     run.world.nodes[2].disk.state().durable.chart = Default::default();
     // These clients know of the move, and would tell.
     for (client, founder) in itertools::iproduct!(6..run.world.names.len(), 0..3) {
@@ -35,22 +34,27 @@ fn leave_the_founders() -> (Run, Vec<Durable>) {
     (run, disks)
 }
 
+/// Gives nodes 0 and 1 these disks, as they were before they had heard of another node.
 fn restore(world: &World, disks: &[Durable], has_rebooted: bool) {
     for (node, durable) in world.nodes.iter().zip(disks).take(2) {
         let mut disk = node.disk.state();
         disk.durable = durable.clone();
+        disk.durable.chart = Default::default();
         disk.marks.retain(|_, _| !has_rebooted);
+    }
+}
+
+fn assert_waiting(world: &mut World, duration_ms: u64) {
+    for _ in 0..duration_ms / 10 {
+        world.run_for(10);
+        let mut groups = (0..2).flat_map(|node| world.status(node)).flat_map(|node| node.groups);
+        assert!(groups.all(|group| group.phase == Phase::Waiting));
     }
 }
 
 fn assert_no_revival(mut run: Run) {
     (0..3).for_each(|node| run.world.start(node));
-    for _ in 0..500 {
-        run.world.run_for(10);
-        let mut groups =
-            (0..2).flat_map(|node| run.world.status(node)).flat_map(|node| node.groups);
-        assert!(groups.all(|group| group.phase == Phase::Waiting));
-    }
+    assert_waiting(&mut run.world, 5000);
     run.mend(&[3, 4, 5]);
     run.audit(0);
 }
@@ -75,6 +79,21 @@ fn old_disks_revive_no_group_if_they_are_given_a_newcomers_address() {
     restore(&run.world, &disks, true);
     run.world.nodes[..2].iter().for_each(|node| node.addresses_given.set(4));
     assert_no_revival(run);
+}
+
+#[test]
+fn old_disks_revive_no_group_while_a_newcomer_that_only_a_founder_knows_of_is_slow() {
+    let (mut run, disks) = leave_the_founders();
+    restore(&run.world, &disks, true);
+    run.world.nodes[2].disk.state().durable.chart = disks[2].chart.clone();
+    [3, 0, 1, 2].into_iter().for_each(|node| run.world.start(node));
+    let founders = ["store-0", "store-1", "store-2"];
+    founders.into_iter().for_each(|founder| run.world.sim.hold("store-3", founder));
+    assert_waiting(&mut run.world, 500);
+    founders.into_iter().for_each(|founder| run.world.sim.release("store-3", founder));
+    assert_waiting(&mut run.world, 2500);
+    run.mend(&[4, 5]);
+    run.audit(0);
 }
 
 #[test]
