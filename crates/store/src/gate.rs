@@ -7,7 +7,8 @@
 //! leaders at or above that vote, and campaigns only once it has that position.
 //!
 //! An old disk also has an old idea of who its peers are. So whom to ask is
-//! taken from the reports themselves: see [`witnesses`].
+//! taken from the reports themselves: see [`witnesses`]. Even they may all be nodes that
+//! the group has left, so a floor with no leader behind it waits for every other node too.
 //!
 //! This module only decides. `replica::start` gathers the reports and obeys.
 
