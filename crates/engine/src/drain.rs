@@ -1,4 +1,4 @@
-//! How fast one key's queue drains, whatever its jobs wait for.
+//! How fast a queue drains, whatever its jobs wait for.
 //!
 //! Executors are not the only thing that jobs take turns at. If each names a new key after
 //! a ticket number, then each waits for the claims of all before it.

@@ -55,13 +55,17 @@ struct Lane {
     by_entry: Map<Tenure, usize>,
     /// When the key's holder last turned one of them away, if that still narrows it.
     refused_ms: Option<u64>,
-    /// For a key's lane, since it was last empty.
+    /// For a key's lane, since it was last empty. For the common one, of all lanes together.
     drain: Drain,
 }
 
 pub(crate) struct Lanes {
     common: Lane,
     by_key: Map<Escort, Lane>,
+    keyed_jobs: usize,
+    /// Those in the common lane alone.
+    keyless_jobs: usize,
+    was_last_keyless_late: bool,
     /// Keys whose lanes have been full since the last sweep, and how to tell their requests.
     floods: Vec<(Escort, Option<Clue>)>,
     width_min: f32,
@@ -69,6 +73,12 @@ pub(crate) struct Lanes {
     wait_ms_max: f32,
     round_trip_ms: f32,
     swept_ms: u64,
+}
+
+impl Place {
+    fn is_keyless(&self) -> bool {
+        self.is_common && self.key.is_none()
+    }
 }
 
 impl Lane {
@@ -120,6 +130,9 @@ impl Lanes {
         Self {
             common: Lane::new(width_max),
             by_key: Map::default(),
+            keyed_jobs: 0,
+            keyless_jobs: 0,
+            was_last_keyless_late: false,
             floods: Vec::new(),
             width_min: config.backlog_min.min(config.backlog_max).max(1) as f32,
             width_max,
@@ -143,12 +156,22 @@ impl Lanes {
         }
     }
 
+    /// How long a job is likely to wait if no key's lane judges it. Jobs with no anchor may
+    /// take turns too, with any others. While they end in time, they evidently do not.
+    pub(crate) fn keyless_wait_ms(&self, now_ms: u64) -> f32 {
+        if self.keyless_jobs == 0 || !self.was_last_keyless_late {
+            return 0.0;
+        }
+        self.common.drain.wait_ms(self.keyless_jobs + self.keyed_jobs, now_ms)
+    }
+
     /// A place in the common lane. It stretches a little for a request that has got this
     /// far, which has already cost a call of `keys` and perhaps a hop.
     pub(crate) fn enter(&mut self, now_ms: u64) -> Option<Place> {
         let width = self.common.width as usize;
         (self.common.jobs < width + width / 4).then(|| {
             self.common.add_job();
+            self.keyless_jobs += 1;
             Place { since_ms: now_ms, is_common: true, key: None }
         })
     }
@@ -163,7 +186,7 @@ impl Lanes {
         wait_ms_max: f32,
         now_ms: u64,
     ) -> bool {
-        if !place.is_common || place.key.is_some() {
+        if !place.is_keyless() {
             return true;
         }
         let lane = self.by_key.entry(key).or_insert(Lane::new(self.width_max));
@@ -183,6 +206,8 @@ impl Lanes {
         *lane.by_entry.entry(entry).or_default() += 1;
         lane.add_job();
         place.key = Some((key, entry));
+        self.keyless_jobs -= 1;
+        self.keyed_jobs += 1;
         if lane.jobs as f32 > self.width_min * KEY_SHARE_MAX {
             self.leave_common(place);
         }
@@ -190,6 +215,7 @@ impl Lanes {
     }
 
     pub(crate) fn leave_common(&mut self, place: &mut Place) {
+        self.keyless_jobs -= usize::from(place.is_keyless());
         self.common.jobs -= usize::from(mem::take(&mut place.is_common));
     }
 
@@ -205,6 +231,12 @@ impl Lanes {
         let allowed_ms = self.wait_ms_max + ROUND_TRIPS_ALLOWED * self.round_trip_ms;
         let due_ms = place.since_ms + allowed_ms as u64;
         let is_late = now_ms > due_ms;
+        if place.is_keyless() {
+            self.was_last_keyless_late = is_late;
+        }
+        if place.is_common || place.key.is_some() {
+            self.common.drain.record(due_ms, now_ms);
+        }
         if place.is_common {
             self.common.adapt(is_late, width_min, width_max);
         }
@@ -227,6 +259,7 @@ impl Lanes {
         let (key, entry) = place.key.take()?;
         let lane = self.by_key.get_mut(&key).expect("a lane outlasts its jobs");
         lane.jobs -= 1;
+        self.keyed_jobs -= 1;
         lane.by_entry.entry(entry).and_replace_entry_with(|_, jobs| (jobs > 1).then(|| jobs - 1));
         Some(lane)
     }

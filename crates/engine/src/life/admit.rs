@@ -51,7 +51,9 @@ impl Life {
     fn find_place(&mut self, timeout_ms: u32) -> Result<Place, &'static str> {
         self.check_bounds()?;
         let wait_ms = self.queue.len() as f32 * self.pace.run_ms(self.now_ms);
-        if wait_ms > foreseen_wait_ms_max(timeout_ms.into()) {
+        if wait_ms.max(self.lanes.keyless_wait_ms(self.now_ms))
+            > foreseen_wait_ms_max(timeout_ms.into())
+        {
             return Err("it would not run in the time allowed; try again shortly");
         }
         self.lanes.enter(self.now_ms).ok_or(WORKER_IS_FULL)

@@ -112,24 +112,34 @@ fn a_flooded_key_serves_other_workers_clients_as_well_as_its_holders() {
     assert!(fates.iter().all(|fates| fates.served >= 20 * BATCH_JOBS), "{fates:?}");
 }
 
-#[test]
-fn workflows_that_take_turns_at_the_store_are_turned_away_rather_than_timed_out() {
-    const CLAIM_MS: u64 = 40;
-    let mut world = World::new();
-    world.place(A, "tickets");
+/// For 6 s, asks `A` for three tickets in the time of one claim. Gives the last number issued.
+fn issue_slowly(world: &mut World) -> u64 {
     world.hold(A, Kind::Claim);
     let mut requests = Vec::new();
     for step in 0..450 {
-        if step < 150 {
-            requests.extend([(); 3].map(|()| world.submit(A, "issue", &["tickets"], None)));
-        }
-        world.wait(CLAIM_MS);
+        let count = if step < 150 { 3 } else { 0 };
+        requests.extend((0..count).map(|_| world.submit(A, "issue", &["tickets"], None)));
+        world.wait(40);
         world.let_through(A, Kind::Claim);
     }
     assert_eq!(world.count(Counter::TimedOut), 0);
     requests.retain(|ticket| !world.answer(*ticket).unwrap().is_overloaded());
-    let issued = requests.iter().map(|ticket| world.result(*ticket)[0]).max();
-    assert!(issued > Some(200), "{issued:?}");
+    requests.iter().map(|ticket| world.result(*ticket)[0]).max().unwrap()
+}
+
+#[test]
+fn workflows_that_take_turns_at_the_store_are_turned_away_rather_than_timed_out() {
+    let mut world = World::new();
+    world.place(A, "tickets");
+    let issued = issue_slowly(&mut world);
+    assert!(issued > 200, "{issued}");
+}
+
+#[test]
+fn workflows_that_take_turns_with_no_anchor_are_turned_away_too() {
+    let mut world = World::with(|config| config.hot_keys_max = 0);
+    let issued = issue_slowly(&mut world);
+    assert!(issued > 200, "{issued}");
 }
 
 #[test]
