@@ -25,6 +25,7 @@ We use the last three together. A starting replica is silent until one of these 
 2. A **leader** and a majority of replicas that have finished starting report the same
    term. It then votes once it has all that the leader had.
 3. **Every replica** has reported. It then votes only for a log as long as the longest.
+   Since groups can move, this [waits for every other node too](membership.md#nodes-that-a-group-has-left).
 4. An **operator** gives up on a named node. `status` names it, and says what is at risk.
 
 The last three give the same thing, a *floor*: a vote and a position at or above all
