@@ -137,13 +137,37 @@ about 20 times. Now one in fifty parts that pass a limit takes 25 ms longer.
 
 Since those fixes, 170,000 seeds over three commits have had no failure.
 
+## Queues that admission could not see
+
+At "engine: stop backing off a holder soon after it stops refusing", one of seeds 0 to 199,999 failed: 97648.
+Each of its workflows names a new key after one counter, so they take a claim each, in turn, and 50 to 100
+finish a second. Admission reckoned only the executors' time, and a lane never narrows below 512 jobs. So
+over 10 s of them were admitted, and one timed out with no fault.
+
+A lane now measures how fast it [drains](../crates/engine/src/drain.rs), and takes no job that would wait for
+over half of its time. These sweeps ran on nine 8-core virtual machines. Every failure was such a timeout, and none broke
+a promise about data.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| dd7c4e6, before the fix | 0 to 206,999 | 25942, 147574 and 171244, all with ticket numbers |
+| "engine: turn away work that a key's queue would not drain in time" | 0 to 206,999, and 138,000 of the next 207,000 | 128957 |
+| A new lane starts from the whole worker's pace (dropped) | Stopped after about two and a half minutes | 128957 again, and 61395 |
+| "engine: bound the queue of workflows that take turns with no anchor" | 0 to 206,999 | None |
+
+In 128957 we first blamed a new lane, which had no history when hundreds of jobs joined it at once. That was a
+wrong guess. The seed shares keys at the lowest threshold, so its counter passed for read-mostly, anchored
+nothing, and gave its jobs no lane. Jobs with no anchor are now judged by the whole worker's queue, but only while
+such jobs themselves end late, so that one key's queue does not shut out bystanders.
+
+On seeds 23,000 to 45,999, the first fix took healthy waits of 3 s or more from 2,494 to 983, and refusals from
+47.0 to 48.5 million. The simulator's forecasts also changed between those two runs.
+
 ## Still open
 
-At "engine: stop backing off a holder soon after it stops refusing", which is before claims were forecast,
-one of seeds 0 to 199,999 fails, on progress. 97648 has one worker, ordinary limits and no fault. Each
-workflow names a new key after one counter, so they take a claim each, in turn, and about 100 finish a
-second. Over 10 s of them are admitted, and one times out. It seems that admission sees no queue, since
-it reckons only the executors' time and these wait for the store.
+- A pace is known only once jobs have ended, so a burst that comes sooner is admitted unjudged. 61395 seems to be that: batches
+  of one, about 125 answers a second, and some 1,400 requests let in within two seconds. It passes now, but nothing was aimed at it.
+- A ticket's key that many jobs keep as a spare can become hot, and anchor them. We saw that in 128957, and left it.
 
 ## What it leaves out
 
