@@ -28,7 +28,8 @@ took more than 13 ms, in a run whose p99 was 537 ms.
 - **A run is drafted in memory**, and copied to the disk 256 KiB at a time.
 - **Deleted files are freed 2 MiB at a time.**
 - **Forgotten ids go at the next merge.** One is forced for the sake of idle tables, and is followed
-  by a pause of 100 times its length, less its first second.
+  by a pause of two seconds for each MiB beyond the first 32. At first the pause was 100 times the merge's length,
+  but on a busy machine a tiny table's merge waited seconds for a core, and its test timed out, we think for that reason.
 - **Scans and listings read through the buffer**, which is kept in parts by slot, and no longer write it out.
 - **The buffer overlaps its waits for memory.** It touches the places of all an entry's keys
   before it uses any. That took a hash table of our own, since no library's lets us. It went from

@@ -15,15 +15,17 @@ use std::time::{Duration, Instant};
 
 use rocksdb::compaction_filter::{CompactionFilter, Decision};
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
+use rocksdb::properties::LIVE_SST_FILES_SIZE;
 use rocksdb::{CompactOptions, DB};
 
 use crate::machine::is_forgotten_row;
 
 const NAME: &CStr = c"forgotten ids";
-/// The pause after a merge of a whole table, as a multiple of the time that it took.
-const REST_PER_WORK: u32 = 100;
-/// This much of a merge is not counted, so a small table shrinks at once.
-const FREE_WORK: Duration = Duration::from_secs(1);
+/// A forced merge is followed by a second's rest for each so many bytes that it wrote. Its
+/// own length would be a poor measure, since it waits for every other thread.
+const BYTES_PER_SECOND_OF_REST: u64 = 512 << 10;
+/// A table as small as this needs none.
+const FREE_BYTES: u64 = 32 << 20;
 
 /// The date before which one table's ids may be dropped. Clones are the same.
 #[derive(Clone, Default)]
@@ -100,9 +102,10 @@ fn merge_when_asked(database: &DB, requested: &Receiver<()>, is_stopping: &Atomi
         if is_stopping() {
             return;
         }
-        let began = Instant::now();
         database.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
-        next_at = Instant::now() + began.elapsed().saturating_sub(FREE_WORK) * REST_PER_WORK;
+        let bytes = database.property_int_value(LIVE_SST_FILES_SIZE).ok().flatten().unwrap_or(0);
+        let rest_seconds = bytes.saturating_sub(FREE_BYTES) / BYTES_PER_SECOND_OF_REST;
+        next_at = Instant::now() + Duration::from_secs(rest_seconds);
     }
 }
 
