@@ -56,6 +56,11 @@ The host was busy during the first pair. The wait fell by a sixth or so in the o
 | An allocator that never gives memory back | p99 43 and 86 ms |
 | One journal group and three record groups | A third less store CPU at 30,000 a second, at the same wait. At 100,000, no better |
 
+Once claims were [forecast](new-keys.md), we tried the limits on calls in flight again, in nine settings at 70,000 a
+second, three times each: one, two or four claims, up to four appends, one or two proposals, fewer groups, and a
+thread for each group. p50 was 7 to 20 ms, and followed the time that the host stole, not the setting. Four claims and four appends
+may be a little better: 7.1 and 7.8 ms in quiet runs, against about 9. That was too little evidence to change them.
+
 We had guessed that the guest's scheduler stacked woken threads on busy cores. They do wait for a core for a
 fifth as long as they run, but removing that changed nothing that a client could see.
 
