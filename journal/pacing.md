@@ -77,6 +77,11 @@ had 421 MiB of its own with them, and 187 without. They have since been turned o
 cache of 64 MiB then stayed between 277 and 292 MiB, for a minute at 4,500 settles a second, on a
 busy machine. So **`--cache-mib` bounds what grows with the data, and not the whole process.**
 
+## Thirty minutes
+
+The run was repeated at `88da7a1`, at 14,000 a second, and nothing crept. It is in
+[the results](../docs/results.md#half-an-hour).
+
 ## Trials
 
 Three writers each made a 48 MiB file a second, while a probe overwrote and synced 4 KiB. These are
