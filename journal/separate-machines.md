@@ -1,7 +1,10 @@
 # Separate machines
 
 One machine cannot lose power under a single node, drop packets, or hold 300 workers. So we
-rented virtual machines, of 8 cores and 32 GiB unless we say otherwise. In short: **no wrong
+rented virtual machines, twice. [The results](../docs/results/many-machines.md) are those of
+[the second attempt](#the-second-attempt), which is at the end of this entry.
+
+The first had machines of 8 cores and 32 GiB unless we say otherwise. In short: **no wrong
 answer and no lost write, but the goals for scale are not met.** The best rate held was
 160,000 settles a second, on 32 and on 72 workers. 300 workers barely held 40,000.
 
@@ -182,8 +185,74 @@ But **the tail crept, and so did the store's memory**, as its tables grew to 3.5
 At `60edea9`, of seeds 0 to 100,003, **six failed**. None broke safety. In 23599, 28896, 61281 and 98678 a
 request timed out with no fault in force. In 40889 and 88578 requests had not ended when their time was up.
 
-## Not run
+## Not run in the first attempt
 
 300 workers on 100 machines, and 400,000 a second: we never had more than 45 machines for a cluster.
 `paused-owner`, which needs a cluster that `bench` started itself. Hot keys, storms and kills at 300
 workers. Anything near 2 billion keys. Nothing here is extrapolated.
+
+## The second attempt
+
+We planned for 100 workers' machines and 24 of the store's, and got 39 in all, a few at a time, of 3 to 8 cores. So the
+store could not grow with the workers, and each size has a layout of its own. What we learned:
+
+- **Groups can be dealt badly to a store node's threads.** With `--threads 3`, one thread was 91% busy and two were 23%. Groups go
+  to threads in turn, and a node leads every third group that it has, so one thread gets all those that it leads. With `--threads 4`, 32 workers
+  at 80,000 a second had a p99 of 132 ms rather than 338. We had first blamed the tunnels. The cure is to deal out the groups that a node is
+  meant to lead first. It is not made. The run with 936 million keys had three threads.
+- **A thin worker is dear.** At about 40,000 a second, workers spent 89 µs a settle when there were 8, 191 when 32, 328 when 100, and 854 when 300.
+  Store calls rose from 12,000 a second to 160,000, since each worker calls each group, and has little to batch.
+- **Reading the books took longer than the runs.** An export of 2 GB through one worker took 95 s. Hence `--answers-only`.
+- **All of a node's groups merge at once**, since they grow alike. One node went from 4.5 GiB of tables to 8.9 and back, and
+  another later filled its disk twice. Merging one group at a time would need far less spare room.
+- **The collapse at 300 workers is not cured.** Quiet idle links were enough at 40,000 a second, and are not at 120,000. The tunnels of workers' machines
+  saturated 3 s before the first links timed out, and we do not know what filled them. On 24 workers whose logs we kept, 70 tenures ended in the next 80 s.
+
+### Every run at `88da7a1`
+
+With counters unless it says plain, in the order run for each size. Waits are the slower generator's. Steal is that of the worst machine that was
+busy, among those sampled. The runs with 269 workers were meant to have 300, but 31 had started before the last cluster's store had stopped, and rightly refused it.
+Two runs are missing: the collapse, and one with 269 workers that we cut short to start again with 300.
+
+| Workers | Scenario | Offered | Seconds | Settles a second | p50 ms | p99 ms | Unanswered | Workers' µs | Store's µs | Most steal | Also |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 8 | `steady` | 10,700 | 12 | 10,695 | 14 | 31 | 0 | 194 | 390 | 19% | store `--threads 3` |
+| 8 | `steady` | 20,000 | 12 | 19,918 | 17 | 39 | 0 | 121 | 283 | 23% | store `--threads 3` |
+| 8 | `steady` | 30,000 | 12 | 30,045 | 23 | 100 | 0 | 95 | 164 | 48% | store `--threads 3` |
+| 8 | `steady` | 40,000 | 12 | 39,951 | 33 | 69 | 0 | 82 | 136 | 20% | store `--threads 3` |
+| 8 | `steady` | 50,000 | 12 | 49,886 | 47 | 128 | 0 | 72 | 123 | 15% | store `--threads 3` |
+| 8 | `steady` | 40,000 | 60 | 39,966 | 43 | 139 | 0 | 85 | 136 | 17% | store `--threads 3`, books balanced |
+| 8 | `steady` | 40,000 | 12 | 39,992 | 34 | 80 | 0 | 89 | 151 | 13% |  |
+| 8 | `steady` | 50,000 | 12 | 49,902 | 50 | 127 | 0 | 79 | 169 | 8% |  |
+| 8 | `steady` | 60,000 | 12 | 59,865 | 84 | 553 | 0 | 74 | 111 | 17% |  |
+| 8 | `steady` | 70,000 | 12 | 67,168 | 111 | 9,372 | 2,650 | 69 | 106 | 14% |  |
+| 32 | `steady` | 43,000 | 12 | 42,962 | 54 | 146 | 0 | 182 | 126 | 49% | store `--threads 3` |
+| 32 | `steady` | 60,000 | 12 | 59,769 | 81 | 209 | 0 | 141 | 138 | 46% | store `--threads 3` |
+| 32 | `steady` | 80,000 | 12 | 79,421 | 134 | 338 | 0 | 117 | 93 | 50% | store `--threads 3` |
+| 32 | `steady` | 100,000 | 12 | 82,787 | 1,163 | ∞ | 27,386 | 146 | 134 | 37% | store `--threads 3` |
+| 32 | `steady` | 60,000 | 12 | 59,818 | 93 | 220 | 0 | 150 | 109 | 21% | store `--threads 3` |
+| 32 | `steady` | 60,000 | 12 | 60,034 | 78 | 182 | 0 | 149 | 105 | 24% | store `--threads 3` |
+| 32 | `steady` | 43,000 | 12 | 43,012 | 41 | 86 | 0 | 191 | 137 | 32% |  |
+| 32 | `steady` | 60,000 | 12 | 60,049 | 56 | 107 | 0 | 146 | 144 | 22% |  |
+| 32 | `steady` | 80,000 | 12 | 79,761 | 62 | 132 | 0 | 124 | 100 | 36% |  |
+| 32 | `steady` | 100,000 | 12 | 99,470 | 122 | 278 | 0 | 107 | 114 | 35% |  |
+| 32 | `steady` | 80,000 | 60 | 79,855 | 71 | 172 | 0 | 126 | 118 | 36% |  |
+| 64 | `steady` | 60,000 | 12 | 59,890 | 51 | 124 | 0 | 289 | 219 | 47% |  |
+| 64 | `steady` | 100,000 | 12 | 99,844 | 59 | 121 | 0 | 201 | 147 | 45% |  |
+| 64 | `steady` | 130,000 | 12 | 129,613 | 74 | 176 | 0 | 160 | 134 | 41% |  |
+| 64 | `steady` | 130,000 | 60 | 129,753 | 73 | 179 | 0 | 159 | 139 | 44% |  |
+| 100 | `steady` | 40,000 | 12 | 39,958 | 53 | 118 | 0 | 328 | 181 | 25% |  |
+| 100 | `steady` | 60,000 | 12 | 60,025 | 72 | 157 | 0 | 228 | 146 | 33% |  |
+| 100 | `steady` | 80,000 | 12 | 79,888 | 85 | 190 | 0 | 179 | 119 | 30% |  |
+| 100 | `steady` | 100,000 | 12 | 99,592 | 113 | 307 | 0 | 147 | 107 | 20% |  |
+| 100 | `steady` | 80,000 | 60 | 79,899 | 91 | 247 | 0 | 173 | 135 | 30% |  |
+| 100 | `steady` | 40,000 | 12 | 39,997 | 68 | 159 | 0 | 295 | 181 | 45% | plain |
+| 100 | `steady` | 60,000 | 12 | 58,403 | 83 | 5,407 | 1,095 | 224 | 172 | 38% | plain |
+| 100 | `steady` | 80,000 | 12 | 73,261 | 111 | ∞ | 23,518 | 188 | 124 | 31% | plain |
+| 100 | `steady` | 60,000 | 60 | 59,915 | 89 | 234 | 0 | 222 | 183 | 39% |  |
+| 100 | `hot-promo` | 30,000 | 40 | 30,425 | 90 | ∞ | 136,797 | 375 | 254 | 45% | plain |
+| 269 | `steady` | 30,000 | 12 | 30,041 | 68 | 186 | 0 | 950 | 309 | 49% |  |
+| 269 | `steady` | 60,000 | 12 | 60,057 | 108 | 272 | 0 | 567 | 177 | 46% |  |
+| 300 | `steady` | 40,000 | 12 | 40,064 | 95 | 224 | 0 | 854 | 243 | 51% |  |
+| 300 | `steady` | 80,000 | 12 | 79,838 | 157 | 346 | 0 | 501 | 149 | 50% |  |
+| 300 | `steady` | 120,000 | 12 | 121,497 | 301 | 823 | 0 | 338 | 129 | 48% |  |
