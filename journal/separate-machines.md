@@ -202,6 +202,8 @@ store could not grow with the workers, and each size has a layout of its own. Wh
   meant to lead first. It is not made. The run with 936 million keys had three threads.
 - **A thin worker is dear.** At about 40,000 a second, workers spent 89 µs a settle when there were 8, 191 when 32, 328 when 100, and 854 when 300.
   Store calls rose from 12,000 a second to 160,000, since each worker calls each group, and has little to batch.
+- **Counters did not help at these rates.** We expected them to be the way to 400,000. At 80,000 a second on 300 workers, their p99 was 346 ms and the plain
+  version's 234. They made more store calls, 145,000 a second against 111,000, and the store was the limit.
 - **Reading the books took longer than the runs.** An export of 2 GB through one worker took 95 s. Hence `--answers-only`.
 - **All of a node's groups merge at once**, since they grow alike. One node went from 4.5 GiB of tables to 8.9 and back, and
   another later filled its disk twice. Merging one group at a time would need far less spare room.
@@ -212,7 +214,8 @@ store could not grow with the workers, and each size has a layout of its own. Wh
 
 With counters unless it says plain, in the order run for each size. Waits are the slower generator's. Steal is that of the worst machine that was
 busy, among those sampled. The runs with 269 workers were meant to have 300, but 31 had started before the last cluster's store had stopped, and rightly refused it.
-Two runs are missing: the collapse, and one with 269 workers that we cut short to start again with 300.
+Three runs are missing: the collapse, one with 269 workers that we cut short to start again with 300, and the plain version at 110,000 on 300,
+of which only one generator reported. The four runs beside the large import are on the page of results.
 
 | Workers | Scenario | Offered | Seconds | Settles a second | p50 ms | p99 ms | Unanswered | Workers' µs | Store's µs | Most steal | Also |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -256,3 +259,13 @@ Two runs are missing: the collapse, and one with 269 workers that we cut short t
 | 300 | `steady` | 40,000 | 12 | 40,064 | 95 | 224 | 0 | 854 | 243 | 51% |  |
 | 300 | `steady` | 80,000 | 12 | 79,838 | 157 | 346 | 0 | 501 | 149 | 50% |  |
 | 300 | `steady` | 120,000 | 12 | 121,497 | 301 | 823 | 0 | 338 | 129 | 48% |  |
+| 300 | `steady` | 80,000 | 60 | 79,894 | 166 | 385 | 0 | 486 | 159 | 22% |  |
+| 300 | `hot-promo` | 50,000 | 30 | 54,828 | 128 | 356 | 0 | 658 | 197 | 28% |  |
+| 300 | `storm-wake` | 50,000 | 40 | 49,793 | 157 | 729 | 0 | 704 | 244 | 23% |  |
+| 300 | `storm-reroute` | 50,000 | 40 | 49,889 | 125 | 320 | 0 | 701 | 212 | 30% |  |
+| 300 | `steady` | 40,000 | 15 | 39,966 | 74 | 162 | 0 | 703 | 264 | 22% | plain |
+| 300 | `hot-promo` | 20,000 | 25 | 22,062 | 48 | 1,499 | 0 | 991 | 440 | 37% | plain, a pause |
+| 300 | `hot-promo` | 20,000 | 20 | 24,956 | 38 | 93 | 0 | 880 | 356 | 43% | plain |
+| 300 | `steady` | 60,000 | 12 | 59,828 | 81 | 161 | 0 | 527 | 180 | 26% | plain |
+| 300 | `steady` | 80,000 | 12 | 79,672 | 115 | 234 | 0 | 432 | 156 | 49% | plain |
+| 300 | `steady` | 80,000 | 45 | 77,459 | 121 | ∞ | 33,455 |  |  | 32% | plain, books balanced, kills |
