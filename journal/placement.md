@@ -129,6 +129,8 @@ Overload on a single key is much worse: see [counters](counters.md#figures).
 
 ## Against the goals
 
+This is how things stood at 86dce44. [Later runs](#at-scale-1) supersede it.
+
 | Goal | Result |
 |---|---|
 | Hot promo on 40 workers: all finish, the budget is spent exactly, and the lease moves at most once a second | Met in three runs. It never moved. |
@@ -212,3 +214,68 @@ What did grow with the cluster was smaller:
 - A round of write-back calls every shard, so beyond six shards rounds are now rarer.
 
 With those, roles, and that hour's other changes, the 60 workers cost 886, 899 and 859 µs a settle, against 952, 958 and 880. Lease moves nearly halved. p99 was 187, 240 and 227 ms, against 268, 252 and 120. Calls to the store remain: at 1,333 settles a second for each worker, there are 1.3 a settle with 8 record shards, 2.1 with 15, and 3.2 with 30.
+
+## At scale 1
+
+These are from `88da7a1`, with the switch of 86dce44 put back for the purpose. Each table's policies alternated on one
+8-core virtual machine, with four workers and 42 million accounts, and the cluster was restarted before each run.
+"Stolen" is the share of CPU that the host took. [The results](../docs/results/scenarios.md) have the goals, the runs on
+32 cores, and where the rules were bent. No run gave a wrong answer.
+
+`steady --rate 15000 --warm-up 30`, with the books read each time:
+
+| Policy | p99, ms | Unanswered | Local, % | Lease moves a second | CPU, µs a ride | Stolen, % |
+|---|---|---|---|---|---|---|
+| `Affinity` | 86, 96, 77 | 0 | 98 | 284, 290, 285 | 343, 400, 372 | 4.4, 0.6, 1.8 |
+| `NoCache` | 152, 133, 129 | 0 | 74 to 75 | 1,579, 1,636, 1,630 | 388, 349, 369 | 0.3, 5.5, 1.3 |
+| `Pinned` | 234, 453, 4,850 | 479, 6,100, 2,104 | 1 | 111,673, 109,503, 113,561 | 394, 405, 466 | 0.8, 0.6, 6.8 |
+| `Serial` | 65, 64, 85 | 0 | 98 | 275, 282, 289 | 349, 378, 345 | 4.5, 2.2, 6.5 |
+
+The highest rate of `steady` within a p99 of 250 ms, for 20 s:
+
+| Policy | Commits a second | Stolen, % |
+|---|---|---|
+| `Affinity` | 28,659, 29,425, 36,470 | 1.1, 2.3, 3.5 |
+| `NoCache` | 16,202, 23,549, 23,703 | 5.2, 0.6, 0.8 |
+| `Pinned` | 16,404 | 1.7 |
+| `Serial` | 24,213, lost to a full disk, 38,874 | 7.5 and 0.2 |
+
+Storms at 15,000 a second, with a shift of 30 s in a run of 60:
+
+| Storm | Policy | p99, ms | Worst second from the shift on | Local after, % | Stolen, % |
+|---|---|---|---|---|---|
+| wake | `Affinity` | 67, 84, 74 | 75, 165, 125 | 97 | 2.9, 1.6, 1.7 |
+| | `NoBudgets` | 67, 60, 72 | 94, 95, 117 | 97 | 8.6, 2.4, 1.9 |
+| | `NoCache` | ∞, 207, 112 | ∞, 553, 189 | 55, 68.5, 83 | **43**, 10, 2.1 |
+| | `Pinned` | 297, ∞, 414 | 2,785, ∞, ∞ | 2 | 1.7, 1.1, 2.9 |
+| | `Serial` | 60, 70 | 89, 122 | 97 | 5.1, 1.2 |
+| reroute | `Affinity` | 120, 123, 195 | 116, 178, 336 | 98 | 4.4, 4.1, 6.1 |
+| | `NoBudgets` | 169, 135, 131 | 340, 253, 244 | 98 | 10, 2.4, 0.4 |
+| | `NoCache` | 528, 287, 285 | 1,466, 532, 465 | 67, 70, 61 | 5.8, 2.3, 3.8 |
+| | `Pinned` | ∞, 7,930, ∞ | ∞ | 0 | 5.2, 2.7, 2.0 |
+| | `Serial` | 115, 227, 158 | 168, 291, 279 | 98 | 4.2, 18, 2.3 |
+| flood, among 5,000 rides at scale 0.05 | `Affinity` | 65, 70, 60 | 115, 120, 102 | 98 | 1.6, 12, 6.5 |
+| | `NoBudgets` | 119, 84, 92 | 181, 178, 176 | 98 | 1.3, 13, 1.7 |
+
+`hot-promo` on 40 workers, with 1,500 hot rides a second and 1,500 others:
+
+| Policy | p99 of hot rides, ms | Of bystanders | Hot rides unanswered, of 90,000 | The promo's moves a second | Stolen, % |
+|---|---|---|---|---|---|
+| `Affinity` | 185, 148, 161 | 154, 120, 127 | 0 | 0.03, 0.08, 0.08 | 2.5, 2.7, 14 |
+| `MoveOnMiss` | ∞ | ∞ | 52,149, 77,059, 46,429 | 38, 17, 29 | 1.3, 2.8, 6.1 |
+
+The highest rate of `uniform` within a p99 of 250 ms:
+
+| Policy | At scale 0.25 | Stolen, % | At scale 1 | Stolen, % |
+|---|---|---|---|---|
+| `Affinity` | 53,942, 43,582, 58,601 | 3.9, 5.5, 2.6 | 49,420 | 1.1 |
+| `NoCache` | 58,975, 53,115, 68,542 | 3.6, 1.7, 1.9 | 53,128 | 0.5 |
+
+What they say:
+
+- **Caching now shows that it pays**, in p99 at a fixed rate and in the highest rate, in every round.
+- **With no locality it costs 7 to 18%.** That is about the search's resolution, and more CPU was stolen from `Affinity`
+  each time. But all four pairs agree.
+- **Budgets help in the flood**, and make no clear difference to the other storms.
+- **The precedence graph has not been shown to pay** on 8 cores. Serial batches had the lower p99 on `steady` in two
+  rounds of three, and the higher rate in one of two. More cores were not tried.
