@@ -62,7 +62,8 @@ thread for each group. p50 was 7 to 20 ms, and followed the time that the host s
 may be a little better: 7.1 and 7.8 ms in quiet runs, against about 9. That was too little evidence to change them.
 
 Groups are dealt to a node's threads in turn, and so are leaders to nodes. So with three threads, every group that a
-node leads is on one of them: on separate machines it was 91% busy, and the others 23%. The commit "store: deal out first
+node leads is on one of them: on separate machines it was 91% busy, and the others 23%. There p99 was
+338 ms with three threads, and 132 with four. The commit "store: deal out first
 the groups that a node is to lead" evened that, but on one 8-core machine at 25,000 a second p99 was 28, 33 and 32 ms
 with it, and 25, 32 and 25 without. We took it back until it can be measured where the store has machines of its own.
 
