@@ -269,3 +269,16 @@ of which only one generator reported. The four runs beside the large import are 
 | 300 | `steady` | 60,000 | 12 | 59,828 | 81 | 161 | 0 | 527 | 180 | 26% | plain |
 | 300 | `steady` | 80,000 | 12 | 79,672 | 115 | 234 | 0 | 432 | 156 | 49% | plain |
 | 300 | `steady` | 80,000 | 45 | 77,459 | 121 | ∞ | 33,455 |  |  | 32% | plain, books balanced, kills |
+
+## A log that could not be opened
+
+An hour of faults at `88da7a1`, with seed 184516298, **failed at its 45th fault**, after 615 s. Promises 1 to 4
+were kept, over 477,022 commits. Promise 5 was not, since a store node never became ready again.
+
+The fault had damaged the last batch of a log file that was not the newest. raft-engine takes a broken
+last batch for a torn write, in any file, and cuts it off. But it opens the older files only to read, so that
+failed with `EINVAL`. We took this for trouble that passes, like a full disk, and tried again for ever.
+Now it is damage, and the node sets its folder aside and copies from its peers.
+
+Earlier in that run the checker itself ran out of its 20,000 open files, and reported three workers dead
+because it could not look at them, we think. That is not fixed.

@@ -25,6 +25,7 @@ pub(super) struct Direct;
 pub(super) struct Handle {
     cached: Arc<<DefaultFileSystem as FileSystem>::Handle>,
     path: PathBuf,
+    permission: Permission,
 }
 
 pub(super) struct Writer {
@@ -45,12 +46,12 @@ impl FileSystem for Direct {
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Handle> {
         let cached = DefaultFileSystem.create(&path)?.into();
-        Ok(Handle { cached, path: path.as_ref().into() })
+        Ok(Handle { cached, path: path.as_ref().into(), permission: Permission::ReadWrite })
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<Handle> {
         let cached = DefaultFileSystem.open(&path, permission)?.into();
-        Ok(Handle { cached, path: path.as_ref().into() })
+        Ok(Handle { cached, path: path.as_ref().into(), permission })
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -71,7 +72,12 @@ impl FileSystem for Direct {
 }
 
 impl env::Handle for Handle {
+    /// Only the newest file can have a torn end, and raft-engine opens the others to read.
     fn truncate(&self, offset: usize) -> io::Result<()> {
+        if self.permission == Permission::ReadOnly {
+            let reason = format!("{} has a broken end", self.path.display());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+        }
         self.cached.truncate(offset)
     }
 

@@ -161,6 +161,9 @@ fn guard<T>(damage: &Damage, work: impl FnOnce() -> Result<T, Error>) -> io::Res
         Ok(Err(Error::Io(error))) if error.kind() == io::ErrorKind::UnexpectedEof => {
             Err(damage.report(format!("a file of the log is cut short: {error}")))
         }
+        Ok(Err(Error::Io(error))) if error.kind() == io::ErrorKind::InvalidData => {
+            Err(damage.report(format!("the log is corrupt: {error}")))
+        }
         Ok(Err(error)) => Err(io::Error::other(format!("cannot use the log: {error}"))),
         Err(_) => Err(damage.report("the log could not be synced or understood".into())),
     }
@@ -182,5 +185,34 @@ fn region(group: Group) -> u64 {
         Group::Meta => 1,
         Group::Journals(number) => 1 << 16 | u64::from(number),
         Group::Records(Shard(number)) => 2 << 16 | u64::from(number),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+    use crate::shape::ClusterId;
+
+    #[test]
+    fn damage_at_the_end_of_an_older_file_is_reported() -> io::Result<()> {
+        let (data, address) = (tempfile::tempdir()?, ([127, 0, 0, 1], 0).into());
+        let peers = vec![String::new()];
+        let node = NodeConfig::new(ClusterId(1), 0, data.path().into(), peers, address, address);
+        let logs = Logs::open(data.path(), &node)?;
+        for (number, bytes) in [(1u64, FILE_BYTES), (2, 1)] {
+            let value = [&number.to_le_bytes(), &*vec![7; bytes as usize]].concat();
+            let entry = BytesValue { value, ..BytesValue::default() };
+            logs.write(|batch| batch.add_entries::<Numbered>(region(Group::Meta), &[entry]))?;
+        }
+        drop(logs);
+        let first = data.path().join(DIRECTORY).join("0000000000000001.raftlog");
+        File::options().write(true).open(first)?.write_all_at(&[8], FILE_BYTES / 2)?;
+
+        assert!(Logs::open(data.path(), &node).is_err());
+        assert!(Damage::in_folder(data.path()).reported().is_some());
+        Ok(())
     }
 }
