@@ -22,8 +22,9 @@
 //! | `store` | What the store and recovery do |
 //! | `forecast` | What both do so that a claim need not be waited for |
 //! | `ledger` | What it means to be right |
-//! | `rule`, `scenario`, `search` | What is checked, and how |
+//! | `rule`, `budget`, `scenario`, `search` | What is checked, and how |
 
+mod budget;
 mod commit;
 mod forecast;
 mod leases;
@@ -37,6 +38,7 @@ mod sharing;
 mod store;
 mod world;
 
+pub use budget::Budget;
 pub use rule::Rule;
-pub use scenario::{Budget, Scenario};
+pub use scenario::Scenario;
 pub use search::{Counterexample, Verdict, explore};
