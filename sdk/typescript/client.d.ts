@@ -66,8 +66,11 @@ export class Client<Module = AnyWorkflows> {
   /** The keys that begin with `prefix`, in order. Not a snapshot. The timeout is for each page. */
   keys(prefix?: string, options?: CallOptions): AsyncGenerator<string, void>;
 
-  /** An id's outcome, or `undefined` if it has none yet. */
-  outcome(id: string, options?: CallOptions): Promise<Outcome | undefined>;
+  /**
+   * An id's outcome, or `undefined` if it has none yet. With `firstSentMs`, an id that the
+   * cluster may have forgotten is refused as `id_expired`, rather than taken to have none.
+   */
+  outcome(id: string, options?: IdOptions): Promise<Outcome | undefined>;
 
   /**
    * Aborts an id for good unless it has an outcome, and gives the outcome either way.

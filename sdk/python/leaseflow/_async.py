@@ -66,9 +66,14 @@ class AsyncClient:
             for key in keys:
                 yield key
 
-    async def outcome(self, id: str, *, timeout_s: float | None = None) -> Outcome | None:
-        """An id's outcome, or `None` if it has none yet."""
-        return await self._follow(self._calls.outcome(id, timeout_s))
+    async def outcome(
+        self, id: str, *, first_sent_ms: int | None = None, timeout_s: float | None = None
+    ) -> Outcome | None:
+        """An id's outcome, or `None` if it has none yet.
+
+        With `first_sent_ms`, an id that may have been forgotten is refused as `id_expired`.
+        """
+        return await self._follow(self._calls.outcome(id, first_sent_ms, timeout_s))
 
     async def cancel(
         self, id: str, *, first_sent_ms: int | None = None, timeout_s: float | None = None

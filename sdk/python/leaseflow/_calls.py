@@ -50,11 +50,8 @@ class Calls:
         if not VISIBLE_ASCII.fullmatch(id):
             raise RefusedError("bad_request", "an id must be made of visible ASCII characters")
         first_sent_ms = first_sent_ms or time.time_ns() // 1_000_000
-        headers = {
-            "content-type": "application/json",
-            "idempotency-key": id,
-            "leaseflow-first-sent": str(first_sent_ms),
-        }
+        headers = {"content-type": "application/json", "idempotency-key": id}
+        headers |= _dated(first_sent_ms)
         sending = json.dumps(args, allow_nan=False, ensure_ascii=False, separators=(",", ":"))
         request = Request("POST", f"/v1/workflows/{_encode(name)}", headers, sending.encode())
         body = yield from self._settle(request, timeout_s, id, first_sent_ms)
@@ -73,13 +70,15 @@ class Calls:
         body = yield from self._settle(Request("GET", f"/v1/keys?{query}"), timeout_s)
         return body["keys"], body["next"]
 
-    def outcome(self, id: str, timeout_s: float | None) -> Plan[Outcome | None]:
-        body = yield from self._settle(Request("GET", f"/v1/outcomes/{_encode(id)}"), timeout_s, id)
+    def outcome(
+        self, id: str, first_sent_ms: int | None, timeout_s: float | None
+    ) -> Plan[Outcome | None]:
+        request = Request("GET", f"/v1/outcomes/{_encode(id)}", _dated(first_sent_ms))
+        body = yield from self._settle(request, timeout_s, id, first_sent_ms)
         return outcome_of(body) if "status" in body else None
 
     def cancel(self, id: str, first_sent_ms: int | None, timeout_s: float | None) -> Plan[Outcome]:
-        headers = {"leaseflow-first-sent": str(first_sent_ms)} if first_sent_ms else {}
-        request = Request("POST", f"/v1/outcomes/{_encode(id)}/cancel", headers)
+        request = Request("POST", f"/v1/outcomes/{_encode(id)}/cancel", _dated(first_sent_ms))
         return outcome_of((yield from self._settle(request, timeout_s, id, first_sent_ms)))
 
     def _settle(
@@ -91,6 +90,10 @@ class Calls:
     ) -> Plan[Body]:
         timeout_s = self._timeout_s if timeout_s is None else timeout_s
         return self.workers.settle(request, timeout_s, id, first_sent_ms)
+
+
+def _dated(first_sent_ms: int | None) -> dict[str, str]:
+    return {"leaseflow-first-sent": str(first_sent_ms)} if first_sent_ms else {}
 
 
 def _encode(text: str) -> str:

@@ -55,9 +55,14 @@ class Client:
             keys, start = self._follow(self._calls.page(prefix, start, timeout_s))
             yield from keys
 
-    def outcome(self, id: str, *, timeout_s: float | None = None) -> Outcome | None:
-        """An id's outcome, or `None` if it has none yet."""
-        return self._follow(self._calls.outcome(id, timeout_s))
+    def outcome(
+        self, id: str, *, first_sent_ms: int | None = None, timeout_s: float | None = None
+    ) -> Outcome | None:
+        """An id's outcome, or `None` if it has none yet.
+
+        With `first_sent_ms`, an id that may have been forgotten is refused as `id_expired`.
+        """
+        return self._follow(self._calls.outcome(id, first_sent_ms, timeout_s))
 
     def cancel(
         self, id: str, *, first_sent_ms: int | None = None, timeout_s: float | None = None

@@ -11,6 +11,7 @@ from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
+from conftest import Cluster
 
 from leaseflow import Aborted, AbortedError, AddressError, Committed, RefusedError, UnknownError
 
@@ -115,6 +116,18 @@ def test_a_lost_answer_is_asked_for_at_another_worker(cluster, connect, relay, m
     assert first["authorization"] == "Bearer secret"
     for name in ["idempotency-key", "leaseflow-first-sent"]:
         assert first[name] and first[name] == second[name]
+
+
+def test_under_an_id_window_an_old_id_is_refused_and_not_taken_for_a_new_one(connect, tmp_path):
+    with Cluster(tmp_path) as windowed:
+        windowed.operate("id-window", "1h")
+        client = connect(windowed.urls)
+        assert client.run("increment", {"keys": ["new"]}) == [1]
+        with pytest.raises(RefusedError, match="id_expired"):
+            client.run("increment", {"keys": ["old"]}, id="old", first_sent_ms=1)
+        for call in [client.outcome, client.cancel]:
+            with pytest.raises(RefusedError, match="id_expired"):
+                call("old", first_sent_ms=1)
 
 
 def test_a_refusal_that_follows_a_lost_answer_is_unknown(cluster, connect, relay):

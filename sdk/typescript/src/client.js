@@ -19,6 +19,7 @@ const TIMEOUT_MS_DEFAULT = 10_000;
 const PAGE_KEYS = 1000;
 
 /** @typedef {import("../client.js").CallOptions} CallOptions */
+/** @typedef {import("../client.js").IdOptions} IdOptions */
 
 export class Client {
   #workers;
@@ -70,22 +71,21 @@ export class Client {
     }
   }
 
-  /** @param {string} id @param {CallOptions} [options] */
+  /** @param {string} id @param {IdOptions} [options] */
   async outcome(id, options) {
     const body = await this.#call("GET", `/v1/outcomes/${encodeURIComponent(id)}`, options, id);
     return body.status ? body : undefined;
   }
 
-  /** @param {string} id @param {import("../client.js").IdOptions} options */
-  async cancel(id, { firstSentMs, timeoutMs = this.#timeoutMs } = {}) {
-    const path = `/v1/outcomes/${encodeURIComponent(id)}/cancel`;
-    const headers = firstSentMs ? firstSentHeader(firstSentMs) : undefined;
-    return this.#workers.settle({ method: "POST", path, headers }, timeoutMs, { id, firstSentMs });
+  /** @param {string} id @param {IdOptions} [options] */
+  async cancel(id, options) {
+    return this.#call("POST", `/v1/outcomes/${encodeURIComponent(id)}/cancel`, options, id);
   }
 
-  /** @param {string} method @param {string} path @param {CallOptions} [options] @param {string} [id] */
-  #call(method, path, options, id) {
-    return this.#workers.settle({ method, path }, options?.timeoutMs ?? this.#timeoutMs, { id });
+  /** @param {string} method @param {string} path @param {IdOptions} options @param {string} [id] */
+  #call(method, path, { firstSentMs, timeoutMs = this.#timeoutMs } = {}, id) {
+    const headers = firstSentMs ? firstSentHeader(firstSentMs) : undefined;
+    return this.#workers.settle({ method, path, headers }, timeoutMs, { id, firstSentMs });
   }
 }
 

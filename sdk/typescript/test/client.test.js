@@ -72,6 +72,18 @@ test("an id replays its outcome, and can be looked up or cancelled", async () =>
   await assert.rejects(client.run("increment", args, { id: "é\n" }), RefusedError);
 });
 
+test("under an id window, an old id is refused and not taken for a new one", async (t) => {
+  const windowed = await startCluster();
+  t.after(windowed.stop);
+  await windowed.operate("id-window", "1h");
+  const [own, old] = [connect(windowed.urls), { id: "old", firstSentMs: 1 }];
+  assert.deepEqual(await own.run("increment", { keys: ["new"] }), [1]);
+  const expired = { name: "RefusedError", code: "id_expired" };
+  await assert.rejects(own.run("increment", { keys: ["old"] }, old), expired);
+  await assert.rejects(own.outcome(old.id, old), expired);
+  await assert.rejects(own.cancel(old.id, old), expired);
+});
+
 test("any key and any value can be read", async () => {
   for (const key of ["", ".", "..", "a/../b", "%41 ?#+é😀\n"]) {
     assert.equal(await client.get(key), undefined);
