@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use leaseflow_cluster::{Cluster, Role, Spec};
+use leaseflow_cluster::{Cluster, Node, Role, Spec};
 
 use crate::process::stop_requested;
 use crate::stores::{self, Access};
@@ -99,10 +99,12 @@ async fn up(args: UpArgs) -> Result<()> {
     }
     let dir = args.dir.display();
     eprintln!("The cluster is ready. Its logs are in {dir}/logs.");
+    let first @ Node { url, .. } = &cluster.nodes()[0];
     if let Some(ca) = cluster.credentials().ca {
-        let (url, ca, token) = (&cluster.nodes()[0].url, ca.display(), cluster.token_file());
-        eprintln!("Use it with: export LEASEFLOW_URL={url} LEASEFLOW_CA={ca} \\");
-        eprintln!("    LEASEFLOW_TOKEN=$(cat {})", token.display());
+        eprintln!("Use it with: export LEASEFLOW_URL={url} LEASEFLOW_CA={} \\", ca.display());
+        eprintln!("    LEASEFLOW_TOKEN=$(cat {})", cluster.token_file().display());
+    } else if first.role == Role::Worker && first.http_address.port() != BASE_PORT_DEFAULT {
+        eprintln!("Use it with: export LEASEFLOW_URL={url}");
     }
     eprintln!("Stop it with: leaseflow cluster down --dir {dir}");
     Ok(())

@@ -30,6 +30,7 @@ function checkAmount(cents: number) {
 }
 
 function change(tx: Transaction, name: string, by: number): number {
+  if (typeof name !== "string") abort("bad_name", `${name} is not a name`);
   const cents = (tx.get<Wallet>(wallet(name))?.cents ?? 0) + by;
   if (cents < 0) abort("insufficient_funds", `${name} is ${-cents} cents short`);
   tx.put(wallet(name), { cents });
