@@ -179,13 +179,9 @@ impl Client {
                     problem.code
                 }
                 Answer::Refused(problem) if is_passing(problem.code) => problem.code,
-                // An earlier copy may be at a worker that has not yet switched deployments,
-                // or have been let in before the token was revoked.
-                Answer::Refused(problem)
-                    if may_have_run
-                        && (problem.code == Code::UnknownWorkflow
-                            || is_about_access(problem.code)) =>
-                {
+                // A refusal speaks for its own copy alone, unless the id is another request's. An
+                // earlier copy may have come before a deploy, a revocation or the id window.
+                Answer::Refused(problem) if may_have_run && problem.code != Code::IdReused => {
                     return Answer::Unknown(problem.clone());
                 }
                 _ => return answer,

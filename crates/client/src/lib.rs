@@ -43,7 +43,7 @@ pub enum Error {
     #[error("{}", .0.message)]
     Unknown(Problem),
     /// Nothing ran, because the id already belongs to another request.
-    #[error("the id was first used with another workflow or other arguments; use a new id")]
+    #[error("{}; use a new id", Problem::id_reused().message)]
     IdReused {
         /// The outcome of that first use.
         original: Outcome,

@@ -56,8 +56,7 @@ impl Routes {
 impl Pool {
     /// Each connection can be in one pool.
     pub fn new(connections: Vec<Connection>) -> Self {
-        let urls =
-            connections.iter().map(|connection| connection.url().trim_end_matches('/').to_owned());
+        let urls = connections.iter().map(|connection| connection.url().to_owned());
         let routes =
             Arc::new(Routes { workers: urls.zip(0..).collect(), learned: RwLock::default() });
         connections.iter().for_each(|connection| connection.report_advice_to(&routes));

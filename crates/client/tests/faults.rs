@@ -167,14 +167,20 @@ async fn overload_is_waited_out_at_the_same_worker() {
 }
 
 #[tokio::test]
-async fn a_missing_workflow_does_not_disown_an_earlier_copy() {
-    let (client, mut line) = Puppet::new().await.client(&[]).await;
-    let answer = tokio::spawn(async move { client.submit(run(Some("a"))).await });
-    let call = line.call().await;
-    line.answer(&call, Answer::Unknown(problem(Code::Timeout))).await;
-    let call = line.call().await;
-    line.answer(&call, Answer::Refused(problem(Code::UnknownWorkflow))).await;
-    assert!(matches!(answer.await.unwrap(), Answer::Unknown(_)));
+async fn a_refusal_does_not_disown_an_earlier_copy() {
+    let after_a_timeout = async |code| {
+        let (client, mut line) = Puppet::new().await.client(&[]).await;
+        let answer = tokio::spawn(async move { client.submit(run(Some("a"))).await });
+        for answer in [Answer::Unknown(problem(Code::Timeout)), Answer::Refused(problem(code))] {
+            let call = line.call().await;
+            line.answer(&call, answer).await;
+        }
+        answer.await.unwrap()
+    };
+    for code in [Code::UnknownWorkflow, Code::Forbidden, Code::IdExpired, Code::BadRequest] {
+        assert_eq!(after_a_timeout(code).await, Answer::Unknown(problem(code)));
+    }
+    assert_eq!(after_a_timeout(Code::IdReused).await, Answer::Refused(problem(Code::IdReused)));
 }
 
 #[tokio::test]

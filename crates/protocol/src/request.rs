@@ -156,6 +156,11 @@ impl Problem {
     pub fn new(code: Code, message: impl Into<String>) -> Self {
         Self { code, message: message.into() }
     }
+
+    /// What [`Answer::IdReused`] says, without the first outcome.
+    pub fn id_reused() -> Self {
+        Self::new(Code::IdReused, "the id was first used with another workflow or other arguments")
+    }
 }
 
 /// The kinds of [`Problem`].

@@ -44,8 +44,7 @@ impl Asker {
             return refusals::send(shell, self.route, answer, now, self.timeout_ms);
         }
         if !self.may_read && matches!(answer, Answer::IdReused { .. }) {
-            let message = "the id was first used with another workflow or other arguments";
-            answer = Answer::Refused(Problem::new(Code::IdReused, message));
+            answer = Answer::Refused(Problem::id_reused());
         }
         shell.metrics.waits.record(now.saturating_duration_since(self.admitted));
         self.route.send(answer, self.advice, &shell.metrics);

@@ -67,12 +67,11 @@ fn spell(answer: Answer) -> Result<Json> {
         Answer::Decided { outcome, .. } => spell_outcome(outcome)?,
         Answer::Found(Some(value)) => json!({"value": verbatim(&value)?}),
         Answer::Found(None) | Answer::Undecided => json!({}),
-        Answer::IdReused { original } => json!({
-            "status": "refused",
-            "code": "id_reused",
-            "message": "the id was first used with another workflow or other arguments",
-            "original": spell_outcome(original)?,
-        }),
+        Answer::IdReused { original } => {
+            let mut refusal = spell(Answer::Refused(Problem::id_reused()))?;
+            refusal["original"] = spell_outcome(original)?;
+            refusal
+        }
         Answer::Refused(Problem { code, message }) => {
             json!({"status": "refused", "code": code, "message": message})
         }

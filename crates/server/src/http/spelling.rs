@@ -71,8 +71,8 @@ pub(super) fn answer(answer: Answer, subject: &str) -> Response {
         Answer::Found(None) => absent(&format!("the key {subject:?} has no value")),
         Answer::Found(Some(value)) => json(StatusCode::OK, pair(subject, &value)),
         Answer::IdReused { original } => {
-            let message = "the id was first used with another workflow or other arguments";
-            let refusal = explained("refused", Code::IdReused, message);
+            let Problem { code, message } = Problem::id_reused();
+            let refusal = explained("refused", code, &message);
             let body = with_member(refusal, "original", &outcome_body(&original));
             json(StatusCode::UNPROCESSABLE_ENTITY, body)
         }
