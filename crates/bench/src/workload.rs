@@ -100,12 +100,13 @@ impl<'a, S: Subject> Workload<'a, S> {
             return Ok(Books::unread(&ledger));
         }
         let audit = async |ledger: Vec<Page>| {
-            let mut audit = Audit::new(&population, &ledger);
+            let (mut audit, started) = (Audit::new(&population, &ledger), Instant::now());
             let expected =
                 population.account_count() + ledger.iter().map(Page::receipt_count).sum::<u64>();
             testbed
                 .read_books(names, &mut audit, &progress("checking the books", expected))
                 .await?;
+            eprintln!("read the books in {:.1?}", started.elapsed());
             Ok(audit.finish())
         };
         testbed.check(names, ledger, audit).await

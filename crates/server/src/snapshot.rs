@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_engine::Split;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::roster::{CutStanding, View};
@@ -28,6 +28,8 @@ const IDLE_STALLED: Duration = Duration::from_secs(5);
 /// And after this long even if none does.
 const IDLE_MAX: Duration = Duration::from_secs(600);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Each has one page on its way, of about a mebibyte at most.
+const SHARDS_AT_ONCE_MAX: usize = 16;
 
 /// Names, and the values that they had at the cut.
 pub(crate) type Pairs = Vec<(String, Value)>;
@@ -60,17 +62,32 @@ impl Snapshot {
         Ok(Arc::new(Self { shell, cut, standing, idle_since }))
     }
 
-    /// Every key in `space` that had a value. A page is read only when the last has been taken.
+    /// Every key in `space` that had a value. A shard's next page is read only when its last
+    /// has been taken.
     pub(crate) fn scan(
         self: Arc<Self>,
         space: Space,
     ) -> impl Stream<Item = Result<Pairs, Problem>> {
-        stream::iter(self.shell.store.layout().shards()).flat_map(move |shard| {
-            stream::try_unfold((self.clone(), Some(None)), move |(snapshot, next)| async move {
-                let Some(cursor) = next else { return Ok(None) };
-                let (pairs, cursor) = in_time(snapshot.page(shard, space, cursor)).await?;
-                Ok(Some((pairs, (snapshot, cursor.map(Some)))))
-            })
+        let (shards, snapshot) = (self.shell.store.layout().shards(), self.clone());
+        let pages_of = move |shard| snapshot.clone().scan_shard(shard, space).boxed();
+        let pages = stream::iter(shards).flat_map_unordered(SHARDS_AT_ONCE_MAX, pages_of);
+        stream::try_unfold((self, pages), |(snapshot, mut pages)| async move {
+            snapshot.idle_since.send_replace(None);
+            let Some(page) = in_time(pages.try_next()).await? else { return Ok(None) };
+            snapshot.idle_since.send_replace(Some(Instant::now()));
+            Ok(Some((page, (snapshot, pages))))
+        })
+    }
+
+    fn scan_shard(
+        self: Arc<Self>,
+        shard: Shard,
+        space: Space,
+    ) -> impl Stream<Item = Result<Pairs, Problem>> {
+        stream::try_unfold((self, Some(None)), move |(snapshot, next)| async move {
+            let Some(cursor) = next else { return Ok(None) };
+            let (pairs, cursor) = snapshot.page(shard, space, cursor).await?;
+            Ok(Some((pairs, (snapshot, cursor.map(Some)))))
         })
     }
 
@@ -86,7 +103,6 @@ impl Snapshot {
         space: Space,
         cursor: Option<Value>,
     ) -> Result<(Pairs, Option<Value>), Problem> {
-        self.idle_since.send_replace(None);
         // Only to fail early: it is `confirm` that decides.
         self.standing.has_changed().map_err(|_| lost())?;
         let request = Request::Records(shard, RecordRequest::Scan { space, cursor });
@@ -102,7 +118,6 @@ impl Snapshot {
             };
             pairs.push((key.name().to_owned(), value));
         }
-        self.idle_since.send_replace(Some(Instant::now()));
         Ok((pairs, cursor))
     }
 

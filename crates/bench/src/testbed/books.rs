@@ -4,24 +4,29 @@
 
 use std::borrow::Cow;
 use std::io;
+use std::pin::pin;
 
 use anyhow::{Context, Result};
 use arrayvec::ArrayVec;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use leaseflow_client::Value;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tokio::io::AsyncBufReadExt;
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
+use tokio::task::spawn_blocking;
 use tokio_util::io::StreamReader;
 use uuid::Uuid;
 
 use super::Testbed;
 use crate::check::Audit;
-use crate::job::{Account, DISCOUNT_CENTS, Kind, Names, Population, Receipt, fee_percent};
+use crate::job::{Account, DISCOUNT_CENTS, Kind, Names, Population, Receipt, Ticket, fee_percent};
 
 const IMPORT_ACCOUNTS_MAX: usize = 1000;
-const IMPORTS_AT_ONCE_PER_WORKER: usize = 2;
+const IMPORTS_AT_ONCE_PER_WORKER: usize = 8;
+/// An export is parsed in pieces of about this size, on this many threads.
+const PIECE_BYTES: usize = 256 << 10;
+const PARSERS_MAX: usize = 8;
 
 impl Testbed {
     /// Deals the accounts to the workers in turn, with no regard for who will use them.
@@ -71,17 +76,29 @@ impl Testbed {
         progress: &ProgressBar,
     ) -> Result<()> {
         let export = self.clients[0].export().await.context("cannot export the books")?;
-        let mut export = StreamReader::new(export.map_err(io::Error::other));
-        let mut line = String::new();
-        while export.read_line(&mut line).await? > 0 {
-            if enter(&line, names, audit).is_none() {
-                audit.object(format!("the export has a line that should not be there: {line}"));
-            }
-            line.clear();
-            progress.inc(1);
+        let export = StreamReader::new(export.map_err(io::Error::other));
+        let parse = async |text: String| {
+            let entries = move || text.lines().map(|line| Entry::of_line(line, names)).collect();
+            io::Result::<Vec<Entry>>::Ok(spawn_blocking(entries).await?)
+        };
+        let mut parsed = pin!(whole_lines(export).map_ok(parse).try_buffered(PARSERS_MAX));
+        while let Some(entries) = parsed.try_next().await? {
+            progress.inc(entries.len() as u64);
+            entries.into_iter().for_each(|entry| entry.enter(audit));
         }
         Ok(())
     }
+}
+
+/// Cuts `source` into pieces that each end where a line does.
+fn whole_lines(source: impl AsyncBufRead + Unpin) -> impl Stream<Item = io::Result<String>> {
+    stream::try_unfold(source, async |mut source| {
+        let mut piece = Vec::with_capacity(2 * PIECE_BYTES);
+        (&mut source).take(PIECE_BYTES as u64).read_to_end(&mut piece).await?;
+        source.read_until(b'\n', &mut piece).await?;
+        let text = String::from_utf8(piece).map_err(io::Error::other)?;
+        Ok((!text.is_empty()).then_some((text, source)))
+    })
 }
 
 fn opening_value(population: &Population, account: Account) -> Value {
@@ -134,22 +151,49 @@ impl StoredReceipt<'_> {
     }
 }
 
-/// Enters one line of an export, or gives `None` if no workflow of this run could have written it.
-fn enter(line: &str, names: Names, audit: &mut Audit<'_>) -> Option<()> {
-    let Line { key, value } = serde_json::from_str(line).ok()?;
-    if let Some(account) = names.account(&key) {
-        audit.balance(account, cents_in(value.get()).ok()?);
-    } else if let Some(id) = key.strip_prefix("receipt:") {
+/// What one line of an export means to this run.
+#[derive(Debug)]
+enum Entry {
+    Balance(Account, i64),
+    Receipt(Ticket, Box<Receipt>),
+    ReceiptOfOtherRun(Box<Receipt>),
+    Unrelated,
+    /// No workflow of this run could have written this line.
+    Strange(String),
+}
+
+impl Entry {
+    fn of_line(line: &str, names: Names) -> Self {
+        Self::parse(line, names).unwrap_or_else(|| Self::Strange(line.to_owned()))
+    }
+
+    fn parse(line: &str, names: Names) -> Option<Self> {
+        let Line { key, value } = serde_json::from_str(line).ok()?;
+        if let Some(account) = names.account(&key) {
+            return Some(Self::Balance(account, cents_in(value.get()).ok()?));
+        }
+        let Some(id) = key.strip_prefix("receipt:") else { return Some(Self::Unrelated) };
         let ticket = Uuid::try_parse(id).ok().and_then(|id| names.ticket(id));
         let stored = serde_json::from_str::<StoredReceipt<'_>>(value.get()).ok();
-        match (ticket, stored.and_then(|stored| stored.resolve(names))) {
-            (Some(ticket), Some(receipt)) => audit.receipt(ticket, &receipt),
-            (None, None) => {}
-            (None, Some(receipt)) if names.is_shared() => audit.receipt_of_other_run(receipt),
-            (Some(_), None) | (None, Some(_)) => return None,
+        match (ticket, stored.and_then(|stored| stored.resolve(names)).map(Box::new)) {
+            (Some(ticket), Some(receipt)) => Some(Self::Receipt(ticket, receipt)),
+            (None, None) => Some(Self::Unrelated),
+            (None, Some(receipt)) if names.is_shared() => Some(Self::ReceiptOfOtherRun(receipt)),
+            (Some(_), None) | (None, Some(_)) => None,
         }
     }
-    Some(())
+
+    fn enter(self, audit: &mut Audit<'_>) {
+        match self {
+            Self::Balance(account, cents) => audit.balance(account, cents),
+            Self::Receipt(ticket, receipt) => audit.receipt(ticket, &receipt),
+            Self::ReceiptOfOtherRun(receipt) => audit.receipt_of_other_run(*receipt),
+            Self::Unrelated => {}
+            Self::Strange(line) => {
+                audit.object(format!("the export has a line that should not be there: {line}"));
+            }
+        }
+    }
 }
 
 #[cfg(test)]
@@ -158,20 +202,19 @@ mod tests {
 
     #[test]
     fn a_receipt_that_names_our_accounts_under_a_strange_id_is_not_passed_over() {
-        let (ours, theirs, population) =
-            (Names::fresh(), Names::fresh(), Population::of_savings(0));
+        let (ours, theirs) = (Names::fresh(), Names::fresh());
         let line = |ids: Names, accounts: Names| {
-            let (id, name) = (ids.id(crate::job::Ticket { page: 0, line: 0 }), accounts.name(0));
+            let (id, name) = (ids.id(Ticket { page: 0, line: 0 }), accounts.name(0));
             let receipt = serde_json::json!({
                 "riders": [name], "shares": [500], "driver": name, "city": name,
                 "fare": 500, "discount": 0, "fee": 100,
             });
             serde_json::json!({ "key": format!("receipt:{id}"), "value": receipt }).to_string()
         };
-        let mut audit = Audit::new(&population, &[]);
-        assert!(enter(&line(ours, ours), ours, &mut audit).is_some());
-        assert!(enter(&line(theirs, theirs), ours, &mut audit).is_some());
-        assert!(enter(&line(theirs, ours), ours, &mut audit).is_none());
-        assert!(enter(&line(ours, theirs), ours, &mut audit).is_none());
+        let entry = |ids, accounts| Entry::of_line(&line(ids, accounts), ours);
+        assert!(matches!(entry(ours, ours), Entry::Receipt(..)));
+        assert!(matches!(entry(theirs, theirs), Entry::Unrelated));
+        assert!(matches!(entry(theirs, ours), Entry::Strange(_)));
+        assert!(matches!(entry(ours, theirs), Entry::Strange(_)));
     }
 }

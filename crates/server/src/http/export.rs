@@ -82,8 +82,12 @@ fn lines(pairs: &Pairs) -> Vec<u8> {
     let mut lines = Vec::new();
     for (name, value) in pairs {
         // An imported value keeps its spacing. In JSON, a raw line break is never inside a string.
-        let pair = spelling::pair(name, value);
-        lines.extend(pair.into_iter().filter(|byte| !matches!(byte, b'\n' | b'\r')));
+        if value.contains(&b'\n') || value.contains(&b'\r') {
+            let pieces: Vec<_> = value.split(|byte| matches!(byte, b'\n' | b'\r')).collect();
+            spelling::push_pair(&mut lines, name, &pieces.concat());
+        } else {
+            spelling::push_pair(&mut lines, name, value);
+        }
         lines.push(b'\n');
     }
     lines

@@ -69,7 +69,11 @@ pub(super) fn answer(answer: Answer, subject: &str) -> Response {
         }
         Answer::Undecided => absent(&format!("the id {subject:?} has no outcome yet")),
         Answer::Found(None) => absent(&format!("the key {subject:?} has no value")),
-        Answer::Found(Some(value)) => json(StatusCode::OK, pair(subject, &value)),
+        Answer::Found(Some(value)) => {
+            let mut body = Vec::new();
+            push_pair(&mut body, subject, &value);
+            json(StatusCode::OK, body)
+        }
         Answer::IdReused { original } => {
             let Problem { code, message } = Problem::id_reused();
             let refusal = explained("refused", code, &message);
@@ -86,9 +90,13 @@ pub(super) fn refusal(status: StatusCode, code: &str, message: &str) -> Response
     json(status, explained("refused", code, message))
 }
 
-/// `{"key", "value"}`, around a value that is already JSON.
-pub(super) fn pair(key: &str, value: &[u8]) -> Vec<u8> {
-    with_member([br#"{"key":"#, &encode(&key)[..], b"}"].concat(), "value", value)
+/// Adds `{"key", "value"}` to `text`, around a value that is already JSON.
+pub(super) fn push_pair(text: &mut Vec<u8>, key: &str, value: &[u8]) {
+    text.extend_from_slice(br#"{"key":"#);
+    serde_json::to_writer(&mut *text, key).expect("a string can be encoded");
+    text.extend_from_slice(br#","value":"#);
+    text.extend_from_slice(value);
+    text.push(b'}');
 }
 
 /// Has no `status`, because each of those says something about effects.
