@@ -69,6 +69,11 @@ impl Context {
     fn has_seat_in(&self, group: Group) -> bool {
         self.directory.seating(group).nodes().contains(&self.identity.index)
     }
+
+    fn is_to_lead(&self, group: Group) -> bool {
+        let Identity { shape, index, .. } = self.identity;
+        self.directory.chart().preferred_leader(shape, group) == Some(index)
+    }
 }
 
 pub(crate) struct Host {
@@ -122,8 +127,11 @@ impl Host {
         let mut berths = self.berths.write().expect("nothing panics while it holds the berths");
         let mut groups = self.context.directory.groups();
         groups.retain(|group| !berths.contains_key(group));
-        // So that the groups that it has are the ones to be dealt out evenly.
-        groups.sort_by_key(|group| !self.context.has_seat_in(*group));
+        // A leader does most of a group's work, so those that it is to lead are dealt out first.
+        // In their own order they would be every third, and could all fall to one thread.
+        groups.sort_by_cached_key(|group| {
+            (!self.context.is_to_lead(*group), !self.context.has_seat_in(*group))
+        });
         let runtimes = self.context.runtimes.iter().cycle().skip(berths.len());
         let added = groups.into_iter().zip(runtimes).map(|(group, runtime)| {
             let (replica, is_asked_after) = Default::default();
