@@ -105,6 +105,9 @@ pub(crate) type Sorted<'a, 'rows> = &'a mut dyn Iterator<Item = (&'rows [u8], Ch
 pub(crate) trait Table: Send + Sync + 'static {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
 
+    /// What [`Self::get`] would give for each, at less cost.
+    fn get_many(&self, keys: &[&[u8]]) -> io::Result<Vec<Option<Vec<u8>>>>;
+
     /// What [`Self::get`] would give, or `None` if it would have to read a file.
     fn get_cached(&self, key: &[u8]) -> io::Result<Option<Option<Vec<u8>>>>;
 

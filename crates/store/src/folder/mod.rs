@@ -18,11 +18,15 @@ mod direct;
 mod identity;
 mod log;
 mod marker;
+mod merge;
 mod reclaim;
 mod run;
 mod seal;
 mod shredder;
 mod table;
+mod tables;
+#[cfg(test)]
+mod tests;
 mod tuning;
 
 use std::fs::{self, File, TryLockError};
@@ -38,7 +42,7 @@ use self::identity::Found;
 use self::log::Logs;
 pub use self::log::handles_panic;
 use self::marker::MarkerFile;
-use self::table::Tables;
+use self::tables::Tables;
 use crate::chart::Chart;
 use crate::config::{Error, NodeConfig};
 use crate::consensus::Entry;

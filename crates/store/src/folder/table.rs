@@ -1,158 +1,28 @@
-//! Each group's table, as a RocksDB of its own with no write-ahead log.
-//!
-//! A snapshot is received into the next numbered folder, and counts from the
-//! moment that a file named `adopted` is durable there. Every other folder of the
-//! group is deleted, when its last reader lets go or at the next start.
+//! One group's table, as a RocksDB of its own with no write-ahead log.
 
-use std::fs::{self, File};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
 use std::{io, iter};
 
 use rocksdb::{
-    DB, DBRawIterator, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, ReadTier,
-    WriteBatch, WriteOptions,
+    DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, IngestExternalFileOptions, Options,
+    ReadOptions, ReadTier, WriteBatch, WriteOptions,
 };
 
-use super::reclaim::{Horizon, Reclaimer};
-use super::shredder::Shredder;
+use super::merge::Merges;
+use super::reclaim::Reclaimer;
+use super::tables::Generation;
 use super::tuning::Tuning;
-use super::{Damage, run, sync_directory};
+use super::{Damage, run};
 use crate::changes::Change;
-use crate::config::NodeConfig;
 use crate::disk::{Cursor, Sorted, Table};
-use crate::shape::Group;
 
-const ADOPTED: &str = "adopted";
 const NEXT_RUN: &str = "next-run";
 /// Fewer changes than this gather in a memtable, rather than make a file of their own.
 const RUN_ROWS_MIN: usize = 32 << 10;
 
-pub(super) struct Tables {
-    root: PathBuf,
-    tuning: Tuning,
-    shredder: Mutex<Shredder>,
-    damage: Damage,
-}
-
-impl Tables {
-    pub(super) fn open(data: &Path, node: &NodeConfig) -> io::Result<Self> {
-        let root = data.join("tables");
-        fs::create_dir_all(&root)?;
-        Ok(Self {
-            shredder: Shredder::of(root.clone()).into(),
-            root,
-            tuning: Tuning::new(node).map_err(io::Error::other)?,
-            damage: Damage::in_folder(data),
-        })
-    }
-
-    pub(super) fn current(&self, group: Group) -> io::Result<Arc<dyn Table>> {
-        let home = self.root.join(group.to_string());
-        fs::create_dir_all(&home)?;
-        sync_directory(&self.root)?;
-        let current = latest_adopted(&home)?;
-        for stale in generations(&home)?.into_iter().filter(|found| Some(*found) != current) {
-            fs::remove_dir_all(home.join(stale.to_string()))?;
-        }
-        let table = self.open_generation(home, current.unwrap_or(0), current.is_none())?;
-        table.adopt()?;
-        Ok(table)
-    }
-
-    pub(super) fn stage(&self, group: Group) -> io::Result<Arc<dyn Table>> {
-        let home = self.root.join(group.to_string());
-        let next = generations(&home)?.into_iter().max().map_or(0, |latest| latest + 1);
-        self.open_generation(home, next, true)
-    }
-
-    pub(super) fn erase(&self, group: Group) -> io::Result<()> {
-        let home = self.root.join(group.to_string());
-        if home.exists() {
-            fs::remove_dir_all(home)?;
-        }
-        sync_directory(&self.root)
-    }
-
-    pub(super) fn reclaim(&self) {
-        self.shredder.lock().expect("no holder panics").work();
-    }
-
-    fn open_generation(&self, home: PathBuf, number: u64, new: bool) -> io::Result<Arc<dyn Table>> {
-        let generation = Generation { home, number };
-        let mut options = self.tuning.table.clone();
-        options.create_if_missing(new);
-        let horizon = Horizon::default();
-        options.set_compaction_filter_factory(horizon.clone());
-        let opened = DB::open(&options, generation.path());
-        let database = Arc::new(opened.map_err(|error| explain(&self.damage, &error))?);
-        let (reclaimer, damage) =
-            (Reclaimer::start(database.clone(), horizon)?, self.damage.clone());
-        let mut cache_only = ReadOptions::default();
-        cache_only.set_read_tier(ReadTier::BlockCache);
-        let run_options = self.tuning.run.clone();
-        Ok(Arc::new(RocksTable {
-            reclaimer,
-            database,
-            run_options,
-            cache_only,
-            generation,
-            damage,
-            may_owe_a_merge: true.into(),
-        }))
-    }
-}
-
-fn generations(home: &Path) -> io::Result<Vec<u64>> {
-    let names = fs::read_dir(home)?.map(|entry| Ok(entry?.file_name()));
-    let names = names.collect::<io::Result<Vec<_>>>()?;
-    Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
-}
-
-fn latest_adopted(home: &Path) -> io::Result<Option<u64>> {
-    let mut latest = None;
-    for number in generations(home)? {
-        if home.join(number.to_string()).join(ADOPTED).try_exists()? {
-            latest = latest.max(Some(number));
-        }
-    }
-    Ok(latest)
-}
-
-/// Tells damage from trouble that passes, such as a full disk.
-fn explain(damage: &Damage, error: &rocksdb::Error) -> io::Error {
-    let missing =
-        ["No such file", "does not exist"].iter().any(|sign| error.as_ref().contains(sign));
-    if missing || error.kind() == ErrorKind::Corruption {
-        damage.report(format!("a table is corrupt: {error}"))
-    } else {
-        io::Error::other(format!("cannot use a table: {error}"))
-    }
-}
-
-/// A table's folder, which goes when it is dropped unless it is its group's own.
-struct Generation {
-    home: PathBuf,
-    number: u64,
-}
-
-impl Generation {
-    fn path(&self) -> PathBuf {
-        self.home.join(self.number.to_string())
-    }
-}
-
-impl Drop for Generation {
-    fn drop(&mut self) {
-        if latest_adopted(&self.home).is_ok_and(|latest| latest != Some(self.number)) {
-            fs::remove_dir_all(self.path()).ok();
-        }
-    }
-}
-
-struct RocksTable {
+pub(super) struct RocksTable {
     reclaimer: Reclaimer,
     /// Before `generation`, so that it is closed before its files are deleted.
     database: Arc<DB>,
@@ -165,6 +35,33 @@ struct RocksTable {
 }
 
 impl RocksTable {
+    pub(super) fn open(
+        generation: Generation,
+        is_new: bool,
+        tuning: &Tuning,
+        merges: Merges,
+        damage: Damage,
+    ) -> io::Result<Self> {
+        let mut options = tuning.table.clone();
+        options.create_if_missing(is_new);
+        options.set_compaction_filter_factory(merges.clone());
+        // Its one family is named only because reading many rows at once needs a handle.
+        let family = [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
+        let opened = DB::open_cf_with_opts(&options, generation.path(), family);
+        let database = Arc::new(opened.map_err(|error| explain(&damage, &error))?);
+        let mut cache_only = ReadOptions::default();
+        cache_only.set_read_tier(ReadTier::BlockCache);
+        Ok(Self {
+            reclaimer: Reclaimer::start(database.clone(), merges)?,
+            database,
+            run_options: tuning.run.clone(),
+            cache_only,
+            generation,
+            damage,
+            may_owe_a_merge: true.into(),
+        })
+    }
+
     fn insert(&self, changes: Sorted<'_, '_>) -> Result<(), rocksdb::Error> {
         let mut batch = WriteBatch::default();
         for (key, change) in changes {
@@ -198,6 +95,14 @@ impl RocksTable {
 impl Table for RocksTable {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         Ok(self.check(self.database.get(key))?.filter(|row| !row.is_empty()))
+    }
+
+    /// Never give this `cache_only`: RocksDB would then show an uncached row as an empty one.
+    fn get_many(&self, keys: &[&[u8]]) -> io::Result<Vec<Option<Vec<u8>>>> {
+        let family = self.database.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("it was opened");
+        let rows = self.database.batched_multi_get_cf(family, keys, false).into_iter();
+        rows.map(|row| Ok(self.check(row)?.map(|row| row.to_vec()).filter(|row| !row.is_empty())))
+            .collect()
     }
 
     fn get_cached(&self, key: &[u8]) -> io::Result<Option<Option<Vec<u8>>>> {
@@ -256,9 +161,18 @@ impl Table for RocksTable {
 
     fn adopt(&self) -> io::Result<()> {
         self.flush()?;
-        File::create(self.generation.path().join(ADOPTED))?.sync_all()?;
-        sync_directory(&self.generation.path())?;
-        sync_directory(&self.generation.home)
+        self.generation.adopt()
+    }
+}
+
+/// Tells damage from trouble that passes, such as a full disk.
+fn explain(damage: &Damage, error: &rocksdb::Error) -> io::Error {
+    let missing =
+        ["No such file", "does not exist"].iter().any(|sign| error.as_ref().contains(sign));
+    if missing || error.kind() == ErrorKind::Corruption {
+        damage.report(format!("a table is corrupt: {error}"))
+    } else {
+        io::Error::other(format!("cannot use a table: {error}"))
     }
 }
 

@@ -19,9 +19,12 @@ const PACING_INTERVAL_US: i64 = 5000;
 const MEMTABLE_BYTES_MAX: usize = 32 << 20;
 
 /// A merge takes at least this many runs, and then any older one that is no larger than they.
-const MERGED_RUNS_MIN: i32 = 6;
+const MERGED_RUNS_MIN: i32 = 10;
 /// Beyond this many, runs are merged whatever their sizes, since each costs every lookup.
-const RUNS_WANTED_MAX: i32 = 16;
+const RUNS_WANTED_MAX: i32 = 20;
+/// Beyond this share of the oldest run, a table is merged whole. Only such merges
+/// [take turns](super::merge), so this bounds the room that the others need.
+const NEWER_RUNS_PERCENT_MAX: u32 = 25;
 /// Beyond this many, checkpoints wait, and in the end so do claims.
 const RUNS_MAX: i32 = 48;
 /// Most claims are of keys that are new, and should read no file, though they try every run.
@@ -61,7 +64,7 @@ impl Tuning {
 fn tiered() -> Result<Options, rocksdb::Error> {
     let mut options = Options::default().get_options_from_string(format!(
         "compaction_options_universal={{min_merge_width={MERGED_RUNS_MIN};size_ratio=20;\
-         max_read_amp={RUNS_WANTED_MAX};max_size_amplification_percent=150;\
+         max_read_amp={RUNS_WANTED_MAX};max_size_amplification_percent={NEWER_RUNS_PERCENT_MAX};\
          allow_trivial_move=true}}"
     ))?;
     options.set_compaction_style(DBCompactionStyle::Universal);

@@ -26,13 +26,11 @@ use crate::shape::Group;
 
 /// Beyond this, it is cheaper for each replica to read its own table.
 const FOUND_BYTES_MAX: usize = 1 << 20;
-/// A thread takes at least this many keys, or waking it would cost more than it saves.
-const READER_KEYS_MIN: usize = 64;
-/// Or this many that are known to need a file, which may be a wait for the disk each.
-const READER_UNCACHED_KEYS_MIN: usize = 8;
+/// A table reads this many keys together. A thread takes no fewer, if there are as many.
+const BATCH_KEYS: usize = 32;
 const READERS_MAX: usize = 8;
 /// So few are sought in the table's cache on the group's own thread, sooner than wake another.
-const CACHED_KEYS_MAX: usize = 128;
+const CACHED_KEYS_MAX: usize = 16;
 
 /// The rows that a proposal's requests will read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,8 +133,7 @@ impl Machine {
         let (table, next_index) = (applier.table.clone(), applier.applied.last_log_id.next_index());
         drop(applier);
 
-        let is_few = unread.len() <= CACHED_KEYS_MAX;
-        if is_few {
+        if unread.len() <= CACHED_KEYS_MAX {
             for one in std::mem::take(&mut unread) {
                 match table.get_cached(&one.key)? {
                     Some(Some(stored)) => {
@@ -148,8 +145,10 @@ impl Machine {
                 }
             }
         }
-        let share_min = if is_few { READER_UNCACHED_KEYS_MIN } else { READER_KEYS_MIN };
-        let share = unread.len().div_ceil(READERS_MAX).max(share_min);
+        // Neighbours are in the same files, so a batch of them opens fewer.
+        unread.sort_unstable_by(|one, other| one.key.cmp(&other.key));
+        let readers = (unread.len() / BATCH_KEYS).clamp(1, READERS_MAX);
+        let share = unread.len().div_ceil(readers);
         let shares = std::iter::from_fn(|| {
             (!unread.is_empty()).then(|| unread.split_off(unread.len().saturating_sub(share)))
         });
@@ -166,11 +165,14 @@ impl Machine {
 async fn read(table: Arc<dyn Table>, unread: Vec<Unread>) -> io::Result<Vec<(usize, Value)>> {
     blocking(move || {
         let (mut rows, mut bytes) = (Vec::new(), 0);
-        for one in unread {
-            let Some(stored) = table.get(&one.key)? else { continue };
-            let row = one.row_over(&stored);
-            bytes += row.len();
-            rows.push((one.place, row));
+        for batch in unread.chunks(BATCH_KEYS) {
+            let keys: Vec<&[u8]> = batch.iter().map(|one| &*one.key).collect();
+            for (one, stored) in batch.iter().zip(table.get_many(&keys)?) {
+                let Some(stored) = stored else { continue };
+                let row = one.row_over(&stored);
+                bytes += row.len();
+                rows.push((one.place, row));
+            }
             if bytes > FOUND_BYTES_MAX {
                 break;
             }

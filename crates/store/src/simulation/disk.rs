@@ -180,6 +180,10 @@ impl Table for SimulatedTable {
         Ok(self.rows.lock().unwrap().get(key).cloned())
     }
 
+    fn get_many(&self, keys: &[&[u8]]) -> io::Result<Vec<Option<Vec<u8>>>> {
+        keys.iter().map(|key| self.get(key)).collect()
+    }
+
     fn get_cached(&self, key: &[u8]) -> io::Result<Option<Option<Vec<u8>>>> {
         let is_cached = key.last().is_some_and(|last| last % 2 == 0);
         is_cached.then(|| self.get(key)).transpose()
