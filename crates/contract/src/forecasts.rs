@@ -43,8 +43,17 @@ pub async fn only_the_winner_of_a_race_is_forecast_to_win(store: &dyn Store) {
     panic!("no claim of a new key was ever forecast");
 }
 
+/// Though the claim also names keys that another holds.
+pub async fn every_key_that_is_taken_is_forecast(store: &dyn Store) {
+    forecast_many_keys(store, |record| record.holder == Some(Tenure(1))).await;
+}
+
 /// However the store has spread the shard.
 pub async fn a_claim_of_many_keys_is_forecast_whole(store: &dyn Store) {
+    forecast_many_keys(store, |_| true).await;
+}
+
+async fn forecast_many_keys(store: &dyn Store, is_owed: fn(&Record) -> bool) {
     for attempt in 0..ATTEMPTS_MAX {
         let keys = (0..200).map(|number| Key::user(&format!("{attempt}/{number}")));
         let keys: Vec<_> = keys.filter(|key| store.layout().shard_of(key) == Shard(0)).collect();
@@ -55,11 +64,16 @@ pub async fn a_claim_of_many_keys_is_forecast_whole(store: &dyn Store) {
         insist(store, claim(2, taken)).await;
         let (reply, forecast) = store.call_with_forecast(claim(1, keys));
         let forecast = forecast.expect("this store gives forecasts").await;
-        if reply.await.is_ok_and(|reply| Some(reply) == forecast.map(Reply::Records)) {
+        let owed = |records: Vec<Record>| -> Vec<_> {
+            records.into_iter().map(|record| Some(record).filter(is_owed)).collect()
+        };
+        if let Ok(Reply::Records(records)) = reply.await
+            && forecast.map(owed) == Some(owed(records))
+        {
             return;
         }
     }
-    panic!("no forecast was the whole of its reply");
+    panic!("no forecast had all that it should of its reply");
 }
 
 /// Whoever asks, and even after retirement.

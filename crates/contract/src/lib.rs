@@ -56,9 +56,17 @@ macro_rules! forecast_tests {
     ($open:path) => {
         $crate::tests!($open =>
             forecasts::only_the_winner_of_a_race_is_forecast_to_win,
-            forecasts::a_claim_of_many_keys_is_forecast_whole,
+            forecasts::every_key_that_is_taken_is_forecast,
             forecasts::an_audit_that_closes_is_final,
         );
+    };
+}
+
+/// The same, for a store whose forecasts also name the holders of keys that are not free.
+#[macro_export]
+macro_rules! early_lead_tests {
+    ($open:path) => {
+        $crate::tests!($open => forecasts::a_claim_of_many_keys_is_forecast_whole,);
     };
 }
 

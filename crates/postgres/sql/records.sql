@@ -1,4 +1,4 @@
--- Records: claims, write-backs and retirement.
+-- Records: writing them back, removing them and reading them.
 --
 -- Batches cannot deadlock. Each transaction locks records in one pass, in the order
 -- of their keys, in which callers must give them, and the token floor after them all.
@@ -63,52 +63,6 @@ begin
         perform leaseflow.remove(vacant, vacant_token);
         commit;
     end loop;
-end $$;
-
--- Gives the records in any order, and leaves out keys that have none.
-create procedure leaseflow.claim(
-    taker bigint, keys bytea[], known leaseflow.records[], out result leaseflow.records[]
-) language plpgsql as $$
-declare
-    floor_before bigint;
-    floor_after bigint;
-begin
-    call leaseflow.write_back(known);
-    if exists (select from leaseflow.retired where tenure = taker) then
-        result := array(select row(r.*) from leaseflow.standing_records r where key = any (keys));
-        return;
-    end if;
-
-    select token into floor_before from leaseflow.token_floor;
-    with taken as (
-        insert into leaseflow.records as stored (token, version, holder, key)
-        select floor_before + 1, 0, taker, unnest(keys)
-        on conflict (key) do update set holder = taker, token = stored.token + 1
-        where stored.holder is null or exists (select from leaseflow.retired where tenure = stored.holder)
-        returning stored
-    )
-    select array(select stored from taken) into result;
-
-    -- One of these keys may have been removed since the floor was read. Now that they
-    -- are all locked, any such removal has committed, and the floor accounts for it.
-    select token into floor_after from leaseflow.token_floor;
-    if floor_after > floor_before then
-        update leaseflow.records set token = floor_after + 1
-        where key = any (array(select key from unnest(result) where token = floor_before + 1));
-        result := '{}';
-    end if;
-
-    if cardinality(result) < cardinality(keys) then
-        keys := array(select unnest(keys) except select key from unnest(result));
-        result := result || array(select r from leaseflow.records r where key = any (keys));
-    end if;
-    commit;
-end $$;
-
-create procedure leaseflow.retire(ended bigint) language plpgsql as $$
-begin
-    insert into leaseflow.retired values (ended) on conflict do nothing;
-    commit;
 end $$;
 
 -- Looks at a page of ids, and gives its last key. An id's value starts with its date.

@@ -3,16 +3,15 @@
 use leaseflow_protocol::store::{
     JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence,
 };
-use leaseflow_protocol::{Fact, Key, Tenure, Value};
+use leaseflow_protocol::{Tenure, Value};
 
+use crate::claims::Claims;
 use crate::meta::Replay;
 use crate::session::Session;
 use crate::{Error, journals, records};
 
 const META_REQUESTS_MAX: usize = 16;
 const ENTRIES_MAX: usize = 16;
-/// A claim takes no more requests once it has this many keys.
-const CLAIM_KEYS_MAX: usize = 512;
 
 pub(crate) enum Batch {
     Meta(Vec<MetaRequest>),
@@ -22,13 +21,7 @@ pub(crate) enum Batch {
         first: Sequence,
         entries: Vec<Value>,
     },
-    /// One tenure's claims. `key_counts` says how many of `keys` each one named.
-    Claims {
-        tenure: Tenure,
-        keys: Vec<Key>,
-        key_counts: Vec<usize>,
-        known: Vec<Fact>,
-    },
+    Claims(Claims),
     Journal(Tenure, JournalRequest),
     Records(RecordRequest),
 }
@@ -41,8 +34,8 @@ impl Batch {
                 Self::Appends { tenure, first: sequence, entries: vec![entry] }
             }
             Request::Journal(tenure, request) => Self::Journal(tenure, request),
-            Request::Records(_, RecordRequest::Claim { tenure, keys, known, .. }) => {
-                Self::Claims { tenure, key_counts: vec![keys.len()], keys, known }
+            Request::Records(_, RecordRequest::Claim { tenure, keys, known, serial }) => {
+                Self::Claims(Claims::new(tenure, keys, known, serial))
             }
             Request::Records(_, request) => Self::Records(request),
         }
@@ -63,13 +56,8 @@ impl Batch {
             {
                 entries.extend(more);
             }
-            (
-                Self::Claims { tenure, keys, key_counts, known },
-                Self::Claims { tenure: taker, keys: more, key_counts: counts, known: facts },
-            ) if *tenure == taker && keys.len() < CLAIM_KEYS_MAX => {
-                keys.extend(more);
-                key_counts.extend(counts);
-                known.extend(facts);
+            (Self::Claims(claims), Self::Claims(more)) if claims.has_room_for(&more) => {
+                claims.extend(more);
             }
             (_, next) => return Some(next),
         }
@@ -87,11 +75,7 @@ impl Batch {
             Self::Appends { tenure, first, entries } => {
                 vec![journals::append(session, tenure, first, &entries).await?; entries.len()]
             }
-            Self::Claims { tenure, keys, key_counts, known } => {
-                let mut records = records::claim(session, tenure, &keys, known).await?.into_iter();
-                let reply = |count| Reply::Records(records.by_ref().take(count).collect());
-                key_counts.into_iter().map(reply).collect()
-            }
+            Self::Claims(claims) => claims.run(session).await?,
             Self::Journal(tenure, request) => vec![journals::call(session, tenure, request).await?],
             Self::Records(request) => vec![records::call(session, request).await?],
         })

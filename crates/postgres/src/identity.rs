@@ -9,12 +9,13 @@ use crate::error::unsigned;
 use crate::session::Session;
 
 /// Rises with any change to `sql/`, or to how the meta log is encoded or replayed.
-const SCHEMA_VERSION: i32 = 1;
+const SCHEMA_VERSION: i32 = 2;
 const SCHEMA: &str = concat!(
     include_str!("../sql/shard.sql"),
     include_str!("../sql/meta.sql"),
     include_str!("../sql/journals.sql"),
     include_str!("../sql/records.sql"),
+    include_str!("../sql/claims.sql"),
 );
 const FIND_TABLES: &str =
     "select from pg_tables where schemaname = 'leaseflow' and tablename = 'shard'";

@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use leaseflow_protocol::store::{PendingReply, Reply, Request, Unavailable};
+use leaseflow_protocol::store::{PendingReply, Reply, Unavailable};
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc, oneshot};
 use tokio::time::sleep;
 
@@ -49,9 +49,9 @@ impl Lane {
         Self(sender)
     }
 
-    pub(crate) fn call(&self, request: Request) -> PendingReply {
+    pub(crate) fn call(&self, batch: Batch) -> PendingReply {
         let (caller, reply) = oneshot::channel();
-        let queued = self.0.try_send((Batch::new(request), caller)).is_ok();
+        let queued = self.0.try_send((batch, caller)).is_ok();
         Box::pin(async move {
             let reason = if queued { "the call was dropped" } else { "too many calls are waiting" };
             reply.await.unwrap_or_else(|_| Err(Unavailable(reason.to_owned())))

@@ -16,13 +16,14 @@ use leaseflow_protocol::{
 use postgres_types::{FromSql, ToSql};
 
 use crate::Error;
+use crate::claims::{self, Claims};
 use crate::error::{bigint, unsigned};
 use crate::session::Session;
 
 /// A row of `leaseflow.records`.
 #[derive(Debug, FromSql, ToSql)]
 #[postgres(name = "records")]
-struct Stored {
+pub(crate) struct Stored {
     token: i64,
     version: i64,
     holder: Option<i64>,
@@ -71,18 +72,22 @@ impl Stored {
 
 pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Result<Reply, Error> {
     match request {
-        RecordRequest::Claim { tenure, keys, known, .. } => {
-            claim(session, tenure, &keys, known).await.map(Reply::Records)
+        RecordRequest::Claim { tenure, keys, known, serial } => {
+            let mut replies = Claims::new(tenure, keys, known, serial).run(session).await?;
+            replies.pop().ok_or_else(|| Error::malformed("a reply"))
         }
-        // This store gives no forecasts, so no journal in it has a premise.
-        RecordRequest::Audit { .. } => Err(Error::malformed("a journal with premises")),
+        RecordRequest::Audit { tenure, premises, closes } => {
+            if closes {
+                claims::close(session, tenure).await?;
+            }
+            claims::audit(session, tenure, &premises).await.map(Reply::Unmet)
+        }
         RecordRequest::WriteBack(facts) => {
             session.call("call leaseflow.write_back($1)", &[&newest_by_key(facts)?]).await?;
             Ok(Reply::Done)
         }
         RecordRequest::Retire(tenure) => {
-            session.call("call leaseflow.retire($1)", &[&i64::from(tenure.0)]).await?;
-            Ok(Reply::Done)
+            claims::retire(session, tenure).await.map(|()| Reply::Done)
         }
         RecordRequest::Read(keys) => {
             let sql = "select array(select row(r.*)::leaseflow.records \
@@ -101,18 +106,6 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
             Ok(Reply::Page { facts: Vec::new(), cursor: last.map(Value::from) })
         }
     }
-}
-
-pub(crate) async fn claim(
-    session: &mut Session,
-    tenure: Tenure,
-    keys: &[Key],
-    known: Vec<Fact>,
-) -> Result<Vec<Record>, Error> {
-    let (taker, known) = (i64::from(tenure.0), newest_by_key(known)?);
-    let sql = "call leaseflow.claim($1, $2, $3, null)";
-    let row = session.call_for_row(sql, &[&taker, &sorted(keys), &known]).await?;
-    in_order_of(keys, row.try_get(0)?)
 }
 
 /// The first key to look at, and the first not to. A cursor is the last key looked at.
@@ -151,18 +144,18 @@ async fn list(session: &mut Session, listing: &Listing) -> Result<KeyPage, Error
     Ok(page)
 }
 
-fn decode_key(stored: Vec<u8>) -> Result<Key, Error> {
+pub(crate) fn decode_key(stored: Vec<u8>) -> Result<Key, Error> {
     Key::decode(stored.into()).ok_or_else(|| Error::malformed("a stored key"))
 }
 
-fn sorted(keys: &[Key]) -> Vec<&[u8]> {
+pub(crate) fn sorted(keys: &[Key]) -> Vec<&[u8]> {
     let mut keys: Vec<_> = keys.iter().map(Key::encoded).collect();
     keys.sort_unstable();
     keys.dedup();
     keys
 }
 
-fn newest_by_key(mut facts: Vec<Fact>) -> Result<Vec<Stored>, Error> {
+pub(crate) fn newest_by_key(mut facts: Vec<Fact>) -> Result<Vec<Stored>, Error> {
     let newest_first = |fact: &Fact| Reverse(fact.record.stamp());
     facts.sort_unstable_by(|one, other| {
         (&one.key, newest_first(one)).cmp(&(&other.key, newest_first(other)))
@@ -171,7 +164,7 @@ fn newest_by_key(mut facts: Vec<Fact>) -> Result<Vec<Stored>, Error> {
     facts.iter().map(Stored::new).collect()
 }
 
-fn in_order_of(keys: &[Key], found: Vec<Stored>) -> Result<Vec<Record>, Error> {
+pub(crate) fn in_order_of(keys: &[Key], found: Vec<Stored>) -> Result<Vec<Record>, Error> {
     let pair = |stored: Stored| stored.into_fact().map(|fact| (fact.key, fact.record));
     let found = found.into_iter().map(pair).collect::<Result<HashMap<_, _>, _>>()?;
     Ok(keys.iter().map(|key| found.get(key).cloned().unwrap_or_default()).collect())

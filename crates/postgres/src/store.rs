@@ -6,13 +6,15 @@
 use std::future::ready;
 use std::path::PathBuf;
 
-use futures::TryFutureExt;
 use futures::future::try_join_all;
+use futures::{FutureExt, TryFutureExt};
 use leaseflow_protocol::Fact;
 use leaseflow_protocol::store::{
-    JournalRequest, Layout, PendingReply, RecordRequest, Reply, Request, Shard, Store, Unavailable,
+    JournalRequest, Layout, PendingForecast, PendingReply, RecordRequest, Reply, Request, Store,
+    Unavailable,
 };
 
+use crate::batch::Batch;
 use crate::database::Database;
 use crate::identity::{self, Identity, in_shard};
 use crate::lane::Lane;
@@ -118,23 +120,29 @@ impl Store for PostgresStore {
     }
 
     fn call(&self, request: Request) -> PendingReply {
-        match self.lane_for(&request) {
-            Some(lane) => match request {
-                Request::Records(shard, RecordRequest::WriteBack(facts)) => {
-                    write_back(lane, shard, facts)
-                }
-                _ => lane.call(request),
-            },
-            None => Box::pin(ready(Err(Unavailable("there is no such shard".to_owned())))),
+        self.call_with_forecast(request).0
+    }
+
+    fn call_with_forecast(&self, request: Request) -> (PendingReply, Option<PendingForecast>) {
+        let Some(lane) = self.lane_for(&request) else {
+            return (Box::pin(ready(Err(Unavailable("there is no such shard".to_owned())))), None);
+        };
+        match Batch::new(request) {
+            Batch::Records(RecordRequest::WriteBack(facts)) => (write_back(lane, facts), None),
+            Batch::Claims(mut claims) => {
+                let forecast = claims.forecast().map(|sent| Box::pin(sent.map(Result::ok)) as _);
+                (lane.call(Batch::Claims(claims)), forecast)
+            }
+            batch => (lane.call(batch), None),
         }
     }
 }
 
-fn write_back(lane: &Lane, shard: Shard, mut facts: Vec<Fact>) -> PendingReply {
+fn write_back(lane: &Lane, mut facts: Vec<Fact>) -> PendingReply {
     // Each connection then works in its own part of the index.
     facts.sort_unstable_by(|one, other| one.key.cmp(&other.key));
     let slices = facts
         .chunks(WRITE_BACK_FACTS_MAX)
-        .map(|slice| lane.call(Request::Records(shard, RecordRequest::WriteBack(slice.to_vec()))));
+        .map(|slice| lane.call(Batch::Records(RecordRequest::WriteBack(slice.to_vec()))));
     Box::pin(try_join_all(slices).map_ok(|_| Reply::Done))
 }

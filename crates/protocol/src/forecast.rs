@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Key, Record, Stamp};
 
-/// A record for each key of a claim, in order. One with no holder says nothing.
+/// A record for each key of a claim, in order. One with no holder says nothing. One with
+/// another holder than the taker must be durable, since it is passed on as a fact.
 pub type Forecast = Vec<Record>;
 
 /// Numbers one tenure's claims from 1. A claim that is sent again keeps its number.

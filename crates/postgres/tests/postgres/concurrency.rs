@@ -13,16 +13,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use tokio_postgres::NoTls;
 
-use crate::servers::{Servers, append, claim, records, until};
-
-fn keys(count: usize) -> Vec<Key> {
-    (0..count).map(|number| Key::user(&number.to_string())).collect()
-}
-
-fn in_reply(reply: Reply) -> Vec<Record> {
-    let Reply::Records(records) = reply else { panic!("{reply:?}") };
-    records
-}
+use crate::servers::{Servers, append, claim, in_reply, keys, records, until};
 
 /// What a holder may journal next: a write, a deletion, a share or a past, and perhaps a release.
 fn next_fact(key: &Key, mut record: Record, random: &mut StdRng) -> Fact {
@@ -166,12 +157,8 @@ async fn a_claim_that_waits_for_a_removal_starts_above_its_token() {
     let servers = Servers::start().await;
     let (store, key) = (servers.open().await, Key::user("doomed"));
     put(&store, &key, "1".into()).await;
-    let (remover, connection) =
-        tokio_postgres::connect(&servers.primary().url, NoTls).await.unwrap();
-    tokio::spawn(connection);
-    let removal =
-        "begin; delete from leaseflow.records; update leaseflow.token_floor set token = 7";
-    remover.batch_execute(removal).await.unwrap();
+    let removal = "delete from leaseflow.records; update leaseflow.token_floor set token = 7";
+    let remover = servers.in_transaction(removal).await;
 
     let commit = async {
         until(servers.primary(), "select 1 from pg_locks where not granted").await;
@@ -194,8 +181,10 @@ async fn a_caller_that_never_reads_its_reply_keeps_no_lock() {
     let release = "update leaseflow.records set holder = null";
     servers.primary().sql(release).await.unwrap();
     let names: Vec<_> = keys.iter().map(|key| format!("'u{}'", key.name())).collect();
-    let call =
-        format!("call leaseflow.claim(2, array[{}]::bytea[], '{{}}', null)", names.join(","));
+    let call = format!(
+        "call leaseflow.claim(2, '{{1}}', 0, array[{}]::bytea[], '{{}}', null)",
+        names.join(",")
+    );
     let mut call = Box::pin(paused.simple_query(&call));
     assert!(futures::poll!(&mut call).is_pending());
     let is_stuck = "select 1 from pg_stat_activity where wait_event = 'ClientWrite'";

@@ -3,15 +3,12 @@
 use futures::future::join_all;
 use leaseflow_cluster::Node;
 use leaseflow_contract::insist;
-use leaseflow_postgres::PostgresStore;
 use leaseflow_protocol::store::{
     JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence, Store,
 };
 use leaseflow_protocol::{Key, Space, Tenure};
 
-use crate::servers::{Servers, append, claim, records, until};
-
-const WAITING: &str = "from pg_stat_activity where wait_event = 'SyncRep'";
+use crate::servers::{Servers, WAITING, append, claim, records, until};
 
 fn ends_at(end: u64) -> Reply {
     Reply::Journal { end: Sequence(end), sealed: false }
@@ -27,6 +24,7 @@ fn requests() -> Vec<Request> {
         records(RecordRequest::Read(vec![Key::user("held")])),
         records(RecordRequest::Scan { space: Space::User, cursor: None }),
         records(RecordRequest::Retire(Tenure(2))),
+        records(RecordRequest::Audit { tenure: Tenure(3), premises: Vec::new(), closes: false }),
         Request::Meta(MetaRequest::View),
     ]
 }
@@ -37,22 +35,12 @@ async fn cancel_waits(primary: &Node) -> ! {
     }
 }
 
-/// A store whose connections are open, so that what is tested is a call and not a login.
-async fn connected(servers: &Servers, request: &Request) -> PostgresStore {
-    let store = servers.open().await;
-    // Lanes have up to two connections, which take turns.
-    for _ in 0..2 {
-        insist(&store, request.clone()).await;
-    }
-    store
-}
-
 #[tokio::test]
 async fn rule_11_a_cancelled_wait_answers_nothing_not_even_a_repeat_or_a_read() {
     let servers = Servers::start().await;
-    let mut calls = vec![(connected(&servers, &append(1)).await, append(2))];
+    let mut calls = vec![(servers.connected(&append(1)).await, append(2))];
     for request in requests() {
-        calls.push((connected(&servers, &request).await, request));
+        calls.push((servers.connected(&request).await, request));
     }
     servers.shard().detach_standbys().await.unwrap();
 
@@ -68,7 +56,7 @@ async fn rule_11_a_cancelled_wait_answers_nothing_not_even_a_repeat_or_a_read() 
 #[tokio::test]
 async fn rule_11_a_deposed_primary_answers_nothing_and_its_heir_is_found() {
     let servers = Servers::start().await;
-    let store = connected(&servers, &append(1)).await;
+    let store = servers.connected(&append(1)).await;
     servers.shard().fail_over().await.unwrap();
 
     assert!(store.call(append(2)).await.is_err());
@@ -78,7 +66,7 @@ async fn rule_11_a_deposed_primary_answers_nothing_and_its_heir_is_found() {
 #[tokio::test]
 async fn rule_11_a_restarted_primary_does_not_vouch_for_what_only_it_has() {
     let servers = Servers::start().await;
-    let (store, primary) = (connected(&servers, &append(1)).await, servers.primary());
+    let (store, primary) = (servers.connected(&append(1)).await, servers.primary());
     servers.shard().detach_standbys().await.unwrap();
     let unconfirmed = store.call(append(2));
     until(primary, &format!("select pid {WAITING}")).await;
@@ -94,7 +82,7 @@ async fn rule_11_a_restarted_primary_does_not_vouch_for_what_only_it_has() {
 #[tokio::test]
 async fn turning_replication_off_does_not_confirm_a_waiting_commit() {
     let servers = Servers::start().await;
-    let store = connected(&servers, &append(1)).await;
+    let store = servers.connected(&append(1)).await;
     servers.shard().detach_standbys().await.unwrap();
     let unconfirmed = store.call(append(2));
     until(servers.primary(), &format!("select pid {WAITING}")).await;

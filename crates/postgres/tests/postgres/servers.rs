@@ -5,13 +5,16 @@ use std::thread::available_parallelism;
 use std::time::Duration;
 
 use leaseflow_cluster::{Cluster, Guard, Node, Ports, Shard, Spec};
+use leaseflow_contract::insist;
 use leaseflow_postgres::{Config, Error, PostgresStore};
-use leaseflow_protocol::store::{self, JournalRequest, RecordRequest, Request, Sequence};
-use leaseflow_protocol::{Key, Tenure};
+use leaseflow_protocol::store::{self, JournalRequest, RecordRequest, Reply, Request, Sequence};
+use leaseflow_protocol::{Key, Record, Tenure};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
+use tokio_postgres::{Client, NoTls};
 
+pub(crate) const WAITING: &str = "from pg_stat_activity where wait_event = 'SyncRep'";
 const PATIENCE: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -47,6 +50,25 @@ impl Servers {
 
     pub(crate) async fn open(&self) -> PostgresStore {
         open(&self.config()).await.unwrap()
+    }
+
+    /// A store whose connections are open, so that what is tested is a call and not a login.
+    pub(crate) async fn connected(&self, request: &Request) -> PostgresStore {
+        let store = self.open().await;
+        // Lanes have up to four connections, which take turns.
+        for _ in 0..4 {
+            insist(&store, request.clone()).await;
+        }
+        store
+    }
+
+    /// A session of its own, in which `script` has begun a transaction.
+    pub(crate) async fn in_transaction(&self, script: &str) -> Client {
+        let (client, connection) =
+            tokio_postgres::connect(&self.primary().url, NoTls).await.unwrap();
+        tokio::spawn(connection);
+        client.batch_execute(&format!("begin; {script}")).await.unwrap();
+        client
     }
 
     /// Makes a database, and gives its URL.
@@ -90,6 +112,15 @@ pub(crate) async fn until(server: &Node, query: &str) {
         assert!(Instant::now() < deadline, "nothing came of: {query}");
         sleep(POLL_INTERVAL).await;
     }
+}
+
+pub(crate) fn keys(count: usize) -> Vec<Key> {
+    (0..count).map(|number| Key::user(&number.to_string())).collect()
+}
+
+pub(crate) fn in_reply(reply: Reply) -> Vec<Record> {
+    let Reply::Records(records) = reply else { panic!("{reply:?}") };
+    records
 }
 
 pub(crate) fn append(sequence: u64) -> Request {

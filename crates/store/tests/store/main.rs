@@ -16,6 +16,7 @@ mod replicated {
 
     leaseflow_contract::tests!(open);
     leaseflow_contract::forecast_tests!(open);
+    leaseflow_contract::early_lead_tests!(open);
 }
 
 /// Through a client that has not heard which group has what.
@@ -29,6 +30,7 @@ mod spread {
 
     leaseflow_contract::tests!(open);
     leaseflow_contract::forecast_tests!(open);
+    leaseflow_contract::early_lead_tests!(open);
 }
 
 mod embedded {
@@ -39,4 +41,5 @@ mod embedded {
 
     leaseflow_contract::tests!(open);
     leaseflow_contract::forecast_tests!(open);
+    leaseflow_contract::early_lead_tests!(open);
 }
