@@ -40,6 +40,18 @@ pub(super) fn storm(stretch: &Stretch) -> Vec<Finding> {
     ]
 }
 
+/// How hard a flood really was. The moves include those of the cities' rides.
+pub(super) fn flood(stretch: &Stretch, worker_count: usize) -> [Finding; 2] {
+    let shift = stretch.plan.window(stretch.plan.event_s.clone());
+    let each = |count: f64| count / (shift.len() * worker_count) as f64;
+    let wanted = 2 * stretch.timeline.summary(&[Class::Transfers], shift.clone()).due;
+    let moves = stretch.change(shift.clone())[Metric::LeaseMoves];
+    [
+        Finding::plain("keys that each worker wanted from others", each(wanted as f64), "a second"),
+        Finding::plain("  leases that it was handed", each(moves), "a second"),
+    ]
+}
+
 pub(super) fn overload(stretch: &Stretch, sustainable_per_second: f64) -> Vec<Finding> {
     let Stretch { plan, timeline, readings } = stretch;
     let Range { start, end } = plan.event_s;

@@ -167,7 +167,10 @@ impl Scenario {
                     Self::PausedOwner => promo::paused(workload, plan).await?,
                     _ => {
                         let stretch = workload.run(plan).await?;
-                        let findings = findings::storm(&stretch);
+                        let mut findings = findings::storm(&stretch);
+                        if self == Self::StormFlood {
+                            findings.extend(findings::flood(&stretch, workload.testbed.workers()));
+                        }
                         (stretch, findings)
                     }
                 }

@@ -20,8 +20,6 @@ const READ_ONLY_SHARE: f64 = 0.3;
 const PROMO_LIFE_SHARE: f64 = 0.8;
 /// Reads of the promo for each hot ride, in `paused-owner`.
 const HOT_READS_PER_RIDE: f64 = 0.1;
-/// How often a flood wants each of its keys.
-const FLOOD_LAP_S: u32 = 5;
 
 pub(super) struct Plans<'a> {
     scenario: Scenario,
@@ -41,8 +39,10 @@ impl<'a> Plans<'a> {
         match self.scenario {
             Scenario::Transfer => Population::of_savings(transfer::ACCOUNT_COUNT),
             Scenario::Uniform => Population::of_savings(population.count(Kind::Wallet)),
-            Scenario::StormFlood => population
-                .with_savings(self.args.flood_rate * FLOOD_LAP_S * self.worker_count as u32),
+            Scenario::StormFlood => {
+                let each = self.args.flood_rate.saturating_mul(self.shift_s()).max(2);
+                population.with_savings(each.saturating_mul(self.worker_count as u32))
+            }
             Scenario::HotPromo | Scenario::PausedOwner => {
                 let life_s =
                     f64::from(self.args.warm_up) + PROMO_LIFE_SHARE * f64::from(self.length_s);
@@ -52,6 +52,11 @@ impl<'a> Plans<'a> {
             }
             _ => population,
         }
+    }
+
+    /// How long a storm's shift, or an overload, lasts.
+    fn shift_s(&self) -> u32 {
+        self.length_s / 2
     }
 
     /// What a search holds the p99 within.
@@ -79,7 +84,7 @@ impl<'a> Plans<'a> {
         let hot_rides = Stream::constant(Source::HotRides, hot_rate);
         let event_start_s = self.length_s / 6;
         if self.scenario == Scenario::Overload || self.scenario.is_storm() {
-            plan.event_s = event_start_s..event_start_s + self.length_s / 2;
+            plan.event_s = event_start_s..event_start_s + self.shift_s();
         }
         match self.scenario {
             Scenario::HotPromo => plan.streams.push(hot_rides),
@@ -95,11 +100,10 @@ impl<'a> Plans<'a> {
                 plan.patience = OVERLOAD_PATIENCE;
             }
             Scenario::StormFlood => {
-                // A transfer has two keys, each of which is already at its worker once in a while.
-                let workers = self.worker_count as f64;
-                let foreign_keys = 2.0 * (1.0 - 1.0 / workers);
-                let per_second = f64::from(self.args.flood_rate) * workers / foreign_keys;
-                plan.streams.push(Stream::constant(Source::FloodTransfers, per_second));
+                let keys_per_second = f64::from(self.args.flood_rate) * self.worker_count as f64;
+                plan.streams.push(Stream::constant(Source::FloodTransfers, keys_per_second / 2.0));
+                // A whole lap, so that every account has a holder to be taken from.
+                plan.warm_up_s = plan.warm_up_s.max(self.shift_s());
             }
             _ => {}
         }

@@ -77,11 +77,12 @@ impl Traffic {
             .then(|| (entry + random.random_range(1..self.worker_count.max(2))) % self.worker_count)
     }
 
-    /// A tariff's version is left for its sender to fill in.
+    /// It is its stream's `turn`th at its entry. A tariff's version is left for its sender.
     pub(super) fn request(
         &self,
         source: Source,
         origin: Origin,
+        turn: usize,
         random: &mut impl Rng,
     ) -> (Class, Request) {
         let shape = self.plan.shape;
@@ -102,12 +103,8 @@ impl Traffic {
                 (Class::Reads, Request::Statement { accounts, reads_tariff: false })
             }
             Source::Tariffs => (Class::Tariffs, Request::PublishTariff { version: 0 }),
-            Source::FloodTransfers if origin.shifted.fract() == 0.0 => {
-                (Class::Transfers, self.transfer(origin.entry, self.worker_count, random))
-            }
-            Source::FloodTransfers | Source::UniformTransfers => {
-                (Class::Transfers, self.transfer(0, 1, random))
-            }
+            Source::FloodTransfers => transfer(self.flood_pair(origin, turn), random),
+            Source::UniformTransfers => transfer(self.any_pair(random), random),
         }
     }
 
@@ -173,12 +170,25 @@ impl Traffic {
         self.population.promos_of(city).start + random.sample(&self.promo_ranks) as u32
     }
 
-    /// Between two of every `step`th savings account from `first`.
-    fn transfer(&self, first: usize, step: usize, random: &mut impl Rng) -> Request {
-        let count = self.population.count(Kind::Savings) as usize / step;
+    fn any_pair(&self, random: &mut impl Rng) -> [u32; 2] {
+        let count = self.population.count(Kind::Savings);
         let from = random.random_range(0..count);
-        let to = (from + random.random_range(1..count)) % count;
-        let [from, to] = [from, to].map(|place| (first + place * step) as u32);
-        Request::Transfer(Transfer { from, to, cents: random.random_range(FARE_CENTS) })
+        [from, (from + random.random_range(1..count)) % count]
     }
+
+    /// No account comes twice in a lap. One that did could be let go after its first move,
+    /// and the flood would be over in seconds.
+    fn flood_pair(&self, origin: Origin, turn: usize) -> [u32; 2] {
+        let workers = self.worker_count;
+        let lap_turns = (self.population.count(Kind::Savings) as usize / 2 / workers).max(1);
+        let place = turn % lap_turns;
+        let distance = if origin.shifted > 0.0 { 1 + place % (workers - 1) } else { 0 };
+        let first = 2 * (place * workers + (origin.entry + distance) % workers) as u32;
+        [first, first + 1]
+    }
+}
+
+fn transfer([from, to]: [u32; 2], random: &mut impl Rng) -> (Class, Request) {
+    let cents = random.random_range(FARE_CENTS);
+    (Class::Transfers, Request::Transfer(Transfer { from, to, cents }))
 }

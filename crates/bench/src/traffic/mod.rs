@@ -72,7 +72,8 @@ pub(crate) enum Source {
     Tariffs,
     /// Transfers between any two savings accounts, at any worker.
     UniformTransfers,
-    /// Like those during the event. Outside it, each worker keeps to its own accounts.
+    /// Each worker goes round accounts of its own, in turn. When the event starts, every
+    /// account is dealt to another worker.
     FloodTransfers,
 }
 

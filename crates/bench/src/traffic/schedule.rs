@@ -42,6 +42,8 @@ struct Flow {
     stream: Stream,
     due_s: f64,
     end_s: f64,
+    /// How many of its requests have entered at each worker.
+    turns: Vec<usize>,
 }
 
 impl Flow {
@@ -59,7 +61,8 @@ impl Schedule {
         let start = |&stream: &Stream| {
             let (whole, event) = (0..plan.measured().end, plan.window(plan.event_s.clone()));
             let span = if stream.event_only { event } else { whole };
-            let mut flow = Flow { stream, due_s: span.start as f64, end_s: span.end as f64 };
+            let turns = vec![0; traffic.worker_count];
+            let mut flow = Flow { stream, due_s: span.start as f64, end_s: span.end as f64, turns };
             flow.advance(&mut random);
             flow
         };
@@ -80,7 +83,9 @@ impl Iterator for Schedule {
             flow.advance(random);
             let origin = traffic.origin(source, due_s, random);
             if origin.entry % share.count == share.index {
-                let (class, request) = traffic.request(source, origin, random);
+                let turn = &mut flow.turns[origin.entry];
+                let (class, request) = traffic.request(source, origin, *turn, random);
+                *turn += 1;
                 let copy_entry = traffic.copy_entry(origin.entry, random);
                 let due = Duration::from_secs_f64(due_s);
                 return Some(Arrival { due, entry: origin.entry, copy_entry, class, request });

@@ -10,7 +10,8 @@ const WORKERS: usize = 8;
 const RATE: f64 = 50_000.0;
 
 fn population() -> Population {
-    Population::at_scale(1.0).with_savings(8_000)
+    // As many as transfers at that rate touch in the event's two seconds.
+    Population::at_scale(1.0).with_savings(4 * RATE as u32)
 }
 
 /// Six seconds, with an event in the middle two, as three senders draw it.
@@ -133,14 +134,18 @@ fn every_citys_entry_changes() {
 }
 
 #[test]
-fn a_flood_wants_other_workers_keys_only_during_its_event() {
+fn a_flood_wants_every_key_once_from_the_worker_that_used_it_last() {
     let arrivals = arrivals(Source::FloodTransfers, Shape::default(), WORKERS);
-    let is_foreign = |arrival: &Arrival| {
+    let (mut last_entries, mut moves) = (HashMap::new(), [0.0; 6]);
+    for arrival in &arrivals {
         let Request::Transfer(transfer) = arrival.request else { panic!("{arrival:?}") };
-        assert!(transfer.from != transfer.to && transfer.to < population().count(Kind::Savings));
-        transfer.to as usize % WORKERS != arrival.entry
-    };
-    let sample: Vec<Arrival> = arrivals.into_iter().step_by(20).collect();
-    assert_eq!(around_event(&sample).map(|calm| share(calm, is_foreign)), [0.0, 0.0]);
-    assert_near(share(&sample, is_foreign), 7.0 / 8.0 / 3.0);
+        for account in [transfer.from, transfer.to] {
+            let last_entry = last_entries.insert(account, arrival.entry);
+            let has_moved = last_entry.is_some_and(|entry| entry != arrival.entry);
+            moves[arrival.due.as_secs() as usize] += f64::from(has_moved);
+        }
+    }
+    assert_eq!(last_entries.len(), population().count(Kind::Savings) as usize);
+    assert_eq!([moves[0], moves[1], moves[5]], [0.0; 3]);
+    moves[2..4].iter().for_each(|moved| assert_near(*moved, 2.0 * RATE));
 }
