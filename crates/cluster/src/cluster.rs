@@ -110,7 +110,7 @@ impl Cluster {
         for node in self.nodes.iter().rev() {
             while let Err(reason) = probe(&http, node).await {
                 // The node being asked may be waiting for another that has died.
-                if let Some(dead) = self.nodes.iter().find(|node| node.pid().is_none()) {
+                if let Some(dead) = self.nodes.iter().find(|node| node.has_ended()) {
                     bail!("{} is not running. {}", dead.name, dead.log_tail());
                 }
                 ensure!(

@@ -91,6 +91,11 @@ impl Node {
         Some(pid.as_raw_pid().unsigned_abs())
     }
 
+    /// Whether it is known to have no process. Failing to look does not count.
+    pub fn has_ended(&self) -> bool {
+        matches!(lock::holder(&self.lock), Ok(None))
+    }
+
     /// Whether it is a PostgreSQL server.
     pub fn is_postgres(&self) -> bool {
         self.role == Role::Store && self.store_kind == StoreKind::Postgres

@@ -172,10 +172,12 @@ impl Recorder {
         self.events.send(event).await.ok();
     }
 
-    /// Records a failure as [`Event::Trouble`]. Returns whether all was well.
+    /// Records a failure as [`Event::Trouble`], and shows it at once. Returns whether all was well.
     pub(crate) async fn note(&self, result: Result<()>) -> bool {
         let Err(error) = result else { return true };
-        self.record(Event::Trouble { at_us: self.now_us(), message: format!("{error:#}") }).await;
+        let (at_us, message) = (self.now_us(), format!("{error:#}"));
+        eprintln!("{:7.1} s  TROUBLE: {message}", at_us as f64 / 1e6);
+        self.record(Event::Trouble { at_us, message }).await;
         false
     }
 }

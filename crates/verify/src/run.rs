@@ -1,16 +1,18 @@
 //! One run, from an empty folder to a report.
 //!
 //! Once the load has begun, whatever goes wrong with the cluster goes into the
-//! history rather than ending the run, so that there is always a report.
+//! history rather than ending the run, so that there is always a report. What goes
+//! wrong with the checker itself ends the run with no report, and blames nobody.
 
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use leaseflow_cluster::{Role, Spec};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rustix::process::{Resource, getrlimit};
 
 use crate::deploy::Deployer;
 use crate::faults::{Nemesis, Testbed};
@@ -18,6 +20,8 @@ use crate::history::{Event, Recorder};
 use crate::load::Load;
 use crate::workload::Mix;
 use crate::{Args, Report};
+
+const FILE_COUNT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Loads a cluster, harms it if it is our own, and checks what it answered.
 pub async fn examine(args: &Args) -> Result<Report> {
@@ -36,12 +40,18 @@ pub async fn examine(args: &Args) -> Result<Report> {
 
     let history = dir.join("history.jsonl");
     let (recorder, writing) = Recorder::create(&history)?;
-    tokio::select! {
-        recorded = record(args, seed, &dir, &recorder) => recorded?,
-        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-    }
-    recorder.record(Event::End).await;
-    writing.await?.with_context(|| format!("cannot write {}", history.display()))?;
+    let recording = async {
+        tokio::select! {
+            recorded = record(args, seed, &dir, &recorder) => recorded?,
+            shortage = shortage_of_files() => return Err(shortage),
+            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+        }
+        recorder.record(Event::End).await;
+        Ok(())
+    };
+    let writing =
+        async { writing.await?.with_context(|| format!("cannot write {}", history.display())) };
+    tokio::try_join!(recording, writing)?;
 
     let report = tokio::task::spawn_blocking(move || Report::of(&history)).await??;
     fs::write(dir.join("report.txt"), report.to_string())?;
@@ -49,6 +59,19 @@ pub async fn examine(args: &Args) -> Result<Report> {
         fs::remove_dir_all(&dir)?;
     }
     Ok(report)
+}
+
+/// Every link between nodes goes through this process, and would seem to fail once it had none.
+async fn shortage_of_files() -> Error {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let are_plenty = |files: fs::ReadDir| (files.count() as u64) < limit - limit / 8;
+    while fs::read_dir("/proc/self/fd").is_ok_and(are_plenty) {
+        tokio::time::sleep(FILE_COUNT_INTERVAL).await;
+    }
+    anyhow!(
+        "the checker itself has nearly used up its {limit} open files, which says nothing \
+         of the cluster; raise `ulimit -n`, or start fewer nodes"
+    )
 }
 
 async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Result<()> {

@@ -3,10 +3,14 @@
 //! A cut holds bytes back, hang-ups included, and delivers them when it heals,
 //! as TCP does across a real partition. A proxy listens only while the node
 //! behind it runs, so that a dead node refuses connections, as it would without one.
+//!
+//! A real network forgets a dial that is given up before it gets through. A proxy
+//! delivers the first few of those late, which is harsher, and forgets the rest.
 
 use std::collections::HashSet;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
@@ -15,10 +19,12 @@ use leaseflow_cluster::{Link, Router};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 const CHUNK_BYTES: usize = 32 << 10;
 const HELLO_BYTES_MAX: u32 = 4 << 10;
+/// For each proxy. Every one takes a socket, and a node that is cut off dials without end.
+const ABANDONED_DIALS_MAX: usize = 32;
 const RELISTEN_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -47,6 +53,7 @@ impl Network {
                 to: link.to.into(),
                 target: link.address,
                 state: state.clone(),
+                abandoned_dials: Arc::new(Semaphore::new(ABANDONED_DIALS_MAX)),
             };
             tokio::spawn(proxy.serve(address));
             address
@@ -86,6 +93,7 @@ struct Proxy {
     to: String,
     target: SocketAddr,
     state: watch::Receiver<State>,
+    abandoned_dials: Arc<Semaphore>,
 }
 
 impl Proxy {
@@ -109,12 +117,11 @@ impl Proxy {
     }
 
     async fn relay(self, mut caller: TcpStream) -> io::Result<()> {
-        let (from, hello) = match &self.from {
+        let (from, mut hello) = match &self.from {
             Some(from) => (from.clone(), Vec::new()),
             None => read_hello(&mut caller).await?,
         };
-        self.until_open(&from, &self.to).await?;
-        let mut callee = TcpStream::connect(self.target).await?;
+        let mut callee = self.get_through(&from, &mut caller, &mut hello).await?;
         caller.set_nodelay(true)?;
         callee.set_nodelay(true)?;
         callee.write_all(&hello).await?;
@@ -123,6 +130,30 @@ impl Proxy {
         tokio::select! {
             ended = self.carry(caller_says, callee_hears, &from, &self.to) => ended,
             ended = self.carry(callee_says, caller_hears, &self.to, &from) => ended,
+        }
+    }
+
+    /// Waits out a cut, or a paused node's full backlog. Adds to `said` what is said meanwhile.
+    async fn get_through(
+        &self,
+        from: &str,
+        caller: &mut TcpStream,
+        said: &mut Vec<u8>,
+    ) -> io::Result<TcpStream> {
+        let mut dial = pin!(async {
+            self.until_open(from, &self.to).await?;
+            TcpStream::connect(self.target).await
+        });
+        loop {
+            tokio::select! {
+                callee = &mut dial => return callee,
+                read = caller.read_buf(said), if said.len() < CHUNK_BYTES => {
+                    if matches!(read, Ok(0) | Err(_)) {
+                        let _room = self.abandoned_dials.try_acquire().map_err(io::Error::other)?;
+                        return dial.await;
+                    }
+                }
+            }
         }
     }
 
@@ -174,6 +205,7 @@ async fn read_hello(caller: &mut TcpStream) -> io::Result<(String, Vec<u8>)> {
 
 #[cfg(test)]
 mod tests {
+    use futures::stream::{FuturesUnordered, StreamExt};
     use leaseflow_cluster::Ports;
     use tokio::time::{sleep, timeout};
 
@@ -217,5 +249,28 @@ mod tests {
         assert!(TcpStream::connect(address).await.is_err());
         network.mark_running("worker-0");
         dial(address).await;
+    }
+
+    #[tokio::test]
+    async fn only_a_few_dials_that_were_given_up_outlast_a_cut() {
+        let (network, ports) = (Network::default(), Ports::reserve(1).unwrap());
+        let node = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let link = Link { from: Some("near"), to: "far", address: node.local_addr().unwrap() };
+        let address = network.router(ports.base())(link);
+        network.cut("near", "far");
+        let mut hang_ups = FuturesUnordered::new();
+        for _ in 0..3 * ABANDONED_DIALS_MAX {
+            let mut caller = dial(address).await;
+            caller.write_u8(7).await.unwrap();
+            caller.shutdown().await.unwrap();
+            hang_ups.push(async move { caller.read_u8().await });
+        }
+        let forgotten = hang_ups.by_ref().take(2 * ABANDONED_DIALS_MAX).count();
+        timeout(600 * A_WHILE, forgotten).await.expect("the proxy has kept their sockets");
+
+        network.heal();
+        for _ in 0..ABANDONED_DIALS_MAX {
+            assert_eq!(node.accept().await.unwrap().0.read_u8().await.unwrap(), 7);
+        }
     }
 }

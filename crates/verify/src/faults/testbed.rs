@@ -96,7 +96,7 @@ impl Testbed {
     /// The nodes that have died without being killed.
     pub(super) fn crashed(&self) -> impl Iterator<Item = &Node> {
         let nodes = self.cluster.nodes().iter();
-        nodes.filter(|node| node.pid().is_none() && !self.network.is_marked_dead(&node.name))
+        nodes.filter(|node| node.has_ended() && !self.network.is_marked_dead(&node.name))
     }
 
     /// Ends every fault, and waits until every node is ready.
