@@ -8,7 +8,7 @@
 //! A file always reads as if it had been written byte by byte, and then perhaps zeros.
 
 use std::fs::File;
-use std::io::{self, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,6 +28,8 @@ pub(super) struct Handle {
     permission: Permission,
 }
 
+pub(super) struct Reader(<DefaultFileSystem as FileSystem>::Reader);
+
 pub(super) struct Writer {
     file: File,
     length: u64,
@@ -41,7 +43,7 @@ struct Buffer([u8; BUFFER_BYTES]);
 
 impl FileSystem for Direct {
     type Handle = Handle;
-    type Reader = <DefaultFileSystem as FileSystem>::Reader;
+    type Reader = Reader;
     type Writer = Writer;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Handle> {
@@ -62,8 +64,8 @@ impl FileSystem for Direct {
         DefaultFileSystem.rename(from, to)
     }
 
-    fn new_reader(&self, handle: Arc<Handle>) -> io::Result<Self::Reader> {
-        DefaultFileSystem.new_reader(handle.cached.clone())
+    fn new_reader(&self, handle: Arc<Handle>) -> io::Result<Reader> {
+        DefaultFileSystem.new_reader(handle.cached.clone()).map(Reader)
     }
 
     fn new_writer(&self, handle: Arc<Handle>) -> io::Result<Writer> {
@@ -87,6 +89,20 @@ impl env::Handle for Handle {
 
     fn sync(&self) -> io::Result<()> {
         self.cached.sync()
+    }
+}
+
+impl Read for Reader {
+    /// No shortage stops the reading of a file that is open, but a bad sector does, every time.
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let unreadable = |_| io::Error::new(io::ErrorKind::InvalidData, "a file cannot be read");
+        self.0.read(bytes).map_err(unreadable)
+    }
+}
+
+impl Seek for Reader {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.0.seek(to)
     }
 }
 

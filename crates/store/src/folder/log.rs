@@ -23,7 +23,7 @@ use crate::disk::{Header, LogWrite};
 use crate::shape::Group;
 
 pub(super) const DIRECTORY: &str = "log";
-const FILE_BYTES: u64 = 32 << 20;
+const FILE_BYTES_MAX: u64 = 32 << 20;
 const HEADER_KEY: &[u8] = b"header";
 /// A region that no group has.
 const SYNC_REGION: u64 = u64::MAX;
@@ -47,11 +47,12 @@ impl MessageExt for Numbered {
 impl Logs {
     pub(super) fn open(data: &Path, node: &NodeConfig) -> io::Result<Self> {
         let groups = node.shape.groups_per_node() as u64;
+        let file_bytes = FILE_BYTES_MAX.min(node.log_retained_bytes);
         let config = Config {
             dir: data.join(DIRECTORY).to_string_lossy().into_owned(),
-            target_file_size: ReadableSize(FILE_BYTES),
+            target_file_size: ReadableSize(file_bytes),
             // Beyond this, idle groups' entries are moved so that old files can go.
-            purge_threshold: ReadableSize(FILE_BYTES + groups * node.log_retained_bytes),
+            purge_threshold: ReadableSize(file_bytes + groups * node.log_retained_bytes),
             // Their leaders have compressed the entries.
             batch_compression_threshold: ReadableSize(0),
             ..Config::default()
@@ -144,7 +145,8 @@ thread_local! {
 /// Whether a panic on this thread, now, means a damaged log, which the node mends
 /// from its peers. A panic hook that aborts the process must let those unwind.
 pub fn handles_panic() -> bool {
-    IS_GUARDED.get()
+    // raft-engine replays its files on a pool, which passes a panic on to the guarded thread.
+    IS_GUARDED.get() || rayon::current_thread_index().is_some()
 }
 
 /// Tells damage from trouble that passes, such as a full disk. raft-engine panics
@@ -202,14 +204,14 @@ mod tests {
         let peers = vec![String::new()];
         let node = NodeConfig::new(ClusterId(1), 0, data.path().into(), peers, address, address);
         let logs = Logs::open(data.path(), &node)?;
-        for (number, bytes) in [(1u64, FILE_BYTES), (2, 1)] {
+        for (number, bytes) in [(1u64, FILE_BYTES_MAX), (2, 1)] {
             let value = [&number.to_le_bytes(), &*vec![7; bytes as usize]].concat();
             let entry = BytesValue { value, ..BytesValue::default() };
             logs.write(|batch| batch.add_entries::<Numbered>(region(Group::Meta), &[entry]))?;
         }
         drop(logs);
         let first = data.path().join(DIRECTORY).join("0000000000000001.raftlog");
-        File::options().write(true).open(first)?.write_all_at(&[8], FILE_BYTES / 2)?;
+        File::options().write(true).open(first)?.write_all_at(&[8], FILE_BYTES_MAX / 2)?;
 
         assert!(Logs::open(data.path(), &node).is_err());
         assert!(Damage::in_folder(data.path()).reported().is_some());

@@ -21,6 +21,8 @@ mod marker;
 mod merge;
 mod reclaim;
 mod run;
+#[cfg(test)]
+mod sabotage;
 mod seal;
 mod shredder;
 mod table;

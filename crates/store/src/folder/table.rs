@@ -167,9 +167,11 @@ impl Table for RocksTable {
 
 /// Tells damage from trouble that passes, such as a full disk.
 fn explain(damage: &Damage, error: &rocksdb::Error) -> io::Error {
-    let missing =
-        ["No such file", "does not exist"].iter().any(|sign| error.as_ref().contains(sign));
-    if missing || error.kind() == ErrorKind::Corruption {
+    // RocksDB has only words for a file that is missing, or that is open and cannot be read.
+    let signs = ["No such file", "does not exist", "While pread", "While reading"];
+    if signs.iter().any(|sign| error.as_ref().contains(sign))
+        || error.kind() == ErrorKind::Corruption
+    {
         damage.report(format!("a table is corrupt: {error}"))
     } else {
         io::Error::other(format!("cannot use a table: {error}"))
