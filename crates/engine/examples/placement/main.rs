@@ -6,27 +6,28 @@
 //!
 //!     cargo run --release -p leaseflow-engine --example placement -- steady 40 15000 10
 
+mod clients;
 mod traffic;
 
 use std::collections::BTreeMap;
 
 use clap::Parser;
-use leaseflow_engine::{
-    Action, Call, Config, Counter, Engine, Envelope, Executed, Stats, Submission, Ticket,
-};
+use leaseflow_engine::{Action, Call, Config, Counter, Engine, Envelope, Executed, Stats};
 use leaseflow_machines::MemoryStore;
-use leaseflow_protocol::request::Answer;
+use leaseflow_protocol::forecast::Forecast;
 use leaseflow_protocol::roster::Profile;
 use leaseflow_protocol::store::{Layout, Reply, Request};
 
-use self::traffic::{Class, Scenario, Traffic, Workflows};
+use self::clients::Clients;
+use self::traffic::{Scenario, Traffic, Workflows};
 
 const STEP_US: u64 = 50;
-const SHOWN: [Counter; 13] = {
+const SHOWN: [Counter; 14] = {
     use Counter::*;
     [
         Finished,
         FinishedLocally,
+        Overloaded,
         Forwards,
         Handoffs,
         Loans,
@@ -66,10 +67,14 @@ struct Args {
     /// Record shards
     #[arg(long, default_value_t = 6)]
     shards: u16,
+    /// The time that each row covers
+    #[arg(long, default_value_t = 1000)]
+    row_ms: u64,
 }
 
 enum Event {
     Call(Call, Request),
+    Forecast(Call, Forecast),
     Reply(Call, Reply),
     Peer(Envelope),
     Executed(Executed),
@@ -84,10 +89,7 @@ struct Cluster {
     hop_us: u64,
     quorum_us: u64,
     run_us: u64,
-    /// When each request was sent.
-    sent: Vec<(u64, Class)>,
-    /// This second's waits, by class.
-    waits_us: [Vec<u64>; 3],
+    clients: Clients,
 }
 
 impl Cluster {
@@ -107,8 +109,7 @@ impl Cluster {
             hop_us,
             quorum_us,
             run_us,
-            sent: Vec::new(),
-            waits_us: Default::default(),
+            clients: Clients::new(workers),
         }
     }
 
@@ -119,12 +120,8 @@ impl Cluster {
     fn step(&mut self, traffic: &mut Traffic) {
         self.now_us += STEP_US;
         let now_ms = self.now_us / 1000;
-        while let Some((worker, operation, class)) = traffic.poll(self.now_us) {
-            let ticket = Ticket(self.sent.len() as u64);
-            self.sent.push((self.now_us, class));
-            let submission =
-                Submission::new(operation, 10_000, now_ms, ticket.0, &mut Workflows(0));
-            self.engines[worker].handle_request(now_ms, ticket, submission.unwrap());
+        while let Some((worker, ticket, submission)) = self.clients.poll(self.now_us, traffic) {
+            self.engines[worker].handle_request(now_ms, ticket, submission);
             self.is_stirred[worker] = true;
         }
         while let Some(due) = self.events.first_entry().filter(|due| *due.key() <= self.now_us) {
@@ -147,9 +144,13 @@ impl Cluster {
         self.is_stirred[worker] = true;
         match event {
             Event::Call(call, request) => {
+                if let Some(forecast) = self.store.forecast(&request) {
+                    self.after(self.hop_us, worker, Event::Forecast(call.clone(), forecast));
+                }
                 let reply = self.store.apply(request, now_ms).unwrap();
-                self.after(self.hop_us, worker, Event::Reply(call, reply));
+                self.after(self.quorum_us + self.hop_us, worker, Event::Reply(call, reply));
             }
+            Event::Forecast(call, forecast) => engine.handle_forecast(now_ms, &call, forecast),
             Event::Reply(call, reply) => engine.handle_store(now_ms, call, Ok(reply)),
             Event::Peer(envelope) => engine.handle_peer(now_ms, envelope),
             Event::Executed(executed) => engine.handle_executed(now_ms, executed),
@@ -158,14 +159,9 @@ impl Cluster {
 
     fn perform(&mut self, worker: usize, action: Action) {
         match action {
-            Action::Answer(Ticket(ticket), answer) => {
-                let (sent_us, class) = self.sent[ticket as usize];
-                let is_final = matches!(answer, Answer::Decided { .. });
-                let wait_us = if is_final { self.now_us - sent_us } else { 99_999_000 };
-                self.waits_us[class as usize].push(wait_us);
-            }
+            Action::Answer(ticket, answer) => self.clients.handle(self.now_us, ticket, &answer),
             Action::Store(call, request) => {
-                self.after(self.hop_us + self.quorum_us, worker, Event::Call(call, request))
+                self.after(self.hop_us, worker, Event::Call(call, request))
             }
             Action::Send(envelope) => {
                 let member = self.engines[worker].view().member(envelope.to).unwrap();
@@ -184,20 +180,19 @@ impl Cluster {
         }
     }
 
-    /// Prints the second that has just ended, given the counts at its start.
+    /// Prints the row that has just ended, given the counts at its start.
     fn report(&mut self, before: &mut Stats) {
         let mut stats = Stats::default();
         self.engines.iter().for_each(|engine| stats.merge(&engine.stats()));
-        print!("{:6}", self.now_us / 1_000_000);
-        for mut waits_us in
-            std::mem::take(&mut self.waits_us).into_iter().take(Class::Copy as usize)
-        {
+        print!("{:6.2}", self.now_us as f64 / 1e6);
+        for mut waits_us in self.clients.take_waits_us() {
             waits_us.sort_unstable();
             for percent in [50, 99] {
                 let wait_us = waits_us.get(waits_us.len() * percent / 100).unwrap_or(&0);
                 print!(" {:9.1}", *wait_us as f64 / 1000.0);
             }
         }
+        print!(" {:9}", self.clients.open());
         SHOWN
             .iter()
             .for_each(|counter| print!(" {:9}", stats.get(*counter) - before.get(*counter)));
@@ -209,14 +204,14 @@ impl Cluster {
 fn main() {
     let args = Args::parse();
     let (mut cluster, mut traffic) = (Cluster::new(&args), Traffic::new(&args));
-    print!("second    p50 ms    p99 ms extra p50 extra p99");
+    print!("second    p50 ms    p99 ms extra p50 extra p99      open");
     SHOWN
         .iter()
         .for_each(|counter| print!(" {:>9.9}", counter.name().trim_start_matches("finished_")));
     println!();
     let mut before = Stats::default();
-    for _ in 0..args.seconds {
-        (0..1_000_000 / STEP_US).for_each(|_| cluster.step(&mut traffic));
+    for _ in 0..args.seconds * 1000 / args.row_ms {
+        (0..args.row_ms * 1000 / STEP_US).for_each(|_| cluster.step(&mut traffic));
         cluster.report(&mut before);
         let holds_promo =
             |engine: &Engine| engine.hot_keys(8).iter().any(|hot| hot.key.name() == "promo");

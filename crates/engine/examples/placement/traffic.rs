@@ -34,6 +34,8 @@ pub(crate) enum Scenario {
     Warm,
     /// Each follows two pointers among 16 keys, from a random worker, and declares only the first.
     Chase,
+    /// Each takes the next number from one key, at a random worker, and makes a key of that name.
+    Tickets,
 }
 
 /// Requests whose waits are kept apart.
@@ -120,6 +122,7 @@ impl Traffic {
                 keys = [(); 2].map(|()| self.random.random_range(0..accounts).to_string()).into();
             }
             Chase => keys = vec![format!(">{}", self.random.random_range(0..CHASED_KEYS))],
+            Tickets => keys = vec!["#tickets".into()],
             Mixed if is_extra => keys = vec!["tariff".into()],
             Mixed if self.random.random_bool(0.3) => {
                 let read = |key: &String| format!("?{}", key.trim_start_matches(['+', '-']));
@@ -133,7 +136,9 @@ impl Traffic {
             Reroute if now_us >= EVENT_US => entry = (entry + 1) % self.workers,
             _ => {}
         }
-        if matches!(self.scenario, Scattered | Dense | Warm | Chase) || self.is_paused(entry) {
+        if matches!(self.scenario, Scattered | Dense | Warm | Chase | Tickets)
+            || self.is_paused(entry)
+        {
             entry = self.random.random_range(0..self.workers);
         }
         let (arguments, id) =
@@ -177,7 +182,8 @@ impl Traffic {
 }
 
 /// Writes each key named. After `?` it only reads it, after `+` adds to it, and after `-`
-/// takes from it, opening it first if need be. After `>` it follows pointers. Counts its runs.
+/// takes from it, opening it first if need be. After `>` it follows pointers, and after `#`
+/// issues a ticket. Counts its runs.
 pub(crate) struct Workflows(pub(crate) u64);
 
 fn named(invocation: Invocation<'_>) -> Vec<&str> {
@@ -195,11 +201,18 @@ fn chase(transaction: &mut dyn Transaction, first: u64) -> Result<(), Stop> {
     transaction.set(&key.to_string(), Some((count + 1).to_string().into()))
 }
 
+fn issue(transaction: &mut dyn Transaction, key: &str) -> Result<(), Stop> {
+    let last = transaction.get(key)?.map_or(0, |value| serde_json::from_slice(&value).unwrap());
+    let number: u64 = last + 1;
+    transaction.set(key, Some(number.to_string().into()))?;
+    transaction.set(&format!("{key}/{number}"), Some("1".into()))
+}
+
 impl Runner for Workflows {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
         named(invocation)
             .into_iter()
-            .map(|key| key.trim_start_matches(['?', '+', '-', '>']).into())
+            .map(|key| key.trim_start_matches(['?', '+', '-', '>', '#']).into())
             .collect()
     }
 
@@ -208,6 +221,7 @@ impl Runner for Workflows {
         let touch = |key: &str| match key.split_at(1) {
             ("?", key) => transaction.get(key).map(drop),
             (">", key) => chase(transaction, key.parse().unwrap()),
+            ("#", key) => issue(transaction, key),
             ("+", key) => transaction.add(key, 1).map(drop),
             ("-", key) => match transaction.take(key, 1)? {
                 Ok(0) => transaction.set(key, Some("1000000000".into())),
