@@ -29,6 +29,8 @@ pub struct Config {
     /// back, which keeps recovery short.
     pub journal_bytes_max: usize,
 
+    /// How many of one hot key's jobs gather and run at once. The rest wait in line.
+    pub turns_max: usize,
     /// Workflows in one batch.
     pub batch_jobs_max: usize,
     /// A journal entry, or a part's writes, take no more once they reach this.
@@ -75,6 +77,7 @@ impl Config {
             backlog_min: 512,
             wait_ms_max: 30,
             journal_bytes_max: 32 << 20,
+            turns_max: 512,
             batch_jobs_max: 256,
             entry_bytes_max: 1 << 20,
             appends_in_flight_max: 2,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::Slot;
 use crate::lanes::Place;
+use crate::life::Turn;
 use crate::placement::{Escort, Placement, Pull};
 use crate::submission::Priority;
 use crate::{Submission, Ticket};
@@ -65,6 +66,7 @@ pub(crate) struct Job {
     pub origin: Origin,
     pub deadline_ms: u64,
     pub place: Place,
+    pub turn: Turn,
     pub phase: Phase,
     /// The cache entries that list it as a user.
     pub needs: Vec<Need>,
@@ -104,6 +106,8 @@ pub(crate) enum Phase {
         to: Tenure,
         sent_ms: u64,
     },
+    /// Its anchor has a backlog, and it has not begun to gather.
+    InLine,
     /// Some of its keys have yet to arrive. Meanwhile it keeps the rest from
     /// going to younger workflows, but only for a while.
     Gathering {

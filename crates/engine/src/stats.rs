@@ -33,6 +33,7 @@ counters! {
     FinishedLocally "finished_locally" "Those of them that needed no hop and no other worker's key",
     Forwards "forwards" "Requests sent on to the holder of their keys",
     ForwardsRepeated "forwards_repeated" "Forwarded requests routed again for want of an answer",
+    WaitsInLine "waits_in_line" "Requests that waited behind a hot key's backlog before they gathered",
     Parts "parts" "Parts of batches given to executors",
     Reruns "reruns" "Runs that ended at a key that was not gathered",
     Runaways "runaways" "Long runs that passed a limit, after which their workflow is batched apart",

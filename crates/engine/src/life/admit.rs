@@ -8,7 +8,7 @@ use leaseflow_protocol::Key;
 use leaseflow_protocol::advice::Clue;
 use leaseflow_protocol::request::{Code, Operation};
 
-use super::Life;
+use super::{Life, Turn};
 use crate::job::{Job, JobId, Origin, Phase, Task};
 use crate::lanes::Place;
 use crate::placement::{Escort, Pull};
@@ -37,6 +37,7 @@ impl Life {
             origin,
             deadline_ms: self.now_ms + u64::from(timeout_ms),
             place,
+            turn: Turn::NotSought,
             phase: Phase::Gathering { awaited: 0, pins_until_ms: 0 },
             needs: Vec::new(),
             anchor: Pull::COLD,

@@ -49,6 +49,7 @@ impl Life {
                     }
                     self.record_uses(run.job);
                     self.let_go(run.job);
+                    self.end_turn(run.job);
                     self.jobs[run.job].phase = Phase::Committing(answer);
                     self.journal.hold(Waiter::Answer(run.job));
                 }

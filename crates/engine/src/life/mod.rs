@@ -19,6 +19,7 @@ mod evict;
 mod forecast;
 mod gather;
 mod hand_off;
+mod line;
 mod peers;
 mod portions;
 mod rally;
@@ -42,6 +43,8 @@ use self::claims::Claims;
 use self::commit::Waiter;
 use self::cut::Cuts;
 pub(crate) use self::hand_off::QueuedAsk;
+use self::line::Lines;
+pub(crate) use self::line::Turn;
 use self::peers::Peers;
 use self::runaways::Runaways;
 use self::schedule::Pace;
@@ -72,6 +75,7 @@ pub(crate) struct Life {
     jobs: SlotMap<JobId, Job>,
     job_bytes: usize,
     lanes: Lanes,
+    lines: Lines,
     /// The priority of the youngest job so far.
     youngest: Priority,
     /// The ready jobs, and those that reserve their keys, oldest first.
@@ -120,6 +124,7 @@ impl Life {
             jobs: SlotMap::with_key(),
             job_bytes: 0,
             lanes: Lanes::new(&config),
+            lines: Lines::default(),
             youngest: Priority::default(),
             queue: BTreeSet::new(),
             queue_changed: false,
@@ -205,6 +210,7 @@ impl Life {
         }
         self.evict_while_full();
         loop {
+            self.advance_lines();
             while let Some(slot) = self.stirred.pop_front() {
                 self.tend(slot);
             }

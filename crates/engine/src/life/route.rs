@@ -75,11 +75,12 @@ impl Life {
             (Operation::Get { .. } | Operation::Outcome { .. }, _) => Pull::NONE,
             (_, anchor) => anchor.map_or(Pull::COLD, |anchor| anchor.pull),
         };
-        self.gather(id, None);
+        self.gather_in_turn(id);
     }
 
     pub(super) fn forward(&mut self, id: JobId, to: Tenure) {
         self.let_go(id);
+        self.end_turn(id);
         let job = &mut self.jobs[id];
         job.phase = Phase::Forwarded { to, sent_ms: self.now_ms };
         self.lanes.leave_common(&mut job.place);
@@ -132,6 +133,12 @@ impl Life {
         for id in self.jobs.keys().collect::<Vec<_>>() {
             let job = &self.jobs[id];
             let is_repeatable = job.task.submission.operation.is_repeatable();
+            if matches!(job.phase, Phase::Gathering { .. })
+                && self.now_ms >= job.round_began_ms + self.config.ask_timeout_ms
+            {
+                self.end_turn(id);
+            }
+            let job = &self.jobs[id];
             match job.phase {
                 Phase::Running => {}
                 _ if self.now_ms >= job.deadline_ms => {
@@ -179,6 +186,7 @@ impl Life {
 
     pub(super) fn remove(&mut self, id: JobId) -> Job {
         self.let_go(id);
+        self.end_turn(id);
         let mut job = self.jobs.remove(id).expect("a job is removed once");
         self.lanes.leave(&mut job.place, self.now_ms);
         self.job_bytes -= job.task.submission.bytes();
