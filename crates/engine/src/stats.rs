@@ -36,6 +36,7 @@ counters! {
     WaitsInLine "waits_in_line" "Requests that waited behind a hot key's backlog before they gathered",
     Parts "parts" "Parts of batches given to executors",
     Reruns "reruns" "Runs that ended at a key that was not gathered",
+    Rehearsals "rehearsals" "Workflows that were run ahead, to find the key that each names after a sequence",
     Runaways "runaways" "Long runs that passed a limit, after which their workflow is batched apart",
     Setbacks "setbacks" "Times that a workflow lost a key before it could run",
     Rallies "rallies" "Times that workflows went to the worker that they were fighting for a key",

@@ -115,6 +115,7 @@ fn draw_config(dice: &mut Dice, profile: Profile, tightness: f64) -> Config {
         backlog_max: limit(usual.backlog_max, 4..=200),
         backlog_min: limit(usual.backlog_min, 4..=200),
         journal_bytes_max: limit(usual.journal_bytes_max, 4000..=100_000),
+        turns_max: limit(usual.turns_max, 1..=16),
         batch_jobs_max: limit(usual.batch_jobs_max, 1..=16),
         entry_bytes_max: limit(usual.entry_bytes_max, 1..=2000),
         appends_in_flight_max: limit(usual.appends_in_flight_max, 1..=16),

@@ -53,7 +53,8 @@ impl Clients {
             Some(Request { operation, class, entry, due_us: now_us, backoff_us: BACKOFF_FIRST_US })
         })?;
         self.attempts += 1;
-        let (entry, operation, seed) = (request.entry, request.operation.clone(), self.attempts);
+        let (entry, operation, seed) =
+            (traffic.awake(request.entry), request.operation.clone(), self.attempts);
         self.sent.insert(self.attempts, request);
         let submission =
             Submission::new(operation, ATTEMPT_TIMEOUT_MS, now_us / 1000, seed, &mut Workflows(0));

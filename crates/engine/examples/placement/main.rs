@@ -22,7 +22,7 @@ use self::clients::Clients;
 use self::traffic::{Scenario, Traffic, Workflows};
 
 const STEP_US: u64 = 50;
-const SHOWN: [Counter; 14] = {
+const SHOWN: [Counter; 15] = {
     use Counter::*;
     [
         Finished,
@@ -34,6 +34,7 @@ const SHOWN: [Counter; 14] = {
         Claims,
         Setbacks,
         Reruns,
+        Rehearsals,
         Splits,
         Portions,
         Merges,
@@ -125,9 +126,18 @@ impl Cluster {
             self.is_stirred[worker] = true;
         }
         while let Some(due) = self.events.first_entry().filter(|due| *due.key() <= self.now_us) {
-            due.remove().into_iter().for_each(|(worker, event)| self.handle(worker, event));
+            for (worker, event) in due.remove() {
+                match traffic.paused_until_us(worker) {
+                    Some(until_us) if !matches!(event, Event::Call(..)) => {
+                        self.after(until_us - self.now_us, worker, event)
+                    }
+                    _ => self.handle(worker, event),
+                }
+            }
         }
-        for worker in (0..self.engines.len()).filter(|worker| !traffic.is_paused(*worker)) {
+        for worker in
+            (0..self.engines.len()).filter(|worker| traffic.paused_until_us(*worker).is_none())
+        {
             let is_due = now_ms >= self.engines[worker].poll_timeout();
             if std::mem::take(&mut self.is_stirred[worker])
                 || is_due

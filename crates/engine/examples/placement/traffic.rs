@@ -12,6 +12,7 @@ const CHASED_KEYS: u64 = 16;
 const HOT_RIDES_PER_SECOND: f64 = 5000.0;
 /// When a scenario's event happens.
 const EVENT_US: u64 = 6_000_000;
+const PAUSE_US: u64 = 3_000_000;
 /// How long idle cities take to wake.
 const WAKING_US: f64 = 10e6;
 
@@ -87,8 +88,17 @@ impl Traffic {
         }
     }
 
-    pub(crate) fn is_paused(&self, worker: usize) -> bool {
-        self.paused == Some(worker) && self.now_us < EVENT_US + 3_000_000
+    pub(crate) fn paused_until_us(&self, worker: usize) -> Option<u64> {
+        let until_us = EVENT_US + PAUSE_US;
+        (self.paused == Some(worker) && self.now_us < until_us).then_some(until_us)
+    }
+
+    /// A worker that is not paused, and `entry` if that will do.
+    pub(crate) fn awake(&mut self, mut entry: usize) -> usize {
+        while self.paused_until_us(entry).is_some() {
+            entry = self.random.random_range(0..self.workers);
+        }
+        entry
     }
 
     /// The next request that is due: where it enters, and its class.
@@ -136,9 +146,7 @@ impl Traffic {
             Reroute if now_us >= EVENT_US => entry = (entry + 1) % self.workers,
             _ => {}
         }
-        if matches!(self.scenario, Scattered | Dense | Warm | Chase | Tickets)
-            || self.is_paused(entry)
-        {
+        if matches!(self.scenario, Scattered | Dense | Warm | Chase | Tickets) {
             entry = self.random.random_range(0..self.workers);
         }
         let (arguments, id) =

@@ -9,6 +9,7 @@
 
 mod counter;
 mod neighbours;
+mod rehearsal;
 #[cfg(test)]
 mod tests;
 mod transaction;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use self::counter::Split;
 pub(crate) use self::counter::{Counting, Owner};
 use self::neighbours::Neighbours;
+use self::rehearsal::{Chain, rehearse};
 use self::transaction::Transaction;
 use crate::Submission;
 use crate::cache::Slot;
@@ -75,10 +77,12 @@ pub(crate) enum RunEnd {
     Answered(Answer),
     /// It needs more than it was given, and had no effects. These are all that it touched.
     Missed(Vec<Want>),
+    /// The same, but it will touch these only if the runs on its sequence keep their order.
+    Rehearsed(Vec<Want>),
 }
 
 /// One key, for the length of one part.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Cell {
     pub slot: Slot,
     pub key: Key,
@@ -86,11 +90,22 @@ pub(crate) struct Cell {
     pub writable: bool,
     /// Many workers use it, so if it is a counter it is worth splitting.
     pub is_contended: bool,
+    /// It had no value when the part began.
+    pub was_absent: bool,
+    pub numbering: Numbering,
     pub counting: Counting,
     pub writes: u32,
     /// What its record may add to the journal entry besides any new value: a past keeps
     /// the old one, and so does a key that is only read and let go. Zero once counted.
     pub record_bytes: usize,
+}
+
+/// Whether workflows name other keys after a key's value, which makes it a [sequence](rehearsal).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Numbering {
+    Unseen,
+    SeenLately,
+    SeenNow,
 }
 
 /// A [`Part`] that has run.
@@ -102,6 +117,7 @@ impl Part {
     pub fn execute(mut self, runner: &mut dyn Runner) -> Executed {
         let mut journaled_bytes = 0;
         let mut neighbours = Neighbours::default();
+        let mut chain = Chain::new();
         for run in &mut self.runs {
             let indexes = &self.cell_indexes[run.cells.clone()];
             let record_bytes = indexes.iter().map(|index| self.cells[*index].record_bytes);
@@ -114,6 +130,10 @@ impl Part {
                 run.end = RunEnd::Answered(run.submission.not_run(Code::Overloaded, reason));
                 continue;
             }
+            if !chain.is_empty() && has_sequence(&self.cells, indexes) {
+                chain.push((run, indexes.to_vec()));
+                continue;
+            }
             let mut indexes = Cow::Borrowed(indexes);
             run.end = loop {
                 let mut transaction = Transaction::new(&mut self.cells, &indexes, run.guest);
@@ -123,7 +143,8 @@ impl Part {
                         break RunEnd::Answered(answer);
                     }
                     _ => {
-                        let wants = transaction.into_wants();
+                        transaction.notice_sequences();
+                        let wants = transaction.wants();
                         match neighbours.supply(&wants, &self.cells, &indexes) {
                             Some(more) => indexes.to_mut().extend(more),
                             None => break RunEnd::Missed(wants),
@@ -133,14 +154,25 @@ impl Part {
             };
             let must_wait = match &run.end {
                 RunEnd::Answered(answer) => passed_a_limit(answer),
+                _ if has_sequence(&self.cells, &indexes) => {
+                    chain.push((run, indexes.into_owned()));
+                    false
+                }
                 _ => run.reserves,
             };
             if must_wait || journaled_bytes >= self.journaled_bytes_max {
                 break;
             }
         }
+        if !chain.is_empty() {
+            rehearse(chain, &self.cells, self.id_window, runner);
+        }
         Executed(self)
     }
+}
+
+fn has_sequence(cells: &[Cell], indexes: &[usize]) -> bool {
+    indexes.iter().any(|index| cells[*index].numbering != Numbering::Unseen)
 }
 
 /// Whether the run that gave `answer` passed a limit, and so may have taken very long.

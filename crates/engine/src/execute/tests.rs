@@ -9,7 +9,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::counter::PORTIONS_MAX;
-use super::{Cell, Counting, Owner, Split, Transaction};
+use super::{Cell, Counting, Numbering, Owner, Split, Transaction};
 use crate::cache::Slot;
 
 const COUNTERS: [&str; 2] = ["fees", "budget"];
@@ -94,6 +94,8 @@ fn cell(key: Key, value: Option<Value>) -> Cell {
         value,
         writable: true,
         is_contended: false,
+        was_absent: false,
+        numbering: Numbering::Unseen,
         counting: Counting::default(),
         writes: 0,
         record_bytes: 0,
@@ -135,7 +137,7 @@ impl Keys {
                 cells.into_iter().for_each(|cell| self.store(cell.key, cell.value));
                 return seen;
             }
-            let wants = transaction.into_wants().into_iter();
+            let wants = transaction.wants().into_iter();
             let found = wants.map(|it| if it.is_counter { portion(it.key.name()) } else { it.key });
             gathered = declared.iter().cloned().chain(found).collect();
         }

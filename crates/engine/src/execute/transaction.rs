@@ -7,7 +7,7 @@ use leaseflow_protocol::workflow::{self, NotACounter, Stop};
 use leaseflow_protocol::{Key, Space, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Cell, Owner};
+use super::{Cell, Numbering, Owner};
 use crate::Map;
 use crate::job::Want;
 
@@ -41,6 +41,8 @@ pub(super) struct Transaction<'a> {
     /// Keys tend to be touched in the order declared, so searches start here.
     cursor: usize,
     read_a_stray: bool,
+    /// It is a rehearsal, which takes a user's key that was not gathered to be absent.
+    guesses: bool,
     /// The place of the counter that the run stopped at, with no part of it gathered.
     stray_counter: Option<usize>,
     passed_limit: Option<String>,
@@ -58,11 +60,16 @@ impl<'a> Transaction<'a> {
             named: Vec::with_capacity(gathered.len()),
             cursor: 0,
             read_a_stray: false,
+            guesses: false,
             stray_counter: None,
             passed_limit: None,
         };
         transaction.index_new_keys();
         transaction
+    }
+
+    pub(super) fn guessing(self) -> Self {
+        Self { guesses: true, ..self }
     }
 
     fn index_new_keys(&mut self) {
@@ -155,7 +162,7 @@ impl<'a> Transaction<'a> {
         let place = self.touch(space, name);
         let value = self.value_at(place);
         self.read_a_stray |= value.is_none();
-        value.ok_or(Stop)
+        value.or((self.guesses && space == Space::User).then_some(None)).ok_or(Stop)
     }
 
     /// Succeeds even without the lease, so that one run discovers many keys.
@@ -183,6 +190,30 @@ impl<'a> Transaction<'a> {
             })
     }
 
+    /// For a run that missed. If it has no more use for a key that an earlier run has just
+    /// made, then that one took its number, from a key that it wrote and this one read.
+    pub(super) fn notice_sequences(&mut self) {
+        let changed = |is_touched: bool| {
+            let accesses = self.gathered.iter().zip(&self.accesses);
+            accesses
+                .filter(move |(_, access)| matches!(access, Access::Untouched) != is_touched)
+                .map(|(index, _)| *index)
+                .filter(|index| self.cells[*index].writes > 0)
+        };
+        // One that stopped early may just not have come to the key, unless that is new.
+        if changed(false).any(|index| self.cells[index].was_absent || !self.read_a_stray) {
+            for index in changed(true).collect::<Vec<_>>() {
+                self.cells[index].numbering = Numbering::SeenNow;
+            }
+        }
+    }
+
+    pub(super) fn writes_a_sequence(&self) -> bool {
+        self.gathered.iter().zip(&self.accesses).any(|(index, access)| {
+            matches!(access, Access::Wrote(_)) && self.cells[*index].numbering != Numbering::Unseen
+        })
+    }
+
     /// Shows the writes to later runs, and gives the most that the run adds to the journal.
     pub(super) fn commit(self) -> usize {
         let mut bytes = 0;
@@ -198,7 +229,7 @@ impl<'a> Transaction<'a> {
         bytes
     }
 
-    pub(super) fn into_wants(self) -> Vec<Want> {
+    pub(super) fn wants(&self) -> Vec<Want> {
         let places = self.accesses.iter().enumerate();
         places
             .filter(|(_, access)| !matches!(access, Access::Untouched))

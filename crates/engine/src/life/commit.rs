@@ -12,7 +12,7 @@ use super::Life;
 use super::runaways::RUNAWAY_MS_MIN;
 use crate::action::OwnPurpose;
 use crate::cache::{Lease, Slot};
-use crate::execute::{Cell, RunEnd, passed_a_limit};
+use crate::execute::{Cell, Numbering, RunEnd, passed_a_limit};
 use crate::job::{JobId, Phase};
 use crate::journal::Append;
 use crate::message::Message;
@@ -21,6 +21,8 @@ use crate::{Counter, Part, Split};
 
 /// The most passes of the clock hand that frequent use can earn a key.
 const CREDIT_MAX: u8 = 3;
+/// After this long a key must show again that it is a sequence, which costs one claim's wait.
+const SEQUENCE_MEMORY_MS: u64 = 1000;
 
 /// Something that waits for the journal.
 pub(super) enum Waiter {
@@ -37,11 +39,12 @@ impl Life {
         self.pace.record(&part, self.now_ms);
         self.runaways.is_running &= !part.has_suspects;
         self.queue_changed = true;
-        let mut missed = Vec::new();
+        let (mut missed, mut rehearsed) = (Vec::new(), Vec::new());
         for run in part.runs {
             match run.end {
                 RunEnd::NotStarted => self.make_ready(run.job),
                 RunEnd::Missed(wants) => missed.push((run.job, wants)),
+                RunEnd::Rehearsed(wants) => rehearsed.push((run.job, wants)),
                 RunEnd::Answered(answer) => {
                     if passed_a_limit(&answer) && self.now_ms >= part.began_ms + RUNAWAY_MS_MIN {
                         self.stats.count(Counter::Runaways);
@@ -65,6 +68,7 @@ impl Life {
             self.journal.boundary_after_release(&self.config);
         }
         missed.into_iter().for_each(|(job, wants)| self.rerun(job, wants));
+        rehearsed.into_iter().for_each(|(job, wants)| self.rerun_in_order(job, wants));
     }
 
     fn record_uses(&mut self, id: JobId) {
@@ -93,7 +97,7 @@ impl Life {
     }
 
     fn apply(&mut self, cell: Cell, cut: Cut) {
-        let Cell { slot, key, value, writes, counting, .. } = cell;
+        let Cell { slot, key, value, writes, numbering, counting, .. } = cell;
         self.stir(slot);
         let entry = &mut self.cache[slot];
         let is_newborn = entry.record().version == Version(0) && writes > 0;
@@ -101,6 +105,9 @@ impl Life {
         let role = entry.role;
         let activity = entry.activity_mut();
         activity.running = false;
+        if numbering == Numbering::SeenNow {
+            activity.sequence_until_ms = self.now_ms + SEQUENCE_MEMORY_MS;
+        }
         let is_done_with = activity.users.is_empty()
             && activity.asks.is_empty()
             && match key.space() {

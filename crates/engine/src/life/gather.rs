@@ -153,11 +153,25 @@ impl Life {
         }
     }
 
-    /// Starts over, with more patience.
+    /// Gathers what a rehearsal needed. That holds only if no younger job runs first.
+    pub(super) fn rerun_in_order(&mut self, id: JobId, wants: Vec<Want>) {
+        self.stats.count(Counter::Rehearsals);
+        let job = &mut self.jobs[id];
+        (job.task.discovered, job.reserves) = (wants, true);
+        self.start_over(id);
+    }
+
+    /// For a job that is in a fight for its keys.
     pub(super) fn set_back(&mut self, id: JobId) {
         self.stats.count(Counter::Setbacks);
         let job = &mut self.jobs[id];
         job.task.setbacks = job.task.setbacks.saturating_add(1);
+        self.start_over(id);
+    }
+
+    /// Routes the job again, with more patience.
+    fn start_over(&mut self, id: JobId) {
+        let job = &mut self.jobs[id];
         let round_ms = self.now_ms - job.round_began_ms;
         job.patience_ms = (2 * round_ms.max(job.patience_ms)).min(PATIENCE_MS_MAX);
         self.route(id);

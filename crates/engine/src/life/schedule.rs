@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use super::Life;
 use crate::cache::Slot;
-use crate::execute::{Cell, Counting, Run, RunEnd};
+use crate::execute::{Cell, Counting, Numbering, Run, RunEnd};
 use crate::job::{JobId, Phase};
 use crate::placement::Heat;
 use crate::{Action, Counter, Map, Part, Set, Split};
@@ -160,14 +160,22 @@ impl Life {
                     let entry = &mut self.cache[slot];
                     let (key, value) = (entry.key.clone(), entry.record().value.clone());
                     let writable = entry.is_writable();
-                    entry.activity_mut().running |= writable;
+                    let activity = entry.activity_mut();
+                    activity.running |= writable;
+                    let is_sequence = self.now_ms < activity.sequence_until_ms;
                     let is_contended = self.placement.is_contended(&key, self.now_ms)
                         || entry.is_borrowed() && value.as_deref().is_some_and(Split::is_split);
                     let record_bytes = if writable { entry.record().value_bytes() } else { 0 };
                     part.cells.push(Cell {
                         slot,
                         key,
+                        was_absent: value.is_none(),
                         value,
+                        numbering: if is_sequence {
+                            Numbering::SeenLately
+                        } else {
+                            Numbering::Unseen
+                        },
                         writable,
                         is_contended,
                         counting: Counting::default(),

@@ -1,0 +1,43 @@
+//! Finding the keys of a whole chain of runs at once.
+//!
+//! Some workflows take the next number from one key, a *sequence*, and name another after it.
+//! If each found its key only by missing, all that wait would want the same one, and
+//! they would finish one for each claim. So from the first that misses, the rest of the chain
+//! is *rehearsed*: run in order on copies of the cells, as if the keys that they miss were
+//! absent. Each then knows a key of its own, and all are claimed together.
+//!
+//! A rehearsal gives nothing but keys to gather. If it guessed wrong, the real run misses again.
+
+use leaseflow_protocol::IdWindow;
+use leaseflow_protocol::workflow::Runner;
+
+use super::{Cell, Run, RunEnd, Transaction, passed_a_limit, perform};
+
+/// The runs that wait for the first one on a sequence that missed, with the cells of each.
+pub(super) type Chain<'a> = Vec<(&'a mut Run, Vec<usize>)>;
+
+/// A run that turns out to miss nothing is left as it was.
+pub(super) fn rehearse(
+    chain: Chain<'_>,
+    cells: &[Cell],
+    window: IdWindow,
+    runner: &mut dyn Runner,
+) {
+    let mut copies = cells.to_vec();
+    for (run, indexes) in chain {
+        let mut transaction = Transaction::new(&mut copies, &indexes, run.guest).guessing();
+        let answer = perform(&run.submission, window, &mut transaction, runner);
+        if answer.as_ref().is_ok_and(passed_a_limit) {
+            // A wrong guess may be what made it endless.
+            return;
+        }
+        if transaction.has_missed() {
+            let wants = transaction.wants();
+            let takes_a_number = answer.is_ok() && transaction.writes_a_sequence();
+            run.end = if takes_a_number { RunEnd::Rehearsed(wants) } else { RunEnd::Missed(wants) };
+        }
+        if answer.is_ok() {
+            transaction.commit();
+        }
+    }
+}
