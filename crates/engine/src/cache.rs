@@ -58,6 +58,8 @@ pub(crate) struct Activity {
     pub recall: Option<Recall>,
     /// An executor may be writing it.
     pub running: bool,
+    /// It last left as a loan, or on its way back from one.
+    pub left_by_loan: bool,
     /// Until then, workflows are expected to name other keys after its value.
     pub sequence_until_ms: u64,
     /// It is on the list of keys to tend.

@@ -10,6 +10,8 @@ use crate::placement::Heat;
 
 /// With fewer endings than about this, the estimate leans towards zero.
 const ENDINGS_TRUSTED: f32 = 16.0;
+/// So it does with less time than this, for a backlog's first jobs are its slowest.
+const QUEUED_MS_TRUSTED: f32 = 500.0;
 
 #[derive(Default)]
 pub(crate) struct Drain {
@@ -32,6 +34,8 @@ impl Drain {
 
     /// How long a job is likely to wait behind this many.
     pub(crate) fn wait_ms(&self, jobs: usize, now_ms: u64) -> f32 {
-        jobs as f32 * self.queued_ms.uses(now_ms) / (self.endings.uses(now_ms) + ENDINGS_TRUSTED)
+        let queued_ms = self.queued_ms.uses(now_ms);
+        let trust = (queued_ms / QUEUED_MS_TRUSTED).min(1.0);
+        trust * jobs as f32 * queued_ms / (self.endings.uses(now_ms) + ENDINGS_TRUSTED)
     }
 }

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use super::Life;
-use crate::job::{JobId, Phase};
+use crate::job::{Job, JobId, Need, Phase};
 use crate::placement::Escort;
 use crate::submission::Priority;
 use crate::{Counter, Map};
@@ -73,6 +73,21 @@ impl Life {
             self.lines.moving.push(key);
         } else if line.turns_taken == 0 {
             self.lines.by_key.remove(&key);
+        }
+    }
+
+    /// While the anchor itself is away, those behind could do no better.
+    pub(super) fn end_turn_if_stuck(&mut self, id: JobId) {
+        let Job { turn, phase, needs, round_began_ms, .. } = &self.jobs[id];
+        let (Turn::Taken(anchor), Phase::Gathering { .. }) = (turn, phase) else { return };
+        let is_anchor_away = |need: &Need| {
+            let entry = &self.cache[need.slot];
+            Escort::of(&entry.key) == *anchor && !entry.is_usable(need.exclusive)
+        };
+        if self.now_ms >= round_began_ms + self.config.ask_timeout_ms
+            && !needs.iter().any(is_anchor_away)
+        {
+            self.end_turn(id);
         }
     }
 

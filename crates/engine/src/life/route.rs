@@ -46,7 +46,7 @@ impl Life {
         let job = &mut self.jobs[id];
         let anchor = self.placement.anchor(job.task.wants(&self.placement).map(|(key, _)| key));
         job.escort = anchor.map_or_else(Escort::default, |anchor| Escort::of(anchor.key));
-        let wait_ms_max = foreseen_wait_ms_max(job.deadline_ms.saturating_sub(self.now_ms));
+        let wait_ms_max = foreseen_wait_ms_max(job.task.submission.timeout_ms.into());
         if let Some(Anchor { key, .. }) = anchor
             && !self.lanes.join(
                 &mut job.place,
@@ -131,14 +131,9 @@ impl Life {
         self.excuse_stuck_jobs();
         let forward_timeout_ms = FORWARD_TIMEOUT_ASKS * self.config.ask_timeout_ms;
         for id in self.jobs.keys().collect::<Vec<_>>() {
+            self.end_turn_if_stuck(id);
             let job = &self.jobs[id];
             let is_repeatable = job.task.submission.operation.is_repeatable();
-            if matches!(job.phase, Phase::Gathering { .. })
-                && self.now_ms >= job.round_began_ms + self.config.ask_timeout_ms
-            {
-                self.end_turn(id);
-            }
-            let job = &self.jobs[id];
             match job.phase {
                 Phase::Running => {}
                 _ if self.now_ms >= job.deadline_ms => {
