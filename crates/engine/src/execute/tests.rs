@@ -188,7 +188,7 @@ fn one_workflow_can_merge_as_many_portions_as_the_limits_allow() {
 
     let mut transaction = Transaction::new(&mut cells, &indexes[..counters.len()], None);
     counters.iter().for_each(|counter| assert_eq!(transaction.merge(counter), Err(Stop)));
-    let found = transaction.into_wants().into_iter().skip(counters.len());
+    let found = transaction.wants().into_iter().skip(counters.len());
     cells.extend(found.rev().map(|want| cell(want.key, Some("1".into()))));
 
     let mut transaction = Transaction::new(&mut cells, &indexes, None);

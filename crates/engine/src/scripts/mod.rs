@@ -1,6 +1,7 @@
 //! One short script for each rule and each race, on real engines and the
 //! store's real state machines. A script decides what is held up, and for how long.
 
+mod backlogs;
 mod contention;
 mod counters;
 mod cuts;

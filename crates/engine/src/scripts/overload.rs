@@ -118,7 +118,7 @@ fn issue_slowly(world: &mut World) -> u64 {
     let mut requests = Vec::new();
     for step in 0..450 {
         let count = if step < 150 { 3 } else { 0 };
-        requests.extend((0..count).map(|_| world.submit(A, "issue", &["tickets"], None)));
+        requests.extend((0..count).map(|_| world.submit(A, "issue_counter", &["tickets"], None)));
         world.wait(40);
         world.let_through(A, Kind::Claim);
     }

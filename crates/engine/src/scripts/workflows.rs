@@ -18,6 +18,7 @@ impl Runner for Workflows {
             "add" => keys.iter().map(|key| add(transaction, key)).collect(),
             "read" => keys.iter().map(|key| read(transaction, key)).collect(),
             "issue" => issue(transaction, &keys[0]).map(|number| vec![number]),
+            "issue_counter" => issue_counter(transaction, &keys[0]).map(|number| vec![number]),
             "choose" => choose(transaction, &keys[0]).map(|count| vec![count]),
             "count" | "count_undeclared" => {
                 keys.iter().map(|key| transaction.add(key, 10_000).map(|_| 10_000)).collect()
@@ -58,6 +59,12 @@ fn issue(transaction: &mut dyn Transaction, counter: &str) -> Result<u64, Stop> 
     let number = add(transaction, counter)?;
     add(transaction, &format!("{counter}/{number}"))?;
     Ok(number)
+}
+
+/// The same, but the new key is a counter, at which a rehearsal stops. So each takes a claim.
+fn issue_counter(transaction: &mut dyn Transaction, counter: &str) -> Result<u64, Stop> {
+    let number = add(transaction, counter)?;
+    transaction.add(&format!("{counter}/{number}"), 1).map(|_| number)
 }
 
 /// Adds to one of two keys, by whether the switch is odd.

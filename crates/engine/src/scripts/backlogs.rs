@@ -1,0 +1,103 @@
+//! A backlog on one key goes through in batches, and holds up no more than it must.
+
+use super::packet::Kind;
+use super::world::World;
+use super::{A, B, C};
+use crate::{Counter, Ticket};
+
+const TURNS_MAX: usize = 8;
+
+/// Every worker has used the hot key.
+fn world() -> World {
+    let mut world = World::with(|config| (config.turns_max, config.backlog_max) = (TURNS_MAX, 256));
+    for _ in 0..20 {
+        [A, B, C].into_iter().for_each(|worker| drop(world.run(worker, "add", &["hot"])));
+    }
+    assert_eq!(world.count(Counter::WaitsInLine), 0);
+    world.wait(100);
+    world
+}
+
+/// Lets claims through a round at a time until all are answered, and counts the rounds.
+fn claim_in_rounds(world: &mut World, requests: &[Ticket]) -> usize {
+    let mut rounds = 0;
+    while requests.iter().any(|ticket| world.answer(*ticket).is_none()) {
+        rounds += 1;
+        world.let_through(A, Kind::Claim);
+        world.wait(10);
+    }
+    rounds
+}
+
+#[test]
+fn a_backlog_does_not_claim_so_much_at_once_that_it_is_turned_away() {
+    let mut world = world();
+    let holder = world.holder("hot").unwrap();
+    world.hold(holder, Kind::Claim);
+    let add = |number| {
+        let [one, other] = ["a", "b"].map(|name| format!("{name}/{number}"));
+        world.start(holder, "add", &["hot", &one, &other])
+    };
+    let backlog: Vec<_> = (0..200).map(add).collect();
+    world.release(holder, Kind::Claim);
+    assert_eq!(backlog.iter().map(|ticket| world.result(*ticket)[0]).max(), Some(260));
+}
+
+#[test]
+fn jobs_that_wait_for_a_lost_worker_give_up_their_turns() {
+    let mut world = world();
+    let holder = world.holder("hot").unwrap();
+    let lost = (holder + 1) % 3;
+    world.place(lost, "lost");
+    world.pause(lost);
+    let stuck = [(); TURNS_MAX].map(|()| world.start(holder, "add", &["hot", "lost"]));
+    let free = world.start(holder, "add", &["hot"]);
+    world.wait(400);
+    assert_eq!((world.result(free), world.answer(stuck[0])), (vec![61], None));
+}
+
+#[test]
+fn a_job_whose_key_is_lent_while_it_gathers_is_in_no_fight() {
+    let mut world = world();
+    let home = (world.holder("hot").unwrap() + 1) % 3;
+    (0..100).for_each(|_| drop(world.run(home, "add", &["local"])));
+    let (setbacks, loans) = (world.count(Counter::Setbacks), world.count(Counter::Loans));
+    let borrower = world.holder("hot").unwrap();
+    world.hold(home, Kind::ClaimReply);
+    world.hold(borrower, Kind::Results);
+    let bystander = world.start(home, "add", &["local", "cold"]);
+    world.wait(50);
+    let hot = world.start(borrower, "add", &["hot", "local"]);
+    world.release(home, Kind::ClaimReply);
+    world.release(borrower, Kind::Results);
+    assert_eq!((world.result(hot)[1], world.result(bystander)[0]), (101, 102));
+    assert_eq!(world.count(Counter::Loans), loans + 1);
+    assert_eq!(world.count(Counter::Setbacks), setbacks);
+}
+
+#[test]
+fn workflows_that_name_keys_after_a_sequence_claim_them_together() {
+    let mut world = World::new();
+    world.place(A, "tickets");
+    world.hold(A, Kind::Claim);
+    let requests = [(); 200].map(|()| world.submit(A, "issue", &["tickets"], None));
+    world.settle();
+    let rounds = claim_in_rounds(&mut world, &requests);
+    assert!(rounds <= 4, "{rounds}");
+    let mut numbers = requests.map(|ticket| world.result(ticket)[0]);
+    numbers.sort_unstable();
+    assert!(numbers.into_iter().eq(2..202));
+}
+
+#[test]
+fn a_rehearsal_that_wrongly_takes_a_key_for_absent_has_no_effects() {
+    let mut world = World::new();
+    world.place(A, "tickets");
+    world.place(B, "tickets/5");
+    let requests = [(); 8].map(|()| world.submit(A, "issue", &["tickets"], None));
+    world.wait(100);
+    requests.into_iter().for_each(|ticket| drop(world.result(ticket)));
+    assert!(world.count(Counter::Rehearsals) >= 7);
+    let keys = ["tickets", "tickets/4", "tickets/5", "tickets/9", "tickets/10"];
+    assert_eq!(world.run(C, "read", &keys), [9, 1, 2, 1, 0]);
+}
