@@ -29,6 +29,9 @@ const KEY_SHARE_MAX: f32 = 1.0 / 4.0;
 /// A slow store is no queue, so a job may take this many of its round trips and not be late.
 /// Round trips lengthen with the batches, so a generous allowance would feed on itself.
 const ROUND_TRIPS_ALLOWED: f32 = 4.0;
+/// Nor is a key's way from another worker. One on loan must go home first, and each of those
+/// handoffs waits for a place in the pipeline and then for its append.
+const ASK_ROUND_TRIPS_ALLOWED: f32 = 6.0;
 /// About how many appends the round trip is averaged over.
 const ROUND_TRIPS_AVERAGED: f32 = 32.0;
 /// An overloaded holder goes on refusing. After this long without that, it was only a stall.
@@ -41,6 +44,8 @@ const FLOODS_MAX: usize = 16;
 #[derive(Debug, Default)]
 pub(crate) struct Place {
     pub since_ms: u64,
+    /// It has waited for a key of another worker's.
+    pub has_asked: bool,
     is_common: bool,
     /// With the worker at which the job entered.
     key: Option<(Escort, Tenure)>,
@@ -172,7 +177,7 @@ impl Lanes {
         (self.common.jobs < width + width / 4).then(|| {
             self.common.add_job();
             self.keyless_jobs += 1;
-            Place { since_ms: now_ms, is_common: true, key: None }
+            Place { since_ms: now_ms, has_asked: false, is_common: true, key: None }
         })
     }
 
@@ -228,7 +233,9 @@ impl Lanes {
     /// Notes that a job has ended.
     pub(crate) fn leave(&mut self, place: &mut Place, now_ms: u64) {
         let Self { width_min, width_max, .. } = *self;
-        let allowed_ms = self.wait_ms_max + ROUND_TRIPS_ALLOWED * self.round_trip_ms;
+        let round_trips =
+            ROUND_TRIPS_ALLOWED + f32::from(place.has_asked) * ASK_ROUND_TRIPS_ALLOWED;
+        let allowed_ms = self.wait_ms_max + round_trips * self.round_trip_ms;
         let due_ms = place.since_ms + allowed_ms as u64;
         let is_late = now_ms > due_ms;
         if place.is_keyless() {

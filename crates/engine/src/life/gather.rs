@@ -101,6 +101,7 @@ impl Life {
                 user.awaiting = false;
                 let job = &mut self.jobs[user.job];
                 job.crossed_workers |= crossed_workers;
+                job.place.has_asked |= crossed_workers;
                 let Phase::Gathering { awaited, .. } = &mut job.phase else {
                     unreachable!("only a gathering job awaits a key");
                 };

@@ -5,15 +5,15 @@
 //! enough of a key's jobs to keep it busy have a *turn* at gathering and running. The rest
 //! wait in its line, oldest first, where they cost nothing and hold nobody up.
 //!
-//! A job that is stuck gives up its turn, and goes on gathering without one.
+//! A job that is slow to gather gives up its turn, and goes on gathering without one.
 
 use std::collections::BTreeSet;
 
 use super::Life;
-use crate::job::{Job, JobId, Need, Phase};
+use crate::job::{Job, JobId, Phase};
 use crate::placement::Escort;
 use crate::submission::Priority;
-use crate::{Counter, Map};
+use crate::{Config, Counter, Map};
 
 #[derive(Default)]
 struct Line {
@@ -76,19 +76,24 @@ impl Life {
         }
     }
 
-    /// While the anchor itself is away, those behind could do no better.
-    pub(super) fn end_turn_if_stuck(&mut self, id: JobId) {
-        let Job { turn, phase, needs, round_began_ms, .. } = &self.jobs[id];
-        let (Turn::Taken(anchor), Phase::Gathering { .. }) = (turn, phase) else { return };
-        let is_anchor_away = |need: &Need| {
-            let entry = &self.cache[need.slot];
-            Escort::of(&entry.key) == *anchor && !entry.is_usable(need.exclusive)
-        };
-        if self.now_ms >= round_began_ms + self.config.ask_timeout_ms
-            && !needs.iter().any(is_anchor_away)
+    /// Ends the turns of jobs that are slow to gather, or a slow store or a lost worker would
+    /// leave the executors idle behind them.
+    pub(super) fn end_slow_turns(&mut self) {
+        let Config { turns_max, backlog_max, patience_ms, ask_timeout_ms, .. } = self.config;
+        if self.lines.by_key.values().all(|line| line.waiting.is_empty())
+            || self.claims.backlogs().sum::<usize>() > backlog_max / 4
         {
-            self.end_turn(id);
+            return;
         }
+        let allowed_ms =
+            if self.queue.len() < turns_max / 2 { patience_ms } else { ask_timeout_ms };
+        let is_slow = |job: &Job| {
+            matches!(job.phase, Phase::Gathering { .. })
+                && self.now_ms >= job.round_began_ms + allowed_ms
+        };
+        let slow: Vec<JobId> =
+            self.jobs.iter().filter(|(_, job)| is_slow(job)).map(|(id, _)| id).collect();
+        slow.into_iter().for_each(|id| self.end_turn(id));
     }
 
     /// Gives the turns that have ended to those next in line.

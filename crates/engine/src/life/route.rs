@@ -129,9 +129,9 @@ impl Life {
             return;
         }
         self.excuse_stuck_jobs();
+        self.end_slow_turns();
         let forward_timeout_ms = FORWARD_TIMEOUT_ASKS * self.config.ask_timeout_ms;
         for id in self.jobs.keys().collect::<Vec<_>>() {
-            self.end_turn_if_stuck(id);
             let job = &self.jobs[id];
             let is_repeatable = job.task.submission.operation.is_repeatable();
             match job.phase {
