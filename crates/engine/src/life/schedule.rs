@@ -160,33 +160,10 @@ impl Life {
                 strain.waited_ms += self.now_ms - since_ms;
             }
             let first = part.cell_indexes.len();
-            for slot in job.needs.iter().map(|need| need.slot) {
+            for place in 0..job.needs.len() {
+                let slot = self.jobs[id].needs[place].slot;
                 part.cell_indexes.push(*index_of.entry(slot).or_insert_with(|| {
-                    let entry = &mut self.cache[slot];
-                    let (key, value) = (entry.key.clone(), entry.record().value.clone());
-                    let writable = entry.is_writable();
-                    let activity = entry.activity_mut();
-                    activity.running |= writable;
-                    let is_sequence = self.now_ms < activity.sequence_until_ms;
-                    let is_contended = self.placement.is_contended(&key, self.now_ms)
-                        || entry.is_borrowed() && value.as_deref().is_some_and(Split::is_split);
-                    let record_bytes = if writable { entry.record().value_bytes() } else { 0 };
-                    part.cells.push(Cell {
-                        slot,
-                        key,
-                        was_absent: value.is_none(),
-                        value,
-                        numbering: if is_sequence {
-                            Numbering::SeenLately
-                        } else {
-                            Numbering::Unseen
-                        },
-                        writable,
-                        is_contended,
-                        counting: Counting::default(),
-                        writes: 0,
-                        record_bytes,
-                    });
+                    part.cells.push(self.check_out(slot));
                     part.cells.len() - 1
                 }));
             }
@@ -210,5 +187,29 @@ impl Life {
         self.runaways.is_running |= has_suspects;
         self.stats.count(Counter::Parts);
         self.actions.push(Action::Execute(part));
+    }
+
+    /// Copies a key for a part, which has it to itself if it may write it.
+    fn check_out(&mut self, slot: Slot) -> Cell {
+        let entry = &mut self.cache[slot];
+        let (key, value) = (entry.key.clone(), entry.record().value.clone());
+        let writable = entry.is_writable();
+        let activity = entry.activity_mut();
+        activity.running |= writable;
+        let is_sequence = self.now_ms < activity.sequence_until_ms;
+        let is_contended = self.placement.is_contended(&key, self.now_ms)
+            || entry.is_borrowed() && value.as_deref().is_some_and(Split::is_split);
+        Cell {
+            slot,
+            key,
+            was_absent: value.is_none(),
+            value,
+            writable,
+            is_contended,
+            numbering: if is_sequence { Numbering::SeenLately } else { Numbering::Unseen },
+            counting: Counting::default(),
+            writes: 0,
+            record_bytes: if writable { entry.record().value_bytes() } else { 0 },
+        }
     }
 }
