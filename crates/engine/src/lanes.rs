@@ -5,6 +5,7 @@
 //! under overload it settles where the worker is kept busy and waits are short.
 //!
 //! - A stall narrows nothing, since no job ends. A wide lane takes in the backlog.
+//! - Nor does a key's backlog that is shrinking, though all of its jobs end late.
 //! - A crowd on one key leaves the common lane, so only that key's work is turned away.
 //! - A lane also narrows to what the key's holder accepts, so the excess is turned away
 //!   where it enters, and the holder spends its time on work.
@@ -36,6 +37,10 @@ const ASK_ROUND_TRIPS_ALLOWED: f32 = 6.0;
 const ROUND_TRIPS_AVERAGED: f32 = 32.0;
 /// An overloaded holder goes on refusing. After this long without that, it was only a stall.
 const BACK_OFF_MS: u64 = 250;
+/// A key's backlog waits in line, where it costs little, so its lane may be this much wider.
+const KEY_WIDTH_FACTOR: f32 = 2.0;
+/// A lane is shrinking if it has fewer jobs than about this long ago.
+const TREND_MS: u64 = 200;
 const SWEEP_INTERVAL_MS: u64 = 1000;
 /// Each request is compared with all of them.
 const FLOODS_MAX: usize = 16;
@@ -55,7 +60,10 @@ struct Lane {
     jobs: usize,
     /// The most since the last sweep.
     peak_jobs: usize,
+    /// How many it had at the last two looks, the older first.
+    earlier_jobs: [usize; 2],
     width: f32,
+    width_max: f32,
     /// For a key's lane, how many of its jobs entered at each worker.
     by_entry: Map<Tenure, usize>,
     /// When the key's holder last turned one of them away, if that still narrows it.
@@ -77,6 +85,7 @@ pub(crate) struct Lanes {
     width_max: f32,
     wait_ms_max: f32,
     round_trip_ms: f32,
+    looked_ms: u64,
     swept_ms: u64,
 }
 
@@ -89,7 +98,16 @@ impl Place {
 impl Lane {
     fn new(width: f32) -> Self {
         let (by_entry, drain) = Default::default();
-        Self { jobs: 0, peak_jobs: 0, width, by_entry, refused_ms: None, drain }
+        Self {
+            jobs: 0,
+            peak_jobs: 0,
+            earlier_jobs: [0; 2],
+            width,
+            width_max: width,
+            by_entry,
+            refused_ms: None,
+            drain,
+        }
     }
 
     fn room(&self) -> usize {
@@ -112,19 +130,24 @@ impl Lane {
 
     /// Lateness in a lane that is half empty was not for want of room, and is forgotten.
     /// Says whether the lane is in use.
-    fn sweep(&mut self, width_max: f32) -> bool {
+    fn sweep(&mut self) -> bool {
         let peak_jobs = mem::replace(&mut self.peak_jobs, self.jobs);
         if (peak_jobs as f32) < self.width / 2.0 {
-            self.width = width_max.min(2.0 * self.width);
+            self.width = self.width_max.min(2.0 * self.width);
         }
         peak_jobs > 0
     }
 
-    fn adapt(&mut self, is_late: bool, width_min: f32, width_max: f32) {
+    /// Whether it is getting shorter by itself, and not because it turns jobs away.
+    fn is_shrinking(&self) -> bool {
+        self.jobs < self.earlier_jobs[0] && self.room() > self.jobs / 8
+    }
+
+    fn adapt(&mut self, is_late: bool, width_min: f32) {
         self.width = if is_late && self.width >= width_min {
             width_min.max(self.width - NARROWING)
         } else {
-            width_max.min(self.width + WIDENING)
+            self.width_max.min(self.width + WIDENING)
         };
     }
 }
@@ -143,6 +166,7 @@ impl Lanes {
             width_max,
             wait_ms_max: config.wait_ms_max as f32,
             round_trip_ms: 0.0,
+            looked_ms: 0,
             swept_ms: 0,
         }
     }
@@ -194,13 +218,13 @@ impl Lanes {
         if !place.is_keyless() {
             return true;
         }
-        let lane = self.by_key.entry(key).or_insert(Lane::new(self.width_max));
+        let lane = self.by_key.entry(key).or_insert(Lane::new(KEY_WIDTH_FACTOR * self.width_max));
         if lane
             .refused_ms
             .take_if(|refused_ms| place.since_ms >= *refused_ms + BACK_OFF_MS)
             .is_some()
         {
-            lane.width = self.width_max;
+            lane.width = lane.width_max;
         }
         if lane.jobs == 0 {
             lane.drain = Drain::default();
@@ -232,7 +256,7 @@ impl Lanes {
 
     /// Notes that a job has ended.
     pub(crate) fn leave(&mut self, place: &mut Place, now_ms: u64) {
-        let Self { width_min, width_max, .. } = *self;
+        let width_min = self.width_min;
         let round_trips =
             ROUND_TRIPS_ALLOWED + f32::from(place.has_asked) * ASK_ROUND_TRIPS_ALLOWED;
         let allowed_ms = self.wait_ms_max + round_trips * self.round_trip_ms;
@@ -245,11 +269,13 @@ impl Lanes {
             self.common.drain.record(due_ms, now_ms);
         }
         if place.is_common {
-            self.common.adapt(is_late, width_min, width_max);
+            self.common.adapt(is_late, width_min);
         }
         self.leave_common(place);
         if let Some(lane) = self.leave_key(place) {
-            lane.adapt(is_late, width_min, width_max);
+            if !(is_late && lane.is_shrinking()) {
+                lane.adapt(is_late, width_min);
+            }
             lane.drain.record(due_ms, now_ms);
         }
     }
@@ -276,11 +302,17 @@ impl Lanes {
     }
 
     pub(crate) fn sweep(&mut self, now_ms: u64) {
+        if now_ms >= self.looked_ms + TREND_MS / 2 {
+            self.looked_ms = now_ms;
+            for lane in self.by_key.values_mut() {
+                lane.earlier_jobs = [lane.earlier_jobs[1], lane.jobs];
+            }
+        }
         if now_ms >= self.swept_ms + SWEEP_INTERVAL_MS {
             self.swept_ms = now_ms;
             self.floods.clear();
-            self.common.sweep(self.width_max);
-            self.by_key.retain(|_, lane| lane.sweep(self.width_max));
+            self.common.sweep();
+            self.by_key.retain(|_, lane| lane.sweep());
         }
     }
 }
