@@ -189,3 +189,12 @@ fn jobs_that_wait_for_a_lost_worker_leave_room_for_the_others() {
     let [lost, free] = offer(&mut world, Kind::Results, 150, [(A, "lost", 4), (A, "free", 1)]);
     assert_eq!((lost.served, lost.refused, free.refused), (0, 0, 0));
 }
+
+#[test]
+fn a_backlog_that_is_shrinking_turns_nothing_away_however_late_it_ends() {
+    let mut world = small_world();
+    offer(&mut world, Kind::Results, 100, [(A, "hot", 2)]);
+    offer(&mut world, Kind::Results, 1, [(A, "hot", BACKLOG_MAX)]);
+    let [during] = offer(&mut world, Kind::Results, 150, [(A, "hot", BATCH_JOBS - 2)]);
+    assert!(during.refused == 0 && during.longest_ms > 200, "{during:?}");
+}
