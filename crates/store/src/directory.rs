@@ -76,7 +76,7 @@ impl Directory {
         self.pace(node).patience(usual)
     }
 
-    fn pace(&self, node: NodeIndex) -> Arc<Pace> {
+    pub(crate) fn pace(&self, node: NodeIndex) -> Arc<Pace> {
         let mut paces = self.paces.lock().expect("nothing panics while it holds the paces");
         paces.entry(node).or_default().clone()
     }

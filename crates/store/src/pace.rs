@@ -1,4 +1,4 @@
-//! How long to wait for a node, going by how long it now takes to answer a dial.
+//! How long to wait for a node, going by how long it now takes to answer a dial, or to break a silence.
 //!
 //! With fixed timeouts, a node that is short of CPU has every handshake cut off and begun
 //! again, and finishes none. So patience grows, but only for a node that is seen to be slow.
@@ -14,17 +14,38 @@ use crate::net::{PATIENCE_MAX, within};
 
 /// How many dials' time a wait is given.
 const SLACK: u32 = 4;
+/// How long a silence that ended is held against the next.
+const SILENCE_MEMORY: Duration = Duration::from_secs(3);
 
 /// Of one node, as one process sees it.
 #[derive(Default)]
 pub(crate) struct Pace {
     last_dial: Mutex<Duration>,
+    /// The longest that has ended lately, and when it did.
+    silence: Mutex<Option<(Duration, Instant)>>,
     scouting: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Pace {
     pub(crate) fn patience(&self, usual: Duration) -> Duration {
-        (*self.last_dial() * SLACK).min(PATIENCE_MAX).max(usual)
+        let shown = (*self.last_dial() * SLACK).max(2 * self.recent_silence());
+        shown.min(PATIENCE_MAX).max(usual)
+    }
+
+    /// Notes that the node spoke after all, when it was thought lost.
+    pub(crate) fn record_silence(&self, length: Duration) {
+        if length > self.recent_silence() {
+            *self.silence() = Some((length, Instant::now()));
+        }
+    }
+
+    fn recent_silence(&self) -> Duration {
+        let recent = self.silence().filter(|(_, ended)| ended.elapsed() < SILENCE_MEMORY);
+        recent.map_or(Duration::ZERO, |(length, _)| length)
+    }
+
+    fn silence(&self) -> MutexGuard<'_, Option<(Duration, Instant)>> {
+        self.silence.lock().expect("nothing panics while it is held")
     }
 
     /// Makes a dial, and notes how long it took if it succeeds within `limit`.
@@ -84,5 +105,15 @@ mod tests {
         assert_eq!(scouted(5 * SECOND, Duration::ZERO).await, SECOND);
         assert_eq!(scouted(Duration::ZERO, 2 * SECOND).await, 8 * SECOND);
         assert_eq!(scouted(2 * PATIENCE_MAX, Duration::ZERO).await, SECOND);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silence_that_ended_earns_patience_for_a_while() {
+        let pace = Pace::default();
+        pace.record_silence(SECOND);
+        pace.record_silence(SECOND / 2);
+        assert_eq!(pace.patience(SECOND), 2 * SECOND);
+        sleep(SILENCE_MEMORY).await;
+        assert_eq!(pace.patience(SECOND), SECOND);
     }
 }

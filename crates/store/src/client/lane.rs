@@ -9,37 +9,30 @@
 //! its own first copy, and a queue that was once too long would stay so for ever.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
-use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::store::{PendingForecast, Reply, Unavailable};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, Interval, MissedTickBehavior, sleep};
 
-use crate::chart::Nodes;
-use crate::consensus::{Leadership, decode, encode, request_bytes};
+use super::search::{Leader, Search};
+use crate::consensus::{decode, encode, request_bytes};
 use crate::directory::Directory;
-use crate::net::{Connection, MESSAGE_BYTES_MAX, Purpose, Response, Service, Writer, within};
+use crate::net::{Connection, MESSAGE_BYTES_MAX, Response, Writer};
 use crate::order::{Answer, Order, Outcome};
-use crate::shape::{Group, NodeIndex};
+use crate::shape::Group;
 
 /// Outlasts an election, so that most calls never notice one.
-const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a leader may owe a reply before the lane looks for a later one. Half of
 /// what an election takes: any sooner, and a leader that is only slow gets a crowd of callers.
-const QUIET_MAX: Duration = Duration::from_millis(250);
+pub(super) const QUIET_MAX: Duration = Duration::from_millis(250);
 /// How long a leader may say that it is at work, and answer nothing.
 const BUSY_MAX: Duration = Duration::from_secs(15);
-const REDIAL_PAUSE: Duration = Duration::from_millis(25);
-/// While a leader is missing, how often a client asks whether any group has moved.
-const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
 const TICK: Duration = Duration::from_millis(25);
 /// Bounds every queue in a lane. A call beyond it fails at once.
 const QUEUED_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
@@ -92,13 +85,13 @@ pub(super) fn forecast_from(heard: oneshot::Receiver<Value>) -> PendingForecast 
 }
 
 impl Lane {
-    pub(super) fn new(directory: &Directory, surveying: Arc<Mutex<()>>, group: Group) -> Self {
+    pub(super) fn new(directory: &Directory, search: Arc<Search>, group: Group) -> Self {
         let (calls, incoming) = mpsc::unbounded_channel();
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let directory = directory.clone();
         let waiting = VecDeque::new();
-        tokio::spawn(Driver { directory, surveying, group, incoming, waiting, ticks }.run());
+        tokio::spawn(Driver { directory, search, group, incoming, waiting, ticks }.run());
         Self { group, calls, room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)) }
     }
 
@@ -125,15 +118,9 @@ impl Lane {
     }
 }
 
-struct Leader {
-    leadership: Leadership,
-    connection: Connection,
-}
-
 struct Driver {
     directory: Directory,
-    /// Held by whichever of a client's lanes is surveying for them all.
-    surveying: Arc<Mutex<()>>,
+    search: Arc<Search>,
     group: Group,
     incoming: mpsc::UnboundedReceiver<Call>,
     /// Unanswered, the oldest first.
@@ -160,7 +147,7 @@ impl Driver {
     async fn find_leader(&mut self) -> Option<Leader> {
         self.expire();
         self.waiting.front()?;
-        let (mut seeking, began) = (self.seek(None), Instant::now());
+        let (mut seeking, began) = (self.search.clone().seek(self.group, None), Instant::now());
         while !self.waiting.is_empty() || began.elapsed() < self.seeking_min() {
             tokio::select! {
                 biased;
@@ -185,7 +172,7 @@ impl Driver {
         let mut sending = pin!(transmit(writer, unsent));
         self.waiting.iter().for_each(send);
 
-        let mut answered = 0;
+        let (mut answered, pace) = (0, self.directory.pace(leader.leadership.node_id));
         let mut rival: Option<BoxFuture<'static, Leader>> = None;
         let (mut heard_at, mut answered_at) = (Instant::now(), Instant::now());
         loop {
@@ -204,19 +191,22 @@ impl Driver {
                         Response::Answer(answer) => Some(answer),
                         Response::AsForecast => Some(self.waiting.front_mut()?.forecast.take()?),
                     };
-                    (heard_at, rival) = (Instant::now(), None);
+                    if rival.take().is_some() {
+                        pace.record_silence(heard_at.elapsed());
+                    }
+                    heard_at = Instant::now();
                     if let Some(answer) = answer {
                         (answered, answered_at) = (answered + 1, heard_at);
                         self.waiting.pop_front()?.answer.send(answer).ok();
                     }
                 }
                 _ = self.ticks.tick(), if owed > 0 => {
-                    let patience = self.directory.patience(leader.leadership.node_id, CALL_TIMEOUT);
+                    let patience = pace.patience(CALL_TIMEOUT);
                     if heard_at.elapsed() >= patience || answered_at.elapsed() >= BUSY_MAX {
                         return None;
                     }
-                    if heard_at.elapsed() >= QUIET_MAX && rival.is_none() {
-                        rival = Some(self.seek(Some(leader.leadership)));
+                    if heard_at.elapsed() >= pace.patience(QUIET_MAX) && rival.is_none() {
+                        rival = Some(self.search.clone().seek(self.group, Some(leader.leadership)));
                     }
                 }
                 Some(later) = OptionFuture::from(rival.as_mut()) => return Some(later),
@@ -238,63 +228,6 @@ impl Driver {
         let now = Instant::now();
         while self.waiting.pop_front_if(|call| call.deadline <= now).is_some() {}
     }
-
-    /// Waits for any replica to say that it leads, other than `after` and later than it.
-    fn seek(&self, after: Option<Leadership>) -> BoxFuture<'static, Leader> {
-        let (directory, surveying) = (self.directory.clone(), self.surveying.clone());
-        let group = self.group;
-        async move {
-            let mut courted: Nodes = after.iter().map(|quiet| quiet.node_id).collect();
-            let mut courting = FuturesUnordered::new();
-            let mut surveys = pin!(keep_surveying(&directory, &surveying));
-            loop {
-                let nodes = directory.seating(group).nodes().into_iter();
-                let unasked = nodes.filter(|node| courted.insert(*node));
-                courting.extend(unasked.map(|node| court(&directory, group, node, after)));
-                tokio::select! {
-                    biased;
-                    Some(leader) = courting.next() => return leader,
-                    () = sleep(TICK) => {}
-                    never = &mut surveys => match never {},
-                }
-            }
-        }
-        .boxed()
-    }
-}
-
-async fn keep_surveying(directory: &Directory, surveying: &Mutex<()>) -> Infallible {
-    sleep(TICK).await;
-    let _alone = surveying.lock().await;
-    loop {
-        directory.survey().await;
-        sleep(SURVEY_INTERVAL).await;
-    }
-}
-
-async fn court(
-    directory: &Directory,
-    group: Group,
-    node: NodeIndex,
-    after: Option<Leadership>,
-) -> Leader {
-    loop {
-        match await_election(directory, group, node).await {
-            Ok(leader) if Some(leader.leadership) > after => return leader,
-            Ok(_) => sleep(QUIET_MAX).await,
-            Err(_) => sleep(REDIAL_PAUSE).await,
-        }
-    }
-}
-
-async fn await_election(
-    directory: &Directory,
-    group: Group,
-    node: NodeIndex,
-) -> io::Result<Leader> {
-    let mut connection = directory.dial(node, Purpose::Replica(group, Service::Requests)).await?;
-    let leadership = within(directory.patience(node, CALL_TIMEOUT), connection.receive()).await?;
-    Ok(Leader { leadership, connection })
 }
 
 /// Apart from reading, so that neither waits for the other.

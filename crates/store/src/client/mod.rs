@@ -7,6 +7,7 @@ mod lane;
 mod plan;
 mod rearrange;
 mod router;
+mod search;
 mod spread;
 
 use std::collections::BTreeMap;

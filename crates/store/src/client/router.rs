@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::lane::{Lane, Listener, Pending, forecast_from};
+use super::search::Search;
 use crate::chart::Chart;
 use crate::directory::Directory;
 use crate::order::{Order, Outcome, is_for_whole_shard};
@@ -39,15 +40,16 @@ type Sent = (PendingReply, Option<PendingForecast>);
 pub(super) struct Router {
     directory: Directory,
     runtime: Handle,
-    surveying: Arc<tokio::sync::Mutex<()>>,
+    search: Arc<Search>,
     lanes: RwLock<BTreeMap<Group, Lane>>,
     territories: Mutex<Arc<Territories>>,
 }
 
 impl Router {
     pub(super) fn new(directory: Directory) -> Self {
-        let (surveying, lanes, territories) = Default::default();
-        Self { directory, runtime: Handle::current(), surveying, lanes, territories }
+        let (lanes, territories) = Default::default();
+        let search = Arc::new(Search::new(directory.clone()));
+        Self { directory, runtime: Handle::current(), search, lanes, territories }
     }
 
     /// Sends `order` now.
@@ -72,7 +74,7 @@ impl Router {
             return future::err(Unavailable(format!("this store has no group {group}"))).boxed();
         }
         let _within = self.runtime.enter();
-        let open = || Lane::new(&self.directory, self.surveying.clone(), group);
+        let open = || Lane::new(&self.directory, self.search.clone(), group);
         let mut lanes = self.lanes.write().expect("nothing panics while it holds the lanes");
         lanes.entry(group).or_insert_with(open);
         drop(lanes);

@@ -23,7 +23,7 @@ use crate::net::{Connection, MESSAGE_BYTES_MAX, Reader, Response, Writer, within
 const UNANSWERED_SUBMISSIONS_MAX: usize = 256;
 /// For each connection. Beyond it, a claim gets none.
 const UNSENT_FORECASTS_MAX: usize = 1024;
-const REASSURE_INTERVAL: Duration = Duration::from_millis(50);
+const REASSURE_INTERVAL: Duration = Duration::from_millis(100);
 /// Shorter than an election, so that a client is looking by the time that one ends.
 const QUORUM_SILENCE_MAX: Duration = Duration::from_millis(250);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
