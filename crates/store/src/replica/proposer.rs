@@ -67,6 +67,12 @@ impl Waiter {
         Self { forecasts, replies: submission.replies, _room: submission.room }
     }
 
+    /// A client that has hung up will send the same again. But it may have run on a forecast,
+    /// and would lose its tenure if another's claim got in first.
+    fn is_owed(&self) -> bool {
+        !self.replies.is_closed() || self.forecasts.iter().any(Option::is_some)
+    }
+
     fn answer(self, answers: impl Iterator<Item = Value>) {
         let respond = |(forecast, answer): (Option<Value>, Value)| match forecast {
             Some(forecast) if forecast == answer => Response::AsForecast,
@@ -126,8 +132,7 @@ impl Replica {
             let (mut requests, mut lookups, mut waiters) = (Vec::new(), Vec::new(), Vec::new());
             let mut bytes = 0;
             while let Some(draft) = next {
-                // A client that has hung up will send the same again.
-                if !draft.waiters.iter().all(|waiter| waiter.replies.is_closed()) {
+                if draft.waiters.iter().any(Waiter::is_owed) {
                     bytes += draft.bytes;
                     requests.extend(draft.requests);
                     lookups.push(draft.lookup);
