@@ -11,7 +11,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::{Echo, FORMAT_VERSION, FRAME_BYTES_MAX, Frame, Hello, PATIENCE, Welcome};
+use super::{
+    Echo, FORMAT_VERSION, FRAME_BYTES_MAX, Frame, GREETING_PATIENCE, Hello, PATIENCE, Welcome,
+};
 use crate::door::Door;
 use crate::driver::Input;
 use crate::shell::Shell;
@@ -20,7 +22,7 @@ const CONNECTIONS_MAX: usize = 4096;
 /// Reads of one connection that the engine has not yet seen. Beyond them, the
 /// sender's outbox fills, and it is the sender that drops messages.
 const UNSEEN_READS_MAX: usize = 4;
-/// A sender probes far more often than this.
+/// A sender that is still there hangs up sooner than this.
 const SILENCE_MAX: Duration = Duration::from_secs(120);
 
 pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
@@ -40,7 +42,7 @@ async fn receive(shell: &Shell, stream: TcpStream) -> Result<Infallible, Error> 
     let stream = shell.config.transport.accept(Port::Peer, stream).await?;
     let (source, sink) = tokio::io::split(stream);
     let (mut reader, mut writer) = (Reader::new(source, FRAME_BYTES_MAX), Writer::new(sink));
-    let hello = timeout(PATIENCE, reader.next()).await.map_err(io::Error::from)??;
+    let hello = timeout(GREETING_PATIENCE, reader.next()).await.map_err(io::Error::from)??;
     let welcome = judge(shell, &hello);
     writer.push(&welcome);
     writer.flush().await?;

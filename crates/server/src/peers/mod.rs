@@ -22,9 +22,12 @@ pub(crate) use self::outbound::Peers;
 const FORMAT_VERSION: u32 = 6;
 const FRAME_BYTES_MAX: usize = 256 << 20;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(30);
-/// How long the other side has for a greeting or for the echo of a probe.
+/// A sender hangs up after one or two of these with nothing to say.
+const IDLE_MIN: Duration = Duration::from_secs(45);
+/// How long the other side has to take a connection, or to echo a probe.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Once its machine has taken a connection, a worker that is slow would be no faster for another.
+const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The first frame. Its shape is the same in every version.
 #[derive(Serialize, Deserialize)]

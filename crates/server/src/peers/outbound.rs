@@ -1,12 +1,12 @@
 //! Connections that this worker opens, one for each tenure that it writes to.
 //!
-//! A link lives until its tenure is retired. When its connection closes it
+//! A link lives until its tenure is retired. When its connection breaks it
 //! dials again at once, because a refusal is the first news that a process has
 //! died, well before its lease runs out.
 //!
-//! Otherwise a link is all but silent, unless the engine misses an answer. Hundreds of
-//! workers have tens of thousands of links, and if a congested network made them all
-//! probe and dial, it would stay congested after the load had gone.
+//! Otherwise a link is silent, unless the engine misses an answer, and hangs up when it is no
+//! longer used. Hundreds of workers have tens of thousands of links, and if a congested
+//! network made them all probe and dial, it would stay congested after the load had gone.
 
 use std::convert::Infallible;
 use std::io;
@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use futures::FutureExt;
 use leaseflow_engine::Envelope;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::roster::View;
@@ -21,11 +22,13 @@ use leaseflow_tls::Stream;
 use leaseflow_wire::{Error, Reader, Writer};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{
-    Echo, FORMAT_VERSION, Frame, Hello, IDLE_PROBE_INTERVAL, PATIENCE, PROBE_INTERVAL, Welcome,
+    Echo, FORMAT_VERSION, Frame, GREETING_PATIENCE, Hello, IDLE_MIN, PATIENCE, PROBE_INTERVAL,
+    Welcome,
 };
 use crate::driver::Input;
 use crate::outbox::Outbox;
@@ -34,39 +37,43 @@ use crate::shell::Shell;
 const REPLY_BYTES_MAX: usize = 4 << 10;
 const REDIAL_PAUSE_FIRST: Duration = Duration::from_millis(5);
 const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(250);
-const TIMEOUT_PAUSE_PER_WORKER: Duration = Duration::from_millis(10);
-const TIMEOUT_PAUSE_MAX: Duration = Duration::from_secs(1);
+/// Of links that timed out. So the slower the network, the fewer dials it gets.
+const REDIALS_AT_ONCE_MAX: usize = 8;
 
 /// The engine's way out to other workers.
 pub(crate) struct Peers {
     shell: Arc<Shell>,
-    links: HashMap<Tenure, Arc<Link>>,
+    links: HashMap<Tenure, (Arc<Link>, DropGuard)>,
+    redials: Arc<Semaphore>,
 }
 
 impl Peers {
     pub(crate) fn new(shell: Arc<Shell>) -> Self {
-        Self { shell, links: HashMap::default() }
+        let redials = Arc::new(Semaphore::new(REDIALS_AT_ONCE_MAX));
+        Self { shell, links: HashMap::default(), redials }
     }
 
     pub(crate) fn send(&mut self, envelope: Envelope, view: &View) {
         let (shell, tenure) = (&self.shell, envelope.to);
         let Some(member) = view.member(tenure) else { return };
-        let Link { outbox, used, doubted, .. } = &**self.links.entry(tenure).or_insert_with(|| {
+        let (link, _) = self.links.entry(tenure).or_insert_with(|| {
             let (address, (outbox, used, doubted)) =
                 (member.profile.peer_address.clone(), Default::default());
             let link =
                 Arc::new(Link { shell: shell.clone(), tenure, address, outbox, used, doubted });
-            shell.tasks.spawn(link.clone().run());
-            link
+            let (running, retired) =
+                (link.clone().run(self.redials.clone()), CancellationToken::new());
+            shell.tasks.spawn(retired.clone().run_until_cancelled_owned(running).map(drop));
+            (link, retired.drop_guard())
         });
-        used.notify_one();
+        link.used.notify_one();
         if envelope.shows_doubt() {
-            doubted.notify_one();
+            link.doubted.notify_one();
         }
-        if outbox.is_full() {
+        if link.outbox.is_full() {
             shell.metrics.dropped_for_peer();
         } else {
-            shell.metrics.sent_to_peer(outbox.push(&Frame::Envelope(envelope)));
+            shell.metrics.sent_to_peer(link.outbox.push(&Frame::Envelope(envelope)));
         }
     }
 
@@ -87,60 +94,67 @@ struct Link {
 }
 
 impl Link {
-    async fn run(self: Arc<Self>) {
-        let mut standing = self.shell.standing.subscribe();
-        tokio::select! {
-            biased;
-            _ = standing.wait_for(|standing| standing.view.is_retired(self.tenure)) => {}
-            _ = self.stay_connected() => {}
-        }
-    }
-
-    async fn stay_connected(&self) -> Infallible {
-        let Self { tenure, address, .. } = self;
-        let mut pause = REDIAL_PAUSE_FIRST;
+    async fn run(self: Arc<Self>, redials: Arc<Semaphore>) -> Infallible {
+        let Self { shell, tenure, address, .. } = &*self;
+        let (mut pause, mut turn) = (REDIAL_PAUSE_FIRST, None);
         loop {
-            let error = match timeout(PATIENCE, dial(&self.shell, address, REPLY_BYTES_MAX)).await {
-                Ok(Ok((reader, sink))) => {
-                    let error = tokio::select! {
-                        Err(error) = self.outbox.write_to(sink) => error.into(),
-                        Err(error) = self.probe(reader) => error,
+            let dialed = timeout(GREETING_PATIENCE, dial(shell, address, REPLY_BYTES_MAX)).await;
+            drop(turn.take());
+            let error = match dialed.unwrap_or_else(|elapsed| Err(Error::Io(elapsed.into()))) {
+                Ok(dialed) => {
+                    pause = REDIAL_PAUSE_FIRST;
+                    let Err(error) = self.carry(dialed).await else {
+                        self.used.notified().await;
+                        continue;
                     };
                     tracing::info!("lost the connection to {tenure} at {address}: {error}");
-                    pause = REDIAL_PAUSE_FIRST;
                     if !is_timeout(&error) {
                         continue;
                     }
                     error
                 }
-                Ok(Err(error)) => error,
-                Err(elapsed) => Error::Io(elapsed.into()),
+                Err(error) => error,
             };
             if matches!(&error, Error::Io(io) if io.kind() == io::ErrorKind::ConnectionRefused) {
-                self.shell.tell_engine(Input::PeerGone(self.tenure));
+                shell.tell_engine(Input::PeerGone(*tenure));
             }
             if pause == REDIAL_PAUSE_FIRST {
                 tracing::warn!("cannot reach {tenure} at {address}: {error}");
             }
             // By the time that the peer is back, these would only be in the way.
             self.outbox.clear();
-            sleep(if is_timeout(&error) { self.timeout_pause() } else { pause }).await;
+            sleep(pause).await;
             self.used.notified().await;
+            if is_timeout(&error) {
+                turn = redials.acquire().await.ok();
+            }
             pause = REDIAL_PAUSE_MAX.min(pause * 2);
         }
     }
 
-    /// Spreads out the dials of links that timed out together, the more so the more there are.
-    fn timeout_pause(&self) -> Duration {
-        let workers = self.shell.standing.borrow().view.members.len() as u32;
-        TIMEOUT_PAUSE_MAX.min(TIMEOUT_PAUSE_PER_WORKER * workers).mul_f32(rand::random())
+    /// Until the connection fails, or has gone unused for a long while.
+    async fn carry(&self, (reader, sink): Dialed) -> Result<(), Error> {
+        tokio::select! {
+            Err(error) = self.outbox.write_to(sink) => Err(error.into()),
+            Err(error) = self.probe(reader) => Err(error),
+            () = self.fall_idle() => Ok(()),
+        }
+    }
+
+    async fn fall_idle(&self) {
+        loop {
+            sleep(IDLE_MIN).await;
+            if self.used.notified().now_or_never().is_none() {
+                return;
+            }
+        }
     }
 
     async fn probe(&self, mut reader: Reader<ReadHalf<Stream>>) -> Result<Infallible, Error> {
         loop {
             // Nothing is due yet, but reading is how a closed connection shows.
             let is_due = async {
-                drop(timeout(IDLE_PROBE_INTERVAL, self.doubted.notified()).await);
+                self.doubted.notified().await;
                 sleep(PROBE_INTERVAL).await;
             };
             tokio::select! {
@@ -165,7 +179,8 @@ pub(super) async fn dial(
     address: &str,
     reply_bytes_max: usize,
 ) -> Result<Dialed, Error> {
-    let stream = TcpStream::connect(address).await?;
+    let stream =
+        timeout(PATIENCE, TcpStream::connect(address)).await.map_err(io::Error::from)??;
     stream.set_nodelay(true)?;
     let (source, mut sink) = tokio::io::split(shell.config.transport.connect(stream).await?);
     let mut writer = Writer::new(&mut sink);
