@@ -47,7 +47,7 @@ async fn renew(store: &dyn Store, tenure: Tenure) {
             cut: Cut(0),
             silent,
             gone,
-            is_stalled: false,
+            stall: None,
         }),
     )
     .await;

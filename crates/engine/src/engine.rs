@@ -147,8 +147,8 @@ impl Engine {
                 }
                 self.spread_view();
             }
-            (Purpose::Renew, Ok(Reply::View(view))) => {
-                if self.membership.learn(view) {
+            (Purpose::Renew, Ok(Reply::Changes(changes))) => {
+                if self.membership.learn_changes(changes) {
                     self.spread_view();
                 }
             }
@@ -217,7 +217,7 @@ impl Engine {
 
     /// Whether requests are taken.
     pub fn is_ready(&self) -> bool {
-        self.life.as_ref().is_some_and(|life| life.is_serving() && !life.is_stalled())
+        self.life.as_ref().is_some_and(|life| life.is_serving() && life.stall().is_none())
     }
 
     /// Counts what the shell has turned away, and tells it how much room there is now.

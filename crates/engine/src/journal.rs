@@ -129,8 +129,8 @@ impl<W> Journal<W> {
         self.closed.len() >= QUEUED_ROUND_TRIPS_MAX * config.appends_in_flight_max
     }
 
-    pub(crate) fn stalled_ms(&self, now_ms: u64) -> u64 {
-        self.stalled_since_ms.map_or(0, |since_ms| now_ms.saturating_sub(since_ms))
+    pub(crate) fn stalled_since_ms(&self) -> Option<u64> {
+        self.stalled_since_ms
     }
 
     fn open_sequence(&self) -> Sequence {

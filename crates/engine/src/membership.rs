@@ -6,15 +6,22 @@ use std::mem;
 use std::sync::Arc;
 
 use leaseflow_protocol::Cut;
-use leaseflow_protocol::roster::{DeploymentId, Renewal, View};
+use leaseflow_protocol::roster::{Changes, DeploymentId, Renewal, View};
 use leaseflow_protocol::store::MetaRequest;
 
 use crate::Config;
 use crate::action::Purpose;
 use crate::life::Life;
 
+/// Workers that hurry still make no more than about this many calls a second between them.
+const EARLY_CALLS_PER_SECOND_MAX: u64 = 2000;
+
 pub(crate) struct Membership {
     pub view: Arc<View>,
+    /// Whether `view` has a suspect, or a tenure that is yet to be recovered.
+    is_view_amiss: bool,
+    /// The last changes did not fit `view`.
+    wants_whole_view: bool,
     pub serving: DeploymentId,
     /// Names the tenure being begun, however often that has to be asked.
     pub nonce: u64,
@@ -30,6 +37,8 @@ impl Membership {
     pub(crate) fn new(seed: u64) -> Self {
         Self {
             view: Arc::default(),
+            is_view_amiss: false,
+            wants_whole_view: false,
             serving: DeploymentId::default(),
             nonce: seed,
             called_ms: None,
@@ -43,9 +52,20 @@ impl Membership {
     pub(crate) fn learn(&mut self, view: View) -> bool {
         let is_news = view.revision > self.view.revision;
         if is_news {
+            self.is_view_amiss =
+                !view.suspects.is_empty() || view.members.len() > view.live().count();
             self.view = Arc::new(view);
         }
         is_news
+    }
+
+    pub(crate) fn learn_changes(&mut self, changes: Changes) -> bool {
+        if changes.view.revision <= self.view.revision {
+            return false;
+        }
+        let view = changes.applied_to(&self.view);
+        self.wants_whole_view = view.is_none();
+        view.is_some_and(|view| self.learn(view))
     }
 
     /// Asks for a new tenure at the next poll.
@@ -64,8 +84,8 @@ impl Membership {
     }
 
     /// The next call to the roster. It does not wait for the last, which may be lost.
-    /// But only a roster that keeps up is called early: each reply may be a whole
-    /// view, and hundreds of hurried workers would bury it for good.
+    /// But only a roster that keeps up is called early, or hundreds of hurried workers
+    /// would bury it for good.
     pub(crate) fn poll(
         &mut self,
         now_ms: u64,
@@ -74,13 +94,13 @@ impl Membership {
     ) -> Option<(Purpose, MetaRequest)> {
         let cut = life.map_or(self.cut, Life::durable_cut);
         self.is_hurried |= mem::replace(&mut self.cut, cut) < cut;
-        let is_amiss = life.is_none_or(Life::awaits_view)
-            || !self.view.suspects.is_empty()
-            || self.view.members.len() > self.view.live().count();
+        let (usual_ms, workers) = (config.renew_interval_ms(), self.view.members.len() as u64);
         let interval_ms = match self.is_answered {
             true if self.is_hurried => 0,
-            true if is_amiss => config.renew_interval_ms() / 4,
-            _ => config.renew_interval_ms(),
+            true if self.is_view_amiss || life.is_none_or(Life::awaits_view) => {
+                (1000 * workers / EARLY_CALLS_PER_SECOND_MAX).clamp(usual_ms / 4, usual_ms)
+            }
+            _ => usual_ms,
         };
         if self.called_ms.is_some_and(|called_ms| now_ms < called_ms + interval_ms) {
             return None;
@@ -91,18 +111,11 @@ impl Membership {
             return Some((Purpose::Begin { nonce }, MetaRequest::Begin { profile, nonce }));
         };
         let (silent, gone) = life.complaints();
-        let (tenure, revision, serving) = (life.tenure(), self.view.revision, self.serving);
+        let revision = if self.wants_whole_view { 0 } else { self.view.revision };
+        let (tenure, serving, stall) = (life.tenure(), self.serving, life.stall());
         Some((
             Purpose::Renew,
-            MetaRequest::Renew(Renewal {
-                tenure,
-                revision,
-                serving,
-                cut,
-                silent,
-                gone,
-                is_stalled: life.is_stalled(),
-            }),
+            MetaRequest::Renew(Renewal { tenure, revision, serving, cut, silent, gone, stall }),
         ))
     }
 }

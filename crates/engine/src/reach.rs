@@ -3,6 +3,9 @@
 //! Silence is counted in pings rather than in time, so that a worker that was
 //! itself paused accuses nobody when it wakes. What to do about silence is the
 //! roster's decision.
+//!
+//! Only one ping leaves at each tick. So a congested network gets no more of them than a calm
+//! one, and the more workers seem slow at once, the longer it takes to accuse any.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,20 +48,27 @@ impl Reach {
         self.probes.entry(tenure).and_modify(|probe| probe.refused = true);
     }
 
+    /// Whether `tenure` has responded, or is being pinged until it does.
+    pub(crate) fn has_tried(&self, tenure: Tenure) -> bool {
+        self.has_reached(tenure) || self.probes.contains_key(&tenure)
+    }
+
     pub(crate) fn has_reached(&self, tenure: Tenure) -> bool {
         self.reached.contains(&tenure)
     }
 
-    /// The tenures to ping now.
-    pub(crate) fn poll_pings(&mut self, now_ms: u64, view: &View) -> Vec<Tenure> {
+    pub(crate) fn forget_ended(&mut self, view: &View) {
         self.probes.retain(|tenure, _| !view.has_ended(*tenure));
+        self.reached.retain(|tenure| !view.has_ended(*tenure));
+    }
+
+    /// The tenure to ping at this tick.
+    pub(crate) fn poll_ping(&mut self, now_ms: u64) -> Option<Tenure> {
         let due = self.probes.iter_mut().filter(|(_, probe)| probe.next_ping_ms <= now_ms);
-        due.map(|(tenure, probe)| {
-            probe.next_ping_ms = now_ms + PING_INTERVAL_MS;
-            probe.pings = probe.pings.saturating_add(1);
-            *tenure
-        })
-        .collect()
+        let (tenure, probe) = due.min_by_key(|(_, probe)| probe.next_ping_ms)?;
+        probe.next_ping_ms = now_ms + PING_INTERVAL_MS;
+        probe.pings = probe.pings.saturating_add(1);
+        Some(*tenure)
     }
 
     /// Those that have ignored a ping, which is too little to complain of.

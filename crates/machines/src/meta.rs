@@ -52,7 +52,10 @@ impl Meta {
             MetaRequest::Renew(renewal) if renewal.revision == self.roster.revision() => {
                 Reply::Done
             }
-            MetaRequest::Renew(_) | MetaRequest::View => Reply::View(self.view()),
+            MetaRequest::Renew(renewal) => {
+                Reply::Changes(self.roster.changes_since(renewal.revision))
+            }
+            MetaRequest::View => Reply::View(self.view()),
             MetaRequest::Resign(tenure) => {
                 self.roster.give_up_on(tenure, Verdict::Resigned);
                 Reply::Done

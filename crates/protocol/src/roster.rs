@@ -5,8 +5,12 @@
 //! something may happen: a cut, and the horizon of the id window.
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Cut, IdWindow, Tenure};
+
+/// How many workers are asked whether one can be reached, however many there are.
+const JURORS_MAX: usize = 15;
 
 /// Numbers deployments from 1. Zero means that nothing is deployed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,7 +49,7 @@ pub enum Verdict {
     Expired,
     /// It missed a renewal, and its address refuses connections.
     Gone,
-    /// It renews, but most other workers cannot reach it.
+    /// It renews, but most of its [`jury`] cannot reach it.
     Unreachable,
     /// It renews, but cannot commit, while most other workers can.
     Stalled,
@@ -77,7 +81,7 @@ pub struct View {
     pub members: Vec<Member>,
     /// How many tenures have ever begun.
     pub tenures_begun: u32,
-    /// A few live tenures that somebody cannot reach. Every worker should try them.
+    /// A few live tenures that somebody cannot reach. Their juries should try them.
     pub suspects: Vec<Tenure>,
     /// The code that every worker should serve.
     pub deployment: DeploymentId,
@@ -108,6 +112,11 @@ impl View {
         self.members.iter().filter(|member| member.verdict.is_none())
     }
 
+    /// The [`jury`] of `tenure`.
+    pub fn jury(&self, tenure: Tenure) -> Vec<Tenure> {
+        jury(tenure, self.live().map(|member| member.tenure))
+    }
+
     /// Whether `tenure` is known to be retired. Once true, it stays true.
     pub fn is_retired(&self, tenure: Tenure) -> bool {
         tenure.0 <= self.tenures_begun && self.member(tenure).is_none()
@@ -117,6 +126,49 @@ impl View {
     pub fn has_ended(&self, tenure: Tenure) -> bool {
         self.member(tenure).map_or(self.is_retired(tenure), |member| member.verdict.is_some())
     }
+}
+
+/// Puts workers in line to look after `tenure`, the lowest first. Each tenure has another line,
+/// and those in it keep their order as others come and go.
+pub fn lot(tenure: Tenure, worker: Tenure) -> u64 {
+    xxh3_64_with_seed(&worker.0.to_le_bytes(), tenure.0.into())
+}
+
+/// The first few others in line, who speak for all on whether `tenure` can be reached.
+pub fn jury(tenure: Tenure, live: impl Iterator<Item = Tenure>) -> Vec<Tenure> {
+    let others = live.filter(|other| *other != tenure);
+    let mut line: Vec<_> = others.map(|other| (lot(tenure, other), other)).collect();
+    line.sort_unstable();
+    line.into_iter().take(JURORS_MAX).map(|(_, juror)| juror).collect()
+}
+
+/// A view, for a worker that has an older one. Whole views for every worker at every change
+/// would cost the cube of their number, just when many are coming and going.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    /// With only those members that have changed.
+    pub view: View,
+    /// Every member, in order of id.
+    pub tenures: Vec<Tenure>,
+}
+
+impl Changes {
+    /// The whole view. `known` is the one that the changes follow, or any between the two.
+    /// `None` if it lacks a member, as it may once the store has lost writes.
+    pub fn applied_to(self, known: &View) -> Option<View> {
+        let member = |tenure: &Tenure| self.view.member(*tenure).or(known.member(*tenure)).cloned();
+        let members = self.tenures.iter().map(member).collect::<Option<_>>()?;
+        Some(View { members, ..self.view })
+    }
+}
+
+/// Why a tenure has not committed for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stall {
+    /// The store is still at work on its calls, and may only be busy.
+    Waiting,
+    /// Some of its calls have got no reply.
+    Failing,
 }
 
 /// How a reader stands with the cut that it asked for.
@@ -147,6 +199,6 @@ pub struct Renewal {
     pub silent: Vec<Tenure>,
     /// Tenures whose address refuses its connections.
     pub gone: Vec<Tenure>,
-    /// Whether its journal has stopped taking appends.
-    pub is_stalled: bool,
+    /// Set if its journal has stopped taking appends.
+    pub stall: Option<Stall>,
 }

@@ -249,7 +249,10 @@ impl Driver {
     fn update_standing(&mut self) {
         let (view, tenure, old) = (self.engine.view(), self.engine.tenure(), &self.standing);
         if tenure != old.tenure {
-            old.tenure.inspect(|old| tracing::warn!("{old} was fenced"));
+            if let Some(old) = old.tenure {
+                let verdict = view.member(old).and_then(|member| member.verdict);
+                tracing::warn!(verdict = verdict.map(tracing::field::debug), "{old} was fenced");
+            }
             tenure.inspect(|new| tracing::info!("began {new}"));
             self.required = view.deployment;
         }

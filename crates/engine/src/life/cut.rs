@@ -33,10 +33,9 @@ impl Life {
         let is_news = self.view.is_cut_open && self.view.cut > self.cuts.entered;
         self.enter_cut(self.view.cut);
         if is_news {
-            self.others()
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|other| self.send(other, Message::Ping));
+            let (view, own) = (self.view.clone(), self.tenure);
+            let others = view.live().map(|member| member.tenure).filter(|other| *other != own);
+            others.for_each(|other| self.send(other, Message::Ping));
         }
     }
 

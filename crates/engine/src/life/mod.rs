@@ -34,7 +34,7 @@ use std::sync::Arc;
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::request::Code;
-use leaseflow_protocol::roster::View;
+use leaseflow_protocol::roster::{Stall, View};
 use leaseflow_protocol::store::{Layout, Reply, Request, Sequence, Unavailable};
 use slotmap::SlotMap;
 
@@ -68,6 +68,8 @@ pub(crate) struct Life {
     view: Arc<View>,
     now_ms: u64,
     ticked_ms: u64,
+    /// When a call to the store last got no reply.
+    failed_ms: u64,
     sealed: bool,
     /// It has run on a forecast that turned out wrong.
     is_misled: bool,
@@ -119,6 +121,7 @@ impl Life {
             view: Arc::default(),
             now_ms,
             ticked_ms: now_ms,
+            failed_ms: 0,
             sealed: false,
             is_misled: false,
             jobs: SlotMap::with_key(),
@@ -164,8 +167,11 @@ impl Life {
         self.sealed || self.is_misled || self.view.has_ended(self.tenure)
     }
 
-    pub(crate) fn is_stalled(&self) -> bool {
-        self.journal.stalled_ms(self.now_ms) > u64::from(self.config.profile.lease_timeout_ms) / 4
+    pub(crate) fn stall(&self) -> Option<Stall> {
+        let since_ms = self.journal.stalled_since_ms()?;
+        let stall = if self.failed_ms > since_ms { Stall::Failing } else { Stall::Waiting };
+        (self.now_ms > since_ms + u64::from(self.config.profile.lease_timeout_ms) / 4)
+            .then_some(stall)
     }
 
     pub(crate) fn stats(&self) -> &Stats {
@@ -195,6 +201,9 @@ impl Life {
     }
 
     pub(crate) fn handle_store(&mut self, purpose: OwnPurpose, reply: Result<Reply, Unavailable>) {
+        if reply.is_err() {
+            self.failed_ms = self.now_ms;
+        }
         match purpose {
             OwnPurpose::Append(append) => self.handle_appended(append, reply),
             OwnPurpose::Claim(shard, number) => self.handle_claimed(shard, number, reply),

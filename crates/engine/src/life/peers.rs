@@ -19,6 +19,8 @@ pub(super) struct Peers {
     /// A worker that was fenced may still be cut off. If it took keys again,
     /// it would hold everyone up again, so it first shows that it is in touch.
     on_probation: bool,
+    /// The suspects on whose juries this tenure sits.
+    on_trial: Vec<Tenure>,
     forwards_sent: u64,
     /// The highest number that each tenure has put on a forward to us.
     forwards_seen: Map<Tenure, u64>,
@@ -29,8 +31,16 @@ pub(super) struct Peers {
 
 impl Peers {
     pub(super) fn new(on_probation: bool) -> Self {
-        let (reach, parked, forwards_seen, forwards_open) = Default::default();
-        Self { reach, parked, on_probation, forwards_sent: 0, forwards_seen, forwards_open }
+        let (reach, parked, on_trial, forwards_seen, forwards_open) = Default::default();
+        Self {
+            reach,
+            parked,
+            on_probation,
+            on_trial,
+            forwards_sent: 0,
+            forwards_seen,
+            forwards_open,
+        }
     }
 
     pub(super) fn next_forward(&mut self) -> u64 {
@@ -67,7 +77,7 @@ impl Life {
 
     pub(super) fn send(&mut self, to: Tenure, message: Message) {
         if self.view.member(to).is_some() {
-            if message.is_question() {
+            if message.is_question() && !self.view.has_ended(to) {
                 self.peers.reach.expect(to, self.now_ms);
             }
             self.stats.count(Counter::PeerMessages);
@@ -116,7 +126,7 @@ impl Life {
     }
 
     pub(crate) fn handle_peer_gone(&mut self, tenure: Tenure) {
-        if tenure != self.tenure {
+        if tenure != self.tenure && !self.view.has_ended(tenure) {
             self.peers.reach.handle_refusal(tenure, self.now_ms);
         }
     }
@@ -125,30 +135,33 @@ impl Life {
         for (to, message) in mem::take(&mut self.peers.parked) {
             self.send(to, message);
         }
+        self.peers.reach.forget_ended(&self.view);
+        let suspects = self.view.suspects.iter().copied();
+        self.peers.on_trial =
+            suspects.filter(|suspect| self.view.jury(*suspect).contains(&self.tenure)).collect();
         self.review_probation();
         if self.peers.on_probation {
-            for tenure in self.others().collect::<Vec<_>>() {
-                self.send(tenure, Message::Ping);
+            for juror in self.view.jury(self.tenure) {
+                if !self.peers.reach.has_tried(juror) {
+                    self.send(juror, Message::Ping);
+                }
             }
         }
     }
 
-    pub(super) fn others(&self) -> impl Iterator<Item = Tenure> {
-        self.view.live().map(|member| member.tenure).filter(|tenure| *tenure != self.tenure)
-    }
-
     fn review_probation(&mut self) {
         if self.peers.on_probation {
-            let reached = self.others().filter(|other| self.peers.reach.has_reached(*other));
-            self.peers.on_probation = (1 + reached.count()) * 2 < self.view.live().count();
+            let jury = self.view.jury(self.tenure);
+            let reached = jury.iter().filter(|juror| self.peers.reach.has_reached(**juror));
+            self.peers.on_probation = reached.count() < jury.len() / 2;
         }
     }
 
     pub(super) fn ping(&mut self) {
-        for suspect in self.view.suspects.iter().filter(|suspect| **suspect != self.tenure) {
+        for suspect in &self.peers.on_trial {
             self.peers.reach.expect(*suspect, self.now_ms);
         }
-        for tenure in self.peers.reach.poll_pings(self.now_ms, &self.view) {
+        if let Some(tenure) = self.peers.reach.poll_ping(self.now_ms) {
             self.send(tenure, Message::Ping);
         }
     }

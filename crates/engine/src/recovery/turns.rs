@@ -1,22 +1,20 @@
 //! Dividing the recovery of ended tenures among the workers.
 //!
 //! Workers line up in another order for each tenure, and the first begins at once.
-//! The others step in for one tenure at a time. Otherwise a full restart would have
-//! every worker recover every tenure.
+//! The others step in for one tenure at a time, and at ever longer intervals. Otherwise a
+//! recovery that was slow for want of room in the store would be made by every worker.
 
 use std::collections::BTreeMap;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::roster::View;
+use leaseflow_protocol::roster::{View, lot};
 use leaseflow_protocol::store::{Layout, Reply, Unavailable};
 
 use crate::action::Purpose;
 use crate::{Action, Call, Errand, Settlement};
 
-/// How long each worker leaves a recovery to the one before it in line.
+/// How long the second in line leaves a recovery to the first. Each further one waits this much more.
 const RECOVERY_STAGGER_MS: u64 = 150;
-/// From this place in line all workers step in together, so many dead ones delay nothing.
-const RECOVERY_PLACES_MAX: usize = 8;
 
 /// The ended tenures that are not retired yet, and when this worker steps in.
 #[derive(Default)]
@@ -34,7 +32,7 @@ struct Turn {
 
 impl Turn {
     fn due_ms(&self) -> u64 {
-        self.ended_ms + self.place.min(RECOVERY_PLACES_MAX) as u64 * RECOVERY_STAGGER_MS
+        self.ended_ms + (self.place * (self.place + 1) / 2) as u64 * RECOVERY_STAGGER_MS
     }
 }
 
@@ -42,11 +40,14 @@ impl Recoveries {
     pub(crate) fn handle_view(&mut self, now_ms: u64, view: &View, own: Option<Tenure>) {
         self.waiting.retain(|tenure, _| !view.is_retired(*tenure));
         self.running.retain(|tenure, _| !view.is_retired(*tenure));
-        let live_count = view.live().count().max(1);
-        let rank = view.live().position(|member| Some(member.tenure) == own).unwrap_or(0);
+        // Workers that are between tenures are in nobody's line.
+        let Some(own) = own.filter(|own| !view.has_ended(*own)) else {
+            return self.waiting.clear();
+        };
         let ended = view.members.iter().filter(|member| member.verdict.is_some());
         for member in ended.filter(|member| !self.running.contains_key(&member.tenure)) {
-            let place = (rank + member.tenure.0 as usize) % live_count;
+            let own_lot = lot(member.tenure, own);
+            let place = view.live().filter(|it| lot(member.tenure, it.tenure) < own_lot).count();
             self.waiting.entry(member.tenure).or_insert(Turn { ended_ms: now_ms, place }).place =
                 place;
         }
@@ -130,6 +131,8 @@ mod tests {
         let at_once = begun_by(0);
         assert_eq!(at_once.len(), WORKERS as usize);
         assert_eq!(BTreeSet::from_iter(at_once).len(), WORKERS as usize);
-        assert_eq!(begun_by(20 * RECOVERY_STAGGER_MS).len(), 21 * WORKERS as usize);
+        assert!(begun_by(RECOVERY_STAGGER_MS).len() > WORKERS as usize);
+        assert!(begun_by(20 * RECOVERY_STAGGER_MS).len() <= 6 * WORKERS as usize);
+        assert_eq!(begun_by(100 * RECOVERY_STAGGER_MS).len(), 14 * WORKERS as usize);
     }
 }

@@ -1,7 +1,7 @@
 //! The roster gives up on the right tenures, and deployments are kept.
 
 use leaseflow_machines::Meta;
-use leaseflow_protocol::roster::{DeploymentId, Profile, Renewal, Verdict};
+use leaseflow_protocol::roster::{DeploymentId, Profile, Renewal, Stall, Verdict, View};
 use leaseflow_protocol::store::{MetaRequest, Reply};
 use leaseflow_protocol::{Cut, IdWindow, Tenure};
 
@@ -10,11 +10,17 @@ struct Cluster {
     meta: Meta,
     wall_ms: u64,
     stalled: Vec<u32>,
+    stall: Stall,
 }
 
 impl Cluster {
     fn of(workers: u32) -> Self {
-        let mut cluster = Self { meta: Meta::default(), wall_ms: 1 << 40, stalled: Vec::new() };
+        let mut cluster = Self {
+            meta: Meta::default(),
+            wall_ms: 1 << 40,
+            stalled: Vec::new(),
+            stall: Stall::Failing,
+        };
         for worker in 1..=workers {
             cluster.begin(worker, 0);
         }
@@ -35,16 +41,21 @@ impl Cluster {
         }
     }
 
-    fn report(&mut self, tenure: u32, silent: &[u32], gone: &[u32]) -> Reply {
-        self.apply(MetaRequest::Renew(Renewal {
+    fn renewal(&self, tenure: u32) -> Renewal {
+        Renewal {
             cut: Cut(0),
             tenure: Tenure(tenure),
             revision: self.meta.view().revision,
             serving: DeploymentId::default(),
-            silent: silent.iter().copied().map(Tenure).collect(),
-            gone: gone.iter().copied().map(Tenure).collect(),
-            is_stalled: self.stalled.contains(&tenure),
-        }))
+            silent: Vec::new(),
+            gone: Vec::new(),
+            stall: self.stalled.contains(&tenure).then_some(self.stall),
+        }
+    }
+
+    fn report(&mut self, tenure: u32, silent: &[u32], gone: &[u32]) -> Reply {
+        let [silent, gone] = [silent, gone].map(|it| it.iter().copied().map(Tenure).collect());
+        self.apply(MetaRequest::Renew(Renewal { silent, gone, ..self.renewal(tenure) }))
     }
 
     /// Lets time pass, while these tenures renew and each lists `silent`.
@@ -145,32 +156,24 @@ fn a_tenure_with_a_verdict_accuses_nobody() {
 #[test]
 fn only_news_raises_the_revision() {
     let mut cluster = Cluster::of(4);
-    assert!(matches!(cluster.report(1, &[2], &[]), Reply::View(_)));
+    assert!(matches!(cluster.report(1, &[2], &[]), Reply::Changes(_)));
     assert_eq!(cluster.report(1, &[2], &[]), Reply::Done);
     assert_eq!(cluster.report(2, &[], &[]), Reply::Done);
-    assert!(matches!(cluster.report(1, &[], &[]), Reply::View(_)));
+    assert!(matches!(cluster.report(1, &[], &[]), Reply::Changes(_)));
 }
 
 #[test]
 fn a_tenure_retires_only_after_a_verdict_and_can_still_learn_of_it() {
     let (mut cluster, tenure) = (Cluster::of(1), Tenure(1));
-    let revision = cluster.meta.view().revision;
+    let known @ View { revision, .. } = cluster.meta.view();
     cluster.apply(MetaRequest::Retire(tenure));
     assert!(!cluster.meta.view().has_ended(tenure));
     cluster.apply(MetaRequest::Resign(tenure));
     cluster.apply(MetaRequest::Retire(tenure));
-    let serving = DeploymentId::default();
-    let renewal = Renewal {
-        tenure,
-        revision,
-        serving,
-        cut: Cut(0),
-        silent: vec![],
-        gone: vec![],
-        is_stalled: false,
-    };
+    let renewal = Renewal { revision, ..cluster.renewal(1) };
     let reply = cluster.apply(MetaRequest::Renew(renewal));
-    assert!(matches!(reply, Reply::View(view) if view.is_retired(tenure)));
+    let Reply::Changes(changes) = reply else { panic!("a renewal got {reply:?}") };
+    assert!(changes.applied_to(&known).unwrap().is_retired(tenure));
 }
 
 #[test]
@@ -235,5 +238,81 @@ fn only_the_most_accused_few_are_named_as_suspects() {
     cluster.report(1, &Vec::from_iter(2..=40), &[]);
     cluster.report(2, &[40], &[]);
     let suspects = cluster.meta.view().suspects;
-    assert_eq!((suspects.len(), suspects.last()), (8, Some(&Tenure(40))));
+    assert_eq!((suspects.len(), suspects.first()), (8, Some(&Tenure(40))));
+}
+
+#[test]
+fn a_renewal_brings_only_the_members_that_have_changed() {
+    let mut cluster = Cluster::of(40);
+    let known = cluster.meta.view();
+    cluster.apply(MetaRequest::Resign(Tenure(7)));
+    let between = cluster.meta.view();
+    cluster.apply(MetaRequest::Retire(Tenure(7)));
+    cluster.begin(9, 1);
+    let renewal =
+        Renewal { serving: DeploymentId(1), revision: known.revision, ..cluster.renewal(1) };
+    let Reply::Changes(changes) = cluster.apply(MetaRequest::Renew(renewal)) else { panic!() };
+
+    let changed: Vec<_> = changes.view.members.iter().map(|member| member.tenure.0).collect();
+    assert_eq!(changed, [1, 9, 41]);
+    assert_eq!(changes.clone().applied_to(&known), Some(cluster.meta.view()));
+    assert_eq!(changes.clone().applied_to(&between), Some(cluster.meta.view()));
+    assert_eq!(changes.applied_to(&View::default()), None);
+}
+
+#[test]
+fn a_tenure_lasts_while_its_worker_is_still_asking_for_it() {
+    let mut cluster = Cluster::of(2);
+    for _ in 0..30 {
+        cluster.pass(200, &[1], &[]);
+        assert_eq!(cluster.begin(2, 0), 2);
+    }
+    assert_eq!(cluster.verdicts(), []);
+}
+
+#[test]
+fn a_late_renewal_earns_slack_for_that_tenure_alone_and_it_wears_off() {
+    let mut cluster = Cluster::of(3);
+    cluster.pass(1000, &[1, 2], &[]);
+    cluster.report(3, &[], &[]);
+    cluster.pass(3000, &[1], &[]);
+    assert_eq!(cluster.verdicts(), [(2, Verdict::Expired)]);
+    cluster.pass(20_000, &[1, 3], &[]);
+    cluster.pass(2000, &[1], &[]);
+    assert_eq!(cluster.verdicts(), [(2, Verdict::Expired), (3, Verdict::Expired)]);
+}
+
+#[test]
+fn while_several_renew_late_every_verdict_waits_but_not_for_ever() {
+    let mut cluster = Cluster::of(5);
+    cluster.pass(1400, &[1, 2, 3], &[]);
+    cluster.pass(100, &[1, 2, 3, 4, 5], &[]);
+    cluster.stalled = vec![3];
+    cluster.pass(2000, &[2, 3, 4, 5], &[2]);
+    assert_eq!(cluster.verdicts(), []);
+    cluster.pass(2000, &[2, 3, 4, 5], &[2]);
+    let due = [(1, Verdict::Expired), (2, Verdict::Unreachable), (3, Verdict::Stalled)];
+    assert_eq!(cluster.verdicts(), due);
+}
+
+#[test]
+fn a_tenure_that_only_waits_for_a_busy_store_is_given_longer() {
+    let mut cluster = Cluster::of(3);
+    (cluster.stalled, cluster.stall) = (vec![2], Stall::Waiting);
+    cluster.pass(5000, &[1, 2, 3], &[]);
+    assert_eq!(cluster.verdicts(), []);
+    cluster.pass(100, &[1, 2, 3], &[]);
+    assert_eq!(cluster.verdicts(), [(2, Verdict::Stalled)]);
+}
+
+#[test]
+fn among_many_workers_a_few_jurors_decide() {
+    let mut cluster = Cluster::of(300);
+    let jury = cluster.meta.view().jury(Tenure(1));
+    assert_eq!(jury.len(), 15);
+    for juror in &jury[..8] {
+        assert_eq!(cluster.verdicts(), []);
+        cluster.report(juror.0, &[1], &[]);
+    }
+    assert_eq!(cluster.verdicts(), [(1, Verdict::Unreachable)]);
 }

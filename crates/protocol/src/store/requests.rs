@@ -6,7 +6,7 @@ use super::Shard;
 use crate::access::TokenList;
 use crate::admin::KeyPage;
 use crate::forecast::{Premise, Serial};
-use crate::roster::{CutStanding, Deployment, DeploymentId, Profile, Renewal, View};
+use crate::roster::{Changes, CutStanding, Deployment, DeploymentId, Profile, Renewal, View};
 use crate::{Fact, IdWindow, Key, Record, Space, Tenure, Value};
 
 /// A request, and the shard that it is for.
@@ -27,10 +27,10 @@ pub enum MetaRequest {
     Begin {
         /// The worker.
         profile: Profile,
-        /// Drawn at random. A repeat gets the same tenure while that is a member.
+        /// Drawn at random. A repeat gets the same tenure while that is a member, and renews it.
         nonce: u64,
     },
-    /// Keeps a tenure live, unless the roster has given up on it. → [`Reply::View`]
+    /// Keeps a tenure live, unless the roster has given up on it. → [`Reply::Changes`]
     /// if the view has changed, otherwise [`Reply::Done`]
     Renew(Renewal),
     /// Gives up on a tenure at its own wish. → [`Reply::Done`]
@@ -225,6 +225,8 @@ pub enum Reply {
     Begun(Tenure, View),
     /// The roster.
     View(View),
+    /// The roster, for one who has the view that it named.
+    Changes(Changes),
     /// The new deployment's id.
     Deployed(DeploymentId),
     /// A deployment's code, if the store has it.

@@ -1,15 +1,17 @@
-//! Deciding when to give up on a tenure.
+//! The list of tenures, and what each last said of itself and of the others.
 //!
 //! The roster keeps its own clock, which only runs while requests reach it. So
 //! neither an outage of the store nor a jump of the wall clock expires anybody.
 //! A verdict is final, and a tenure that has one accuses nobody.
+
+mod verdicts;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::mem;
 
 use leaseflow_protocol::roster::{
-    CutStanding, DeploymentId, Member, Profile, Renewal, Verdict, View,
+    Changes, CutStanding, DeploymentId, Member, Profile, Renewal, Stall, Verdict, View,
 };
 use leaseflow_protocol::{Cut, IdWindow, Tenure};
 use serde::{Deserialize, Serialize};
@@ -21,10 +23,8 @@ use crate::horizon::Horizon;
 const CLOCK_STEP_MS_MAX: u64 = 250;
 /// A tenure that has been quiet this long has missed a renewal.
 const RENEWAL_MISSED_MS: u64 = 300;
-/// Every worker pings every suspect. If a congested network made all of them suspects, that would keep it so.
+/// Suspects are pinged. If a congested network made suspects of all, that would keep it so.
 const SUSPECTS_MAX: usize = 8;
-/// The least time between two `Unreachable` verdicts, in which reports can catch up with the first.
-const UNREACHABLE_GAP_MS: u64 = 1000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Roster {
@@ -42,10 +42,15 @@ pub(crate) struct Roster {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Seat {
     member: Member,
+    /// The revision that last changed `member`.
+    changed_in: u64,
     nonce: u64,
     renewed_ms: u64,
+    /// The extra time that it has earned by renewing late.
+    slack_ms: u64,
+    stall: Option<Stall>,
     /// Since when it has been unable to commit, not counting outages that stalled most others too.
-    stalled_ms: Option<u64>,
+    stalled_ms: u64,
     /// It runs nothing more on a view older than this.
     revision: u64,
     /// All that it will ever commit from before this cut is in its journal.
@@ -54,6 +59,8 @@ struct Seat {
     silent: Vec<Tenure>,
     /// How many seats have this one in `silent`.
     accusers: usize,
+    /// Since when it has had any.
+    accused_ms: u64,
 }
 
 impl Seat {
@@ -73,22 +80,35 @@ impl Roster {
     }
 
     pub(crate) fn view(&self) -> View {
-        let mut suspects: Vec<_> = self.live().filter(|seat| seat.accusers > 0).collect();
-        suspects.sort_by_key(|seat| Reverse(seat.accusers));
-        suspects.truncate(SUSPECTS_MAX);
-        suspects.sort_by_key(|seat| seat.member.tenure);
+        self.view_since(0)
+    }
+
+    pub(crate) fn changes_since(&self, revision: u64) -> Changes {
+        Changes { view: self.view_since(revision), tenures: self.seats.keys().copied().collect() }
+    }
+
+    fn view_since(&self, revision: u64) -> View {
+        let changed = self.seats.values().filter(|seat| seat.changed_in > revision);
         let (cut, is_cut_open) = self.cuts.latest();
         View {
             revision: self.revision,
-            members: self.seats.values().map(|seat| seat.member.clone()).collect(),
+            members: changed.map(|seat| seat.member.clone()).collect(),
             tenures_begun: self.tenures_begun,
-            suspects: suspects.iter().map(|seat| seat.member.tenure).collect(),
+            suspects: self.suspects().iter().map(|seat| seat.member.tenure).collect(),
             deployment: self.deployment,
             cut,
             is_cut_open,
             id_window: self.horizon.window,
             forget_ids_before_ms: self.horizon.forget_before_ms,
         }
+    }
+
+    /// The most accused first.
+    fn suspects(&self) -> Vec<&Seat> {
+        let mut suspects: Vec<_> = self.live().filter(|seat| seat.accusers > 0).collect();
+        suspects.sort_by_key(|seat| Reverse((seat.accusers, seat.member.tenure)));
+        suspects.truncate(SUSPECTS_MAX);
+        suspects
     }
 
     pub(crate) fn advance_clock(&mut self, wall_ms: u64) {
@@ -134,7 +154,10 @@ impl Roster {
     pub(crate) fn begin(&mut self, profile: Profile, nonce: u64) -> Option<Tenure> {
         let is_here = |seat: &&Seat| seat.member.profile.peer_address == profile.peer_address;
         if let Some(seat) = self.seats.values().filter(is_here).find(|seat| seat.nonce == nonce) {
-            return Some(seat.member.tenure);
+            // Or a tenure whose reply was slow would expire before its worker had heard of it.
+            let tenure = seat.member.tenure;
+            self.seats.get_mut(&tenure)?.hear(self.clock_ms);
+            return Some(tenure);
         }
         self.tenures_begun = self.tenures_begun.checked_add(1)?;
         let replaced = self.live().find(is_here).map(|seat| seat.member.tenure);
@@ -148,26 +171,33 @@ impl Roster {
         let (renewed_ms, revision, (cut, _)) = (self.clock_ms, self.revision, self.cuts.latest());
         let seat = Seat {
             member,
+            changed_in: revision,
             nonce,
             renewed_ms,
-            stalled_ms: None,
+            slack_ms: 0,
+            stall: None,
+            stalled_ms: 0,
             revision,
             cut,
             silent: vec![],
             accusers: 0,
+            accused_ms: 0,
         };
         self.seats.insert(tenure, seat);
         Some(tenure)
     }
 
     pub(crate) fn renew(&mut self, renewal: Renewal) {
-        let Renewal { tenure, revision, serving, cut, mut silent, gone, is_stalled } = renewal;
+        let Renewal { tenure, revision, serving, cut, mut silent, gone, stall } = renewal;
         let Some(seat) = self.seats.get_mut(&tenure).filter(|seat| seat.is_live()) else { return };
-        seat.renewed_ms = self.clock_ms;
+        seat.hear(self.clock_ms);
         (seat.revision, seat.cut) = (seat.revision.max(revision), seat.cut.max(cut));
-        seat.stalled_ms = is_stalled.then(|| seat.stalled_ms.unwrap_or(self.clock_ms));
+        if mem::replace(&mut seat.stall, stall).is_none() {
+            seat.stalled_ms = self.clock_ms;
+        }
         if mem::replace(&mut seat.member.serving, serving) != serving {
             self.revision += 1;
+            seat.changed_in = self.revision;
         }
         for other in gone {
             if self.seats.get(&other).is_some_and(|seat| self.quiet_ms(seat) >= RENEWAL_MISSED_MS) {
@@ -185,6 +215,7 @@ impl Roster {
         let Some(seat) = self.seats.get_mut(&tenure).filter(|seat| seat.is_live()) else { return };
         seat.member.verdict = Some(verdict);
         self.revision += 1;
+        seat.changed_in = self.revision;
         self.replace_accusations(tenure, Vec::new());
     }
 
@@ -195,56 +226,6 @@ impl Roster {
         }
     }
 
-    /// Passes the verdicts that time and the standing accusations call for.
-    pub(crate) fn judge(&mut self) {
-        let expired: Vec<Tenure> = self
-            .live()
-            .filter(|seat| self.quiet_ms(seat) >= seat.member.profile.lease_timeout_ms.into())
-            .map(|seat| seat.member.tenure)
-            .collect();
-        for tenure in expired {
-            self.give_up_on(tenure, Verdict::Expired);
-        }
-        self.judge_stalls();
-        if self.clock_ms >= self.next_unreachable_ms
-            && let Some(tenure) = self.most_unreachable()
-        {
-            self.give_up_on(tenure, Verdict::Unreachable);
-            self.next_unreachable_ms = self.clock_ms + UNREACHABLE_GAP_MS;
-        }
-    }
-
-    /// Its keys are no use to anyone. But if most are stalled, it is the store that has failed.
-    fn judge_stalls(&mut self) {
-        let stalled: Vec<Tenure> = self
-            .live()
-            .filter(|seat| seat.stalled_ms.is_some())
-            .map(|seat| seat.member.tenure)
-            .collect();
-        let is_outage = 2 * stalled.len() > self.live().count();
-        for tenure in stalled {
-            let seat = self.seats.get_mut(&tenure).expect("it is live");
-            let since_ms = seat.stalled_ms.get_or_insert_default();
-            if is_outage {
-                *since_ms = self.clock_ms;
-            } else if self.clock_ms - *since_ms
-                >= u64::from(seat.member.profile.lease_timeout_ms) * 3 / 4
-            {
-                self.give_up_on(tenure, Verdict::Stalled);
-            }
-        }
-    }
-
-    /// Ties go against the youngest, so a worker that keeps rejoining unseats nobody.
-    fn most_unreachable(&self) -> Option<Tenure> {
-        let (accusers, tenure) = self
-            .live()
-            .filter(|seat| seat.accusers > 0 && self.quiet_ms(seat) < RENEWAL_MISSED_MS)
-            .map(|seat| (seat.accusers, seat.member.tenure))
-            .max()?;
-        (2 * accusers > self.live().count() - 1).then_some(tenure)
-    }
-
     fn replace_accusations(&mut self, accuser: Tenure, silent: Vec<Tenure>) {
         let Some(seat) = self.seats.get_mut(&accuser) else { return };
         let withdrawn = mem::replace(&mut seat.silent, silent.clone());
@@ -252,7 +233,10 @@ impl Roster {
         for tenure in silent {
             if let Some(accused) = self.seats.get_mut(&tenure) {
                 accused.accusers += 1;
-                self.revision += u64::from(accused.accusers == 1);
+                if accused.accusers == 1 {
+                    accused.accused_ms = self.clock_ms;
+                    self.revision += 1;
+                }
             }
         }
         for tenure in withdrawn {
