@@ -23,7 +23,7 @@ use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_postgres::error::Severity;
-use tokio_postgres::types::ToSql;
+use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{AsyncMessage, Client, Connection, Row, Statement};
 
 use crate::{Durability, Error, durability};
@@ -43,6 +43,12 @@ const SET_UP: &str = "
     set enable_hashjoin = off; set enable_mergejoin = off;
     set plan_cache_mode = force_generic_plan; set jit = off;
     set max_parallel_workers_per_gather = 0";
+
+/// A wait for standbys heeds no timeout, and does not notice that its caller has gone. So
+/// while they are away, attempts to connect would fill the server with processes.
+const END_ABANDONED_WAITS: &str = "select pg_terminate_backend(pid) from pg_stat_activity \
+    where usename = current_user and application_name = current_setting('application_name') \
+    and wait_event = 'SyncRep' and query_start < now() - make_interval(secs => $1)";
 
 /// A commit waits only if its transaction has logged something. A message takes no lock.
 const BARRIER: &str = "select set_config('synchronous_commit', 'on', true), \
@@ -83,6 +89,8 @@ impl Session {
             return Err(Error::Unavailable("it is a standby".to_owned()));
         }
         client.batch_execute(SET_UP).await?;
+        let patience = REPLY_TIMEOUT.as_secs_f64();
+        client.query_typed(END_ABANDONED_WAITS, &[(&patience, Type::FLOAT8)]).await?;
         let prepared = HashMap::new();
         let mut session =
             Self { client, durability, prepared, warning, turn: None, _connection: task };

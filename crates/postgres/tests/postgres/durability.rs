@@ -107,3 +107,19 @@ async fn a_commit_outlives_its_primary_though_one_standby_missed_it() {
     assert_ne!(shard.fail_over().await.unwrap().name, laggard.name);
     assert_eq!(insist(&store, append(2)).await, ends_at(2));
 }
+
+/// A server process that waits for standbys heeds no timeout, nor sees that its caller has gone.
+#[tokio::test]
+async fn abandoned_waits_do_not_use_up_the_servers_connections() {
+    let servers = Servers::start().await;
+    let (store, primary) = (servers.connected(&append(1)).await, servers.primary());
+    servers.shard().detach_standbys().await.unwrap();
+    assert!(store.call(append(2)).await.is_err());
+    let abandoned = primary.sql(&format!("select pid {WAITING}")).await.unwrap().unwrap();
+
+    for _ in 0..2 {
+        assert!(store.call(append(2)).await.is_err());
+    }
+    let lives_on = format!("select pid {WAITING} and pid = {abandoned}");
+    assert_eq!(primary.sql(&lives_on).await.unwrap(), None);
+}
