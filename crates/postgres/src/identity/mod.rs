@@ -3,6 +3,9 @@
 //! Tables are created only for a cluster that has never had a worker, so a shard
 //! that has lost its data is refused rather than started afresh.
 
+#[cfg(test)]
+mod tests;
+
 use crate::Error;
 use crate::database::Database;
 use crate::error::unsigned;
@@ -11,11 +14,11 @@ use crate::session::Session;
 /// Rises with any change to `sql/`, or to how the meta log is encoded or replayed.
 const SCHEMA_VERSION: i32 = 2;
 const SCHEMA: &str = concat!(
-    include_str!("../sql/shard.sql"),
-    include_str!("../sql/meta.sql"),
-    include_str!("../sql/journals.sql"),
-    include_str!("../sql/records.sql"),
-    include_str!("../sql/claims.sql"),
+    include_str!("../../sql/shard.sql"),
+    include_str!("../../sql/meta.sql"),
+    include_str!("../../sql/journals.sql"),
+    include_str!("../../sql/records.sql"),
+    include_str!("../../sql/claims.sql"),
 );
 const FIND_TABLES: &str =
     "select from pg_tables where schemaname = 'leaseflow' and tablename = 'shard'";

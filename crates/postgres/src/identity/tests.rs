@@ -1,0 +1,70 @@
+//! Workers replay one log of the roster, so two with different rules could each be given the
+//! same tenure. Only the schema's version keeps them apart, and this is what makes it rise.
+
+use leaseflow_machines::Meta;
+use leaseflow_protocol::access::TokenList;
+use leaseflow_protocol::roster::{Profile, Renewal};
+use leaseflow_protocol::store::MetaRequest;
+use leaseflow_protocol::{IdWindow, Tenure};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use super::{SCHEMA, SCHEMA_VERSION};
+
+/// `draw` gives a number below the one that it is given.
+fn any_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
+    let view = meta.view();
+    let member = |place| view.members.get(place as usize).map(|member| member.tenure);
+    let tenure = member(draw(5)).unwrap_or(Tenure(0));
+    match draw(40) {
+        0..3 => {
+            let (name, url, peer_address) = (String::new(), String::new(), draw(5).to_string());
+            let profile = Profile { name, url, peer_address, lease_timeout_ms: 1000 };
+            MetaRequest::Begin { profile, nonce: draw(2) }
+        }
+        3 => MetaRequest::Resign(tenure),
+        4..10 => MetaRequest::Retire(tenure),
+        10 => MetaRequest::Deploy { code: "code".into(), nonce: draw(2000) },
+        11 => MetaRequest::HoldCut { nonce: draw(2), is_stalled: draw(2) == 0 },
+        12 => MetaRequest::EndCut { nonce: draw(2) },
+        13 => {
+            let window = IdWindow { length_ms: Some(1000 + draw(1000)), horizon_ms: 0 };
+            MetaRequest::SetIdWindow { window, revision: view.revision }
+        }
+        14 => MetaRequest::ReplaceTokens(TokenList::default()),
+        _ => MetaRequest::Renew(Renewal {
+            tenure,
+            revision: view.revision,
+            serving: view.deployment,
+            cut: view.cut,
+            silent: member(draw(8)).into_iter().collect(),
+            gone: member(draw(40)).into_iter().collect(),
+            is_stalled: tenure.0.is_multiple_of(4),
+        }),
+    }
+}
+
+#[test]
+fn the_version_rises_whenever_the_tables_or_the_rosters_rules_change() {
+    let mut digest = Xxh3::new();
+    let code = SCHEMA.lines().filter(|line| !line.trim_start().starts_with("--"));
+    code.flat_map(str::split_whitespace).for_each(|word| digest.update(word.as_bytes()));
+
+    // No library's generator promises the same numbers for ever.
+    let mut draws = 0_u64;
+    let mut draw = |bound| {
+        draws += 1;
+        xxh3_64(&draws.to_le_bytes()) % bound
+    };
+    let (mut meta, mut wall_ms) = (Meta::default(), 0);
+    for _ in 0..20_000 {
+        wall_ms += if draw(20) == 0 { draw(1000) } else { draw(50) };
+        let request = any_request(&meta, &mut draw);
+        meta.apply(request.clone(), wall_ms);
+        digest.update(&postcard::to_stdvec(&(request, &meta)).unwrap());
+    }
+    assert_eq!(
+        (SCHEMA_VERSION, format!("{:016x}", digest.digest()).as_str()),
+        (2, "0ce295b5729fa542"),
+        "raise SCHEMA_VERSION, and put it here with the new digest"
+    );
+}
