@@ -62,7 +62,7 @@ macro_rules! forecast_tests {
     };
 }
 
-/// The same, for a store whose forecasts also name the holders of keys that are not free.
+/// The same, for a store whose forecasts name every holder, however recent.
 #[macro_export]
 macro_rules! early_lead_tests {
     ($open:path) => {

@@ -6,13 +6,12 @@
 -- Tenures whose claims take nothing any more. Every retired one is here.
 create table leaseflow.closed (tenure bigint primary key);
 
--- What one call gave its taker. The claims that were made together share a row, and a row
--- lasts until a later one vouches for it. So a closed tenure leaves its last few for ever.
+-- What a claim gave its taker, each time that it was made. A row lasts until a later claim
+-- vouches for it, so a closed tenure leaves its last few for ever.
 create table leaseflow.takings (
     tenure bigint not null,
-    last_claim bigint not null,
+    claim bigint not null,
     vouched bigint not null,
-    claims bigint[] not null,
     tokens bigint[],
     versions bigint[],
     keys bytea[]
@@ -23,7 +22,7 @@ create table leaseflow.takings (
     vacuum_truncate = false,
     toast.vacuum_truncate = false
 );
-create index on leaseflow.takings (tenure, last_claim);
+create index on leaseflow.takings (tenure, claim);
 alter table leaseflow.takings
     alter tokens set storage external,
     alter versions set storage external,
@@ -45,9 +44,9 @@ declare
 begin
     select token into floor_before from leaseflow.token_floor;
     with taken as (
-        insert into leaseflow.records as stored (token, version, holder, key)
-        select floor_before + 1, 0, taker, unnest(keys)
-        on conflict (key) do update set holder = taker, token = stored.token + 1
+        insert into leaseflow.records as stored (token, version, holder, key, is_fact)
+        select floor_before + 1, 0, taker, unnest(keys), false
+        on conflict (key) do update set holder = taker, token = stored.token + 1, is_fact = false
         where stored.holder is null or exists (select from leaseflow.retired where tenure = stored.holder)
         returning stored
     )
@@ -58,7 +57,9 @@ begin
     select token into floor_after from leaseflow.token_floor;
     if floor_after > floor_before then
         update leaseflow.records set token = floor_after + 1
-        where key = any (array(select key from unnest(result) where token = floor_before + 1 and version = 0));
+        where key = any (array(
+            select key from unnest(result) where token = floor_before + 1 and version = 0
+        ));
         result := '{}';
     end if;
 
@@ -69,33 +70,31 @@ begin
     return result;
 end $$;
 
--- Makes the claims that are numbered `numbers`, in rising order, as one. Leaves out
--- keys that have no record. It names the taker as a holder only if that meets a premise.
+-- Leaves out keys that have no record. Names the taker as a holder only if that meets a premise.
 create procedure leaseflow.claim(
-    taker bigint, numbers bigint[], now_vouched bigint, wanted bytea[], known leaseflow.records[],
+    taker bigint, number bigint, now_vouched bigint, wanted bytea[], known leaseflow.records[],
     out result leaseflow.records[]
 ) language plpgsql as $$
-declare
-    last_number bigint := numbers[cardinality(numbers)];
 begin
     call leaseflow.write_back(known);
     perform pg_advisory_xact_lock_shared(leaseflow.lock_of(taker));
     if exists (select from leaseflow.closed where tenure = taker) then
         result := array(
-            select row(token, version, nullif(holder, taker), key, value, sharers, past_cut, past_value)
+            select row(token, version, nullif(holder, taker), key, value,
+                sharers, past_cut, past_value, is_fact)
             from leaseflow.standing_records where key = any (wanted)
         );
     else
         result := leaseflow.take(taker, wanted);
         -- The lower bound spares it a walk over the rows that are waiting for vacuum.
         delete from leaseflow.takings
-        where tenure = taker and last_claim <= now_vouched and last_claim > (
-            select vouched from leaseflow.takings where tenure = taker order by last_claim desc limit 1
+        where tenure = taker and claim <= now_vouched and claim > (
+            select vouched from leaseflow.takings where tenure = taker order by claim desc limit 1
         );
         insert into leaseflow.takings
-        select taker, last_number, now_vouched, numbers, array_agg(token), array_agg(version), array_agg(key)
+        select taker, number, now_vouched, array_agg(token), array_agg(version), array_agg(key)
         from unnest(result) where holder = taker
-        having last_number > now_vouched;
+        having number > now_vouched;
     end if;
     commit;
 end $$;
@@ -121,7 +120,7 @@ returns setof leaseflow.premise language sql stable as $$
     where claim > (select coalesce(max(vouched), 0) from leaseflow.takings where tenure = taker)
     except
     select claim, taken.*
-    from leaseflow.takings, unnest(claims) claim, unnest(keys, tokens, versions) taken
+    from leaseflow.takings, unnest(keys, tokens, versions) taken
     where tenure = taker
     order by 1, 2, 3, 4
 $$;

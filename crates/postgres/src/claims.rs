@@ -4,95 +4,55 @@
 //! barrier. They are its forecast, and are wrong only if that primary is lost.
 //!
 //! A worker passes on what it hears of other holders as durable facts, and another's claim
-//! may be as unreplicated as this one. So a forecast names no holder but the taker.
+//! may be as unreplicated as this one. So a forecast names only those that were written back.
 
-use std::mem;
+use std::collections::HashSet;
 
 use leaseflow_protocol::forecast::{ClaimNumber, Forecast, Premise, Serial};
-use leaseflow_protocol::store::Reply;
 use leaseflow_protocol::{Fact, Key, Record, Stamp, Tenure, Token, Version};
 use postgres_types::{FromSql, ToSql};
-use tokio::sync::oneshot;
 use tokio_postgres::Row;
 
 use crate::Error;
 use crate::error::{bigint, unsigned};
-use crate::records::{decode_key, in_order_of, newest_by_key, sorted};
+use crate::records::{Stored, decode_key, in_order_of, newest_by_key, sorted};
 use crate::session::Session;
 
-/// A call takes no more claims once it has this many keys.
-const CALL_KEYS_MAX: usize = 512;
-
-/// One tenure's claims, which are made as one.
-pub(crate) struct Claims {
-    tenure: Tenure,
-    keys: Vec<Key>,
-    known: Vec<Fact>,
-    /// In the order of `keys`.
-    parts: Vec<Part>,
+pub(crate) struct Claim {
+    pub tenure: Tenure,
+    pub keys: Vec<Key>,
+    pub known: Vec<Fact>,
+    pub serial: Serial,
 }
 
-struct Part {
-    serial: Serial,
-    key_count: usize,
-    forecast: Option<oneshot::Sender<Forecast>>,
-}
-
-impl Claims {
-    pub(crate) fn new(tenure: Tenure, keys: Vec<Key>, known: Vec<Fact>, serial: Serial) -> Self {
-        let parts = vec![Part { serial, key_count: keys.len(), forecast: None }];
-        Self { tenure, keys, known, parts }
-    }
-
-    /// Asks for a forecast of the last claim.
-    pub(crate) fn forecast(&mut self) -> Option<oneshot::Receiver<Forecast>> {
-        let (sender, receiver) = oneshot::channel();
-        self.parts.last_mut()?.forecast = Some(sender);
-        Some(receiver)
-    }
-
-    pub(crate) fn has_room_for(&self, more: &Self) -> bool {
-        self.tenure == more.tenure && self.keys.len() < CALL_KEYS_MAX
-    }
-
-    pub(crate) fn extend(&mut self, more: Self) {
-        self.keys.extend(more.keys);
-        self.known.extend(more.known);
-        self.parts.extend(more.parts);
-    }
-
-    /// Gives a reply to each claim, in order.
-    pub(crate) async fn run(mut self, session: &mut Session) -> Result<Vec<Reply>, Error> {
-        let serials = || self.parts.iter().map(|part| part.serial);
-        let numbers = serials().map(|serial| bigint(serial.number.0));
-        let mut numbers = numbers.collect::<Result<Vec<_>, _>>()?;
-        numbers.sort_unstable();
-        let vouched = bigint(serials().map(|serial| serial.vouched.0).max().unwrap_or(0))?;
-        let (taker, known) = (i64::from(self.tenure.0), newest_by_key(mem::take(&mut self.known))?);
-
+impl Claim {
+    pub(crate) async fn run(
+        self,
+        session: &mut Session,
+        foretell: impl FnOnce(Forecast),
+    ) -> Result<Vec<Record>, Error> {
+        let (taker, keys) = (i64::from(self.tenure.0), sorted(&self.keys));
+        let (number, vouched) = (bigint(self.serial.number.0)?, bigint(self.serial.vouched.0)?);
+        let known = newest_by_key(self.known)?;
         let read = |rows: Vec<Row>| {
             let row = rows.first().ok_or_else(|| Error::malformed("a reply"))?;
-            let mut records = in_order_of(&self.keys, row.try_get(0)?)?.into_iter();
-            let reply = |part: Part| {
-                let records: Vec<_> = records.by_ref().take(part.key_count).collect();
-                if let Some((to, forecast)) = part.forecast.zip(taken_by(self.tenure, &records)) {
-                    // The caller may have lost interest.
-                    _ = to.send(forecast);
-                }
-                Reply::Records(records)
+            let found: Vec<Stored> = row.try_get(0)?;
+            let in_doubt = |stored: &&Stored| !stored.is_fact && stored.holder != Some(taker);
+            let withheld: HashSet<_> =
+                found.iter().filter(in_doubt).map(|stored| stored.key.clone()).collect();
+            let records = in_order_of(&self.keys, found)?;
+            let tell = |(key, record): (&Key, &Record)| {
+                if withheld.contains(key.encoded()) { Record::default() } else { record.clone() }
             };
-            Ok(self.parts.into_iter().map(reply).collect())
+            let forecast: Forecast = self.keys.iter().zip(&records).map(tell).collect();
+            if forecast.iter().any(|record| record.holder.is_some()) {
+                foretell(forecast);
+            }
+            Ok(records)
         };
         let sql = "call leaseflow.claim($1, $2, $3, $4, $5, null)";
-        let keys = sorted(&self.keys);
-        session.call_and_peek(sql, &[&taker, &numbers, &vouched, &keys, &known], read).await
+        session.call_and_peek(sql, &[&taker, &number, &vouched, &keys, &known], read).await
     }
-}
-
-fn taken_by(taker: Tenure, records: &[Record]) -> Option<Forecast> {
-    let is_taken = |record: &&Record| record.holder == Some(taker);
-    let told = |record| Some(record).filter(is_taken).cloned().unwrap_or_default();
-    records.iter().find(is_taken).map(|_| records.iter().map(told).collect())
 }
 
 /// Two calls, so that a tenure's claims are all replicated before any is seen to be retired.

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 
 use leaseflow_machines::PAGE_BYTES;
 use leaseflow_protocol::admin::KeyPage;
+use leaseflow_protocol::forecast::Forecast;
 use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply};
@@ -16,7 +17,7 @@ use leaseflow_protocol::{
 use postgres_types::{FromSql, ToSql};
 
 use crate::Error;
-use crate::claims::{self, Claims};
+use crate::claims::{self, Claim};
 use crate::error::{bigint, unsigned};
 use crate::session::Session;
 
@@ -26,13 +27,14 @@ use crate::session::Session;
 pub(crate) struct Stored {
     token: i64,
     version: i64,
-    holder: Option<i64>,
-    key: Vec<u8>,
+    pub holder: Option<i64>,
+    pub key: Vec<u8>,
     value: Option<Vec<u8>>,
     /// Never empty.
     sharers: Option<Vec<i64>>,
     past_cut: Option<i64>,
     past_value: Option<Vec<u8>>,
+    pub is_fact: bool,
 }
 
 impl Stored {
@@ -47,6 +49,7 @@ impl Stored {
             sharers: (!record.sharers().is_empty()).then(|| sharers.collect()),
             past_cut: record.past().map(|past| bigint(past.cut.0)).transpose()?,
             past_value: record.past().and_then(|past| past.value.as_deref()).map(Vec::from),
+            is_fact: true,
         })
     }
 
@@ -70,11 +73,15 @@ impl Stored {
     }
 }
 
-pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Result<Reply, Error> {
+/// `foretell` may be given the forecast of a claim.
+pub(crate) async fn call(
+    session: &mut Session,
+    request: RecordRequest,
+    foretell: impl FnOnce(Forecast),
+) -> Result<Reply, Error> {
     match request {
         RecordRequest::Claim { tenure, keys, known, serial } => {
-            let mut replies = Claims::new(tenure, keys, known, serial).run(session).await?;
-            replies.pop().ok_or_else(|| Error::malformed("a reply"))
+            Claim { tenure, keys, known, serial }.run(session, foretell).await.map(Reply::Records)
         }
         RecordRequest::Audit { tenure, premises, closes } => {
             if closes {

@@ -13,6 +13,7 @@ use leaseflow_protocol::store::{
     JournalRequest, Layout, PendingForecast, PendingReply, RecordRequest, Reply, Request, Store,
     Unavailable,
 };
+use tokio::sync::oneshot;
 
 use crate::batch::Batch;
 use crate::database::Database;
@@ -20,9 +21,10 @@ use crate::identity::{self, Identity, in_shard};
 use crate::lane::Lane;
 use crate::{Durability, Error};
 
-/// With two of each, a call need not wait for the one before it to be replicated.
+/// With two, an append need not wait for the one before it to be replicated.
 const APPEND_CONNECTIONS: usize = 2;
-const CLAIM_CONNECTIONS: usize = 2;
+/// A busy worker's claims are more than one server process can make.
+const CLAIM_CONNECTIONS: usize = 4;
 /// One server process writes back only about ten thousand workflows a second.
 const BACKGROUND_CONNECTIONS: usize = 4;
 /// A larger write-back is shared among those connections.
@@ -127,13 +129,14 @@ impl Store for PostgresStore {
         let Some(lane) = self.lane_for(&request) else {
             return (Box::pin(ready(Err(Unavailable("there is no such shard".to_owned())))), None);
         };
-        match Batch::new(request) {
-            Batch::Records(RecordRequest::WriteBack(facts)) => (write_back(lane, facts), None),
-            Batch::Claims(mut claims) => {
-                let forecast = claims.forecast().map(|sent| Box::pin(sent.map(Result::ok)) as _);
-                (lane.call(Batch::Claims(claims)), forecast)
+        match request {
+            Request::Records(_, RecordRequest::WriteBack(facts)) => (write_back(lane, facts), None),
+            Request::Records(_, claim @ RecordRequest::Claim { .. }) => {
+                let (listener, forecast) = oneshot::channel();
+                let reply = lane.call(Batch::Records(claim, Some(listener)));
+                (reply, Some(Box::pin(forecast.map(Result::ok))))
             }
-            batch => (lane.call(batch), None),
+            request => (lane.call(Batch::new(request)), None),
         }
     }
 }
@@ -143,6 +146,6 @@ fn write_back(lane: &Lane, mut facts: Vec<Fact>) -> PendingReply {
     facts.sort_unstable_by(|one, other| one.key.cmp(&other.key));
     let slices = facts
         .chunks(WRITE_BACK_FACTS_MAX)
-        .map(|slice| lane.call(Batch::Records(RecordRequest::WriteBack(slice.to_vec()))));
+        .map(|slice| lane.call(Batch::Records(RecordRequest::WriteBack(slice.to_vec()), None)));
     Box::pin(try_join_all(slices).map_ok(|_| Reply::Done))
 }

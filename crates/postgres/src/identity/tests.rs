@@ -3,7 +3,7 @@
 
 use leaseflow_machines::Meta;
 use leaseflow_protocol::access::TokenList;
-use leaseflow_protocol::roster::{Profile, Renewal};
+use leaseflow_protocol::roster::{Profile, Renewal, Stall};
 use leaseflow_protocol::store::MetaRequest;
 use leaseflow_protocol::{IdWindow, Tenure};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -38,7 +38,7 @@ fn any_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
             cut: view.cut,
             silent: member(draw(8)).into_iter().collect(),
             gone: member(draw(40)).into_iter().collect(),
-            is_stalled: tenure.0.is_multiple_of(4),
+            stall: [None, None, Some(Stall::Waiting), Some(Stall::Failing)][tenure.0 as usize % 4],
         }),
     }
 }
@@ -64,7 +64,7 @@ fn the_version_rises_whenever_the_tables_or_the_rosters_rules_change() {
     }
     assert_eq!(
         (SCHEMA_VERSION, format!("{:016x}", digest.digest()).as_str()),
-        (2, "0ce295b5729fa542"),
+        (3, "5097a1beae4b5c7b"),
         "raise SCHEMA_VERSION, and put it here with the new digest"
     );
 }

@@ -65,7 +65,7 @@ async fn audits_answer_just_as_the_state_machine_does() {
 }
 
 #[tokio::test]
-async fn claims_that_share_a_call_each_meet_their_premises_until_they_are_vouched_for() {
+async fn what_claims_gave_is_kept_only_until_they_are_vouched_for() {
     let servers = Servers::start().await;
     let (store, keys) = (servers.open().await, keys(50));
     let ask = async |(number, key): (u64, &Key)| {
@@ -109,15 +109,23 @@ async fn rule_16_closing_waits_for_a_claim_that_is_under_way() {
 }
 
 #[tokio::test]
-async fn a_deposed_primary_forecasts_no_other_holder_and_its_heir_finds_the_premise_unmet() {
+async fn a_deposed_primary_forecasts_only_durable_holders_and_its_heir_finds_the_premise_unmet() {
     let servers = Servers::start().await;
-    let (store, keys) = (servers.connected(&claim(9, &[])).await, keys(2));
+    let (store, keys) = (servers.connected(&claim(9, &[])).await, keys(4));
+    let written_back = put(&store, &keys[2], "1".into()).await;
+    let mut released = put(&store, &keys[3], "1".into()).await;
+    released.pass_to(None);
+    let facts = vec![Fact { key: keys[3].clone(), record: released }];
+    insist(&store, records(RecordRequest::WriteBack(facts))).await;
     servers.shard().detach_standbys().await.unwrap();
-    store.call_with_forecast(numbered_claim(1, &keys[..1], 1, 0)).1.unwrap().await.unwrap();
+    let rival = numbered_claim(1, &[keys[0].clone(), keys[3].clone()], 1, 0);
+    store.call_with_forecast(rival).1.unwrap().await.unwrap();
 
     let (reply, forecast) = store.call_with_forecast(numbered_claim(2, &keys, 1, 0));
     let forecast = forecast.unwrap().await.unwrap();
-    assert_eq!((&forecast[0], forecast[1].holder), (&Record::default(), Some(Tenure(2))));
+    let holders: Vec<_> = forecast.iter().map(|record| record.holder).collect();
+    assert_eq!(holders, [None, Some(Tenure(2)), Some(Tenure(1)), None]);
+    assert_eq!(forecast[2], written_back);
     servers.shard().fail_over().await.unwrap();
     assert!(reply.await.is_err());
     let premises = vec![premise(1, &keys[1], &forecast[1])];
