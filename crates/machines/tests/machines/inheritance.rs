@@ -1,11 +1,13 @@
 //! A premise is judged the same wherever its key has gone, and whenever it went.
+//! So is an id that has been forgotten.
 
 use std::collections::BTreeSet;
 
 use leaseflow_machines::{MemoryTable, Records};
 use leaseflow_protocol::forecast::{ClaimNumber, Premise, Serial};
+use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::store::{RecordRequest, Reply};
-use leaseflow_protocol::{Key, Stamp, Tenure};
+use leaseflow_protocol::{Fact, Key, Space, Stamp, Tenure};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -115,4 +117,26 @@ fn live_and_be_recovered(random: &mut SmallRng) {
 #[test]
 fn claims_vouching_closing_and_retirement_may_all_come_amid_a_move() {
     (0..2000).for_each(|seed| live_and_be_recovered(&mut SmallRng::seed_from_u64(seed)));
+}
+
+#[test]
+fn a_forgotten_id_stays_forgotten_after_a_move() {
+    let Spreading { mut parent, mut child, mut table, .. } = Spreading::default();
+    let key = Key::new(Space::Id, "old");
+    let claim = |group: &mut Records, table: &mut MemoryTable| {
+        let (keys, known, serial) = (vec![key.clone()], Vec::new(), Serial::default());
+        let claim = RecordRequest::Claim { tenure: TENURE, keys, known, serial };
+        let Ok(Reply::Records(mut records)) = group.apply(table, &claim) else { panic!() };
+        records.remove(0)
+    };
+    let mut record = claim(&mut parent, &mut table);
+    record.value = Some(encode_date(5).to_vec().into());
+    record.version.0 += 1;
+    record.pass_to(None);
+    let write_back = RecordRequest::WriteBack(vec![Fact { key: key.clone(), record }]);
+    parent.apply(&mut table, &write_back).ok();
+    parent.apply(&mut table, &RecordRequest::ForgetIds { before_ms: 6, cursor: None }).ok();
+
+    child.inherit(&parent);
+    assert_eq!(claim(&mut child, &mut table).value, None);
 }
