@@ -281,4 +281,5 @@ failed with `EINVAL`. We took this for trouble that passes, like a full disk, an
 Now it is damage, and the node sets its folder aside and copies from its peers.
 
 Earlier in that run the checker itself ran out of its 20,000 open files, and reported three workers dead
-because it could not look at them, we think. That is not fixed.
+because it could not look at them. [That is fixed too](verify.md#the-checkers-own-files), and so is
+[other damage of the same kind](damaged-disks.md).

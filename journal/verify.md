@@ -91,6 +91,20 @@ engine then had bugs of progress that have since been fixed.
 One false alarm: a paused node "died by itself" when the shell that had put
 `verify` in the background ended. A stopped `sleep` died the same way.
 
+## The checker's own files
+
+In the first hour, `verify` used up its 20,000 open files during a cut of 60 s, and then said that workers
+had died. We suspected the load, but that has a bound. It was the proxies. A node that is cut off keeps
+dialling, for each group, and a proxy kept every such socket until the cut healed. With the first groups that
+was 85 to 125 more each second, and the run's own faults go on adding groups, up to 73.
+
+A real network forgets a dial that is given up before it gets through. A proxy now keeps 32 of those, to
+deliver late, and forgets the rest. The load and the checks are as they were.
+
+Its own trouble is no longer blamed on the cluster. A node is dead only if its lock is seen to be free. If
+files run short all the same, or the history cannot be written, the run ends at once, says so, and has no
+report. The cluster's trouble is printed when it happens.
+
 ## Waits
 
 The longest wait at the workers that a fault spared, in one run of 200 s at 1,000 jobs a
