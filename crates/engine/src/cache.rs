@@ -11,6 +11,7 @@ use hashbrown::HashTable;
 use leaseflow_protocol::store::Sequence;
 use leaseflow_protocol::{Key, Record, Space, Tenure, Value};
 
+use crate::execute::Numbering;
 use crate::job::JobId;
 use crate::life::{Acquisition, QueuedAsk, Recall};
 use crate::pages::Pages;
@@ -60,8 +61,8 @@ pub(crate) struct Activity {
     pub running: bool,
     /// It last left as a loan, or on its way back from one.
     pub left_by_loan: bool,
-    /// Until then, workflows are expected to name other keys after its value.
-    pub sequence_until_ms: u64,
+    /// That workflows name other keys after its value, and until when to believe it.
+    pub numbering: Option<Box<(Numbering, u64)>>,
     /// It is on the list of keys to tend.
     pub stirred: bool,
     /// When a timer will next stir it.

@@ -28,7 +28,8 @@ use serde::{Deserialize, Serialize};
 pub use self::counter::Split;
 pub(crate) use self::counter::{Counting, Owner};
 use self::neighbours::Neighbours;
-use self::rehearsal::{Chain, rehearse};
+pub(crate) use self::rehearsal::Numbering;
+use self::rehearsal::{Chain, numbering_among, rehearse};
 use self::transaction::Transaction;
 use crate::Submission;
 use crate::cache::Slot;
@@ -90,22 +91,14 @@ pub(crate) struct Cell {
     pub writable: bool,
     /// Many workers use it, so if it is a counter it is worth splitting.
     pub is_contended: bool,
-    /// It had no value when the part began.
-    pub was_absent: bool,
-    pub numbering: Numbering,
+    /// What it held when the part began, once a run has written it.
+    pub original: Option<Value>,
+    pub numbering: Option<Numbering>,
     pub counting: Counting,
     pub writes: u32,
     /// What its record may add to the journal entry besides any new value: a past keeps
     /// the old one, and so does a key that is only read and let go. Zero once counted.
     pub record_bytes: usize,
-}
-
-/// Whether workflows name other keys after a key's value, which makes it a [sequence](rehearsal).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Numbering {
-    Unseen,
-    SeenLately,
-    SeenNow,
 }
 
 /// A [`Part`] that has run.
@@ -130,7 +123,7 @@ impl Part {
                 run.end = RunEnd::Answered(run.submission.not_run(Code::Overloaded, reason));
                 continue;
             }
-            if !chain.is_empty() && has_sequence(&self.cells, indexes) {
+            if !chain.is_empty() && numbering_among(&self.cells, indexes).is_some() {
                 chain.push((run, indexes.to_vec()));
                 continue;
             }
@@ -143,7 +136,7 @@ impl Part {
                         break RunEnd::Answered(answer);
                     }
                     _ => {
-                        transaction.notice_sequences();
+                        transaction.notice_sequences(&run.submission.keys);
                         let wants = transaction.wants();
                         match neighbours.supply(&wants, &self.cells, &indexes) {
                             Some(more) => indexes.to_mut().extend(more),
@@ -154,7 +147,7 @@ impl Part {
             };
             let must_wait = match &run.end {
                 RunEnd::Answered(answer) => passed_a_limit(answer),
-                _ if has_sequence(&self.cells, &indexes) => {
+                _ if numbering_among(&self.cells, &indexes).is_some() => {
                     chain.push((run, indexes.into_owned()));
                     false
                 }
@@ -169,10 +162,6 @@ impl Part {
         }
         Executed(self)
     }
-}
-
-fn has_sequence(cells: &[Cell], indexes: &[usize]) -> bool {
-    indexes.iter().any(|index| cells[*index].numbering != Numbering::Unseen)
 }
 
 /// Whether the run that gave `answer` passed a limit, and so may have taken very long.

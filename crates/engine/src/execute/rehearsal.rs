@@ -3,15 +3,29 @@
 //! Some workflows take the next number from one key, a *sequence*, and name another after it.
 //! If each found its key only by missing, all that wait would want the same one, and
 //! they would finish one for each claim. So from the first that misses, the rest of the chain
-//! is *rehearsed*: run in order on copies of the cells, as if the keys that they miss were
-//! absent. Each then knows a key of its own, and all are claimed together.
+//! is *rehearsed*: run in order on copies of the cells, with a guess for each key that they
+//! miss. Each then knows a key of its own, and all are claimed together.
 //!
 //! A rehearsal gives nothing but keys to gather. If it guessed wrong, the real run misses again.
 
-use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::workflow::Runner;
+use leaseflow_protocol::{IdWindow, Value};
 
 use super::{Cell, Run, RunEnd, Transaction, passed_a_limit, perform};
+
+/// What is known of a key after whose value workflows name others.
+#[derive(Clone, Debug)]
+pub(crate) struct Numbering {
+    /// What one of those held before it was used, which is the guess for the rest. The next
+    /// order is absent, and the next item of a queue is much like the last.
+    pub sample: Option<Value>,
+    /// This part has shown it. Otherwise it is remembered from an earlier one.
+    pub is_news: bool,
+}
+
+pub(super) fn numbering_among<'a>(cells: &'a [Cell], indexes: &[usize]) -> Option<&'a Numbering> {
+    indexes.iter().find_map(|index| cells[*index].numbering.as_ref())
+}
 
 /// The runs that wait for the first one on a sequence that missed, with the cells of each.
 pub(super) type Chain<'a> = Vec<(&'a mut Run, Vec<usize>)>;
@@ -25,7 +39,8 @@ pub(super) fn rehearse(
 ) {
     let mut copies = cells.to_vec();
     for (run, indexes) in chain {
-        let mut transaction = Transaction::new(&mut copies, &indexes, run.guest).guessing();
+        let guess = numbering_among(cells, &indexes).and_then(|numbering| numbering.sample.clone());
+        let mut transaction = Transaction::new(&mut copies, &indexes, run.guest).guessing(guess);
         let answer = perform(&run.submission, window, &mut transaction, runner);
         if answer.as_ref().is_ok_and(passed_a_limit) {
             // A wrong guess may be what made it endless.

@@ -9,7 +9,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::counter::PORTIONS_MAX;
-use super::{Cell, Counting, Numbering, Owner, Split, Transaction};
+use super::{Cell, Counting, Owner, Split, Transaction};
 use crate::cache::Slot;
 
 const COUNTERS: [&str; 2] = ["fees", "budget"];
@@ -94,8 +94,8 @@ fn cell(key: Key, value: Option<Value>) -> Cell {
         value,
         writable: true,
         is_contended: false,
-        was_absent: false,
-        numbering: Numbering::Unseen,
+        original: None,
+        numbering: None,
         counting: Counting::default(),
         writes: 0,
         record_bytes: 0,

@@ -41,8 +41,8 @@ pub(super) struct Transaction<'a> {
     /// Keys tend to be touched in the order declared, so searches start here.
     cursor: usize,
     read_a_stray: bool,
-    /// It is a rehearsal, which takes a user's key that was not gathered to be absent.
-    guesses: bool,
+    /// In a rehearsal, what a user's key that was not gathered is taken to hold.
+    guess: Option<Option<Value>>,
     /// The place of the counter that the run stopped at, with no part of it gathered.
     stray_counter: Option<usize>,
     passed_limit: Option<String>,
@@ -60,7 +60,7 @@ impl<'a> Transaction<'a> {
             named: Vec::with_capacity(gathered.len()),
             cursor: 0,
             read_a_stray: false,
-            guesses: false,
+            guess: None,
             stray_counter: None,
             passed_limit: None,
         };
@@ -68,8 +68,8 @@ impl<'a> Transaction<'a> {
         transaction
     }
 
-    pub(super) fn guessing(self) -> Self {
-        Self { guesses: true, ..self }
+    pub(super) fn guessing(self, value: Option<Value>) -> Self {
+        Self { guess: Some(value), ..self }
     }
 
     fn index_new_keys(&mut self) {
@@ -162,7 +162,7 @@ impl<'a> Transaction<'a> {
         let place = self.touch(space, name);
         let value = self.value_at(place);
         self.read_a_stray |= value.is_none();
-        value.or((self.guesses && space == Space::User).then_some(None)).ok_or(Stop)
+        value.or_else(|| self.guess.clone().filter(|_| space == Space::User)).ok_or(Stop)
     }
 
     /// Succeeds even without the lease, so that one run discovers many keys.
@@ -190,9 +190,10 @@ impl<'a> Transaction<'a> {
             })
     }
 
-    /// For a run that missed. If it has no more use for a key that an earlier run has just
-    /// made, then that one took its number, from a key that it wrote and this one read.
-    pub(super) fn notice_sequences(&mut self) {
+    /// For a run that missed. If it has no more use for a key that it had discovered, and an
+    /// earlier run has just written that, then that one took its number. Any key that both
+    /// have used may be the sequence.
+    pub(super) fn notice_sequences(&mut self, declared: &[Key]) {
         let changed = |is_touched: bool| {
             let accesses = self.gathered.iter().zip(&self.accesses);
             accesses
@@ -200,17 +201,21 @@ impl<'a> Transaction<'a> {
                 .map(|(index, _)| *index)
                 .filter(|index| self.cells[*index].writes > 0)
         };
-        // One that stopped early may just not have come to the key, unless that is new.
-        if changed(false).any(|index| self.cells[index].was_absent || !self.read_a_stray) {
-            for index in changed(true).collect::<Vec<_>>() {
-                self.cells[index].numbering = Numbering::SeenNow;
-            }
+        // Where keys are only changed, and read, runs are chasing pointers that no guess foretells.
+        let taken = changed(false)
+            .map(|index| &self.cells[index])
+            .filter(|cell| !declared.contains(&cell.key))
+            .find(|cell| !self.read_a_stray || cell.original.is_some() != cell.value.is_some());
+        let Some(taken) = taken else { return };
+        let numbering = Numbering { sample: taken.original.clone(), is_news: true };
+        for index in changed(true).collect::<Vec<_>>() {
+            self.cells[index].numbering = Some(numbering.clone());
         }
     }
 
     pub(super) fn writes_a_sequence(&self) -> bool {
         self.gathered.iter().zip(&self.accesses).any(|(index, access)| {
-            matches!(access, Access::Wrote(_)) && self.cells[*index].numbering != Numbering::Unseen
+            matches!(access, Access::Wrote(_)) && self.cells[*index].numbering.is_some()
         })
     }
 
@@ -222,7 +227,10 @@ impl<'a> Transaction<'a> {
             bytes += mem::take(&mut cell.record_bytes);
             if let Access::Wrote(value) = access {
                 bytes += cell.key.encoded().len() + value.as_ref().map_or(0, |value| value.len());
-                cell.value = value;
+                let old = mem::replace(&mut cell.value, value);
+                if cell.writes == 0 {
+                    cell.original = old;
+                }
                 cell.writes += 1;
             }
         }

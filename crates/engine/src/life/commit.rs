@@ -105,8 +105,9 @@ impl Life {
         let role = entry.role;
         let activity = entry.activity_mut();
         activity.running = false;
-        if numbering == Numbering::SeenNow {
-            activity.sequence_until_ms = self.now_ms + SEQUENCE_MEMORY_MS;
+        if let Some(Numbering { sample, is_news: true }) = numbering {
+            let remembered = Numbering { sample, is_news: false };
+            activity.numbering = Some(Box::new((remembered, self.now_ms + SEQUENCE_MEMORY_MS)));
         }
         let is_done_with = activity.users.is_empty()
             && activity.asks.is_empty()

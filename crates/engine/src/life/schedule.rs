@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use super::Life;
 use crate::cache::Slot;
-use crate::execute::{Cell, Counting, Numbering, Run, RunEnd};
+use crate::execute::{Cell, Counting, Run, RunEnd};
 use crate::job::{JobId, Phase};
 use crate::placement::Heat;
 use crate::{Action, Counter, Map, Part, Set, Split};
@@ -196,17 +196,18 @@ impl Life {
         let writable = entry.is_writable();
         let activity = entry.activity_mut();
         activity.running |= writable;
-        let is_sequence = self.now_ms < activity.sequence_until_ms;
+        activity.numbering.take_if(|known| self.now_ms >= known.1);
+        let numbering = activity.numbering.as_ref().map(|known| known.0.clone());
         let is_contended = self.placement.is_contended(&key, self.now_ms)
             || entry.is_borrowed() && value.as_deref().is_some_and(Split::is_split);
         Cell {
             slot,
             key,
-            was_absent: value.is_none(),
             value,
+            original: None,
             writable,
             is_contended,
-            numbering: if is_sequence { Numbering::SeenLately } else { Numbering::Unseen },
+            numbering,
             counting: Counting::default(),
             writes: 0,
             record_bytes: if writable { entry.record().value_bytes() } else { 0 },

@@ -90,6 +90,21 @@ fn workflows_that_name_keys_after_a_sequence_claim_them_together() {
 }
 
 #[test]
+fn so_do_those_that_take_items_from_a_queue_and_they_stop_at_its_end() {
+    let mut world = World::with(|config| config.births_per_second_max = 0);
+    (0..100).for_each(|number| drop(world.run(A, "add", &[&format!("head/{number}")])));
+    world.wait(200);
+    world.hold(A, Kind::Claim);
+    let requests = [(); 120].map(|()| world.submit(A, "pop", &["head"], None));
+    world.settle();
+    let rounds = claim_in_rounds(&mut world, &requests);
+    assert!(rounds <= 6, "{rounds}");
+    let mut numbers = requests.map(|ticket| world.result(ticket)[0]);
+    numbers.sort_unstable();
+    assert!(numbers.into_iter().eq([0; 20].into_iter().chain(1..=100)));
+}
+
+#[test]
 fn a_rehearsal_that_wrongly_takes_a_key_for_absent_has_no_effects() {
     let mut world = World::new();
     world.place(A, "tickets");

@@ -19,6 +19,7 @@ impl Runner for Workflows {
             "read" => keys.iter().map(|key| read(transaction, key)).collect(),
             "issue" => issue(transaction, &keys[0]).map(|number| vec![number]),
             "issue_counter" => issue_counter(transaction, &keys[0]).map(|number| vec![number]),
+            "pop" => pop(transaction, &keys[0]).map(|item| vec![item]),
             "choose" => choose(transaction, &keys[0]).map(|count| vec![count]),
             "count" | "count_undeclared" => {
                 keys.iter().map(|key| transaction.add(key, 10_000).map(|_| 10_000)).collect()
@@ -65,6 +66,16 @@ fn issue(transaction: &mut dyn Transaction, counter: &str) -> Result<u64, Stop> 
 fn issue_counter(transaction: &mut dyn Transaction, counter: &str) -> Result<u64, Stop> {
     let number = add(transaction, counter)?;
     transaction.add(&format!("{counter}/{number}"), 1).map(|_| number)
+}
+
+/// Takes the item that the head names, if there is one.
+fn pop(transaction: &mut dyn Transaction, head: &str) -> Result<u64, Stop> {
+    let key = format!("{head}/{}", read(transaction, head)?);
+    if read(transaction, &key)? == 0 {
+        return Ok(0);
+    }
+    transaction.set(&key, None)?;
+    add(transaction, head)
 }
 
 /// Adds to one of two keys, by whether the switch is odd.
