@@ -71,6 +71,9 @@ struct Args {
     /// The time that each row covers
     #[arg(long, default_value_t = 1000)]
     row_ms: u64,
+    /// Picks the traffic
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
 }
 
 enum Event {
@@ -223,9 +226,10 @@ fn main() {
     for _ in 0..args.seconds * 1000 / args.row_ms {
         (0..args.row_ms * 1000 / STEP_US).for_each(|_| cluster.step(&mut traffic));
         cluster.report(&mut before);
-        let holds_promo =
-            |engine: &Engine| engine.hot_keys(8).iter().any(|hot| hot.key.name() == "promo");
-        traffic.promo_holder =
-            cluster.engines.iter().position(holds_promo).or(traffic.promo_holder);
+        let heat = |worker: &usize| {
+            let hottest = cluster.engines[*worker].hot_keys(1).pop();
+            hottest.map_or(0, |hot| hot.uses_per_second as u64)
+        };
+        traffic.busiest = (0..args.workers).max_by_key(heat);
     }
 }

@@ -9,6 +9,7 @@ use super::Args;
 
 const CITIES: usize = 600;
 const CHASED_KEYS: u64 = 16;
+const TANGLED_KEYS: u64 = 48;
 const HOT_RIDES_PER_SECOND: f64 = 5000.0;
 /// When a scenario's event happens.
 const EVENT_US: u64 = 6_000_000;
@@ -35,6 +36,9 @@ pub(crate) enum Scenario {
     Warm,
     /// Each follows two pointers among 16 keys, from a random worker, and declares only the first.
     Chase,
+    /// Each reads or writes up to six of 48 keys, from a random worker, and declares most.
+    /// The busiest worker stops for three seconds.
+    Tangled,
     /// Each takes the next number from one key, at a random worker, and makes a key of that name.
     Tickets,
 }
@@ -50,7 +54,8 @@ pub(crate) enum Class {
 }
 
 pub(crate) struct Traffic {
-    pub(crate) promo_holder: Option<usize>,
+    /// The worker with the hottest key.
+    pub(crate) busiest: Option<usize>,
     scenario: Scenario,
     workers: usize,
     rate: f64,
@@ -71,13 +76,13 @@ impl Traffic {
     pub(crate) fn new(args: &Args) -> Self {
         let zipf = |count| WeightedIndex::new((1..=count).map(|rank| 1.0 / rank as f64)).unwrap();
         Self {
-            promo_holder: None,
+            busiest: None,
             scenario: args.scenario,
             workers: args.workers,
             rate: args.rate,
             riders: args.riders,
             has_counters: args.counters,
-            random: StdRng::seed_from_u64(1),
+            random: StdRng::seed_from_u64(args.seed),
             cities: zipf(CITIES),
             promos: zipf(50),
             now_us: 0,
@@ -105,8 +110,8 @@ impl Traffic {
     pub(crate) fn poll(&mut self, now_us: u64) -> Option<(usize, Operation, Class)> {
         use Scenario::*;
         self.now_us = now_us;
-        if self.scenario == PausedOwner && now_us >= EVENT_US {
-            self.paused = self.paused.or(self.promo_holder);
+        if matches!(self.scenario, PausedOwner | Tangled) && now_us >= EVENT_US {
+            self.paused = self.paused.or(self.busiest);
         }
         if let Some(copy) = self.copy.take() {
             return Some((self.random.random_range(0..self.workers), copy, Class::Copy));
@@ -132,6 +137,15 @@ impl Traffic {
                 keys = [(); 2].map(|()| self.random.random_range(0..accounts).to_string()).into();
             }
             Chase => keys = vec![format!(">{}", self.random.random_range(0..CHASED_KEYS))],
+            Tangled => {
+                let steps = 0..self.random.random_range(1..=6);
+                let step = |_| {
+                    let hidden = if self.random.random_bool(0.2) { "~" } else { "" };
+                    let read = if self.random.random_bool(0.4) { "?" } else { "" };
+                    format!("{hidden}{read}{}", self.random.random_range(0..TANGLED_KEYS))
+                };
+                keys = steps.map(step).collect();
+            }
             Tickets => keys = vec!["#tickets".into()],
             Mixed if is_extra => keys = vec!["tariff".into()],
             Mixed if self.random.random_bool(0.3) => {
@@ -146,7 +160,7 @@ impl Traffic {
             Reroute if now_us >= EVENT_US => entry = (entry + 1) % self.workers,
             _ => {}
         }
-        if matches!(self.scenario, Scattered | Dense | Warm | Chase | Tickets) {
+        if matches!(self.scenario, Scattered | Dense | Warm | Chase | Tangled | Tickets) {
             entry = self.random.random_range(0..self.workers);
         }
         let (arguments, id) =
@@ -191,7 +205,7 @@ impl Traffic {
 
 /// Writes each key named. After `?` it only reads it, after `+` adds to it, and after `-`
 /// takes from it, opening it first if need be. After `>` it follows pointers, and after `#`
-/// issues a ticket. Counts its runs.
+/// issues a ticket. One after `~` is not declared. Counts its runs.
 pub(crate) struct Workflows(pub(crate) u64);
 
 fn named(invocation: Invocation<'_>) -> Vec<&str> {
@@ -220,13 +234,14 @@ impl Runner for Workflows {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
         named(invocation)
             .into_iter()
+            .filter(|key| !key.starts_with('~'))
             .map(|key| key.trim_start_matches(['?', '+', '-', '>', '#']).into())
             .collect()
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
         self.0 += 1;
-        let touch = |key: &str| match key.split_at(1) {
+        let touch = |key: &str| match key.trim_start_matches('~').split_at(1) {
             ("?", key) => transaction.get(key).map(drop),
             (">", key) => chase(transaction, key.parse().unwrap()),
             ("#", key) => issue(transaction, key),
@@ -235,7 +250,7 @@ impl Runner for Workflows {
                 Ok(0) => transaction.set(key, Some("1000000000".into())),
                 _ => Ok(()),
             },
-            _ => transaction.set(key, Some("1".into())),
+            _ => transaction.set(key.trim_start_matches('~'), Some("1".into())),
         };
         let committed = Ending::Finished(Outcome::Committed { result: "null".into() });
         named(invocation).into_iter().try_for_each(touch).map_or(Ending::Stopped, |()| committed)
