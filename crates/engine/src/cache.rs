@@ -59,8 +59,6 @@ pub(crate) struct Activity {
     pub recall: Option<Recall>,
     /// An executor may be writing it.
     pub running: bool,
-    /// It last left as a loan, or on its way back from one.
-    pub left_by_loan: bool,
     /// That workflows name other keys after its value, and until when to believe it.
     pub numbering: Option<Box<(Numbering, u64)>>,
     /// It is on the list of keys to tend.

@@ -38,7 +38,7 @@ counters! {
     Reruns "reruns" "Runs that ended at a key that was not gathered",
     Rehearsals "rehearsals" "Workflows that were run ahead, to find the key that each names after a sequence",
     Runaways "runaways" "Long runs that passed a limit, after which their workflow is batched apart",
-    Setbacks "setbacks" "Times that a workflow lost a key before it could run, other than by a loan",
+    Setbacks "setbacks" "Times that a workflow lost a key before it could run",
     Rallies "rallies" "Times that workflows went to the worker that they were fighting for a key",
     Reservations "reservations" "Workflows that held others back because their keys kept changing",
     Claims "claims" "Keys claimed from the store, taken or not",

@@ -51,7 +51,8 @@ impl Life {
 
     fn find_place(&mut self, timeout_ms: u32) -> Result<Place, &'static str> {
         self.check_bounds()?;
-        if self.queued_ms().max(self.lanes.keyless_wait_ms(self.now_ms))
+        let wait_ms = self.queue.len() as f32 * self.pace.run_ms(self.now_ms);
+        if wait_ms.max(self.lanes.keyless_wait_ms(self.now_ms))
             > foreseen_wait_ms_max(timeout_ms.into())
         {
             return Err("it would not run in the time allowed; try again shortly");

@@ -162,22 +162,8 @@ impl Life {
         self.start_over(id);
     }
 
-    /// For a job that has lost a key before it could run. A loan is no fight: a key is lent
-    /// only while that serves several jobs for each trip.
-    pub(super) fn handle_loss(&mut self, id: JobId) {
-        let was_taken = |need: &Need| {
-            let entry = &self.cache[need.slot];
-            !entry.is_usable(need.exclusive) && !entry.activity().is_some_and(|it| it.left_by_loan)
-        };
-        if self.jobs[id].needs.iter().any(was_taken) {
-            self.set_back(id);
-        } else {
-            self.start_over(id);
-        }
-    }
-
     /// For a job that is in a fight for its keys.
-    fn set_back(&mut self, id: JobId) {
+    pub(super) fn set_back(&mut self, id: JobId) {
         self.stats.count(Counter::Setbacks);
         let job = &mut self.jobs[id];
         job.task.setbacks = job.task.setbacks.saturating_add(1);

@@ -44,8 +44,7 @@ pub(super) struct Courtesy {
 
 impl Life {
     pub(super) fn courtesy(&self) -> Courtesy {
-        let queued_ms = (self.queued_ms() as u64).min(self.config.ask_timeout_ms / 2);
-        Courtesy { turn: self.turns, until_ms: self.now_ms + queued_ms + self.config.patience_ms }
+        Courtesy { turn: self.turns, until_ms: self.now_ms + self.config.patience_ms }
     }
 
     pub(super) fn handle_ask(&mut self, key: &Key, ask: Ask) {
@@ -157,7 +156,6 @@ impl Life {
         }
         self.pass(slot, Some(ask.from));
         let entry = &mut self.cache[slot];
-        entry.activity_mut().left_by_loan = ruling == Ruling::Lend || ask.terms.is_lender;
         let (mut heat, mut usage) = (0.0, None);
         if ruling == Ruling::Lend {
             self.stats.count(Counter::Loans);

@@ -78,11 +78,6 @@ impl Life {
         }
     }
 
-    /// How long the queue would take one executor.
-    pub(super) fn queued_ms(&self) -> f32 {
-        self.queue.len() as f32 * self.pace.run_ms(self.now_ms)
-    }
-
     fn part_jobs_min(&self) -> usize {
         let jobs = (PART_MS_MIN / self.pace.run_ms(self.now_ms)) as usize;
         jobs.min(self.config.batch_jobs_max / PARTS_PER_BATCH_MAX).max(1)
@@ -94,7 +89,7 @@ impl Life {
             self.dispatch(part.into_iter().map(|node| batch[node]), of_suspects);
         }
         self.queue_changed |= batch.len() == self.config.batch_jobs_max;
-        bereft.into_iter().for_each(|job| self.handle_loss(job));
+        bereft.into_iter().for_each(|job| self.set_back(job));
     }
 
     /// Fills the graph. Gives the jobs in it, and those that turned out to have lost a key.

@@ -57,25 +57,6 @@ fn jobs_that_wait_for_a_lost_worker_give_up_their_turns() {
 }
 
 #[test]
-fn a_job_whose_key_is_lent_while_it_gathers_is_in_no_fight() {
-    let mut world = world();
-    let home = (world.holder("hot").unwrap() + 1) % 3;
-    (0..100).for_each(|_| drop(world.run(home, "add", &["local"])));
-    let (setbacks, loans) = (world.count(Counter::Setbacks), world.count(Counter::Loans));
-    let borrower = world.holder("hot").unwrap();
-    world.hold(home, Kind::ClaimReply);
-    world.hold(borrower, Kind::Results);
-    let bystander = world.start(home, "add", &["local", "cold"]);
-    world.wait(50);
-    let hot = world.start(borrower, "add", &["hot", "local"]);
-    world.release(home, Kind::ClaimReply);
-    world.release(borrower, Kind::Results);
-    assert_eq!((world.result(hot)[1], world.result(bystander)[0]), (101, 102));
-    assert_eq!(world.count(Counter::Loans), loans + 1);
-    assert_eq!(world.count(Counter::Setbacks), setbacks);
-}
-
-#[test]
 fn workflows_that_name_keys_after_a_sequence_claim_them_together() {
     let mut world = World::new();
     world.place(A, "tickets");
