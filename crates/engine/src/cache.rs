@@ -61,6 +61,8 @@ pub(crate) struct Activity {
     pub running: bool,
     /// That workflows name other keys after its value, and until when to believe it.
     pub numbering: Option<Box<(Numbering, u64)>>,
+    /// When it was lent, if it has not come back.
+    pub lent_ms: Option<u64>,
     /// It is on the list of keys to tend.
     pub stirred: bool,
     /// When a timer will next stir it.

@@ -113,7 +113,8 @@ impl Life {
         }
         complete.into_iter().for_each(|job| self.make_ready(job));
         // Those who were waiting get their turn before the key moves on.
-        let courtesy = self.courtesy();
+        let mut courtesy = self.courtesy();
+        courtesy.until_ms = courtesy.until_ms.max(self.end_loan(slot).unwrap_or(0));
         self.cache[slot].activity_mut().asks.iter_mut().for_each(|ask| ask.courtesy = courtesy);
         self.stir(slot);
     }
@@ -171,7 +172,7 @@ impl Life {
     }
 
     /// Routes the job again, with more patience.
-    fn start_over(&mut self, id: JobId) {
+    pub(super) fn start_over(&mut self, id: JobId) {
         let job = &mut self.jobs[id];
         let round_ms = self.now_ms - job.round_began_ms;
         job.patience_ms = (2 * round_ms.max(job.patience_ms)).min(PATIENCE_MS_MAX);

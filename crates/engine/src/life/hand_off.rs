@@ -39,7 +39,7 @@ impl QueuedAsk {
 pub(super) struct Courtesy {
     turn: u64,
     /// It must end, since such a job may be held back by one that waits for the asker.
-    until_ms: u64,
+    pub(super) until_ms: u64,
 }
 
 impl Life {
@@ -159,6 +159,7 @@ impl Life {
         let (mut heat, mut usage) = (0.0, None);
         if ruling == Ruling::Lend {
             self.stats.count(Counter::Loans);
+            entry.activity_mut().lent_ms = Some(self.now_ms);
             self.placement.handle_loan(&entry.key);
             // The borrower's workflows come first, and no later ones.
             let unix_ms = self.youngest.unix_ms.max(ask.terms.priority.unix_ms);

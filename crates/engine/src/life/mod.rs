@@ -12,6 +12,7 @@
 
 mod acquire;
 mod admit;
+mod backlog;
 mod claims;
 mod commit;
 mod cut;

@@ -30,12 +30,15 @@ impl Task {
 }
 
 impl Life {
-    /// What to do about an ask for a held key. Placement decides, unless the asker rallies.
+    /// What to do about an ask for a held key. Placement decides, unless the asker rallies
+    /// or the key has a backlog.
     pub(super) fn rule(&self, slot: Slot, ask: &Ask) -> Ruling {
         let entry = &self.cache[slot];
         let ruling = self.placement.rule(&entry.key, ask);
         if !ask.terms.anchor.is_rally() {
-            return ruling;
+            let would_leave = matches!(ruling, Ruling::Lend | Ruling::Give);
+            let backlog = would_leave.then(|| self.pull_of_backlog(slot, ask)).flatten();
+            return backlog.map_or(ruling, Ruling::Stay);
         }
         let own = Pull::of_rally(self.tenure);
         let mut users = entry.activity().into_iter().flat_map(|activity| &activity.users);

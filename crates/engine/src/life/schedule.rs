@@ -89,7 +89,9 @@ impl Life {
             self.dispatch(part.into_iter().map(|node| batch[node]), of_suspects);
         }
         self.queue_changed |= batch.len() == self.config.batch_jobs_max;
-        bereft.into_iter().for_each(|job| self.set_back(job));
+        for job in bereft {
+            if self.has_anchor_on_loan(job) { self.start_over(job) } else { self.set_back(job) }
+        }
     }
 
     /// Fills the graph. Gives the jobs in it, and those that turned out to have lost a key.

@@ -17,6 +17,8 @@ const COOLED_USES: f32 = 2.0;
 const FORGOTTEN_USES: f32 = 0.05;
 /// From this count, a key that all workers use alike still has a home worth keeping.
 const SETTLED_USES: f32 = 128.0;
+/// No key pulls as hard as a rally.
+const KEY_STRENGTH_MAX: u64 = u64::MAX / 2;
 
 fn decay_factor(elapsed_ms: u64) -> f32 {
     (-(elapsed_ms as f32) / HALF_LIFE_MS).exp2()
@@ -88,6 +90,14 @@ impl Pull {
     /// and an older tenure's is more than a younger one's.
     pub(crate) fn of_rally(worker: Tenure) -> Self {
         Self::of(Self::FIXED.strength - 1 - u64::from(worker.0))
+    }
+
+    pub(crate) fn is_of_hot_key(self) -> bool {
+        self > Self::COLD && self.strength <= KEY_STRENGTH_MAX
+    }
+
+    pub(crate) fn times(self, factor: u64) -> Self {
+        Self { strength: self.strength.saturating_mul(factor).min(KEY_STRENGTH_MAX), ..self }
     }
 
     pub(crate) fn is_rally(self) -> bool {
@@ -216,7 +226,7 @@ impl Usage {
             return Pull::COLD;
         }
         let strength = (self.uses * self.spread().powi(2)).max(self.inherited) as u64;
-        Pull { strength: strength.clamp(2, u64::MAX / 2), is_counter: self.is_counter }
+        Pull { strength: strength.clamp(2, KEY_STRENGTH_MAX), is_counter: self.is_counter }
     }
 
     pub(super) fn is_read_mostly(&self) -> bool {

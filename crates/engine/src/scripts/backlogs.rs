@@ -56,6 +56,47 @@ fn jobs_that_wait_for_a_lost_worker_give_up_their_turns() {
     assert_eq!((world.result(free), world.answer(stuck[0])), (vec![61], None));
 }
 
+/// Gives `local` a home other than the hot key's, where it has had so many uses.
+fn settle_local(world: &mut World, uses: usize) -> (usize, usize) {
+    let holder = world.holder("hot").unwrap();
+    let home = (holder + 1) % 3;
+    (0..uses).for_each(|_| drop(world.run(home, "add", &["local"])));
+    (holder, home)
+}
+
+#[test]
+fn a_key_stays_with_its_backlog_though_the_asker_has_a_slightly_hotter_one() {
+    let mut world = world();
+    let (holder, home) = settle_local(&mut world, 200);
+    world.hold(home, Kind::Results);
+    let backlog = [(); 2 * TURNS_MAX].map(|()| world.start(home, "add", &["local"]));
+    let stays = world.count(Counter::Stays);
+    let both = world.start(holder, "add", &["hot", "local"]);
+    assert_eq!(world.count(Counter::Stays), stays + 1);
+    world.release(home, Kind::Results);
+    world.wait(100);
+    assert_eq!((world.result(backlog[0]), world.result(both)[0]), (vec![201], 61));
+}
+
+#[test]
+fn a_backlog_whose_key_is_lent_to_a_much_hotter_one_is_in_no_fight() {
+    let mut world = world();
+    let (holder, home) = settle_local(&mut world, 30);
+    let (setbacks, loans) = (world.count(Counter::Setbacks), world.count(Counter::Loans));
+    world.hold(home, Kind::ClaimReply);
+    let add = |number| world.start(home, "add", &["local", &format!("cold/{number}")]);
+    let backlog: Vec<_> = (0..2 * TURNS_MAX).map(add).collect();
+    world.wait(50);
+    world.hold(holder, Kind::Results);
+    let both = world.start(holder, "add", &["hot", "local"]);
+    world.wait(50);
+    world.release(home, Kind::ClaimReply);
+    world.release(holder, Kind::Results);
+    assert_eq!((world.result(both)[1], world.result(backlog[0])[1]), (31, 1));
+    assert_eq!(world.count(Counter::Loans), loans + 1);
+    assert_eq!(world.count(Counter::Setbacks), setbacks);
+}
+
 #[test]
 fn workflows_that_name_keys_after_a_sequence_claim_them_together() {
     let mut world = World::new();
