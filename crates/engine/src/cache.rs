@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 
 use hashbrown::HashTable;
 use leaseflow_protocol::store::Sequence;
@@ -60,7 +61,7 @@ pub(crate) struct Activity {
     /// An executor may be writing it.
     pub running: bool,
     /// That workflows name other keys after its value, and until when to believe it.
-    pub numbering: Option<Box<(Numbering, u64)>>,
+    pub numbering: Option<(Arc<Numbering>, u64)>,
     /// When it was lent, if it has not come back.
     pub lent_ms: Option<u64>,
     /// It is on the list of keys to tend.

@@ -93,7 +93,9 @@ pub(crate) struct Cell {
     pub is_contended: bool,
     /// What it held when the part began, once a run has written it.
     pub original: Option<Value>,
-    pub numbering: Option<Numbering>,
+    pub numbering: Option<Arc<Numbering>>,
+    /// This part has shown that. Otherwise it is remembered from an earlier one.
+    pub is_numbering_news: bool,
     pub counting: Counting,
     pub writes: u32,
     /// What its record may add to the journal entry besides any new value: a past keeps

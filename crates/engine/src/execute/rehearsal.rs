@@ -9,22 +9,30 @@
 //! A rehearsal gives nothing but keys to gather. If it guessed wrong, the real run misses again.
 
 use leaseflow_protocol::workflow::Runner;
-use leaseflow_protocol::{IdWindow, Value};
+use leaseflow_protocol::{IdWindow, Key, Value};
 
 use super::{Cell, Run, RunEnd, Transaction, passed_a_limit, perform};
 
-/// What is known of a key after whose value workflows name others.
-#[derive(Clone, Debug)]
+/// What is known of a key after whose value workflows name others: one of those, and what it
+/// held before it was used.
+#[derive(Debug)]
 pub(crate) struct Numbering {
-    /// What one of those held before it was used, which is the guess for the rest. The next
-    /// order is absent, and the next item of a queue is much like the last.
-    pub sample: Option<Value>,
-    /// This part has shown it. Otherwise it is remembered from an earlier one.
-    pub is_news: bool,
+    pub(super) key: Key,
+    pub(super) value: Option<Value>,
+}
+
+impl Numbering {
+    /// The next item of a queue is much like the last. The next order is absent, and so is
+    /// a key of some other kind.
+    pub(super) fn guess(&self, name: &str) -> Option<Value> {
+        let [one, other] =
+            [self.key.name(), name].map(|name| name.bytes().filter(|it| !it.is_ascii_digit()));
+        self.value.clone().filter(|_| one.eq(other))
+    }
 }
 
 pub(super) fn numbering_among<'a>(cells: &'a [Cell], indexes: &[usize]) -> Option<&'a Numbering> {
-    indexes.iter().find_map(|index| cells[*index].numbering.as_ref())
+    indexes.iter().find_map(|index| cells[*index].numbering.as_deref())
 }
 
 /// The runs that wait for the first one on a sequence that missed, with the cells of each.
@@ -39,8 +47,9 @@ pub(super) fn rehearse(
 ) {
     let mut copies = cells.to_vec();
     for (run, indexes) in chain {
-        let guess = numbering_among(cells, &indexes).and_then(|numbering| numbering.sample.clone());
-        let mut transaction = Transaction::new(&mut copies, &indexes, run.guest).guessing(guess);
+        let numbering = numbering_among(cells, &indexes);
+        let mut transaction =
+            Transaction::new(&mut copies, &indexes, run.guest).guessing(numbering);
         let answer = perform(&run.submission, window, &mut transaction, runner);
         if answer.as_ref().is_ok_and(passed_a_limit) {
             // A wrong guess may be what made it endless.

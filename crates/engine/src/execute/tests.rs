@@ -96,6 +96,7 @@ fn cell(key: Key, value: Option<Value>) -> Cell {
         is_contended: false,
         original: None,
         numbering: None,
+        is_numbering_news: false,
         counting: Counting::default(),
         writes: 0,
         record_bytes: 0,

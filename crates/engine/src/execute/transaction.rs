@@ -1,6 +1,7 @@
 //! One run's view of its keys. Its writes stay private until it commits.
 
 use std::mem;
+use std::sync::Arc;
 
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::workflow::{self, NotACounter, Stop};
@@ -41,8 +42,8 @@ pub(super) struct Transaction<'a> {
     /// Keys tend to be touched in the order declared, so searches start here.
     cursor: usize,
     read_a_stray: bool,
-    /// In a rehearsal, what a user's key that was not gathered is taken to hold.
-    guess: Option<Option<Value>>,
+    /// In a rehearsal, what guesses the values of users' keys that were not gathered.
+    guesser: Option<&'a Numbering>,
     /// The place of the counter that the run stopped at, with no part of it gathered.
     stray_counter: Option<usize>,
     passed_limit: Option<String>,
@@ -60,7 +61,7 @@ impl<'a> Transaction<'a> {
             named: Vec::with_capacity(gathered.len()),
             cursor: 0,
             read_a_stray: false,
-            guess: None,
+            guesser: None,
             stray_counter: None,
             passed_limit: None,
         };
@@ -68,8 +69,8 @@ impl<'a> Transaction<'a> {
         transaction
     }
 
-    pub(super) fn guessing(self, value: Option<Value>) -> Self {
-        Self { guess: Some(value), ..self }
+    pub(super) fn guessing(self, guesser: Option<&'a Numbering>) -> Self {
+        Self { guesser, ..self }
     }
 
     fn index_new_keys(&mut self) {
@@ -162,7 +163,8 @@ impl<'a> Transaction<'a> {
         let place = self.touch(space, name);
         let value = self.value_at(place);
         self.read_a_stray |= value.is_none();
-        value.or_else(|| self.guess.clone().filter(|_| space == Space::User)).ok_or(Stop)
+        let guesser = self.guesser.filter(|_| space == Space::User);
+        value.or_else(|| Some(guesser?.guess(name))).ok_or(Stop)
     }
 
     /// Succeeds even without the lease, so that one run discovers many keys.
@@ -207,9 +209,11 @@ impl<'a> Transaction<'a> {
             .filter(|cell| !declared.contains(&cell.key))
             .find(|cell| !self.read_a_stray || cell.original.is_some() != cell.value.is_some());
         let Some(taken) = taken else { return };
-        let numbering = Numbering { sample: taken.original.clone(), is_news: true };
+        let numbering =
+            Arc::new(Numbering { key: taken.key.clone(), value: taken.original.clone() });
         for index in changed(true).collect::<Vec<_>>() {
-            self.cells[index].numbering = Some(numbering.clone());
+            let cell = &mut self.cells[index];
+            (cell.numbering, cell.is_numbering_news) = (Some(Arc::clone(&numbering)), true);
         }
     }
 

@@ -12,7 +12,7 @@ use super::Life;
 use super::runaways::RUNAWAY_MS_MIN;
 use crate::action::OwnPurpose;
 use crate::cache::{Lease, Slot};
-use crate::execute::{Cell, Numbering, RunEnd, passed_a_limit};
+use crate::execute::{Cell, RunEnd, passed_a_limit};
 use crate::job::{JobId, Phase};
 use crate::journal::Append;
 use crate::message::Message;
@@ -105,9 +105,8 @@ impl Life {
         let role = entry.role;
         let activity = entry.activity_mut();
         activity.running = false;
-        if let Some(Numbering { sample, is_news: true }) = numbering {
-            let remembered = Numbering { sample, is_news: false };
-            activity.numbering = Some(Box::new((remembered, self.now_ms + SEQUENCE_MEMORY_MS)));
+        if let Some(numbering) = numbering.filter(|_| cell.is_numbering_news) {
+            activity.numbering = Some((numbering, self.now_ms + SEQUENCE_MEMORY_MS));
         }
         let is_done_with = activity.users.is_empty()
             && activity.asks.is_empty()

@@ -193,8 +193,8 @@ impl Life {
         let writable = entry.is_writable();
         let activity = entry.activity_mut();
         activity.running |= writable;
-        activity.numbering.take_if(|known| self.now_ms >= known.1);
-        let numbering = activity.numbering.as_ref().map(|known| known.0.clone());
+        activity.numbering.take_if(|(_, until_ms)| self.now_ms >= *until_ms);
+        let numbering = activity.numbering.clone().map(|(numbering, _)| numbering);
         let is_contended = self.placement.is_contended(&key, self.now_ms)
             || entry.is_borrowed() && value.as_deref().is_some_and(Split::is_split);
         Cell {
@@ -205,6 +205,7 @@ impl Life {
             writable,
             is_contended,
             numbering,
+            is_numbering_news: false,
             counting: Counting::default(),
             writes: 0,
             record_bytes: if writable { entry.record().value_bytes() } else { 0 },
