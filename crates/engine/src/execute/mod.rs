@@ -93,6 +93,7 @@ pub(crate) struct Cell {
     pub is_contended: bool,
     /// What it held when the part began, once a run has written it.
     pub original: Option<Value>,
+    /// Workflows name other keys after its value, so it is a [sequence](rehearsal).
     pub numbering: Option<Arc<Numbering>>,
     /// This part has shown that. Otherwise it is remembered from an earlier one.
     pub is_numbering_news: bool,

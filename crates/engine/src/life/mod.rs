@@ -1,9 +1,10 @@
 //! Everything that belongs to one tenure, and ends with it.
 //!
-//! The modules follow a workflow's path: [`admit`], [`route`], [`gather`], [`schedule`]
-//! and [`commit`]. Beside it runs a key's: [`acquire`], perhaps on a [`forecast`],
-//! [`hand_off`], [`share`] and [`evict`]. Workflows that fight over keys [`rally`] at one
-//! worker. A [`cut`] divides the workflows into those before a backup and those after.
+//! The modules follow a workflow's path: [`admit`], [`route`], perhaps a [`line`](mod@line),
+//! [`gather`], [`schedule`] and [`commit`]. Beside it runs a key's: [`acquire`], perhaps on a
+//! [`forecast`], [`hand_off`], [`share`] and [`evict`]. Workflows that fight over keys [`rally`]
+//! at one worker, and a [`backlog`] keeps its key. A [`cut`] divides the workflows into those
+//! before a backup and those after.
 //!
 //! An event never moves a key by itself. It changes some state and *stirs* the
 //! key, and each poll *tends* the stirred keys: it looks at how things stand,
