@@ -12,7 +12,7 @@ use leaseflow_protocol::{Key, Record, Tenure};
 use super::Life;
 use super::commit::Waiter;
 use crate::Counter;
-use crate::cache::Slot;
+use crate::cache::{Cached, Slot};
 use crate::job::Phase;
 use crate::message::{Ask, AskReply, Grant, Message, Terms};
 use crate::placement::{Heat, Pull, Reason, Ruling};
@@ -151,7 +151,7 @@ impl Life {
         let entry = &self.cache[slot];
         if ruling == Ruling::Move {
             self.placement.retention.record_departure(&entry.key, self.cache.circumference());
-        } else if entry.credit > 0 && !entry.heat.is_hot(self.now_ms) && !ask.terms.is_lender {
+        } else if self.was_kept(entry) && !ask.terms.is_lender {
             self.placement.retention.record_loss(entry.role);
         }
         self.pass(slot, Some(ask.from));
@@ -184,6 +184,14 @@ impl Life {
         let grant = self.reply_to(slot, ask, AskReply::Grant(grant));
         self.journal.hold(Waiter::Send(ask.from, Box::new(grant)));
         self.journal.boundary(&self.config);
+    }
+
+    /// Whether a key is here only because it was kept. Until a round of write-back has passed,
+    /// others would have had to ask for it even if it had been let go.
+    fn was_kept(&self, entry: &Cached) -> bool {
+        entry.credit > 0
+            && !entry.heat.is_hot(self.now_ms)
+            && u64::from(entry.heat.idle_ms(self.now_ms)) > self.config.write_back_interval_ms
     }
 
     /// Journals that a held key goes to `holder`, or to nobody.

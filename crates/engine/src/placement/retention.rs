@@ -12,8 +12,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Heat;
 use crate::{Config, Set};
 
-/// One key in this many is always kept, to find out what becomes of kept keys.
+/// To find out what becomes of kept keys, one in this many is kept regardless,
 const SAMPLED_ONE_IN: u64 = 64;
+/// or fewer in a busy role. Each may cost a handoff, and more would teach nothing.
+const SAMPLES_PER_SECOND_MAX: f32 = 32.0;
 /// Keys are let go if more than this share of those kept are next used elsewhere.
 const LOST_SHARE_MAX: f32 = 1.0 / 16.0;
 /// That share is an average over about this many keys.
@@ -51,27 +53,42 @@ impl Escort {
     }
 }
 
+/// What is known of the keys in one role.
+#[derive(Clone, Copy, Default)]
+struct Experience {
+    /// The share of those kept that were next used elsewhere.
+    lost_share: f32,
+    unwanted: Heat,
+}
+
+impl Experience {
+    fn keeps(&mut self, key: &Key, now_ms: u64) -> bool {
+        if self.lost_share <= LOST_SHARE_MAX {
+            return true;
+        }
+        self.unwanted.add(1.0, now_ms);
+        let one_in = (self.unwanted.uses_per_second(now_ms) / SAMPLES_PER_SECOND_MAX) as u64;
+        // A power of two, so that a smaller sample is a part of a larger one.
+        (key.stable_hash() >> 24).is_multiple_of(one_in.max(SAMPLED_ONE_IN).next_power_of_two())
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Retention {
     births: Heat,
     births_per_second_max: f32,
-    /// For each role, the share of kept keys that were next used elsewhere.
-    lost_shares: Vec<f32>,
+    roles: Vec<Experience>,
     /// Hot keys that have moved away, and taken their workflows with them.
     departed: Set<Escort>,
     /// How far the clock hand must go to have seen every key since.
     sweep_steps: usize,
 }
 
-fn is_sampled(key: &Key) -> bool {
-    (key.stable_hash() >> 24).is_multiple_of(SAMPLED_ONE_IN)
-}
-
 impl Retention {
     pub(super) fn new(config: &Config) -> Self {
         Self {
             births_per_second_max: config.births_per_second_max as f32,
-            lost_shares: vec![0.0; ROLES_MAX],
+            roles: vec![Experience::default(); ROLES_MAX],
             ..Self::default()
         }
     }
@@ -85,7 +102,7 @@ impl Retention {
     }
 
     fn record_fate(&mut self, Role(role): Role, lost: f32) {
-        let share = &mut self.lost_shares[usize::from(role)];
+        let share = &mut self.roles[usize::from(role)].lost_share;
         // Capped, so that a storm is soon forgotten, though only the sample can show that it is over.
         *share = (*share + (lost - *share) / FATES_AVERAGED).min(3.0 * LOST_SHARE_MAX);
     }
@@ -97,7 +114,7 @@ impl Retention {
             self.births.add(1.0, now_ms);
             return self.births.uses_per_second(now_ms) < self.births_per_second_max;
         }
-        self.lost_shares[usize::from(role.0)] <= LOST_SHARE_MAX || is_sampled(key)
+        self.roles[usize::from(role.0)].keeps(key, now_ms)
     }
 
     /// Starts a sweep for the cold keys that were used with `anchor`.
