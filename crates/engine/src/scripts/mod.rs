@@ -12,6 +12,7 @@ mod overload;
 mod packet;
 mod placement;
 mod rejoining;
+mod retention;
 mod rules;
 mod sharing;
 mod workflows;

@@ -151,37 +151,6 @@ fn cold_keys_are_let_go_when_their_hot_key_moves_away() {
 }
 
 #[test]
-fn a_worker_stops_keeping_keys_that_are_always_wanted_elsewhere_next() {
-    let mut world = World::new();
-    let mut handoffs = 0;
-    for worker in [A, B, C, A, B, C, A, B] {
-        handoffs = world.count(Counter::Handoffs);
-        (0..3000).for_each(|number| drop(world.run(worker, "add", &[&number.to_string()])));
-        handoffs = world.count(Counter::Handoffs) - handoffs;
-        world.wait(100);
-    }
-    assert!(handoffs < 300, "{handoffs} of the last 3,000 uses needed a handoff");
-}
-
-#[test]
-fn keys_that_wander_are_let_go_while_those_beside_them_are_kept() {
-    let mut world = World::new();
-    let (mut handoffs, mut claims) = (0, 0);
-    for lap in 0..8 {
-        (handoffs, claims) = (world.count(Counter::Handoffs), world.count(Counter::Claims));
-        for number in 0..1500 {
-            // In each lap, one wanderer in five is away from home.
-            let (home, is_away) = (number % 3, (number / 3 + lap) % 5 == 0);
-            let wanderer = if is_away { number / 3 * 3 + (home + 1) % 3 } else { number };
-            world.run(home, "add", &[&format!("a{wanderer}"), &format!("b{number}")]);
-        }
-        world.wait(5000);
-    }
-    assert!(world.count(Counter::Handoffs) - handoffs < 30);
-    assert!((1400..1600).contains(&(world.count(Counter::Claims) - claims)));
-}
-
-#[test]
 fn a_dead_workers_hot_key_does_not_bounce_among_those_who_wait_for_it() {
     let mut world = World::new();
     drive(&mut world, 2, &[(A, &["hot"]), (B, &["hot"]), (C, &["hot"])]);
