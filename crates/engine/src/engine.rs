@@ -59,6 +59,8 @@ impl Engine {
         self.now_ms = self.now_ms.max(now_ms);
         let life = self.life.as_mut()?;
         life.set_time(self.now_ms);
+        // What the last event stirred is still in the core's cache. After a thousand more it is not.
+        life.tend_stirred();
         Some(life)
     }
 

@@ -7,7 +7,7 @@
 //! before a backup and those after.
 //!
 //! An event never moves a key by itself. It changes some state and *stirs* the
-//! key, and each poll *tends* the stirred keys: it looks at how things stand,
+//! key. Afterwards each stirred key is *tended*, which looks at how things stand,
 //! and does what they call for. So tending twice is harmless, and a timer
 //! needs no purpose.
 
@@ -222,9 +222,7 @@ impl Life {
         self.evict_while_full();
         loop {
             self.advance_lines();
-            while let Some(slot) = self.stirred.pop_front() {
-                self.tend(slot);
-            }
+            self.tend_stirred();
             self.schedule();
             if self.stirred.is_empty() {
                 break;
@@ -272,7 +270,7 @@ impl Life {
         self.actions.push(Action::Store(Call(Purpose::Own(self.tenure, purpose)), request));
     }
 
-    /// Has the key tended in this poll.
+    /// Has the key tended before the next event, or in this poll.
     fn stir(&mut self, slot: Slot) {
         let activity = self.cache[slot].activity_mut();
         if !activity.stirred {
@@ -293,6 +291,12 @@ impl Life {
         if next_ms.is_none_or(|next_ms| next_ms <= self.now_ms || wake_ms < next_ms) {
             *next_ms = Some(wake_ms);
             self.timers.push(Reverse((wake_ms, slot)));
+        }
+    }
+
+    pub(crate) fn tend_stirred(&mut self) {
+        while let Some(slot) = self.stirred.pop_front() {
+            self.tend(slot);
         }
     }
 

@@ -37,8 +37,8 @@ impl Runaways {
     }
 
     pub(super) fn is_suspect(&self, submission: &Submission) -> bool {
-        workflow_of(submission)
-            .is_some_and(|workflow| self.suspected_until_ms.contains_key(workflow))
+        let suspects = &self.suspected_until_ms;
+        !suspects.is_empty() && workflow_of(submission).is_some_and(|it| suspects.contains_key(it))
     }
 
     /// Whether a part of suspects may start.

@@ -85,8 +85,10 @@ impl Life {
 
     fn start_batch(&mut self, of_suspects: bool, parts_max: usize) {
         let (batch, bereft) = self.choose_batch(of_suspects);
-        for part in self.graph.split((batch.len() / self.part_jobs_min()).clamp(1, parts_max)) {
-            self.dispatch(part.into_iter().map(|node| batch[node]), of_suspects);
+        match (batch.len() / self.part_jobs_min()).min(parts_max) {
+            _ if batch.is_empty() => {}
+            0 | 1 => self.dispatch(batch.iter().copied(), of_suspects),
+            parts_max => self.dispatch_apart(&batch, parts_max, of_suspects),
         }
         self.queue_changed |= batch.len() == self.config.batch_jobs_max;
         for job in bereft {
@@ -94,7 +96,18 @@ impl Life {
         }
     }
 
-    /// Fills the graph. Gives the jobs in it, and those that turned out to have lost a key.
+    /// Only a batch that is worth several executors pays for a graph.
+    fn dispatch_apart(&mut self, batch: &[JobId], parts_max: usize, has_suspects: bool) {
+        for id in batch {
+            let slots = self.jobs[*id].needs.iter().map(|need| need.slot);
+            self.graph.add(slots.filter(|slot| self.cache[*slot].is_writable()));
+        }
+        for part in self.graph.split(parts_max) {
+            self.dispatch(part.into_iter().map(|node| batch[node]), has_suspects);
+        }
+    }
+
+    /// Gives the jobs that can run now, and those that turned out to have lost a key.
     fn choose_batch(&mut self, of_suspects: bool) -> (Vec<JobId>, Vec<JobId>) {
         let (mut batch, mut bereft) = (Vec::new(), Vec::new());
         let mut promised = Set::<Slot>::default();
@@ -120,7 +133,6 @@ impl Life {
             } else if writable.clone().any(is_taken) {
                 promised.extend(writable);
             } else {
-                self.graph.add(writable);
                 batch.push(*id);
                 found_far |= place >= near;
                 if batch.len() == self.config.batch_jobs_max {
