@@ -8,6 +8,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 
 - [One append commits; sealing fences](commit-protocol.md). Start here.
 - [Placement](placement.md): whether keys or work should travel, against its rivals
+- [No locality, the flood, and slow seconds](storms.md): what placement costs where it cannot help
 - [Contended work](contention.md): ending a fight over keys by moving the work
 - [One quorum write for new and cold keys](new-keys.md): running on a forecast of the claim
 - [Counters](counters.md): one key that outruns one thread
@@ -31,7 +32,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 
 - [Rust for the system, TypeScript for its users](language.md)
 - [Running workflows](function-runtime.md): a heap that is rolled back
-- [The shell](worker-shell.md) around the engine, [its CPU and memory](worker-speed.md), and [its threads and delays](worker-threads.md)
+- [The shell](worker-shell.md) around the engine, [its CPU and memory](worker-speed.md), [its threads and delays](worker-threads.md), and [the engine's thread and the graph](engine-thread.md)
 - [Overload](overload.md): admitting by how long work takes, and pacing refusals
 
 **What users hold**

@@ -154,7 +154,7 @@ This is how things stood at 86dce44. [Later runs](#at-scale-1) supersede it.
 
 Above, affinity could not be told from no caching. The rule was one for all keys: keep them unless three in five are next wanted elsewhere. That weighs CPU, but the goal is a p99. Every ride claims its id anyway, and a wallet's claim goes beside that one for nothing. A handoff comes *after* it, with a round trip and an append. So a kept wallet saves no time, and makes a visitor wait, and again when the visitor is home.
 
-Drivers are different, for they are never wanted elsewhere. Names may not be used to tell them apart, and one key's own history is too short. But **a key's place among its workflow's keys** says what it is for. Each such role now has its own share of kept keys that were lost, and keys are let go above one in sixteen. One key in 64 is kept regardless, to notice a change. The change is "engine: keep cold keys by the role they play, and only if few are lost".
+Drivers are different, for they are never wanted elsewhere. Names may not be used to tell them apart, and one key's own history is too short. But **a key's place among its workflow's keys** says what it is for. Each such role now has its own share of kept keys that were lost, and keys are let go above one in sixteen. One key in 64 is kept regardless, to notice a change ([later, fewer](storms.md)). The change is "engine: keep cold keys by the role they play, and only if few are lost".
 
 In virtual time, with 0.15 ms a hop and 0.6 ms a quorum write, in the twelfth second:
 
@@ -278,4 +278,4 @@ What they say:
   each time. But all four pairs agree.
 - **Budgets help in the flood**, and make no clear difference to the other storms.
 - **The precedence graph has not been shown to pay** on 8 cores. Serial batches had the lower p99 on `steady` in two
-  rounds of three, and the higher rate in one of two. More cores were not tried.
+  rounds of three, and the higher rate in one of two. More cores were not tried. It [does pay](engine-thread.md#the-graph) for heavier workflows.
