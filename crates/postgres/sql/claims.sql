@@ -6,12 +6,13 @@
 -- Tenures whose claims take nothing any more. Every retired one is here.
 create table leaseflow.closed (tenure bigint primary key);
 
--- What a claim gave its taker, each time that it was made. A row lasts until a later claim
--- vouches for it, so a closed tenure leaves its last few for ever.
+-- What one call gave its taker. Claims that were made together share a row, which lasts
+-- until a later one vouches for them all. So a closed tenure leaves its last few for ever.
 create table leaseflow.takings (
     tenure bigint not null,
-    claim bigint not null,
+    last_claim bigint not null,
     vouched bigint not null,
+    claims bigint[] not null,
     tokens bigint[],
     versions bigint[],
     keys bytea[]
@@ -22,7 +23,7 @@ create table leaseflow.takings (
     vacuum_truncate = false,
     toast.vacuum_truncate = false
 );
-create index on leaseflow.takings (tenure, claim);
+create index on leaseflow.takings (tenure, last_claim);
 alter table leaseflow.takings
     alter tokens set storage external,
     alter versions set storage external,
@@ -70,11 +71,14 @@ begin
     return result;
 end $$;
 
--- Leaves out keys that have no record. Names the taker as a holder only if that meets a premise.
+-- Makes the claims that are numbered `numbers`, in rising order, as one. Leaves out keys
+-- that have no record. Names the taker as a holder only if that meets a premise.
 create procedure leaseflow.claim(
-    taker bigint, number bigint, now_vouched bigint, wanted bytea[], known leaseflow.records[],
+    taker bigint, numbers bigint[], now_vouched bigint, wanted bytea[], known leaseflow.records[],
     out result leaseflow.records[]
 ) language plpgsql as $$
+declare
+    last_number bigint := numbers[cardinality(numbers)];
 begin
     call leaseflow.write_back(known);
     perform pg_advisory_xact_lock_shared(leaseflow.lock_of(taker));
@@ -88,13 +92,15 @@ begin
         result := leaseflow.take(taker, wanted);
         -- The lower bound spares it a walk over the rows that are waiting for vacuum.
         delete from leaseflow.takings
-        where tenure = taker and claim <= now_vouched and claim > (
-            select vouched from leaseflow.takings where tenure = taker order by claim desc limit 1
+        where tenure = taker and last_claim <= now_vouched and last_claim > (
+            select vouched from leaseflow.takings
+            where tenure = taker order by last_claim desc limit 1
         );
         insert into leaseflow.takings
-        select taker, number, now_vouched, array_agg(token), array_agg(version), array_agg(key)
+        select taker, last_number, now_vouched, numbers,
+            array_agg(token), array_agg(version), array_agg(key)
         from unnest(result) where holder = taker
-        having number > now_vouched;
+        having last_number > now_vouched;
     end if;
     commit;
 end $$;
@@ -120,7 +126,7 @@ returns setof leaseflow.premise language sql stable as $$
     where claim > (select coalesce(max(vouched), 0) from leaseflow.takings where tenure = taker)
     except
     select claim, taken.*
-    from leaseflow.takings, unnest(keys, tokens, versions) taken
+    from leaseflow.takings, unnest(claims) claim, unnest(keys, tokens, versions) taken
     where tenure = taker
     order by 1, 2, 3, 4
 $$;

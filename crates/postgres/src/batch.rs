@@ -1,12 +1,11 @@
 //! Requests that are made as one call, and so share a round trip and a commit.
 
-use leaseflow_protocol::forecast::Forecast;
 use leaseflow_protocol::store::{
     JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence,
 };
 use leaseflow_protocol::{Tenure, Value};
-use tokio::sync::oneshot;
 
+use crate::claims::Claims;
 use crate::meta::Replay;
 use crate::session::Session;
 use crate::{Error, journals, records};
@@ -22,9 +21,9 @@ pub(crate) enum Batch {
         first: Sequence,
         entries: Vec<Value>,
     },
+    Claims(Claims),
     Journal(Tenure, JournalRequest),
-    /// With whoever wants its forecast.
-    Records(RecordRequest, Option<oneshot::Sender<Forecast>>),
+    Records(RecordRequest),
 }
 
 impl Batch {
@@ -35,7 +34,10 @@ impl Batch {
                 Self::Appends { tenure, first: sequence, entries: vec![entry] }
             }
             Request::Journal(tenure, request) => Self::Journal(tenure, request),
-            Request::Records(_, request) => Self::Records(request, None),
+            Request::Records(_, RecordRequest::Claim { tenure, keys, known, serial }) => {
+                Self::Claims(Claims::new(tenure, keys, known, serial))
+            }
+            Request::Records(_, request) => Self::Records(request),
         }
     }
 
@@ -54,6 +56,9 @@ impl Batch {
             {
                 entries.extend(more);
             }
+            (Self::Claims(claims), Self::Claims(more)) if claims.has_room_for(&more) => {
+                claims.extend(more);
+            }
             (_, next) => return Some(next),
         }
         None
@@ -70,12 +75,9 @@ impl Batch {
             Self::Appends { tenure, first, entries } => {
                 vec![journals::append(session, tenure, first, &entries).await?; entries.len()]
             }
+            Self::Claims(claims) => claims.run(session).await?,
             Self::Journal(tenure, request) => vec![journals::call(session, tenure, request).await?],
-            Self::Records(request, listener) => {
-                // It may have lost interest.
-                let foretell = |forecast| _ = listener.map(|listener| listener.send(forecast));
-                vec![records::call(session, request, foretell).await?]
-            }
+            Self::Records(request) => vec![records::call(session, request).await?],
         })
     }
 }

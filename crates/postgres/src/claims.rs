@@ -7,10 +7,13 @@
 //! may be as unreplicated as this one. So a forecast names only those that were written back.
 
 use std::collections::HashSet;
+use std::mem;
 
 use leaseflow_protocol::forecast::{ClaimNumber, Forecast, Premise, Serial};
+use leaseflow_protocol::store::Reply;
 use leaseflow_protocol::{Fact, Key, Record, Stamp, Tenure, Token, Version};
 use postgres_types::{FromSql, ToSql};
+use tokio::sync::oneshot;
 use tokio_postgres::Row;
 
 use crate::Error;
@@ -18,40 +21,90 @@ use crate::error::{bigint, unsigned};
 use crate::records::{Stored, decode_key, in_order_of, newest_by_key, sorted};
 use crate::session::Session;
 
-pub(crate) struct Claim {
-    pub tenure: Tenure,
-    pub keys: Vec<Key>,
-    pub known: Vec<Fact>,
-    pub serial: Serial,
+/// A call takes no more claims once it has this many keys.
+const CALL_KEYS_MAX: usize = 512;
+
+/// One tenure's claims, which are made as one.
+pub(crate) struct Claims {
+    tenure: Tenure,
+    keys: Vec<Key>,
+    known: Vec<Fact>,
+    /// In the order of `keys`.
+    parts: Vec<Part>,
 }
 
-impl Claim {
-    pub(crate) async fn run(
-        self,
-        session: &mut Session,
-        foretell: impl FnOnce(Forecast),
-    ) -> Result<Vec<Record>, Error> {
-        let (taker, keys) = (i64::from(self.tenure.0), sorted(&self.keys));
-        let (number, vouched) = (bigint(self.serial.number.0)?, bigint(self.serial.vouched.0)?);
-        let known = newest_by_key(self.known)?;
+struct Part {
+    serial: Serial,
+    key_count: usize,
+    forecast: Option<oneshot::Sender<Forecast>>,
+}
+
+impl Claims {
+    pub(crate) fn new(tenure: Tenure, keys: Vec<Key>, known: Vec<Fact>, serial: Serial) -> Self {
+        let parts = vec![Part { serial, key_count: keys.len(), forecast: None }];
+        Self { tenure, keys, known, parts }
+    }
+
+    /// Asks for a forecast of the last claim.
+    pub(crate) fn forecast(&mut self) -> Option<oneshot::Receiver<Forecast>> {
+        let (sender, receiver) = oneshot::channel();
+        self.parts.last_mut()?.forecast = Some(sender);
+        Some(receiver)
+    }
+
+    pub(crate) fn has_room_for(&self, more: &Self) -> bool {
+        self.tenure == more.tenure && self.keys.len() < CALL_KEYS_MAX
+    }
+
+    pub(crate) fn extend(&mut self, more: Self) {
+        self.keys.extend(more.keys);
+        self.known.extend(more.known);
+        self.parts.extend(more.parts);
+    }
+
+    /// Gives a reply to each claim, in order.
+    pub(crate) async fn run(mut self, session: &mut Session) -> Result<Vec<Reply>, Error> {
+        let serials = || self.parts.iter().map(|part| part.serial);
+        let numbers = serials().map(|serial| bigint(serial.number.0));
+        let mut numbers = numbers.collect::<Result<Vec<_>, _>>()?;
+        numbers.sort_unstable();
+        let vouched = bigint(serials().map(|serial| serial.vouched.0).max().unwrap_or(0))?;
+        let (taker, known) = (i64::from(self.tenure.0), newest_by_key(mem::take(&mut self.known))?);
+
+        let keys = sorted(&self.keys);
         let read = |rows: Vec<Row>| {
             let row = rows.first().ok_or_else(|| Error::malformed("a reply"))?;
             let found: Vec<Stored> = row.try_get(0)?;
-            let in_doubt = |stored: &&Stored| !stored.is_fact && stored.holder != Some(taker);
-            let withheld: HashSet<_> =
-                found.iter().filter(in_doubt).map(|stored| stored.key.clone()).collect();
-            let records = in_order_of(&self.keys, found)?;
-            let tell = |(key, record): (&Key, &Record)| {
-                if withheld.contains(key.encoded()) { Record::default() } else { record.clone() }
-            };
-            let forecast: Forecast = self.keys.iter().zip(&records).map(tell).collect();
-            if forecast.iter().any(|record| record.holder.is_some()) {
-                foretell(forecast);
-            }
-            Ok(records)
+            let is_in_doubt = |stored: &&Stored| !stored.is_fact && stored.holder != Some(taker);
+            let in_doubt = found.iter().filter(is_in_doubt).map(|stored| stored.key.clone());
+            let in_doubt = in_doubt.collect();
+            let mut told = self.keys.iter().zip(in_order_of(&self.keys, found)?);
+            let answer = |part: Part| part.answer(&mut told, &in_doubt);
+            Ok(self.parts.into_iter().map(answer).collect())
         };
         let sql = "call leaseflow.claim($1, $2, $3, $4, $5, null)";
-        session.call_and_peek(sql, &[&taker, &number, &vouched, &keys, &known], read).await
+        session.call_and_peek(sql, &[&taker, &numbers, &vouched, &keys, &known], read).await
+    }
+}
+
+impl Part {
+    /// Takes its own share of `told`, sends the forecast, and gives what the reply will be.
+    fn answer<'a>(
+        self,
+        told: impl Iterator<Item = (&'a Key, Record)>,
+        in_doubt: &HashSet<Vec<u8>>,
+    ) -> Reply {
+        let foresee = |(key, record): (&Key, Record)| {
+            let is_told = !in_doubt.contains(key.encoded());
+            (if is_told { record.clone() } else { Record::default() }, record)
+        };
+        let (forecast, records): (Forecast, _) = told.take(self.key_count).map(foresee).unzip();
+        let says_anything = forecast.iter().any(|record| record.holder.is_some());
+        if let Some(listener) = self.forecast.filter(|_| says_anything) {
+            // It may have lost interest.
+            _ = listener.send(forecast);
+        }
+        Reply::Records(records)
     }
 }
 

@@ -7,7 +7,6 @@ use std::collections::HashMap;
 
 use leaseflow_machines::PAGE_BYTES;
 use leaseflow_protocol::admin::KeyPage;
-use leaseflow_protocol::forecast::Forecast;
 use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply};
@@ -17,7 +16,7 @@ use leaseflow_protocol::{
 use postgres_types::{FromSql, ToSql};
 
 use crate::Error;
-use crate::claims::{self, Claim};
+use crate::claims::{self, Claims};
 use crate::error::{bigint, unsigned};
 use crate::session::Session;
 
@@ -73,15 +72,11 @@ impl Stored {
     }
 }
 
-/// `foretell` may be given the forecast of a claim.
-pub(crate) async fn call(
-    session: &mut Session,
-    request: RecordRequest,
-    foretell: impl FnOnce(Forecast),
-) -> Result<Reply, Error> {
+pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Result<Reply, Error> {
     match request {
         RecordRequest::Claim { tenure, keys, known, serial } => {
-            Claim { tenure, keys, known, serial }.run(session, foretell).await.map(Reply::Records)
+            let mut replies = Claims::new(tenure, keys, known, serial).run(session).await?;
+            replies.pop().ok_or_else(|| Error::malformed("a reply"))
         }
         RecordRequest::Audit { tenure, premises, closes } => {
             if closes {

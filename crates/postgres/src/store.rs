@@ -13,7 +13,6 @@ use leaseflow_protocol::store::{
     JournalRequest, Layout, PendingForecast, PendingReply, RecordRequest, Reply, Request, Store,
     Unavailable,
 };
-use tokio::sync::oneshot;
 
 use crate::batch::Batch;
 use crate::database::Database;
@@ -129,14 +128,13 @@ impl Store for PostgresStore {
         let Some(lane) = self.lane_for(&request) else {
             return (Box::pin(ready(Err(Unavailable("there is no such shard".to_owned())))), None);
         };
-        match request {
-            Request::Records(_, RecordRequest::WriteBack(facts)) => (write_back(lane, facts), None),
-            Request::Records(_, claim @ RecordRequest::Claim { .. }) => {
-                let (listener, forecast) = oneshot::channel();
-                let reply = lane.call(Batch::Records(claim, Some(listener)));
-                (reply, Some(Box::pin(forecast.map(Result::ok))))
+        match Batch::new(request) {
+            Batch::Records(RecordRequest::WriteBack(facts)) => (write_back(lane, facts), None),
+            Batch::Claims(mut claims) => {
+                let forecast = claims.forecast().map(|sent| Box::pin(sent.map(Result::ok)) as _);
+                (lane.call(Batch::Claims(claims)), forecast)
             }
-            request => (lane.call(Batch::new(request)), None),
+            batch => (lane.call(batch), None),
         }
     }
 }
@@ -146,6 +144,6 @@ fn write_back(lane: &Lane, mut facts: Vec<Fact>) -> PendingReply {
     facts.sort_unstable_by(|one, other| one.key.cmp(&other.key));
     let slices = facts
         .chunks(WRITE_BACK_FACTS_MAX)
-        .map(|slice| lane.call(Batch::Records(RecordRequest::WriteBack(slice.to_vec()), None)));
+        .map(|slice| lane.call(Batch::Records(RecordRequest::WriteBack(slice.to_vec()))));
     Box::pin(try_join_all(slices).map_ok(|_| Reply::Done))
 }

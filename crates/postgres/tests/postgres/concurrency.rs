@@ -181,8 +181,10 @@ async fn a_caller_that_never_reads_its_reply_keeps_no_lock() {
     let release = "update leaseflow.records set holder = null";
     servers.primary().sql(release).await.unwrap();
     let names: Vec<_> = keys.iter().map(|key| format!("'u{}'", key.name())).collect();
-    let call =
-        format!("call leaseflow.claim(2, 1, 0, array[{}]::bytea[], '{{}}', null)", names.join(","));
+    let call = format!(
+        "call leaseflow.claim(2, '{{1}}', 0, array[{}]::bytea[], '{{}}', null)",
+        names.join(",")
+    );
     let mut call = Box::pin(paused.simple_query(&call));
     assert!(futures::poll!(&mut call).is_pending());
     let is_stuck = "select 1 from pg_stat_activity where wait_event = 'ClientWrite'";

@@ -65,7 +65,7 @@ async fn audits_answer_just_as_the_state_machine_does() {
 }
 
 #[tokio::test]
-async fn what_claims_gave_is_kept_only_until_they_are_vouched_for() {
+async fn claims_that_share_a_call_each_meet_their_premises_until_they_are_vouched_for() {
     let servers = Servers::start().await;
     let (store, keys) = (servers.open().await, keys(50));
     let ask = async |(number, key): (u64, &Key)| {
