@@ -13,21 +13,17 @@ create table leaseflow.takings (
     last_claim bigint not null,
     vouched bigint not null,
     claims bigint[] not null,
-    tokens bigint[],
-    versions bigint[],
-    keys bytea[]
+    tokens bigint[] compression lz4,
+    versions bigint[] compression lz4,
+    keys bytea[] compression lz4
 ) with (
-    toast_tuple_target = 8160,
     autovacuum_vacuum_cost_delay = 0,
     toast.autovacuum_vacuum_cost_delay = 0,
     vacuum_truncate = false,
     toast.vacuum_truncate = false
 );
 create index on leaseflow.takings (tenure, last_claim);
-alter table leaseflow.takings
-    alter tokens set storage external,
-    alter versions set storage external,
-    alter keys set storage external;
+alter table leaseflow.takings alter keys set storage main;
 
 create type leaseflow.premise as (claim bigint, key bytea, token bigint, version bigint);
 

@@ -9,20 +9,19 @@ create table leaseflow.journals (
 ) with (fillfactor = 10);
 
 -- An entry lives for a fraction of a second, so this is vacuumed eagerly. It is
--- never truncated, which would lock out every append.
+-- never truncated, which would lock out every append. Compressing it shortens the log.
 create table leaseflow.entries (
     tenure bigint,
     sequence bigint,
-    entry bytea not null,
+    entry bytea compression lz4 not null,
     primary key (tenure, sequence)
 ) with (
-    toast_tuple_target = 8160,
     autovacuum_vacuum_cost_delay = 0,
     toast.autovacuum_vacuum_cost_delay = 0,
     vacuum_truncate = false,
     toast.vacuum_truncate = false
 );
-alter table leaseflow.entries alter entry set storage external;
+alter table leaseflow.entries alter entry set storage main;
 
 -- The entries are numbered from `first`. Those that the journal has already are skipped.
 create procedure leaseflow.append(

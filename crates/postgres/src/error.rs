@@ -2,8 +2,8 @@
 
 use std::error::Error as _;
 
-/// The classes of SQLSTATE for a bad login, a missing database, and SQL that is not allowed.
-const LASTING_CLASSES: [&str; 3] = ["28", "3D", "42"];
+/// The classes of SQLSTATE for a missing feature, a bad login, a missing database, and forbidden SQL.
+const LASTING_CLASSES: [&str; 4] = ["0A", "28", "3D", "42"];
 
 /// Why a database could not be used. No message includes a password.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
