@@ -2,8 +2,8 @@
 //!
 //! Facts gather in an open entry, along with whatever must wait for them.
 //! Entries are numbered and sent without waiting for earlier ones, and become
-//! durable in order (rule 10). An entry closes as soon as the pipeline has
-//! room for it, so entries are small at light load and large at heavy load.
+//! durable in order (rule 10). An entry closes as soon as the pipeline is
+//! ready for it, so entries are small at light load and large at heavy load.
 //!
 //! An entry is *durable* once the store has it, and every premise that was made before it
 //! closed has been confirmed (rule 15). So all that waits for an entry waits for those too.
@@ -16,12 +16,12 @@ use leaseflow_protocol::store::{JournalRequest, Sequence};
 use leaseflow_protocol::{Fact, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::Config;
 use crate::config::RETRY_PAUSE_MS;
+use crate::{Config, spacing};
 
-/// Answers and grants queue behind full entries, so new work stops when there are this many
-/// for each place in the pipeline.
-const QUEUED_ROUND_TRIPS_MAX: usize = 8;
+/// Answers and grants queue behind full entries, so new work stops when this many have no
+/// place in the pipeline.
+const QUEUED_ENTRIES_MAX: usize = 14;
 /// Releases wait for company until their entry has this much.
 const RELEASE_BYTES_MIN: usize = 16 << 10;
 
@@ -126,7 +126,7 @@ impl<W> Journal<W> {
 
     /// Whether what is journaled now would wait behind many round trips to the store.
     pub(crate) fn is_congested(&self, config: &Config) -> bool {
-        self.closed.len() >= QUEUED_ROUND_TRIPS_MAX * config.appends_in_flight_max
+        self.closed.len() >= config.appends_in_flight_max + QUEUED_ENTRIES_MAX
     }
 
     pub(crate) fn stalled_since_ms(&self) -> Option<u64> {
@@ -215,7 +215,8 @@ impl<W> Journal<W> {
         if self.sent >= config.appends_in_flight_max || now_ms < self.resume_ms {
             return None;
         }
-        if self.sent == self.closed.len() {
+        let in_flight = self.closed.iter().map(|entry| entry.waiting.len());
+        if self.sent == self.closed.len() && spacing::is_due(self.waiting.len(), in_flight) {
             self.close();
         }
         let Closed { sequence, ref encoded, .. } = *self.closed.get(self.sent)?;

@@ -33,6 +33,7 @@ mod recovery;
 mod room;
 #[cfg(test)]
 mod scripts;
+mod spacing;
 mod stats;
 mod submission;
 mod write_back;

@@ -10,9 +10,9 @@ use leaseflow_protocol::forecast::{ClaimNumber, Serial};
 use leaseflow_protocol::store::{RecordRequest, Shard};
 use leaseflow_protocol::{Fact, Key, Stamp, Tenure};
 
-use crate::Config;
 use crate::cache::Slot;
 use crate::message::Attempt;
+use crate::{Config, spacing};
 
 /// A claim's reply carries values, and so may its leads. This keeps both to a few megabytes.
 const CLAIM_KEYS_MAX: usize = 128;
@@ -77,17 +77,21 @@ impl Claims {
         is_current: impl Fn(Slot, Attempt) -> bool,
     ) -> Vec<(Shard, Batch)> {
         let keys_max = config.call_keys_max.min(CLAIM_KEYS_MAX);
-        let mut calls = Vec::new();
+        let mut calls: Vec<(Shard, Batch)> = Vec::new();
         for (shard, lane) in &mut self.lanes {
-            let mut calls_in_flight = lane.calls.len();
-            while lane.unsent.len() >= keys_max
-                || !lane.unsent.is_empty() && calls_in_flight < config.claims_in_flight_max
-            {
+            let first = calls.len();
+            while !lane.unsent.is_empty() {
+                let opened = calls[first..].iter().map(|(_, batch)| batch.len());
+                let in_flight = lane.calls.values().map(|call| call.keys.len()).chain(opened);
+                let is_due = in_flight.clone().count() < config.claims_in_flight_max
+                    && spacing::is_due(lane.unsent.len(), in_flight);
+                if !is_due && lane.unsent.len() < keys_max {
+                    break;
+                }
                 let taken = lane.unsent.drain(..keys_max.min(lane.unsent.len()));
                 let batch: Batch =
                     taken.filter(|(slot, attempt)| is_current(*slot, *attempt)).collect();
                 if !batch.is_empty() {
-                    calls_in_flight += 1;
                     calls.push((*shard, batch));
                 }
             }
