@@ -5,6 +5,10 @@
 //!
 //! A request that only says that the last one was committed is not sent. Nobody waits
 //! for a follower to apply, and the next entry or heartbeat will tell it the same.
+//!
+//! Nor does anybody wait for a follower whose answer comes after the commit. It is a *spare*, and
+//! gets its entries in fewer and larger requests. Should the quorum stall, the spare's next answer
+//! comes first, and it is a spare no longer.
 
 use std::io;
 use std::pin::pin;
@@ -20,6 +24,8 @@ use crate::consensus::{LogId, Raft, Types, Vote};
 use crate::net::{Connection, within};
 
 const UNANSWERED_MAX: usize = 32;
+/// Between requests to a spare. It is also the most that a stalled follower delays a commit.
+const SPARE_INTERVAL: Duration = Duration::from_millis(4);
 
 type Request = AppendEntriesRequest<Types>;
 
@@ -62,11 +68,21 @@ pub(super) struct Pipeline {
     /// When the peer last answered, or was first owed an answer.
     heard_at: Instant,
     broken: bool,
+    is_spare: bool,
+    entries_sent_at: Instant,
 }
 
 impl Pipeline {
     pub(super) fn new(connection: Connection) -> Self {
-        Self { connection, unanswered: 0, heard_at: Instant::now(), broken: false }
+        let (heard_at, entries_sent_at) = (Instant::now(), Instant::now());
+        Self {
+            connection,
+            unanswered: 0,
+            heard_at,
+            broken: false,
+            is_spare: false,
+            entries_sent_at,
+        }
     }
 
     /// Whether it can carry another stream of requests.
@@ -78,6 +94,7 @@ impl Pipeline {
         &mut self,
         requests: impl Stream<Item = Request> + Unpin,
         timeout: Duration,
+        committed: impl Fn() -> Option<LogId> + Copy,
     ) -> impl Stream<Item = io::Result<AppendResult<Types>>> {
         let mut last_sent = None;
         let requests = requests.filter(move |request| {
@@ -88,6 +105,7 @@ impl Pipeline {
         stream::unfold((self, requests.fuse()), move |(pipeline, mut requests)| async move {
             let result = pipeline.next_result(&mut requests, timeout).await.transpose()?;
             pipeline.broken = !matches!(result, Ok(Ok(_)));
+            pipeline.is_spare = matches!(result, Ok(Ok(matched)) if matched <= committed());
             Some((result, (pipeline, requests)))
         })
     }
@@ -99,6 +117,8 @@ impl Pipeline {
     ) -> io::Result<Option<AppendResult<Types>>> {
         while !self.broken && (self.unanswered > 0 || !requests.is_done()) {
             let has_room = self.unanswered < UNANSWERED_MAX && !requests.is_done();
+            let send_at = self.entries_sent_at + SPARE_INTERVAL;
+            let is_early = self.is_spare && Instant::now() < send_at;
             tokio::select! {
                 biased;
                 response = self.connection.receive::<Response>() => {
@@ -108,8 +128,12 @@ impl Pipeline {
                     self.heard_at = Instant::now();
                     return Ok(Some(response.into()));
                 }
-                request = requests.next(), if has_room => {
+                () = sleep_until(send_at), if is_early => {}
+                request = requests.next(), if has_room && !is_early => {
                     let Some(request) = request else { continue };
+                    if !request.entries.is_empty() {
+                        self.entries_sent_at = Instant::now();
+                    }
                     if self.unanswered == 0 {
                         self.heard_at = Instant::now();
                     }

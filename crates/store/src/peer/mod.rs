@@ -130,8 +130,9 @@ impl RaftNetworkV2<Types> for Peer {
                 None => Pipeline::new(self.dial(Service::Append).await.map_err(unreachable)?),
             };
             let timeout = self.patience(self.append_timeout);
-            let results = self.pipeline.insert(pipeline).send(requests, timeout);
             let (peers, mut least_lag) = (&self.peers, u64::MAX);
+            let committed = || peers.metrics.get()?.borrow_watched().local_committed;
+            let results = self.pipeline.insert(pipeline).send(requests, timeout, committed);
             let check = move |result: io::Result<AppendResult<Types>>| {
                 if let Ok(Ok(matched)) = result {
                     peers.check_pace(matched, &mut least_lag).map_err(unreachable)?;
