@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 const PAUSE_US_MAX: f32 = 1000.0;
 /// The pause grows from nothing to its longest between these shares of the engine's time.
-const BUSY_SHARES: [f32; 2] = [0.35, 0.65];
+const BUSY_SHARES: [f32; 2] = [0.55, 0.85];
 const WINDOW: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -68,7 +68,7 @@ mod tests {
     fn the_pause_comes_and_goes_with_the_engines_load() {
         let (breather, mut now) = (Breather::default(), Instant::now());
         let mut duty = Duty::new(now);
-        let pauses_us = [0.2, 1.0, 0.5, 0.0].map(|share| {
+        let pauses_us = [0.2, 1.0, 0.7, 0.0].map(|share| {
             now += WINDOW;
             duty.record(now - WINDOW.mul_f32(share), now, &breather);
             breather.pause_us.load(Relaxed)

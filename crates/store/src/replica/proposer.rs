@@ -25,7 +25,7 @@ use crate::net::Response;
 pub(super) const SUBMITTED_BYTES_MAX: usize = 32 << 20;
 /// A proposal takes no more requests once it has this much.
 pub(super) const PROPOSAL_BYTES: usize = 512 << 10;
-const PROPOSALS_IN_FLIGHT_MAX: usize = 2;
+const PROPOSALS_IN_FLIGHT_MAX: usize = 4;
 /// A leader that has not heard its quorum for longer may be about to be replaced.
 const FORECAST_SILENCE_MAX: Duration = Duration::from_millis(150);
 
