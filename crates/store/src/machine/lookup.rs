@@ -54,6 +54,13 @@ impl Found {
     }
 }
 
+/// Some requests and their rows, which have no place in the order yet.
+#[derive(Default)]
+pub(crate) struct Reading {
+    orders: Vec<Option<Order>>,
+    read: Option<Read>,
+}
+
 /// Some requests on their way into the log. Drop it once they are applied, or have failed.
 #[derive(Default)]
 pub(crate) struct Lookup {
@@ -93,19 +100,26 @@ pub(super) fn keys_read(order: &Order) -> impl Iterator<Item = &Key> {
 }
 
 impl Machine {
-    /// Also gives the answers that it expects, request by request, if it is `leading`.
-    pub(crate) async fn look_up(
+    /// Several may be read at once, and in any order.
+    pub(crate) async fn read_ahead(&self, requests: &[Value]) -> io::Result<Reading> {
+        if !matches!(self.group, Group::Records(_)) {
+            return Ok(Reading::default());
+        }
+        let orders: Vec<_> = requests.iter().map(|bytes| decode(bytes).ok()).collect();
+        Ok(Reading { read: self.read_rows(&orders).await?, orders })
+    }
+
+    /// Must be called in the order that the requests will enter the log. Also gives the
+    /// answers that it expects, request by request, if it is `leading`.
+    pub(crate) async fn line_up(
         &self,
-        requests: &[Value],
+        Reading { orders, read }: Reading,
         leading: impl FnOnce() -> Option<Leadership>,
     ) -> io::Result<(Lookup, Vec<Option<Value>>)> {
-        if !matches!(self.group, Group::Records(_)) {
+        if orders.is_empty() {
             return Ok(Default::default());
         }
-        let requests: Vec<Option<Order>> =
-            requests.iter().map(|bytes| decode(bytes).ok()).collect();
-        let read = self.read_rows(&requests).await?;
-        let (registration, forecasts) = self.forecast(&requests, read.as_ref(), leading()).await?;
+        let (registration, forecasts) = self.forecast(&orders, read.as_ref(), leading()).await?;
         Ok((Lookup { read, _registration: Some(registration) }, forecasts))
     }
 

@@ -27,7 +27,7 @@ use tokio::sync::Mutex;
 
 use self::applier::Applier;
 use self::forecast::Outstanding;
-pub(crate) use self::lookup::{Found, Lookup};
+pub(crate) use self::lookup::{Found, Lookup, Reading};
 pub(crate) use self::records::is_forgotten_row;
 pub(crate) use self::saved::{Applied, Saved};
 use crate::consensus::{Entry, LogId, Types, blocking, encode};

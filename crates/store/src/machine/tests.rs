@@ -56,8 +56,9 @@ impl Replicas {
     async fn propose(&mut self, request: RecordRequest) {
         let requests =
             vec![encode(&Order::Serve(Request::Records(Shard(0), request.clone()))).into()];
+        let reading = self.machines[0].read_ahead(&requests).await.unwrap();
         let (lookup, forecasts) =
-            self.machines[0].look_up(&requests, || Some(LEADERSHIP)).await.unwrap();
+            self.machines[0].line_up(reading, || Some(LEADERSHIP)).await.unwrap();
         // These tests make facts up, so any request that comes first could spoil a forecast.
         let forecast = forecasts[0].clone().filter(|_| self.proposed.is_empty());
         let mut lookups = [lookup];

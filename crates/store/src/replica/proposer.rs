@@ -5,20 +5,22 @@
 //! a request that finds the group idle goes at once.
 //!
 //! Requests are looked up, and claims forecast, without waiting for a turn to propose.
-//! They enter the log in just the order that they were looked up in.
+//! Lookups overlap, but requests are forecast and enter the log in the order that they came.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, iter};
 
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use leaseflow_protocol::Value;
 use openraft::raft::ClientWriteResult;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::Replica;
 use crate::consensus::{self, Proposal, Raft, Receipt, Types};
-use crate::machine::{Found, Lookup};
+use crate::machine::{Found, Lookup, Reading};
 use crate::net::Response;
 
 /// For all of a group's clients together. Beyond it, their connections are not read.
@@ -26,6 +28,8 @@ pub(super) const SUBMITTED_BYTES_MAX: usize = 32 << 20;
 /// A proposal takes no more requests once it has this much.
 pub(super) const PROPOSAL_BYTES: usize = 512 << 10;
 const PROPOSALS_IN_FLIGHT_MAX: usize = 4;
+/// Lookups that may be waiting for the table at once.
+const READS_IN_FLIGHT_MAX: usize = 4;
 /// A leader that has not heard its quorum for longer may be about to be replaced.
 const FORECAST_SILENCE_MAX: Duration = Duration::from_millis(150);
 
@@ -37,11 +41,19 @@ pub(super) struct Submission {
     pub forecasts: mpsc::Sender<Response>,
     /// Dropped if they fail.
     pub replies: oneshot::Sender<Vec<Response>>,
-    /// Their size, out of [`SUBMITTED_BYTES_MAX`]. It bounds the queues of submissions and drafts.
+    /// Their size, out of [`SUBMITTED_BYTES_MAX`]. It bounds the queues of submissions, bundles and drafts.
     pub room: OwnedSemaphorePermit,
 }
 
-/// Requests that have been looked up, and so have their place in the order.
+/// Submissions that have been looked up together.
+struct Bundle {
+    submissions: Vec<Submission>,
+    requests: Vec<Value>,
+    reading: Reading,
+    bytes: usize,
+}
+
+/// Requests that have their place in the order.
 struct Draft {
     requests: Vec<Value>,
     lookup: Lookup,
@@ -84,38 +96,62 @@ impl Waiter {
 
 impl Replica {
     pub(super) async fn propose(&self, raft: &Raft) -> io::Result<Infallible> {
+        let (bundles, bundled) = mpsc::unbounded_channel();
         let (drafts, drafted) = mpsc::unbounded_channel();
         tokio::select! {
             biased;
-            failure = self.draft(raft, drafts) => failure,
+            failure = self.read(bundles) => failure,
+            failure = self.draft(raft, bundled, drafts) => failure,
             failure = self.propose_drafts(raft, drafted) => failure,
         }
+    }
+
+    async fn read(&self, bundles: mpsc::UnboundedSender<Bundle>) -> io::Result<Infallible> {
+        let mut submitted = self.submitted.lock().await;
+        let mut reads = FuturesOrdered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(bundle) = reads.next() => drop(bundles.send(bundle?)),
+                first = submitted.recv(), if reads.len() < READS_IN_FLIGHT_MAX => {
+                    let mut next = Some(first.expect("the replica has the sender"));
+                    let (mut submissions, mut bytes) = (Vec::new(), 0);
+                    while let Some(submission) = next {
+                        bytes += submission.room.num_permits();
+                        submissions.push(submission);
+                        next = if bytes < PROPOSAL_BYTES { submitted.try_recv().ok() } else { None };
+                    }
+                    reads.push_back(self.bundle(submissions, bytes));
+                }
+            }
+        }
+    }
+
+    async fn bundle(&self, submissions: Vec<Submission>, bytes: usize) -> io::Result<Bundle> {
+        let requests = submissions.iter().flat_map(|submission| &submission.requests);
+        let requests: Vec<Value> = requests.cloned().collect();
+        let reading = self.machine.read_ahead(&requests).await?;
+        Ok(Bundle { submissions, requests, reading, bytes })
     }
 
     async fn draft(
         &self,
         raft: &Raft,
+        mut bundled: mpsc::UnboundedReceiver<Bundle>,
         drafts: mpsc::UnboundedSender<Draft>,
     ) -> io::Result<Infallible> {
-        let mut submitted = self.submitted.lock().await;
         loop {
-            let mut next = Some(submitted.recv().await.expect("the replica has the sender"));
-            let (mut requests, mut submissions, mut bytes) = (Vec::new(), Vec::new(), 0);
-            while let Some(submission) = next {
-                bytes += submission.room.num_permits();
-                requests.extend(submission.requests.iter().cloned());
-                submissions.push(submission);
-                next = if bytes < PROPOSAL_BYTES { submitted.try_recv().ok() } else { None };
-            }
+            let Bundle { submissions, requests, reading, bytes } =
+                bundled.recv().await.expect("reading never ends");
             let leading = || {
                 let leader = consensus::leader_in_touch(raft, FORECAST_SILENCE_MAX);
                 self.leading().filter(|_| leader == Some(*raft.node_id()))
             };
-            let (lookup, forecasts) = self.machine.look_up(&requests, leading).await?;
+            let (lookup, forecasts) = self.machine.line_up(reading, leading).await?;
             let mut forecasts = forecasts.into_iter().chain(iter::repeat(None));
             let waiter = |submission| Waiter::new(submission, &mut forecasts);
             let waiters = submissions.into_iter().map(waiter).collect();
-            bytes += lookup.bytes();
+            let bytes = bytes + lookup.bytes();
             drafts.send(Draft { requests, lookup, waiters, bytes }).ok();
         }
     }
