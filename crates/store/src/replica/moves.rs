@@ -68,7 +68,11 @@ impl Replica {
         };
         let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: next.since };
         let written = raft.append_membership(next.membership(), EntryPayload::Blank, [unchanged]);
-        Ok(Seating { since: Some(written.await.map_err(io::Error::other)?.log_id), ..next })
+        let written = written.await.map_err(|error| match error.forward_to_leader() {
+            Some(_) => io::Error::other("its leader has just changed"),
+            None => io::Error::other(error),
+        });
+        Ok(Seating { since: Some(written?.log_id), ..next })
     }
 
     /// A learner gets a vote only once it is through its gate, and knows of its seat for good.
