@@ -95,8 +95,9 @@ impl Directory {
                 async move { Connection::dial(&*network, &address, None, Purpose::Introduction).await }
             });
         }
-        dialed
-            .map_err(|error| io::Error::other(format!("store node {index} at {address}: {error}")))
+        dialed.map_err(|error| {
+            io::Error::new(error.kind(), format!("store node {index} at {address}: {error}"))
+        })
     }
 
     /// For the purposes that a node answers with one message.

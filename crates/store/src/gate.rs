@@ -25,7 +25,7 @@ use crate::shape::NodeIndex;
 const EXCUSAL_TERMS: u64 = 1 << 20;
 /// Whom that later term is given to. A leader that is shown a later vote for itself
 /// neither steps down nor campaigns, and its group would never serve again.
-const NOBODY: NodeIndex = NodeIndex::MAX;
+pub(crate) const NOBODY: NodeIndex = NodeIndex::MAX;
 
 /// How far a replica has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ mod moves;
 mod proposer;
 mod requests;
 mod start;
+mod succession;
 mod upkeep;
 
 use std::convert::Infallible;
@@ -56,6 +57,7 @@ pub(crate) struct Replica {
     submissions: mpsc::UnboundedSender<Submission>,
     submitted: tokio::sync::Mutex<mpsc::UnboundedReceiver<Submission>>,
     receiving_snapshot: tokio::sync::Mutex<()>,
+    seeking_leader: tokio::sync::Mutex<()>,
 }
 
 impl Replica {
@@ -96,6 +98,7 @@ impl Replica {
             submissions,
             submitted: submitted.into(),
             receiving_snapshot: tokio::sync::Mutex::default(),
+            seeking_leader: tokio::sync::Mutex::default(),
         })
     }
 
@@ -123,7 +126,10 @@ impl Replica {
             (_, None) => Err(io::Error::other("the gate is closed")),
             (Service::Requests, Some(raft)) => self.serve_requests(caller, raft).await,
             (Service::Move, Some(raft)) => self.serve_move(caller, raft).await,
-            (Service::Append, Some(raft)) => append::serve(caller, raft, self.vetting(raft)).await,
+            (Service::Append, Some(raft)) => {
+                let served = append::serve(caller, raft, self.vetting(raft)).await;
+                served.and(self.replace_leader_if_gone(raft).await)
+            }
             (Service::Vote, Some(raft)) => loop {
                 let response = raft.vote(self.hear_candidate(&mut caller).await?).await;
                 caller.send(&response.map_err(io::Error::other)?).await?;

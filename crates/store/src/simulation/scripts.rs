@@ -11,6 +11,7 @@ use leaseflow_protocol::{Key, Tenure};
 
 use super::disk::Durable;
 use super::world::{HANDSHAKE, World};
+use crate::consensus;
 use crate::shape::Shape;
 
 pub(super) const SHAPE: Shape =
@@ -98,6 +99,19 @@ fn a_leader_stops_giving_forecasts_before_it_can_have_been_replaced() {
     isolate(&mut world, 0);
     world.run_for(200);
     assert!(!is_forecast(&mut world, "after"));
+}
+
+#[test]
+fn a_leader_is_replaced_before_any_timeout_only_if_it_is_seen_to_be_gone() {
+    let is_replaced_early = |harm: fn(&mut World)| {
+        let mut world = settled();
+        harm(&mut world);
+        world.run_for(consensus::config().election_timeout_min);
+        let groups = world.status(1).unwrap().groups;
+        groups.iter().all(|group| group.leader.is_some_and(|leader| leader != 0))
+    };
+    assert!(is_replaced_early(|world| world.end_process(0)));
+    assert!(!is_replaced_early(|world| isolate(world, 0)));
 }
 
 #[test]

@@ -43,6 +43,8 @@ pub(super) struct SimulatedNode {
     /// Taken on the node itself, since only there does tokio tell the simulated time.
     status: RefCell<Option<NodeStatus>>,
     killed: Notify,
+    /// Whether its machine runs on without it.
+    has_exited: Cell<bool>,
     /// Has it hand its groups over, and keep running.
     pub stopping: Notify,
     /// How many nodes' addresses it is given at its next start.
@@ -117,6 +119,7 @@ impl World {
             disk,
             status: RefCell::default(),
             killed: Notify::new(),
+            has_exited: Cell::new(false),
             stopping: Notify::new(),
             addresses_given: self.shape.nodes.max(index + 1).into(),
         });
@@ -140,7 +143,7 @@ impl World {
             };
             let node = node.clone();
             async move {
-                let stopped = node.run(context).await;
+                let stopped = if node.has_exited.get() { Ok(()) } else { node.run(context).await };
                 node.status.take();
                 // A full disk is the only good reason to fail.
                 if !node.disk.state().full {
@@ -219,6 +222,12 @@ impl World {
         nodes.iter().for_each(|node| self.nodes[*node].killed.notify_waiters());
         self.run_for(1);
         self.cut_power(nodes);
+    }
+
+    /// Stops a node for good, and leaves its machine to close and refuse its connections.
+    pub(super) fn end_process(&mut self, node: usize) {
+        self.nodes[node].has_exited.set(true);
+        self.sim.bounce(self.names[node].as_str());
     }
 
     /// Stops nodes without a word to anyone.
