@@ -24,8 +24,9 @@ const LOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const CHECKPOINT_BYTES_MAX: u64 = 128 << 20;
 /// The log keeps a note in memory of where each entry is, however small that is.
 const RETAINED_ENTRIES_MAX: u64 = 1 << 18;
-/// Every group hears at once that ids are forgotten. Their checkpoints are spread over this.
-const FORGETTING_SPREAD: Duration = Duration::from_secs(2);
+/// Every group starts at once, and hears at once that ids are forgotten. The checkpoints
+/// that they then owe are spread over this.
+const OWED_SPREAD: Duration = Duration::from_secs(2);
 
 const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// How many checks in a row the preferred leader must pass, so that one that
@@ -38,7 +39,7 @@ struct Cadence {
     /// Between 0 and 1.
     phase: f64,
     due_fill: f64,
-    drop_ids_at: Option<Instant>,
+    owed_at: Option<Instant>,
 }
 
 impl Cadence {
@@ -47,15 +48,14 @@ impl Cadence {
         let number = earlier_groups * usize::from(shape.nodes) + usize::from(index);
         // However many multiples of the golden ratio are taken, their fractions lie evenly.
         let phase = (number as f64 * GOLDEN_RATIO).fract();
-        Self { phase, due_fill: 1.0 - phase, drop_ids_at: None }
+        Self { phase, due_fill: 1.0 - phase, owed_at: None }
     }
 
     /// `fill` is 1 once there is a whole checkpoint's worth to save.
-    fn is_due(&mut self, fill: f64, has_ids_to_drop: bool) -> bool {
-        let spread = || Instant::now() + FORGETTING_SPREAD.mul_f64(self.phase);
-        self.drop_ids_at = has_ids_to_drop.then(|| self.drop_ids_at.unwrap_or_else(spread));
-        let is_due =
-            fill >= self.due_fill || self.drop_ids_at.is_some_and(|at| at <= Instant::now());
+    fn is_due(&mut self, fill: f64, is_owed: bool) -> bool {
+        let spread = || Instant::now() + OWED_SPREAD.mul_f64(self.phase);
+        self.owed_at = is_owed.then(|| self.owed_at.unwrap_or_else(spread));
+        let is_due = fill >= self.due_fill || self.owed_at.is_some_and(|at| at <= Instant::now());
         if is_due {
             self.due_fill = 1.0;
         }
@@ -70,21 +70,26 @@ impl Replica {
         let retained_bytes = self.context.log_retained_bytes;
         let step_bytes = (retained_bytes / 2).clamp(1, CHECKPOINT_BYTES_MAX);
         // Bytes appended since this start, and the index applied by then.
-        let (mut checkpoints, mut checkpointed_bytes) = (VecDeque::new(), 0);
+        let (mut checkpoints, mut checkpointed_bytes) = (VecDeque::new(), None);
         let mut cadence = Cadence::new(self.context.identity, self.group);
+        let last_at_start = self.log.header().last;
         loop {
             sleep(LOG_CHECK_INTERVAL).await;
             let metrics = raft.metrics().borrow_watched().clone();
             metrics.running_state.map_err(io::Error::other)?;
             let appended_bytes = self.log.appended_bytes(retained_bytes / RETAINED_ENTRIES_MAX);
-            let unsaved_bytes = appended_bytes - checkpointed_bytes;
+            let unsaved_bytes = appended_bytes - checkpointed_bytes.unwrap_or(0);
             let (buffer_fill, has_ids_to_drop) = self.machine.reasons_to_checkpoint().await;
             let fill = buffer_fill.max(unsaved_bytes as f64 / step_bytes as f64);
+            // Or a node that restarts often would apply a longer log again at each start.
+            let has_just_replayed = checkpointed_bytes.is_none()
+                && metrics.snapshot < last_at_start
+                && metrics.last_applied >= last_at_start;
             if let Some(applied) = metrics.last_applied
-                && cadence.is_due(fill, has_ids_to_drop)
+                && cadence.is_due(fill, has_ids_to_drop || has_just_replayed)
             {
                 checkpoints.push_back((appended_bytes, applied.index));
-                checkpointed_bytes = appended_bytes;
+                checkpointed_bytes = Some(appended_bytes);
             }
             // Raft ignores a request while it makes a checkpoint, or to drop what none covers.
             let saved_end = metrics.snapshot.next_index();

@@ -12,7 +12,9 @@ use leaseflow_protocol::{Key, Tenure};
 use super::disk::Durable;
 use super::world::{HANDSHAKE, World};
 use crate::consensus;
-use crate::shape::Shape;
+use crate::disk::Disk;
+use crate::machine::Saved;
+use crate::shape::{Group, Shape};
 
 pub(super) const SHAPE: Shape =
     Shape { nodes: 3, replicas: 3, journal_groups: 1, record_groups: 1 };
@@ -112,6 +114,19 @@ fn a_leader_is_replaced_before_any_timeout_only_if_it_is_seen_to_be_gone() {
     };
     assert!(is_replaced_early(|world| world.end_process(0)));
     assert!(!is_replaced_early(|world| isolate(world, 0)));
+}
+
+#[test]
+fn what_one_start_applies_again_the_next_need_not() {
+    let (mut world, group) = (settled(), Group::Journals(0));
+    call(&mut world, &[0], append(1)).unwrap();
+    world.kill(&[0]);
+    let last = world.nodes[0].disk.header(group).unwrap().last;
+    world.start(0);
+    world.run_for(5000);
+    world.cut_power(&[0]);
+    let table = world.nodes[0].disk.open_table(group).unwrap();
+    assert!(Saved::read(table).unwrap().applied.last_log_id >= last);
 }
 
 #[test]
