@@ -11,18 +11,16 @@ use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use raft_engine::env::{self, DefaultFileSystem, FileSystem, Permission, WriteExt};
 use rustix::fs::OFlags;
-
-use super::blank::Blank;
 
 const BLOCK_BYTES: usize = 4 << 10;
 /// The most that goes to the disk in one call.
 const BUFFER_BYTES: usize = 256 << 10;
 
-pub(super) struct Direct(Mutex<Blank>);
+pub(super) struct Direct;
 
 pub(super) struct Handle {
     cached: Arc<<DefaultFileSystem as FileSystem>::Handle>,
@@ -43,22 +41,12 @@ pub(super) struct Writer {
 #[repr(align(4096))]
 struct Buffer([u8; BUFFER_BYTES]);
 
-impl Direct {
-    pub(super) fn with_files_of(bytes: usize) -> Self {
-        Self(Blank::of(bytes).into())
-    }
-}
-
 impl FileSystem for Direct {
     type Handle = Handle;
     type Reader = Reader;
     type Writer = Writer;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Handle> {
-        // The other kind holds what is moved out of old files, and nobody waits for that.
-        if path.as_ref().extension().is_some_and(|kind| kind == "raftlog") {
-            self.0.lock().expect("nothing panics while it holds the blank").offer(path.as_ref());
-        }
         let cached = DefaultFileSystem.create(&path)?.into();
         Ok(Handle { cached, path: path.as_ref().into(), permission: Permission::ReadWrite })
     }
@@ -119,7 +107,7 @@ impl Seek for Reader {
 }
 
 impl Writer {
-    pub(super) fn open(path: &Path) -> io::Result<Self> {
+    fn open(path: &Path) -> io::Result<Self> {
         let open = |flags: OFlags| {
             File::options().read(true).write(true).custom_flags(flags.bits() as i32).open(path)
         };

@@ -57,9 +57,9 @@ impl Logs {
             batch_compression_threshold: ReadableSize(0),
             ..Config::default()
         };
-        let (damage, files) = (Damage::in_folder(data), Direct::with_files_of(file_bytes as usize));
+        let damage = Damage::in_folder(data);
         let logs = Self {
-            engine: guard(&damage, || Engine::open_with_file_system(config, files.into()))?,
+            engine: guard(&damage, || Engine::open_with_file_system(config, Direct.into()))?,
             damage,
         };
         // A killed process may have left writes that can be read and are not durable.

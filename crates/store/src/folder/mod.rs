@@ -13,7 +13,6 @@
 //! Damage is never patched up in place. The node sets everything aside and
 //! starts as an empty replica, which the gate already makes safe.
 
-mod blank;
 mod chart;
 mod direct;
 mod identity;

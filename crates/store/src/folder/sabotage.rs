@@ -228,8 +228,7 @@ fn a_bad_sector_is_damage() -> io::Result<()> {
         let past = [Contents::empty()];
         assert_eq!(recover(scratch.path(), &past), Ok(()), "{file}");
     }
-    let files = Direct::with_files_of(0);
-    let mut log = files.new_reader(files.open(UNREADABLE, Permission::ReadOnly)?.into())?;
+    let mut log = Direct.new_reader(Direct.open(UNREADABLE, Permission::ReadOnly)?.into())?;
     assert_eq!(log.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::InvalidData);
     Ok(())
 }
