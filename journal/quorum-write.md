@@ -70,6 +70,45 @@ with it, and 25, 32 and 25 without. We took it back until it can be measured whe
 We had guessed that the guest's scheduler stacked woken threads on busy cores. They do wait for a core for a
 fifth as long as they run, but removing that changed nothing that a client could see.
 
+## Following the slowest 1%
+
+Timers on each settle, inside its worker, showed that much of the wait was for a turn. Two calls were allowed in
+flight. They left together, came back together, and all that arrived in between waited a whole round trip.
+
+| At 30,000 a second, ms | Gathering | Running | Waiting to append | The append | Its premises |
+|---|---|---|---|---|---|
+| The median settle | 1.01 | 0.53 | 0.50 | 1.60 | 0.13 |
+| The 99th in a hundred | 4.18 | 0.70 | 1.22 | 2.79 | 0.27 |
+| The median, with calls evenly spaced | 0.70 | 0.53 | 0.16 | 1.67 | 0.14 |
+| The 99th | 2.43 | 0.52 | 0.31 | 3.76 | 0.78 |
+
+So a call now waits until it is [a fair share](../crates/engine/src/spacing.rs) of those in flight. And the follower whose answer
+comes too late to count is a [spare](../crates/store/src/peer/append.rs), which is sent to every 4 ms. Each row below adds to the one above.
+They are three alternate runs of 4 s at 60,000 a second, on 841,000 accounts. The host was busy in the first round's first three.
+
+| | p50 ms | p99 ms | Workers' µs | Store's µs |
+|---|---|---|---|---|
+| Before | 16.3, 6.4, 5.9 | 34.0, 14.1, 12.2 | 105, 107, 105 | 126, 160, 164 |
+| Up to four calls, spaced | 8.3, 6.0, 5.2 | 17.3, 15.2, 13.2 | 112, 110, 104 | 144, 163, 165 |
+| Spares | 8.2, 6.2, 5.9 | 16.8, 12.9, 12.4 | 112, 108, 106 | 136, 144, 144 |
+| No [pause](worker-threads.md) in reading at this load | 6.0, 5.7, 5.5 | 13.2, 13.1, 12.0 | 121, 120, 116 | 145, 147, 146 |
+| Four proposals in flight | 5.8, 5.4, 5.0 | 12.3, 12.4, 11.8 | 122, 120, 118 | 162, 164, 165 |
+| Up to eight calls, which is what we kept | 5.4, 5.0, 4.9 | 12.4, 11.0, 10.8 | 123, 119, 119 | 169, 167, 167 |
+
+That is about a sixth off the wait, for a twentieth more CPU. No one step is much beyond the noise, but for the CPU that spares save.
+
+**With 42 million accounts, lookups are the largest part.** At 45,000 a second gathering took 3.3 ms of 7.2, since a group looked up one
+batch at a time. Now four overlap. In alternate runs of 10 s, p50 was 9.3, 6.9 and 7.8 ms, against 10.5, 8.7 and 10.1. No gain showed in p99,
+which was 19, 19 and 56 ms against 22, 23 and 20.
+
+Two ideas lost.
+
+- **Three record groups in place of six** save a quarter of the store's CPU on small data, at about the same wait. On 42 million
+  accounts, before lookups overlapped, they carried 48,000 a second where six carried 87,000. We did not try again since.
+- **Zeros written ahead of time.** Until the log is long enough to recycle its files, it stops for 2.5 to 4 ms in every 2 MiB, to fill more space with zeros. That
+  is 14 times a second at 40,000 settles. The commit "store: fill the log's next file with zeros before it is needed" moved that to another thread. In seven
+  pairs of runs p99 was higher with it in six, by 1 to 36 ms. We suppose that the next sync waits for those zeros, whoever wrote them.
+
 ## What is left
 
 An entry costs about 0.4 ms of CPU over three replicas, however small it is, and wakes some fourteen
