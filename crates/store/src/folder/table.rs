@@ -97,7 +97,7 @@ impl Table for RocksTable {
         Ok(self.check(self.database.get(key))?.filter(|row| !row.is_empty()))
     }
 
-    /// Never give this `cache_only`: RocksDB would then show an uncached row as an empty one.
+    /// Never give this `cache_only`: RocksDB may then read a file, or give an empty row.
     fn get_many(&self, keys: &[&[u8]]) -> io::Result<Vec<Option<Vec<u8>>>> {
         let family = self.database.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("it was opened");
         let rows = self.database.batched_multi_get_cf(family, keys, false).into_iter();

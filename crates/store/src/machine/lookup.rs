@@ -26,11 +26,15 @@ use crate::shape::Group;
 
 /// Beyond this, it is cheaper for each replica to read its own table.
 const FOUND_BYTES_MAX: usize = 1 << 20;
-/// A table reads this many keys together. A thread takes no fewer, if there are as many.
+/// As many as RocksDB reads together.
 const BATCH_KEYS: usize = 32;
+/// A thread takes at least this many keys, or waking it would cost more than it saves.
+const READER_KEYS_MIN: usize = 64;
+/// Or this many that are known to need a file, which may be a wait for the disk each.
+const READER_UNCACHED_KEYS_MIN: usize = 8;
 const READERS_MAX: usize = 8;
 /// So few are sought in the table's cache on the group's own thread, sooner than wake another.
-const CACHED_KEYS_MAX: usize = 16;
+const CACHED_KEYS_MAX: usize = 128;
 
 /// The rows that a proposal's requests will read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -147,7 +151,8 @@ impl Machine {
         let (table, next_index) = (applier.table.clone(), applier.applied.last_log_id.next_index());
         drop(applier);
 
-        if unread.len() <= CACHED_KEYS_MAX {
+        let is_few = unread.len() <= CACHED_KEYS_MAX;
+        if is_few {
             for one in std::mem::take(&mut unread) {
                 match table.get_cached(&one.key)? {
                     Some(Some(stored)) => {
@@ -161,8 +166,8 @@ impl Machine {
         }
         // Neighbours are in the same files, so a batch of them opens fewer.
         unread.sort_unstable_by(|one, other| one.key.cmp(&other.key));
-        let readers = (unread.len() / BATCH_KEYS).clamp(1, READERS_MAX);
-        let share = unread.len().div_ceil(readers);
+        let share_min = if is_few { READER_UNCACHED_KEYS_MIN } else { READER_KEYS_MIN };
+        let share = unread.len().div_ceil(READERS_MAX).max(share_min);
         let shares = std::iter::from_fn(|| {
             (!unread.is_empty()).then(|| unread.split_off(unread.len().saturating_sub(share)))
         });
