@@ -141,6 +141,8 @@ async fn overlapping_batches_neither_deadlock_nor_lower_a_token() {
                 }
             }
             insist(&store, records(RecordRequest::WriteBack(facts))).await;
+            let log = std::fs::read_to_string(&servers.primary().log).unwrap();
+            assert!(!log.contains("deadlock detected"), "{log}");
         }
         grants
     };
@@ -148,8 +150,6 @@ async fn overlapping_batches_neither_deadlock_nor_lower_a_token() {
     grants.sort();
     assert!(grants.len() > 60);
     assert_eq!(grants.windows(2).find(|pair| pair[0] == pair[1]), None, "a token was used twice");
-    let log = std::fs::read_to_string(&servers.primary().log).unwrap();
-    assert!(!log.contains("deadlock detected"), "{log}");
 }
 
 #[tokio::test]
