@@ -13,7 +13,7 @@ use super::Life;
 use crate::job::{Job, JobId, Phase};
 use crate::placement::Escort;
 use crate::submission::Priority;
-use crate::{Config, Counter, Map};
+use crate::{Counter, Map};
 
 #[derive(Default)]
 struct Line {
@@ -79,17 +79,14 @@ impl Life {
     /// Ends the turns of jobs that are slow to gather, or a slow store or a lost worker would
     /// leave the executors idle behind them.
     pub(super) fn end_slow_turns(&mut self) {
-        let Config { turns_max, backlog_max, patience_ms, ask_timeout_ms, .. } = self.config;
-        if self.lines.by_key.values().all(|line| line.waiting.is_empty())
-            || self.claims.backlogs().sum::<usize>() > backlog_max / 4
-        {
+        let store_is_behind =
+            self.claims.backlogs().sum::<usize>() > self.config.backlog_max * 3 / 4;
+        if store_is_behind || self.lines.by_key.values().all(|line| line.waiting.is_empty()) {
             return;
         }
-        let allowed_ms =
-            if self.queue.len() < turns_max / 2 { patience_ms } else { ask_timeout_ms };
         let is_slow = |job: &Job| {
             matches!(job.phase, Phase::Gathering { .. })
-                && self.now_ms >= job.round_began_ms + allowed_ms
+                && self.now_ms >= job.round_began_ms + self.config.patience_ms
         };
         let slow: Vec<JobId> =
             self.jobs.iter().filter(|(_, job)| is_slow(job)).map(|(id, _)| id).collect();
