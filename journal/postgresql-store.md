@@ -83,7 +83,7 @@ wait. With a fill factor of 50, 98% of records' updates left the index alone. Ea
 replay, which is one process, took 39% of a core, and is likely to be one shard's first limit.
 
 `verify --postgres 2` kept every promise across 29 faults in 200 s. A deposed primary that
-lives on costs the most, about 6 s, because calls to it end only at the 3 s statement timeout.
+lives on costs the most, about 6 s, because calls to it end only when the worker gives up, after 4 s.
 
 ## Making it faster
 
@@ -126,5 +126,64 @@ not met:** it is 4.4 and 5.8 times at the peak, and a fifth of it at 10 ms. With
 7 and 10 times the ordinary function, but only level with the pipelined one. Both shards shared
 one disk. We did not measure whether a standby's replay keeps up at these rates.
 
-Next would be to answer a claim from its statement's rows, before its barrier, which would
-take one commit out of the wait. That needs recovery to check such claims in SQL.
+## Forecasts
+
+A claim's rows come back once the primary has committed it, and a quorum write before its barrier. They are
+an exact [forecast](new-keys.md), for nothing. A plain read ahead of the claim would have looked every key up
+twice, and been wrong in every race, each of which ends a tenure. The work was in the audit, and in two traps.
+
+- **The account.** Each call leaves one row that lists what it gave, and deletes those that it vouches for. A row
+  for each key would have doubled a claim's cost. The record cannot serve: once a key has moved on, it does not say who had it.
+- **Closing** takes an advisory lock that the tenure's claims share. A row lock would have made them run in turn.
+- **Trap: leads.** A worker passes on what a forecast says of other holders, as facts. From a deposed primary that could
+  be a claim which never happened, with a token above the true holder's. So a record notes whether a write-back made it.
+- **Trap: retirement.** A stamp must name one state, on the old primary and the new. So a tenure is closed, and that
+  is replicated, before it is retired. No forecast then builds on another tenure's lost claim.
+
+From here on, runs are on an 8-core virtual machine whose host was busy: like runs differed by half, and with
+a few seconds of steal by more. These are on one shard at scale 0.005, with 2 workers, for 6 s, alternately,
+with no steal. *After* also has four connections for claims, and compressed journals.
+
+| Rides a second | p50 before | p50 after | p99 before | p99 after | Store's µs before | After |
+|--:|---|---|---|---|---|---|
+| 3,000 | 4.80, 5.31, 3.87 | 3.77, 3.71, 3.39 | 10.3, 11.5, 7.78 | 10.2, 8.77, 8.06 | 911-952 | 963-978 |
+| 20,000 | 20.4, 14.5, 14.2 | 17.8, 13.3, 15.1 | 42.0, 39.4, 39.2 | 52.2, 27.9, 32.0 | 199-207 | 200-212 |
+
+So at light load the median fell by 12 to 30%. **No gain in p99 or in throughput is shown.** In an earlier
+three rounds at 5,000, with up to 9 s of steal, the median was worse in two: 8.32, 10.1 and 4.77, against 6.11, 9.09 and 8.38.
+
+## Where the rest goes
+
+One session that replayed a ride's claims and write-backs, with nothing else running, took 25 to 30 µs a ride to
+claim, 38 to 43 to write back, and 21 to 24 on each standby. That is 110 to 120 µs before any journal or commit,
+in index descents, pruning and misses of the processor's cache. A ride changes about eight rows, where the
+stored function changes five, so **it cannot be cheaper than the pipelined function**, which shares its waits too.
+A standby's replay, which is one process, was 65% busy at 25,000 a second. That, and not the primary, is one shard's lasting limit.
+
+| Tried | Result |
+|---|---|
+| lz4 for journals and accounts | The log at 22,000 a second: 236 and 233 MB a sample, against 250 and 272, for no more CPU. Kept. It only pays back what forecasts added. |
+| A lookup and a plain insert, in place of `on conflict` | Claims 9% dearer, replay 6% cheaper, and a race would need a retry |
+| Fill factors of 35, 70 and 90 | Write-backs 8% cheaper, 5% dearer and 11% dearer. In whole runs 35 showed nothing. |
+| Four claims and four appends in flight | With one busy worker, p99 33, 53 and 44 against 51, 1,081 and 57. With two, no difference in six pairs. |
+| No merging of claims, given four connections | Simpler, but that 1,081 is probably its doing: calls could no longer grow when commits slowed. See `postgres: make claims side by side`. |
+| `open_datasync`, no `commit_delay`, write-backs in slices of 64 | Nothing clear, in one or two runs each |
+
+Not built: claims kept in an unlogged table and rebuilt from the account after a failover, so that a new key's row is
+written once. On paper it saves a quarter of the log, and costs the primary more.
+
+**Why a second shard gained nothing.** It divides the replay and the log's lock, and neither was the limit. A ride costs
+the same CPU (178 µs on one shard and 188 on two, at 25,000 a second), it waits for the slower of two shards, and six servers
+sync to one disk. Sampled on the 32-core machine, which was busy, the commonest wait by far was a barrier's, for the log to be written.
+We have not run shards on machines of their own.
+
+## What a review found
+
+- **A wait for standbys heeds no timeout**, as we had believed, and does not notice that its caller has gone. While no standby
+  answered, each attempt to connect left a process behind, until the server would have had room for nobody. A new
+  connection now ends the waits that have been abandoned.
+- **Nothing made the schema's version rise.** Workers that replay the roster's log by different rules could be given one
+  tenure twice. A test now ties the version to a digest of the SQL and of a replay. The rules changed on the day that it was written.
+- **Left as it is:** each append updates its journal's row, so a long transaction on the primary slows every commit.
+
+With forecasts, `verify --postgres 2 --rate 2000` kept every promise across 39 faults in 240 s, of which 15 were promotions.
