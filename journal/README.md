@@ -10,6 +10,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [Placement](placement.md): whether keys or work should travel, against its rivals
 - [No locality, the flood, and slow seconds](storms.md): what placement costs where it cannot help
 - [Contended work](contention.md): ending a fight over keys by moving the work
+- [A backlog on a hot key](backlogs.md): lines, loans, and keys that are named after a number
 - [One quorum write for new and cold keys](new-keys.md): running on a forecast of the claim
 - [Counters](counters.md): one key that outruns one thread
 - [Learned routes](learned-routes.md): skipping the hop

@@ -135,5 +135,5 @@ at 1,000 and 2,000 jobs a second, so we do not know that we have cured it.
 ## What is left
 
 - Work that is all entangled runs at one worker, so one worker's speed is its limit.
-- A workflow that names a new key after a hot value, like a ticket number, takes a claim each, in turn.
+- A workflow that names a new key after a hot value, like a ticket number, takes a claim each, in turn. That was [cured later](backlogs.md#keys-that-are-named-after-a-number).
 - Keys that are on loan to a worker when it pauses are lost with it. With a hot promo, that is most cities.
