@@ -154,7 +154,7 @@ three rounds at 5,000, with up to 9 s of steal, the median was worse in two: 8.3
 
 ## Where the rest goes
 
-One session that replayed a ride's claims and write-backs, with nothing else running, took 25 to 30 µs a ride to
+One session that replayed a ride's claims and write-backs, beside one or two like it, took 25 to 30 µs a ride to
 claim, 38 to 43 to write back, and 21 to 24 on each standby. That is 110 to 120 µs before any journal or commit,
 in index descents, pruning and misses of the processor's cache. A ride changes about eight rows, where the
 stored function changes five, so **it cannot be cheaper than the pipelined function**, which shares its waits too.
