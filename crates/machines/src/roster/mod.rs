@@ -46,7 +46,7 @@ struct Seat {
     changed_in: u64,
     nonce: u64,
     renewed_ms: u64,
-    /// The extra time that it has earned by renewing late.
+    /// The extra time that it has earned by being slow rather than lost.
     slack_ms: u64,
     stall: Option<Stall>,
     /// Since when it has been unable to commit, not counting outages that stalled most others too.
@@ -59,7 +59,7 @@ struct Seat {
     silent: Vec<Tenure>,
     /// How many seats have this one in `silent`.
     accusers: usize,
-    /// Since when it has had any.
+    /// Since when it has had some, and none has taken it back.
     accused_ms: u64,
 }
 
@@ -192,9 +192,7 @@ impl Roster {
         let Some(seat) = self.seats.get_mut(&tenure).filter(|seat| seat.is_live()) else { return };
         seat.hear(self.clock_ms);
         (seat.revision, seat.cut) = (seat.revision.max(revision), seat.cut.max(cut));
-        if mem::replace(&mut seat.stall, stall).is_none() {
-            seat.stalled_ms = self.clock_ms;
-        }
+        seat.hear_stall(stall, self.clock_ms);
         if mem::replace(&mut seat.member.serving, serving) != serving {
             self.revision += 1;
             seat.changed_in = self.revision;
@@ -207,7 +205,12 @@ impl Roster {
         silent.retain(|other| *other != tenure && self.seats.get(other).is_some_and(Seat::is_live));
         silent.sort_unstable();
         silent.dedup();
-        self.replace_accusations(tenure, silent);
+        for accused in self.replace_accusations(tenure, silent.clone()) {
+            if let Some(seat) = self.seats.get_mut(&accused).filter(|_| !silent.contains(&accused))
+            {
+                seat.hear_acquittal(self.clock_ms);
+            }
+        }
     }
 
     /// Does nothing unless `tenure` is live.
@@ -226,8 +229,9 @@ impl Roster {
         }
     }
 
-    fn replace_accusations(&mut self, accuser: Tenure, silent: Vec<Tenure>) {
-        let Some(seat) = self.seats.get_mut(&accuser) else { return };
+    /// Gives those that `accuser` had accused before.
+    fn replace_accusations(&mut self, accuser: Tenure, silent: Vec<Tenure>) -> Vec<Tenure> {
+        let Some(seat) = self.seats.get_mut(&accuser) else { return Vec::new() };
         let withdrawn = mem::replace(&mut seat.silent, silent.clone());
         // Adding comes first, so that an accusation that stands leaves the revision alone.
         for tenure in silent {
@@ -239,12 +243,13 @@ impl Roster {
                 }
             }
         }
-        for tenure in withdrawn {
-            if let Some(accused) = self.seats.get_mut(&tenure) {
+        for tenure in &withdrawn {
+            if let Some(accused) = self.seats.get_mut(tenure) {
                 accused.accusers -= 1;
                 self.revision += u64::from(accused.accusers == 0 && accused.is_live());
             }
         }
+        withdrawn
     }
 
     fn live(&self) -> impl Iterator<Item = &Seat> {

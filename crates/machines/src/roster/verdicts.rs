@@ -1,9 +1,12 @@
 //! Deciding when to give up on a tenure.
 //!
 //! Giving up on a worker that is only slow makes more work for all, and so more slow workers.
-//! The two can be told apart only afterwards, so the roster learns from renewals that came
-//! late: each earns *slack*, which delays verdicts and wears off. Where renewals are
-//! punctual there is none, and a worker that stops is given just its lease.
+//! The two can be told apart only afterwards, so the roster learns from false alarms: renewals
+//! that came late, stalls that ended and accusations that were withdrawn. Each earns *slack*,
+//! which delays verdicts and wears off. Where all is punctual there is none, and a worker
+//! that stops is given just its lease.
+
+use std::mem;
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::roster::{Stall, Verdict, jury};
@@ -24,11 +27,28 @@ impl Seat {
     }
 
     pub(super) fn hear(&mut self, clock_ms: u64) {
-        let gap_ms = clock_ms - self.renewed_ms;
-        let earned_ms = SLACK_PER_LATE_MS * gap_ms.saturating_sub(self.lease_ms() / 4);
-        let left_ms = self.slack_ms.saturating_sub(gap_ms / 2);
-        self.slack_ms = earned_ms.max(left_ms).min(SLACK_LEASES_MAX * self.lease_ms());
-        self.renewed_ms = clock_ms;
+        let gap_ms = clock_ms - mem::replace(&mut self.renewed_ms, clock_ms);
+        self.slack_ms = self.slack_ms.saturating_sub(gap_ms / 2);
+        self.earn_slack(gap_ms.saturating_sub(self.lease_ms() / 4));
+    }
+
+    pub(super) fn hear_stall(&mut self, stall: Option<Stall>, clock_ms: u64) {
+        match (mem::replace(&mut self.stall, stall), stall) {
+            (None, _) => self.stalled_ms = clock_ms,
+            (Some(_), None) => self.earn_slack(clock_ms - self.stalled_ms),
+            (Some(_), Some(_)) => {}
+        }
+    }
+
+    /// A worker that could not reach it has done so after all.
+    pub(super) fn hear_acquittal(&mut self, clock_ms: u64) {
+        self.accused_ms = clock_ms;
+        self.earn_slack(self.lease_ms() / 4);
+    }
+
+    fn earn_slack(&mut self, late_ms: u64) {
+        let earned_ms = (SLACK_PER_LATE_MS * late_ms).min(SLACK_LEASES_MAX * self.lease_ms());
+        self.slack_ms = self.slack_ms.max(earned_ms);
     }
 }
 

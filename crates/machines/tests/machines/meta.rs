@@ -316,3 +316,24 @@ fn among_many_workers_a_few_jurors_decide() {
     }
     assert_eq!(cluster.verdicts(), [(1, Verdict::Unreachable)]);
 }
+
+#[test]
+fn a_stall_that_ended_earns_slack_for_the_next() {
+    let mut cluster = Cluster::of(3);
+    for (stalled, duration_ms) in [(vec![2], 1000), (vec![], 100), (vec![2], 3000)] {
+        cluster.stalled = stalled;
+        cluster.pass(duration_ms, &[1, 2, 3], &[]);
+    }
+    assert_eq!(cluster.verdicts(), []);
+}
+
+#[test]
+fn an_accusation_that_was_withdrawn_earns_slack_for_the_next() {
+    let mut cluster = Cluster::of(3);
+    cluster.report(2, &[1], &[]);
+    cluster.report(2, &[], &[]);
+    cluster.pass(1000, &[1, 2, 3], &[1]);
+    assert_eq!(cluster.verdicts(), []);
+    cluster.pass(1000, &[1, 2, 3], &[1]);
+    assert_eq!(cluster.verdicts(), [(1, Verdict::Unreachable)]);
+}
