@@ -8,6 +8,8 @@
 const PROMPT_CALLS_MAX: usize = 2;
 /// Another goes once this part of a round trip's work is waiting.
 const SHARES: usize = 6;
+/// For each this many workers, a further claim must carry one more key.
+const WORKERS_PER_KEY: usize = 8;
 
 /// Whether `waiting` things should go now. `calls` says how many each call in flight has.
 pub(crate) fn is_due(waiting: usize, calls: impl Iterator<Item = usize>) -> bool {
@@ -15,6 +17,12 @@ pub(crate) fn is_due(waiting: usize, calls: impl Iterator<Item = usize>) -> bool
     // Many thin workers must not answer a slow store with more calls.
     let is_worth_its_cost = waiting >= count * count;
     count < PROMPT_CALLS_MAX || is_worth_its_cost && waiting * SHARES >= in_flight
+}
+
+/// Whether a shard has room for a claim of `waiting` keys, beside `calls` in flight. Every worker
+/// claims at every shard, so with many it is the number of calls that makes a shard slow.
+pub(crate) fn is_affordable(waiting: usize, calls: usize, workers: usize) -> bool {
+    waiting >= calls * (workers / WORKERS_PER_KEY)
 }
 
 #[cfg(test)]
@@ -45,5 +53,11 @@ mod tests {
     #[test]
     fn a_trickle_gets_no_more_calls_than_the_prompt_ones() {
         assert_eq!(calls(4).len(), PROMPT_CALLS_MAX);
+    }
+
+    #[test]
+    fn among_many_workers_a_trickle_gets_one_claim_at_a_time() {
+        assert!(is_affordable(1, 1, 8) && is_affordable(1, 0, 300));
+        assert!(!is_affordable(10, 1, 300) && is_affordable(40, 1, 300));
     }
 }

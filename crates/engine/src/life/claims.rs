@@ -74,6 +74,7 @@ impl Claims {
     pub(super) fn poll(
         &mut self,
         config: &Config,
+        workers: usize,
         is_current: impl Fn(Slot, Attempt) -> bool,
     ) -> Vec<(Shard, Batch)> {
         let keys_max = config.call_keys_max.min(CLAIM_KEYS_MAX);
@@ -83,12 +84,14 @@ impl Claims {
             while !lane.unsent.is_empty() {
                 let opened = calls[first..].iter().map(|(_, batch)| batch.len());
                 let in_flight = lane.calls.values().map(|call| call.keys.len()).chain(opened);
-                let is_due = in_flight.clone().count() < config.claims_in_flight_max
-                    && spacing::is_due(lane.unsent.len(), in_flight);
-                if !is_due && lane.unsent.len() < keys_max {
+                let (waiting, count) = (lane.unsent.len(), in_flight.clone().count());
+                let is_due = count < config.claims_in_flight_max
+                    && spacing::is_affordable(waiting, count, workers)
+                    && spacing::is_due(waiting, in_flight);
+                if !is_due && waiting < keys_max {
                     break;
                 }
-                let taken = lane.unsent.drain(..keys_max.min(lane.unsent.len()));
+                let taken = lane.unsent.drain(..keys_max.min(waiting));
                 let batch: Batch =
                     taken.filter(|(slot, attempt)| is_current(*slot, *attempt)).collect();
                 if !batch.is_empty() {

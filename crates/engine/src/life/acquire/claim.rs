@@ -31,7 +31,7 @@ impl Life {
 
     pub(in crate::life) fn send_claims(&mut self) {
         let is_current = |slot, attempt| is_in_progress(&self.cache, slot, attempt);
-        for (shard, batch) in self.claims.poll(&self.config, is_current) {
+        for (shard, batch) in self.claims.poll(&self.config, self.view.members.len(), is_current) {
             let (mut keys, mut known) = (Vec::with_capacity(batch.len()), Vec::new());
             for (slot, _) in &batch {
                 let key = self.cache[*slot].key.clone();
