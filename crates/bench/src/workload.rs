@@ -83,7 +83,7 @@ impl<'a, S: Subject> Workload<'a, S> {
         let traffic = Traffic::new(plan.clone(), self.population.clone(), self.testbed.entries());
         let each = self.testbed.sender_per_second(self.args);
         let senders_max = traffic.worker_count / self.args.part.count;
-        let sender_count = self.args.sender_count(plan.peak_per_second(), each).min(senders_max);
+        let sender_count = self.args.sender_count(plan.effort_per_second(), each).min(senders_max);
         let connect = self.testbed.connector(self.names, self.args, sender_count);
         let load = Load::new(traffic, self.referee.clone());
         let (timeline, readings, acted) = tokio::try_join!(

@@ -22,7 +22,7 @@ use crate::traffic::{Arrival, Class};
 
 /// A request due beyond this is not sent, and counts as infinitely late.
 const WAITING_MAX: usize = 250_000;
-const CANCELS_AT_ONCE: usize = 256;
+const CANCELS_AT_ONCE: usize = 2048;
 const CANCEL_PATIENCE: Duration = Duration::from_secs(120);
 
 pub(super) struct Sender<'a> {

@@ -35,6 +35,13 @@ impl Plan {
         self.streams.iter().map(|stream| stream.per_second).sum()
     }
 
+    /// What the senders must keep up with. What is added only to overload the system is
+    /// refused, sent again and given up on, which costs about three times as much.
+    pub(crate) fn effort_per_second(&self) -> f64 {
+        let excess = self.streams.iter().filter(|stream| stream.event_only);
+        self.peak_per_second() + 2.0 * excess.map(|stream| stream.per_second).sum::<f64>()
+    }
+
     /// The seconds that count, numbered from the start of the warm-up.
     pub(crate) fn measured(&self) -> Range<usize> {
         self.window(0..self.length_s)
