@@ -207,7 +207,7 @@ store could not grow with the workers, and each size has a layout of its own. Wh
 - **Reading the books took longer than the runs.** An export of 2 GB through one worker took 95 s. Hence `--answers-only`.
 - **All of a node's groups merge at once**, since they grow alike. One node went from 4.5 GiB of tables to 8.9 and back, and
   another later filled its disk twice. Merging one group at a time would need far less spare room.
-- **The collapse at 300 workers is not cured.** Quiet idle links were enough at 40,000 a second, and are not at 120,000. The tunnels of workers' machines
+- **The collapse at 300 workers was not cured** until [later](hundreds-of-workers.md). Quiet idle links were enough at 40,000 a second, and are not at 120,000. The tunnels of workers' machines
   saturated 3 s before the first links timed out, and we do not know what filled them. On 24 workers whose logs we kept, 70 tenures ended in the next 80 s.
 
 ### Every run at `88da7a1`

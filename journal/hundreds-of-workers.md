@@ -1,0 +1,108 @@
+# Hundreds of workers
+
+## The problem
+
+At 300 workers, [an overload did not end with its load](separate-machines.md#the-second-attempt). Links
+timed out, and workers were fenced over and over. In the logs that we had kept, a fenced worker waited 1.6 s
+for its next tenure, then 3.9, then 6.7. So the roster's group had a queue that grew.
+
+We made it happen on two 8-core virtual machines: 300 workers on one, and three store nodes and the
+generator on the other. Offered 30,000 a second for 15 s, about three times what they could do, the workers
+were fenced 656 times, and their machine opened up to 17,000 connections a second. Here it ended by itself,
+half a minute after the load.
+
+## The loops
+
+Each answered slowness with more work. We found most by reading, and did not measure them one by one.
+
+| What happened | What happens now |
+|---|---|
+| Any change to the roster sent all of it to every worker, and they renewed four times as often meanwhile. | A renewal brings the members that changed. Early renewals are bounded for the whole cluster. |
+| A tenure could expire before the reply that began it had arrived. | Asking again renews it. |
+| A worker pinged every slow peer ten times a second. | It sends one ping a tick, however many are slow. |
+| One accusation had every worker connect to the suspect and ping it. | A jury of 15 does. |
+| A worker that rejoined pinged all the others, at every change to the roster. | It pings its jury. |
+| After 1.2 s, every worker joined in every recovery. | They step in at growing intervals: 14 of them in 15 s. |
+| All the links that timed out dialled again within a second, and idle ones were probed for ever. | Eight dial at a time. Idle ones hang up. |
+| A leader that was quiet for 250 ms got dials from every worker, and so did every other store node. | A worker has two dials at a time to each node, asks for charts ever more rarely, and waits longer for a leader that was only slow. |
+| A leader dropped a claim whose client had hung up, though it had forecast it. That could end the tenure. | It proposes it. |
+| A late worker was taken for a lost one, and its keys and recovery made others late. | False alarms earn slack. |
+
+**We missed the store's client at first.** With only the workers' side mended, a starved store node still
+ran out of its open files.
+
+## Slow or lost
+
+A longer lease would slow every failover. Holding all verdicts while many workers are quiet would leave a real
+partition unresolved. So the roster goes by false alarms, which a paused or cut-off worker never gives:
+a renewal that came late, a stall that ended, an accusation that was withdrawn. We began with the first
+alone, and added the others when runs still had two workers fenced as `Stalled`, and then two as `Unreachable`.
+
+The price is that failover can take up to five leases during an overload. And it is no proof: a worker that
+is suddenly starved for a whole lease cannot be told from a paused one.
+
+```sh
+leaseflow bench overload --url … --counters --scale 0.03 --rate 12000 --seconds 30
+```
+
+| In turn | Fenced | Links that timed out | Goodput, of 24,000 offered |
+|---|---|---|---|
+| Now | 1, as `Unreachable` | 660 | 8,000 |
+| Before | 548 | 84,604 | No report within a minute |
+| Now | 0 | 408 | 8,862 |
+
+So **a fence is now rare, and not impossible**. Both times, a second's p99 was under 2.1 s again
+within 3 s of the overload's end, and went on falling. This has not been run on many machines.
+
+## What a thin worker costs
+
+With 30 workers and 15 record groups, at 500 settles a second each, a settle made 2.3 calls, and the store's
+machine sent 7 packets. Its tunnel was full at about 105,000 a second, and that set the waits.
+A worker's profile was flat, and two thirds of it was outside the kernel.
+
+Every worker claims at every shard. While a shard is limited by its calls, a second claim in flight only
+doubles its queue. So among many workers, a further claim must now carry one more key for every eight of them.
+On one store node, at 20,000 a second, alternately:
+
+| | Calls a settle | p50 ms | p99 ms | Workers' µs |
+|---|---|---|---|---|
+| Before | 2.32, 2.24 | 60, 64 | 149, 135 | 284, 287 |
+| Now | 2.08, 2.03, 2.11 | 50, 52, 50 | 98, 110, 97 | 288, 288, 272 |
+
+A third run of the first kind overlapped another benchmark, and gave no report. **A worker's CPU did not fall.**
+These were tried once each, with one claim in flight, on three store nodes at 12,000 a second, and not kept:
+
+| | Calls a settle | p99 ms | Workers' µs |
+|---|---|---|---|
+| Nothing else | 2.27 | 127 | 408 |
+| One append in flight | 2.15 | 149 | 398 |
+| Write back a quarter as often | 1.94 | 148 | 409 |
+| The engine sleeps 1 ms after each poll | 1.96 | 179 | 441 |
+
+Sleeping 3 ms took one run from 279 µs to 243, which is too little for what it would add to every wait.
+We did not build one connection for each store node: a large store has one record group led by each
+machine, so there would be little to share.
+
+**Admitting less did not help either.** A thin worker ends too few jobs to narrow [its lane](overload.md#lanes) in time,
+so we halved the lane each second in which most jobs took a third of their timeout. At 300 workers, goodput was 12,106
+against 11,079 in one pair of runs, and 10,468 against 11,103 in another. But in the first, it also left requests unanswered
+at half the rate, before and after the overload. So an overloaded thin worker still lets requests time out.
+
+## `overload` on one machine
+
+On 32 cores, twice 150,000 a second had left only 80% of it. On 8 cores we saw goodput fall from 92,000 a second
+to 26,000 while half of the cores stood idle: **the generator's one sender was the limit**. It was sized for the
+rate, and not for the retries, so it sent a second late, and requests had used up half of their patience before they left.
+The scenario now starts more senders. With four workers:
+
+| Twice | Senders | Goodput | Sent late, at p99 | Normal again after |
+|---|---|---|---|---|
+| 50,000 | 1 | 37,665 (75%) | 1,036 ms | 3 s |
+| 50,000 | 3 | 45,620 (91%) | 23 ms | 9 s |
+| 55,000, on another machine with 3 to 5% steal | 1 | 37,163 (68%) | 1,081 ms | Not within the run |
+| 55,000, the same | 3 | 41,391 (75%) | 76 ms | 3 s |
+| 50,000, on the later code | 2, as it now chooses | 44,463 (89%); 53,045 (106%) | 498; 60 ms | 3; 8 s |
+
+A steady 50,000 a second had just given 45,609, so the machine was past its peak. **The return to normal is still not steady.**
+The backlog was gone in 2 to 3 s every time, but p99 then hovered about twice its calm value, which is the bound: 91 to 118 ms
+for five seconds in the last run, against 42 to 50 before. We did not find why. The run on 32 cores was not repeated.
