@@ -5,9 +5,9 @@ Three loose ends of [placement](placement.md).
 ## What it costs to learn that keeping does not pay
 
 With uniform transfers we reached 82 to 93% of the rate of keeping nothing. We guessed that workers were slow to learn.
-They were not: they let keys go within moments. **The cost was the sample.** One key in 64 was kept regardless, so over 2% of
-transfers could need a handoff. A lone handoff has nothing to share its messages and wake-ups with, and its workflow waits
-for a second append. A saturated worker's queue then deepens, which [makes everything dearer](engine-thread.md).
+They were not: they let keys go within moments. **The only cost that we found was the sample.** One key in 64 was kept
+regardless, so over 2% of transfers could need a handoff. A lone handoff has nothing to share its messages and wake-ups
+with, and its workflow waits for a second append. That came to about 5% of the workers' CPU, which is less than the gap.
 
 An average needs so many fates a second, not so many for each use. So the sample is now at most 32 keys a second for each
 role. Three clusters of four workers ran side by side on an 8-core virtual machine, each with 15,000 transfers a second among
@@ -21,6 +21,16 @@ role. Three clusters of four workers ran side by side on an 8-core virtual machi
 
 What is left does not grow with the rate. It cannot be less than nothing, either: with no locality, the best that a
 cache can do is to be as good as none.
+
+**That it now is has not been shown.** One search of each at scale 1, within a p99 of 250 ms, gave 93%:
+
+| | Held for 60 s | Missed | Local, % | Lease moves for 100 transfers | All CPU, µs a transfer |
+|---|---|---|---|---|---|
+| This design | 33,021 | 36,657 | 98.0 | 4.2 | 186 |
+| Keeping nothing | 35,327 | 39,232 | 98.0 | 4.6 | 187 |
+
+The work done is the same, and the two ranges overlap. But five-second probes also favoured keeping nothing, by 53,817 to
+45,255, and we do not know why.
 
 One more thing was learned wrongly. The two copies of a repeated request fight over its keys, and each fight counted as a
 kept key that was lost. Those come at once and reuses come late, so with no hot key to bring both copies to one worker, a
