@@ -54,9 +54,12 @@ impl Replicas {
     }
 
     async fn propose(&mut self, request: RecordRequest) {
-        let requests =
-            vec![encode(&Order::Serve(Request::Records(Shard(0), request.clone()))).into()];
-        let reading = self.machines[0].read_ahead(&requests).await.unwrap();
+        let reading = self.machines[0].read_ahead(&encoded(&request)).await.unwrap();
+        self.line_up(request, reading).await;
+    }
+
+    async fn line_up(&mut self, request: RecordRequest, reading: Reading) {
+        let requests = encoded(&request);
         let (lookup, forecasts) =
             self.machines[0].line_up(reading, || Some(LEADERSHIP)).await.unwrap();
         // These tests make facts up, so any request that comes first could spoil a forecast.
@@ -101,6 +104,10 @@ impl Replicas {
     }
 }
 
+fn encoded(request: &RecordRequest) -> Vec<Value> {
+    vec![encode(&Order::Serve(Request::Records(Shard(0), request.clone()))).into()]
+}
+
 fn any_request(random: &mut SmallRng, model: &MemoryTable) -> RecordRequest {
     let space = if random.random() { Space::User } else { Space::Id };
     let key = Key::new(space, &random.random_range(0..6).to_string());
@@ -135,6 +142,27 @@ async fn checkpoints_and_stale_lookups_change_no_answer() {
             }
             0..90 => replicas.apply_next().await,
             _ => replicas.checkpoint(random.random_range(0..2), random.random_ratio(1, 8)).await,
+        }
+    }
+    assert!(replicas.forecasts_checked > 100);
+}
+
+/// A simulated disk is read in no time, so no seed has lookups that overlap.
+#[tokio::test]
+async fn rows_that_were_read_long_before_their_turn_change_no_forecast() {
+    let (mut replicas, mut random) = (Replicas::new(), SmallRng::seed_from_u64(1));
+    let mut readings = VecDeque::new();
+    for _ in 0..10_000 {
+        while readings.len() < 4 {
+            let request = any_request(&mut random, &replicas.model.1);
+            let reading = replicas.machines[0].read_ahead(&encoded(&request)).await.unwrap();
+            readings.push_back((request, reading));
+        }
+        let (request, reading) = readings.pop_front().unwrap();
+        replicas.line_up(request, reading).await;
+        replicas.apply_next().await;
+        if random.random_ratio(1, 3) {
+            replicas.checkpoint(0, false).await;
         }
     }
     assert!(replicas.forecasts_checked > 100);
