@@ -177,6 +177,18 @@ the same CPU (178 µs on one shard and 188 on two, at 25,000 a second), it waits
 sync to one disk. Sampled on the 32-core machine, which was busy, the commonest wait by far was a barrier's, for the log to be written.
 We have not run shards on machines of their own.
 
+**Beside the functions**, on the 8-core machine at scale 0.05, with 2 workers. Each cell is one run, with up to 25 s of
+steal: the rate done, and its p99 in ms. Searches were for p99 ≤ 200 ms, in runs of 2 s.
+
+| | Serializable | Pipelined | One shard | Two shards | Built in |
+|---|---|---|---|---|---|
+| By search | 6,360 (16) | 31,952 (53) | 18,848 (187) | 27,161 (172) | 44,055 (153) |
+| For 15 s | 6,007 (5.8) | 27,940 (21) | 22,046 (121) | 22,202 (3,604) | 39,845 (85) |
+| A fifth on one promo, by search | 2,352 (19) | 30,514 (147) | 19,027 (174), cut short | | |
+| The same for 15 s | 2,008 (5.1) | 23,057 of 25,000 | 14,745 of 18,000 | 14,253 of 18,000 | 30,210 (259) |
+
+**Neither goal is met there**: it is 3 to 4 times the serializable function, and with the promo less than the pipelined one.
+
 ## What a review found
 
 - **A wait for standbys heeds no timeout**, as we had believed, and does not notice that its caller has gone. While no standby
