@@ -47,6 +47,10 @@ That is the right response to such traffic, but it is not the storm that was mea
 each move once. Now each worker has a minute's worth of accounts, and goes round them in turn. The warm-up lasts a lap, so
 all are held. Then all are dealt to other workers. The report gives the keys that were wanted beside the leases that moved.
 
+In one run at scale 1, among 15,000 rides a second, each of four workers wanted 5,597 keys a second and was handed 3,516. The
+rest had been let go before they were wanted. We think that with waits this long, repeated requests again passed for losses.
+All were answered and the books balanced, but 8 cores are too few for it: the worst second's p99 was 188 ms before the shift, and 524 after it began.
+
 ## Placement does not cause the slow seconds
 
 Six storms on 32 cores had 52 seconds with a p99 over 50 ms. The shifts were half of the time, and had 22 of them. All five
