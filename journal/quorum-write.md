@@ -66,6 +66,7 @@ node leads is on one of them: on separate machines it was 91% busy, and the othe
 338 ms with three threads, and 132 with four. The commit "store: deal out first
 the groups that a node is to lead" evened that, but on one 8-core machine at 25,000 a second p99 was 28, 33 and 32 ms
 with it, and 25, 32 and 25 without. We took it back until it can be measured where the store has machines of its own.
+It has [since come back](large-tables.md#threads).
 
 We had guessed that the guest's scheduler stacked woken threads on busy cores. They do wait for a core for a
 fifth as long as they run, but removing that changed nothing that a client could see.
