@@ -105,6 +105,13 @@ Its own trouble is no longer blamed on the cluster. A node is dead only if its l
 files run short all the same, or the history cannot be written, the run ends at once, says so, and has no
 report. The cluster's trouble is printed when it happens.
 
+## Planted bugs, whole
+
+`planted/run` gives each checking program a copy of its own, and builds incrementally. On the busy 32-core
+machine, at idle priority, it took 34 minutes from nothing and 13 with the builds of an earlier run.
+The first whole run missed one bug of 74, `horizon-not-inherited`, which the seeds did not show.
+It now has a test of its own, and the second run caught all 81.
+
 ## Waits
 
 The longest wait at the workers that a fault spared, in one run of 200 s at 1,000 jobs a
