@@ -139,7 +139,10 @@ impl Part {
                         break RunEnd::Answered(answer);
                     }
                     _ => {
-                        transaction.notice_sequences(&run.submission.keys);
+                        // Until then it may only be choosing among a few keys.
+                        if run.reserves {
+                            transaction.notice_sequences(&run.submission.keys);
+                        }
                         let wants = transaction.wants();
                         match neighbours.supply(&wants, &self.cells, &indexes) {
                             Some(more) => indexes.to_mut().extend(more),

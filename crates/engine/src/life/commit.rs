@@ -21,7 +21,7 @@ use crate::{Counter, Part, Split};
 
 /// The most passes of the clock hand that frequent use can earn a key.
 const CREDIT_MAX: u8 = 3;
-/// After this long a key must show again that it is a sequence, which costs one claim's wait.
+/// After this long a key must show again that it is a sequence, which costs a few claims' waits.
 const SEQUENCE_MEMORY_MS: u64 = 1000;
 
 /// Something that waits for the journal.
