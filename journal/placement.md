@@ -217,65 +217,60 @@ With those, roles, and that hour's other changes, the 60 workers cost 886, 899 a
 
 ## At scale 1
 
-These are from `88da7a1`, with the switch of 86dce44 put back for the purpose. Each table's policies alternated on one
-8-core virtual machine, with four workers and 42 million accounts, and the cluster was restarted before each run.
-"Stolen" is the share of CPU that the host took. [The results](../docs/results/scenarios.md) have the goals, the runs on
-32 cores, and where the rules were bent. No run gave a wrong answer.
+These are from `59b55cc`, with the switch of 86dce44 put back for the purpose. `Pinned` now sends work to a hot key's home
+and borrows the rest, and no longer loses requests. `NoCache` keeps a key while jobs are queued for it, which flatters it.
 
-`steady --rate 15000 --warm-up 30`, with the books read each time:
+Each round ran its policies in turn on one 8-core virtual machine, with four workers, 42 million accounts and empty caches.
+A cell lists the rounds in order. "Stolen" is the share of CPU that the host took. [The results](../docs/results/scenarios.md)
+have the goals, the runs on 32 cores, and where the rules were bent. Every request of these runs was answered, and the books balanced after each.
 
-| Policy | p99, ms | Unanswered | Local, % | Lease moves a second | CPU, µs a ride | Stolen, % |
+`steady --rate 15000`:
+
+| Policy | p50, ms | p99, ms | Local, % | Lease moves a second | CPU, µs a ride | Stolen, % |
 |---|---|---|---|---|---|---|
-| `Affinity` | 86, 96, 77 | 0 | 98 | 284, 290, 285 | 343, 400, 372 | 4.4, 0.6, 1.8 |
-| `NoCache` | 152, 133, 129 | 0 | 74 to 75 | 1,579, 1,636, 1,630 | 388, 349, 369 | 0.3, 5.5, 1.3 |
-| `Pinned` | 234, 453, 4,850 | 479, 6,100, 2,104 | 1 | 111,673, 109,503, 113,561 | 394, 405, 466 | 0.8, 0.6, 6.8 |
-| `Serial` | 65, 64, 85 | 0 | 98 | 275, 282, 289 | 349, 378, 345 | 4.5, 2.2, 6.5 |
+| `Affinity` | 22, 37, 14 | 82, 246, 78 | 98 | 276, 298, 268 | 361, 375, 347 | 1.7, 1.3, 1.5 |
+| `NoCache` | 31, 34, 45 | 135, 250, 255 | 71 to 76 | 1,578, 1,602, 1,648 | 374, 378, 332 | 1.2, 0.7, **16** |
+| `Pinned` | 111, 108, 54 | 391, 541, 449 | Under 1 | 120,759, 120,829, 102,286 | 416, 424, 379 | 0.8, 0.4, 6.3 |
 
-The highest rate of `steady` within a p99 of 250 ms, for 20 s:
+The highest rate within a p99 of 250 ms, for 60 s:
 
-| Policy | Commits a second | Stolen, % |
-|---|---|---|
-| `Affinity` | 28,659, 29,425, 36,470 | 1.1, 2.3, 3.5 |
-| `NoCache` | 16,202, 23,549, 23,703 | 5.2, 0.6, 0.8 |
-| `Pinned` | 16,404 | 1.7 |
-| `Serial` | 24,213, lost to a full disk, 38,874 | 7.5 and 0.2 |
-
-Storms at 15,000 a second, with a shift of 30 s in a run of 60:
-
-| Storm | Policy | p99, ms | Worst second from the shift on | Local after, % | Stolen, % |
-|---|---|---|---|---|---|
-| wake | `Affinity` | 67, 84, 74 | 75, 165, 125 | 97 | 2.9, 1.6, 1.7 |
-| | `NoBudgets` | 67, 60, 72 | 94, 95, 117 | 97 | 8.6, 2.4, 1.9 |
-| | `NoCache` | ∞, 207, 112 | ∞, 553, 189 | 55, 68.5, 83 | **43**, 10, 2.1 |
-| | `Pinned` | 297, ∞, 414 | 2,785, ∞, ∞ | 2 | 1.7, 1.1, 2.9 |
-| | `Serial` | 60, 70 | 89, 122 | 97 | 5.1, 1.2 |
-| reroute | `Affinity` | 120, 123, 195 | 116, 178, 336 | 98 | 4.4, 4.1, 6.1 |
-| | `NoBudgets` | 169, 135, 131 | 340, 253, 244 | 98 | 10, 2.4, 0.4 |
-| | `NoCache` | 528, 287, 285 | 1,466, 532, 465 | 67, 70, 61 | 5.8, 2.3, 3.8 |
-| | `Pinned` | ∞, 7,930, ∞ | ∞ | 0 | 5.2, 2.7, 2.0 |
-| | `Serial` | 115, 227, 158 | 168, 291, 279 | 98 | 4.2, 18, 2.3 |
-| flood, among 5,000 rides at scale 0.05 | `Affinity` | 65, 70, 60 | 115, 120, 102 | 98 | 1.6, 12, 6.5 |
-| | `NoBudgets` | 119, 84, 92 | 181, 178, 176 | 98 | 1.3, 13, 1.7 |
-
-`hot-promo` on 40 workers, with 1,500 hot rides a second and 1,500 others:
-
-| Policy | p99 of hot rides, ms | Of bystanders | Hot rides unanswered, of 90,000 | The promo's moves a second | Stolen, % |
-|---|---|---|---|---|---|
-| `Affinity` | 185, 148, 161 | 154, 120, 127 | 0 | 0.03, 0.08, 0.08 | 2.5, 2.7, 14 |
-| `MoveOnMiss` | ∞ | ∞ | 52,149, 77,059, 46,429 | 38, 17, 29 | 1.3, 2.8, 6.1 |
-
-The highest rate of `uniform` within a p99 of 250 ms:
-
-| Policy | At scale 0.25 | Stolen, % | At scale 1 | Stolen, % |
+| Scenario | Policy | Commits a second | CPU, µs each | Stolen, % |
 |---|---|---|---|---|
-| `Affinity` | 53,942, 43,582, 58,601 | 3.9, 5.5, 2.6 | 49,420 | 1.1 |
-| `NoCache` | 58,975, 53,115, 68,542 | 3.6, 1.7, 1.9 | 53,128 | 0.5 |
+| `steady` | `Affinity` | 22,719, 20,826, 32,920 | 270, 302, 213 | 1.0, 0.4, 1.9 |
+| | `NoCache` | 18,305, 15,684, 22,174 | 299, 368, 269 | 2.0, 2.7, 4.4 |
+| | `Pinned` | 15,451 in the third round | 427 | 2.0 |
+| `uniform` | `Affinity` | 36,881, not finished, 35,346 | 171, -, 171 | 2.2, -, 4.0 |
+| | `NoCache` | 46,678, 33,188, 40,993 | 128, 190, 165 | 0.6, 0.5, 0.8 |
+
+Storms at 15,000 a second, with a shift of 60 s in a run of 120:
+
+| Storm | Policy | p99, ms | Worst second before the shift | From the shift on | Local after, % | Stolen, % |
+|---|---|---|---|---|---|---|
+| wake | `Affinity` | 65, 101, 65 | 120, 175, 112 | 101, 188, 143 | 97 | 4.2, 1.1, 3.0 |
+| | `NoBudgets` | 46, 81, 68 | 79, 232, 131 | 122, 118, 118 | 97 | 1.7, 0.8, 4.9 |
+| | `NoCache` | 113, 115, 86 | 137, 346, 158 | 257, 244, 216 | 65, 69, 74 | 1.5, 0.6, 1.8 |
+| | `Pinned` | 336, 369, 475 | 371, 377, 672 | 786, 885, 1,245 | Under 2 | 4.8, 1.1, 10 |
+| reroute | `Affinity` | 67, 92, 124 | 61, 170, 91 | 99, 161, 264 | 98 | 2.0, 0.9, 4.8 |
+| | `NoBudgets` | 49, 89, 132 | 56, 108, 170 | 82, 211, 276 | 98 | 0.5, 1.2, 10 |
+| | `NoCache` | 100, 75, 133 | 123, 139, 156 | 231, 174, 350 | 70, 80, 68 | 0.5, 0.2, 2.2 |
+| | `Pinned` | 236, 219, 424 | 175, 340, 299 | 410, 356, 889 | Under 1 | 1.3, 0.1, 0.6 |
+| flood | `Affinity` | 155, 119, 213 | 208, 110, 164 | 289, 174, 367 | 98 | 2.0, 1.9, 1.2 |
+
+In those first three floods each worker wanted 5,600 keys a second, and was handed 4,656, 5,769 and 4,238 leases.
+
+`hot-promo` on 40 workers and 32 cores, with 5,000 hot rides a second and 15,000 others:
+
+| Policy | p99 of hot rides, ms | Of bystanders | The promo's moves a second | All lease moves a second |
+|---|---|---|---|---|
+| `Affinity` | 21.1, 24.1, 23.6 | 19.3, 21.4, 20.5 | 0.08, 0.05, 0.05 | 7,802, 7,634, 7,780 |
+| `MoveOnMiss` | 274, 381, 319 | 114, 176, 152 | 199, 157, 174 | 6,587, 6,485, 6,514 |
 
 What they say:
 
-- **Caching now shows that it pays**, in p99 at a fixed rate and in the highest rate, in every round.
-- **With no locality it costs 7 to 18%.** That is about the search's resolution, and more CPU was stolen from `Affinity`
-  each time. But all four pairs agree.
-- **Budgets help in the flood**, and make no clear difference to the other storms.
-- **The precedence graph has not been shown to pay** on 8 cores. Serial batches had the lower p99 on `steady` in two
-  rounds of three, and the higher rate in one of two. More cores were not tried. It [does pay](engine-thread.md#the-graph) for heavier workflows.
+- **Caching pays**, by 24 to 48% of the highest rate. At a fixed rate its worst second from the shift on was better in all six storms, and its p99 in five.
+- **With no locality it is 14 to 21% slower**, which is about the resolution of the search.
+- **Budgets make no clear difference** to waking or rerouting.
+- **Moving on every miss costs 13 to 16 times the hot rides' p99**, though it answered them all.
+- **The precedence graph does not pay for a settle.** It was last compared at scale 1 at `88da7a1`. At 15,000 a second its p99
+  was 86, 96 and 77 ms, against 65, 64 and 85 for `Serial`. Its highest rates for 20 s were 28,659 and 36,470, against 24,213 and 38,874,
+  in the two rounds that no full disk spoiled. It [does pay](engine-thread.md#the-graph) for heavier workflows.
