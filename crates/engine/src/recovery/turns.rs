@@ -118,7 +118,7 @@ mod tests {
         let begun_at = |own: &Member| {
             let mut recoveries = Recoveries::default();
             recoveries.handle_view(0, &view, Some(own.tenure));
-            for now_ms in (0..=now_ms).step_by(50) {
+            for now_ms in (0..=now_ms).step_by(50.max(now_ms as usize / 1000)) {
                 recoveries.poll(now_ms, &Layout::even(1), &mut Vec::new());
             }
             recoveries.running.into_keys()
@@ -134,5 +134,12 @@ mod tests {
         assert!(begun_by(RECOVERY_STAGGER_MS).len() > WORKERS as usize);
         assert!(begun_by(20 * RECOVERY_STAGGER_MS).len() <= 6 * WORKERS as usize);
         assert_eq!(begun_by(100 * RECOVERY_STAGGER_MS).len(), 14 * WORKERS as usize);
+    }
+
+    #[test]
+    fn in_the_end_every_worker_steps_in() {
+        let last_turn_ms = u64::from(WORKERS * (WORKERS - 1) / 2) * RECOVERY_STAGGER_MS;
+        let everyone = (WORKERS * WORKERS) as usize;
+        assert_eq!(begun_by(2 * last_turn_ms).len(), everyone);
     }
 }
