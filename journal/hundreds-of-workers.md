@@ -106,3 +106,15 @@ The scenario now starts more senders. With four workers:
 A steady 50,000 a second had just given 45,609, so the machine was past its peak. **The return to normal is still not steady.**
 The backlog was gone in 2 to 3 s every time, but p99 then hovered about twice its calm value, which is the bound: 91 to 118 ms
 for five seconds in the last run, against 42 to 50 before. We did not find why. The run on 32 cores was not repeated.
+
+## What still collapses
+
+On 32 machines, at `59b55cc`, 300 workers [collapsed again](../docs/results/many-machines.md) once far more was offered than the store could
+take. They now recovered about 30 s after the load ended, and the books balanced. Of 1,712 tenures that ended, 1,628 ended on a
+wrong [forecast](new-keys.md), though no leader had changed. Each such end makes a recovery, and so more load.
+
+**We have a suspect, from reading alone.** openraft refuses writes while a leader has not heard its quorum for 250 ms, and the term
+stays the same. Every claim that is queued then is dropped, though it was forecast, and every client's connection is closed.
+Retries of one id at two workers then race for the key. The proposer should wait out such a silence instead, as it does for
+proposals already in flight. Some of the count may also be tenures that were sealed, and learned of it from a claim.
+We found this after the last hour of faults had begun, and did not change the commit path without the means to check it.
