@@ -52,7 +52,7 @@ leaseflow bench overload --url … --counters --scale 0.03 --rate 12000 --second
 | Now | 0 | 408 | 8,862 |
 
 So **a fence is now rare, and not impossible**. Both times, a second's p99 was under 2.1 s again
-within 3 s of the overload's end, and went on falling. This has not been run on many machines.
+within 3 s of the overload's end, and went on falling. On many machines, [the cluster still collapsed](separate-machines.md#the-third-attempt), in another way.
 
 ## What a thin worker costs
 

@@ -1,8 +1,8 @@
 # Separate machines
 
 One machine cannot lose power under a single node, drop packets, or hold 300 workers. So we
-rented virtual machines, twice. [The results](../docs/results/many-machines.md) are those of
-[the second attempt](#the-second-attempt), which is at the end of this entry.
+rented virtual machines, three times. [The results](../docs/results/many-machines.md) are those of
+[the third attempt](#the-third-attempt).
 
 The first had machines of 8 cores and 32 GiB unless we say otherwise. In short: **no wrong
 answer and no lost write, but the goals for scale are not met.** The best rate held was
@@ -207,7 +207,7 @@ store could not grow with the workers, and each size has a layout of its own. Wh
 - **Reading the books took longer than the runs.** An export of 2 GB through one worker took 95 s. Hence `--answers-only`.
 - **All of a node's groups merge at once**, since they grow alike. One node went from 4.5 GiB of tables to 8.9 and back, and
   another later filled its disk twice. Merging one group at a time would need far less spare room.
-- **The collapse at 300 workers was not cured** until [later](hundreds-of-workers.md). Quiet idle links were enough at 40,000 a second, and are not at 120,000. The tunnels of workers' machines
+- **The collapse at 300 workers was not cured.** We [worked on it](hundreds-of-workers.md), and [it is still there](#the-third-attempt). Quiet idle links were enough at 40,000 a second, and are not at 120,000. The tunnels of workers' machines
   saturated 3 s before the first links timed out, and we do not know what filled them. On 24 workers whose logs we kept, 70 tenures ended in the next 80 s.
 
 ### Every run at `88da7a1`
@@ -269,6 +269,78 @@ of which only one generator reported. The four runs beside the large import are 
 | 300 | `steady` | 60,000 | 12 | 59,828 | 81 | 161 | 0 | 527 | 180 | 26% | plain |
 | 300 | `steady` | 80,000 | 12 | 79,672 | 115 | 234 | 0 | 432 | 156 | 49% | plain |
 | 300 | `steady` | 80,000 | 45 | 77,459 | 121 | ∞ | 33,455 |  |  | 32% | plain, books balanced, kills |
+
+## The third attempt
+
+At `59b55cc`. We planned for 136 machines, and no more than 32 could be had: 20 for the sizes up to 100 workers, and 12 more for 300. What we learned:
+
+- **300 workers hold 140,000 a second, where they held 80,000**, on other machines. A settle cost them 321 µs at that rate, and 751 at 50,000.
+- **They still collapse, through a loop that we had not seen.** [The mending](hundreds-of-workers.md) dealt with workers being taken for lost, and only 84 of the 1,712
+  tenures that ended in two overloads had that cause. The rest were ended by their own workers, for a [wrong forecast](new-keys.md). We had expected those only when a
+  leader changes. On the 16 workers that we looked at, a claim was repeated about four times for each wrong forecast. We suspect that each ended tenure adds a recovery and cold
+  claims to a store that is already late, and have not shown it. Nor have we found what makes the forecasts wrong. It is the first thing to look for.
+- **One record group a node is too few where workers are few.** We chose it to save calls at 300 workers. On 16 workers, a node's busiest Raft thread was 75 to 84% busy
+  while its machine had cores to spare. With two groups a node, and four times the cache, 8 workers held the 80,000 that they had twice failed to.
+- **The tail has a beat.** With caches of 4 GiB, a second's p99 rose two to five times for a second or two, every 10 to 25 s. With 1 GiB on 100 workers it rose less, about
+  every 5 s. We suspect the store's flushes. That is why we state a bound of 400 ms, and not 200 as before.
+
+Not run: 300 workers on 100 machines, 400,000 a second, three runs of each figure, all 42 million accounts, `paused-owner` itself, and `verify` with faults or at peak load.
+
+### Every run at `59b55cc`
+
+With counters unless it says plain, in the order run for each size. The last five had a new cluster. Waits are the slower generator's, and steal is that of the worst machine,
+over the whole run. The 16 workers had 6 machines and 4 of the store's. Up to 16 workers, two clusters were measured at once, on separate machines.
+
+| Workers | Scenario | Offered | Seconds | Settles a second | p50 ms | p99 ms | Unanswered | Workers' µs | Store's µs | Most steal | Also |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 8 | `steady` | 20,000 | 12 | 20,012 | 17 | 32 | 0 | 185 | 255 | 31% | one record group a node |
+| 8 | `steady` | 40,000 | 12 | 40,116 | 21 | 56 | 0 | 117 | 107 | 23% | one record group a node |
+| 8 | `steady` | 60,000 | 12 | 59,935 | 20 | 47 | 0 | 95 | 89 | 13% | one record group a node |
+| 8 | `steady` | 80,000 | 12 | 79,924 | 42 | 102 | 0 | 81 | 99 | 28% | one record group a node |
+| 8 | `steady` | 100,000 | 12 | 93,072 | 111 | 9,765 | 10,680 | 73 | 86 | 19% | one record group a node |
+| 8 | `steady` | 80,000 | 60 | 77,621 | 45 | 3,899 | 6,724 | 82 | 98 | 14% | one record group a node |
+| 8 | `steady` | 80,000 | 60 | 49,549 | 4,145 | ∞ | 1,511,702 | 86 | 144 | 22% | one record group a node |
+| 8 | `steady` | 80,000 | 60 | 79,939 | 38 | 248 | 0 | 82 | 85 | 18% | 4 GiB caches, books balanced |
+| 8 | `steady` | 65,000 | 60 | 64,979 | 36 | 213 | 0 | 90 | 109 | 14% | 4 GiB caches, books balanced |
+| 16 | `steady` | 40,000 | 12 | 39,999 | 30 | 77 | 0 | 165 | 162 | 21% | one record group a node |
+| 16 | `steady` | 60,000 | 12 | 60,009 | 39 | 99 | 0 | 123 | 171 | 16% | one record group a node |
+| 16 | `steady` | 80,000 | 12 | 80,104 | 50 | 132 | 0 | 107 | 104 | 12% | one record group a node |
+| 16 | `steady` | 100,000 | 12 | 99,901 | 146 | 416 | 0 | 91 | 107 | 9% | one record group a node |
+| 16 | `steady` | 120,000 | 12 | 104,519 | 295 | ∞ | 82,548 | 77 | 113 | 7% | one record group a node |
+| 16 | `steady` | 80,000 | 60 | 79,878 | 77 | 193 | 0 | 98 | 132 | 12% | one record group a node |
+| 16 | `steady` | 80,000 | 60 | 77,425 | 162 | ∞ | 70,975 | 101 | 139 | 12% | one record group a node |
+| 32 | `steady` | 60,000 | 12 | 59,906 | 45 | 118 | 0 | 216 | 164 | 40% | 4 GiB caches |
+| 32 | `steady` | 100,000 | 12 | 99,853 | 65 | 270 | 0 | 149 | 131 | 38% | 4 GiB caches |
+| 32 | `steady` | 130,000 | 12 | 129,705 | 71 | 303 | 0 | 128 | 109 | 34% | 4 GiB caches |
+| 32 | `steady` | 160,000 | 12 | 160,900 | 81 | 190 | 0 | 115 | 88 | 36% | 4 GiB caches |
+| 32 | `steady` | 190,000 | 12 | 184,754 | 130 | 6,455 | 4,740 | 103 | 91 | 43% | 4 GiB caches |
+| 32 | `steady` | 140,000 | 60 | 139,786 | 77 | 387 | 0 | 127 | 120 | 29% | 4 GiB caches |
+| 32 | `steady` | 110,000 | 60 | 109,746 | 57 | 218 | 0 | 151 | 126 | 35% | 4 GiB caches |
+| 100 | `steady` | 60,000 | 12 | 59,851 | 67 | 157 | 0 | 359 | 197 | 24% | |
+| 100 | `steady` | 100,000 | 12 | 99,912 | 74 | 188 | 0 | 232 | 138 | 41% | |
+| 100 | `steady` | 130,000 | 12 | 130,574 | 106 | 326 | 0 | 186 | 146 | 45% | |
+| 100 | `steady` | 160,000 | 12 | 161,472 | 102 | 342 | 0 | 161 | 105 | 36% | |
+| 100 | `steady` | 140,000 | 60 | 139,677 | 120 | 354 | 0 | 180 | 132 | 40% | |
+| 300 | `steady` | 50,000 | 12 | 49,905 | 68 | 163 | 0 | 751 | 296 | 40% | |
+| 300 | `steady` | 90,000 | 12 | 90,093 | 81 | 181 | 0 | 468 | 179 | 16% | |
+| 300 | `steady` | 130,000 | 12 | 129,888 | 106 | 264 | 0 | 340 | 143 | 39% | |
+| 300 | `steady` | 170,000 | 12 | 167,708 | 171 | 549 | 0 | 271 | 143 | 22% | |
+| 300 | `steady` | 210,000 | 12 | 16,456 | ∞ | ∞ | 2,206,566 | 3,133 | 1,247 | 24% | |
+| 300 | `steady` | 140,000 | 60 | 139,827 | 124 | 311 | 0 | 321 | 152 | 24% | |
+| 300 | `overload` | 140,000 | 60 | 34,246 | ∞ | ∞ | 8,441,108 | 1,230 | 771 | 18% | |
+| 300 | `steady` | 70,000 | 8 | 69,878 | 92 | 195 | 0 | 558 | 248 | 25% | books balanced |
+| 300 | `hot-promo` | 40,000 | 25 | 44,902 | 49 | 2,425 | 0 | 626 | 376 | 35% | plain, a pause |
+| 300 | `hot-promo` | 40,000 | 60 | 44,911 | 42 | 116 | 0 | 602 | 330 | 21% | plain |
+| 300 | `storm-wake` | 70,000 | 120 | 69,840 | 100 | 322 | 0 | 534 | 259 | 38% | |
+| 300 | `storm-reroute` | 70,000 | 120 | 69,824 | 92 | 254 | 0 | 526 | 262 | 41% | |
+| 300 | `steady` | 70,000 | 12 | 69,930 | 64 | 165 | 0 | 486 | 245 | 41% | plain |
+| 300 | `steady` | 100,000 | 12 | 100,013 | 73 | 185 | 0 | 371 | 202 | 27% | plain |
+| 300 | `steady` | 120,000 | 12 | 109,699 | 111 | ∞ | 50,892 | 335 | 204 | 31% | plain |
+| 300 | `steady` | 70,000 | 6 | 69,729 | 93 | 248 | 0 | 585 | 236 | 31% | |
+| 300 | `steady` | 140,000 | 60 | 139,816 | 141 | 401 | 0 | 304 | 143 | 22% | |
+| 300 | `steady` | 140,000 | 55 | 139,818 | 152 | 410 | 0 | 300 | 143 | 21% | kills, books balanced |
+| 300 | `steady` | 100,000 | 60 | 99,998 | 81 | 3,080 | 4,459 | 373 | 194 | 26% | plain |
+| 300 | `steady` | 140,000 | 60 | 135,589 | 138 | 6,947 | 31,342 | 321 | 156 | 14% | |
 
 ## A log that could not be opened
 
