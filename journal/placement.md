@@ -222,7 +222,8 @@ and borrows the rest, and no longer loses requests. `NoCache` keeps a key while 
 
 Each round ran its policies in turn on one 8-core virtual machine, with four workers, 42 million accounts and empty caches.
 A cell lists the rounds in order. "Stolen" is the share of CPU that the host took. [The results](../docs/results/scenarios.md)
-have the goals, the runs on 32 cores, and where the rules were bent. Every request of these runs was answered, and the books balanced after each.
+have the goals, the runs on 32 cores, and where the rules were bent. Every request of the runs listed was answered,
+and the books balanced after each.
 
 `steady --rate 15000`:
 
@@ -238,8 +239,8 @@ The highest rate within a p99 of 250 ms, for 60 s:
 |---|---|---|---|---|
 | `steady` | `Affinity` | 22,719, 20,826, 32,920 | 270, 302, 213 | 1.0, 0.4, 1.9 |
 | | `NoCache` | 18,305, 15,684, 22,174 | 299, 368, 269 | 2.0, 2.7, 4.4 |
-| | `Pinned` | 15,451 in the third round | 427 | 2.0 |
-| `uniform` | `Affinity` | 36,881, not finished, 35,346 | 171, -, 171 | 2.2, -, 4.0 |
+| | `Pinned` | 7,096, 8,655, 15,451 | 766, 656, 427 | 0.3, 1.4, 2.0 |
+| `uniform` | `Affinity` | 36,881, 34,033, 35,346 | 171, 169, 171 | 2.2, 0.6, 4.0 |
 | | `NoCache` | 46,678, 33,188, 40,993 | 128, 190, 165 | 0.6, 0.5, 0.8 |
 
 Storms at 15,000 a second, with a shift of 60 s in a run of 120:
@@ -255,6 +256,8 @@ Storms at 15,000 a second, with a shift of 60 s in a run of 120:
 | | `NoCache` | 100, 75, 133 | 123, 139, 156 | 231, 174, 350 | 70, 80, 68 | 0.5, 0.2, 2.2 |
 | | `Pinned` | 236, 219, 424 | 175, 340, 299 | 410, 356, 889 | Under 1 | 1.3, 0.1, 0.6 |
 | flood | `Affinity` | 155, 119, 213 | 208, 110, 164 | 289, 174, 367 | 98 | 2.0, 1.9, 1.2 |
+| flood, on other machines | `Affinity` | 20, 230, 90 | 11, 255, 61 | 38, 436, 158 | 98 | 0.0, 0.9, 0.4 |
+| | `NoBudgets` | 23, 140, 62 | 26, 130, 104 | 50, 238, 170 | 98 | 0.0, 1.7, 0.0 |
 
 In those first three floods each worker wanted 5,600 keys a second, and was handed 4,656, 5,769 and 4,238 leases.
 
@@ -268,8 +271,10 @@ In those first three floods each worker wanted 5,600 keys a second, and was hand
 What they say:
 
 - **Caching pays**, by 24 to 48% of the highest rate. At a fixed rate its worst second from the shift on was better in all six storms, and its p99 in five.
-- **With no locality it is 14 to 21% slower**, which is about the resolution of the search.
-- **Budgets make no clear difference** to waking or rerouting.
+- **With no locality it has not been shown to be as fast as keeping nothing.** It lost two rounds of three, by about the search's
+  resolution, and more CPU was stolen from it in both. The first two rounds, on one machine, show how little that settles: `NoCache` itself fell by 29%.
+- **Budgets make no clear difference.** They had seemed to help in [the milder flood](storms.md#the-flood-was-too-mild) of `88da7a1`, with worst
+  seconds of 102 to 120 ms against 176 to 181. In the full one about 23,000 leases move a second with them or without, since those moves are not optional.
 - **Moving on every miss costs 13 to 16 times the hot rides' p99**, though it answered them all.
 - **The precedence graph does not pay for a settle.** It was last compared at scale 1 at `88da7a1`. At 15,000 a second its p99
   was 86, 96 and 77 ms, against 65, 64 and 85 for `Serial`. Its highest rates for 20 s were 28,659 and 36,470, against 24,213 and 38,874,
