@@ -129,7 +129,7 @@ quite another kind. Now only keys whose names differ from the item's in their di
 **A choice is not a sequence.** At first one key taken by another run was proof enough. But `verify` has workflows that choose between
 two keys by a value's parity, and we think those were taken for sequences. At 40,000 jobs a second, a kill then took 4.1 to 7.1 s to
 drain, in five runs. Switching off each of the day's changes in turn showed that only rehearsals mattered. Now a workflow must first have run out of spare
-keys, which one that only chooses never does. The same kills drained within 0.65 s, in two runs. A sequence is noticed two claims later, and the
+keys, which one that only chooses never does. The same kills drained within 0.65 s, in two runs. A sequence is noticed four claims later, and the
 real runs below were made before that.
 
 In virtual time, `tickets 4 20000 4` finished 1,918 a second, and now finishes all, with a p99 of 9 ms. On the 8-core machine,
