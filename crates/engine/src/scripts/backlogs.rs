@@ -138,3 +138,15 @@ fn a_rehearsal_that_wrongly_takes_a_key_for_absent_has_no_effects() {
     let keys = ["tickets", "tickets/8", "tickets/9", "tickets/13", "tickets/14"];
     assert_eq!(world.run(C, "read", &keys), [13, 1, 2, 1, 0]);
 }
+
+#[test]
+fn a_choice_between_two_keys_is_not_taken_for_a_sequence() {
+    let mut world = World::new();
+    world.place(A, "switch");
+    world.hold(A, Kind::Claim);
+    let requests = [(); 20].map(|()| world.submit(A, "alternate", &["switch"], None));
+    world.settle();
+    claim_in_rounds(&mut world, &requests);
+    assert_eq!(requests.map(|ticket| world.result(ticket)[0]).into_iter().max(), Some(10));
+    assert_eq!(world.count(Counter::Rehearsals), 0);
+}

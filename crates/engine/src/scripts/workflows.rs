@@ -21,6 +21,7 @@ impl Runner for Workflows {
             "issue_counter" => issue_counter(transaction, &keys[0]).map(|number| vec![number]),
             "pop" => pop(transaction, &keys[0]).map(|item| vec![item]),
             "choose" => choose(transaction, &keys[0]).map(|count| vec![count]),
+            "alternate" => alternate(transaction, &keys[0]).map(|count| vec![count]),
             "count" | "count_undeclared" => {
                 keys.iter().map(|key| transaction.add(key, 10_000).map(|_| 10_000)).collect()
             }
@@ -82,4 +83,10 @@ fn pop(transaction: &mut dyn Transaction, head: &str) -> Result<u64, Stop> {
 fn choose(transaction: &mut dyn Transaction, switch: &str) -> Result<u64, Stop> {
     let side = read(transaction, switch)? % 2;
     add(transaction, &format!("{switch}/{side}"))
+}
+
+/// The same, but it turns the switch first.
+fn alternate(transaction: &mut dyn Transaction, switch: &str) -> Result<u64, Stop> {
+    add(transaction, switch)?;
+    choose(transaction, switch)
 }
