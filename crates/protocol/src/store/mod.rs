@@ -19,7 +19,7 @@ use std::pin::Pin;
 use serde::{Deserialize, Serialize};
 
 pub use self::requests::{
-    JournalRequest, Listing, MetaRequest, RecordRequest, Reply, Request, Sequence,
+    Claimed, JournalRequest, Listing, MetaRequest, RecordRequest, Reply, Request, Sequence,
 };
 use crate::forecast::Forecast;
 use crate::overview::StoreHealth;

@@ -7,7 +7,7 @@ use crate::access::TokenList;
 use crate::admin::KeyPage;
 use crate::forecast::{Premise, Serial};
 use crate::roster::{Changes, CutStanding, Deployment, DeploymentId, Profile, Renewal, View};
-use crate::{Fact, IdWindow, Key, Record, Space, Tenure, Value};
+use crate::{Fact, IdWindow, Key, Record, Space, Tenure, Token, Value};
 
 /// A request, and the shard that it is for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -216,6 +216,22 @@ impl Listing {
     }
 }
 
+/// What a claim says of one key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claimed {
+    /// If it names the taker, that has the lease. If it names another tenure, it is durable, and
+    /// may be passed on as a lead. With no holder it says nothing, and the taker should try again.
+    Record(Record),
+    /// Another tenure was given the key, by a grant that is not durable yet. The taker may ask
+    /// that tenure for it. It must never pass this on, since the token may yet be given again.
+    Hint {
+        /// Whom to ask.
+        holder: Tenure,
+        /// What it was given.
+        token: Token,
+    },
+}
+
 /// What the store says. Each request names the reply that it gets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
@@ -247,6 +263,8 @@ pub enum Reply {
         /// The last entry that the journal has taken.
         end: Sequence,
     },
+    /// One for each key claimed, in the same order.
+    Claimed(Vec<Claimed>),
     /// One record for each key named, in the same order.
     Records(Vec<Record>),
     /// Those of the premises asked about that are not met.
