@@ -11,7 +11,7 @@ were the same thing in small.
 We had guessed that patience grew to its cap. It did, but that only made each of four other faults
 last longer. The workers' counters showed two states, in turn: 100,000 setbacks a second, and whole
 seconds with almost nothing but shares and recalls. We reproduced both in virtual time, by giving
-[the placement example](../crates/engine/examples/placement) `verify`'s mix of jobs, store calls of
+the placement example (`crates/engine/examples/placement` at eb77ac0) `verify`'s mix of jobs, store calls of
 2 to 5 ms, and an outage of the store. Then we printed what the oldest job was waiting for.
 
 ## The causes

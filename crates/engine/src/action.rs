@@ -2,7 +2,6 @@
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::advice::Advice;
-use leaseflow_protocol::forecast::ClaimNumber;
 use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::store::{Request, Shard};
 
@@ -21,8 +20,7 @@ pub enum Action {
     /// Pass this on with the answer that follows, if the client can use it.
     Advise(Ticket, Advice),
     /// Call the store, and give [`Engine::handle_store`](crate::Engine::handle_store)
-    /// the reply or the failure. One of the two must come. A forecast may
-    /// be given to [`Engine::handle_forecast`](crate::Engine::handle_forecast) first.
+    /// the reply or the failure. One of the two must come.
     Store(Call, Request),
     /// Send a message to another worker. It may be lost, repeated or overtaken.
     Send(Envelope),
@@ -50,6 +48,6 @@ pub(crate) enum Purpose {
 #[derive(Clone, Debug)]
 pub(crate) enum OwnPurpose {
     Append(Append),
-    Claim(Shard, ClaimNumber),
+    Claim(Shard, u64),
     WriteBack(Errand),
 }

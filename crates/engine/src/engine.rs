@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use leaseflow_protocol::forecast::Forecast;
 use leaseflow_protocol::request::Code;
 use leaseflow_protocol::roster::{DeploymentId, View};
 use leaseflow_protocol::store::{Layout, Reply, Request, Unavailable};
 use leaseflow_protocol::{Key, Record, Tenure};
 
-use crate::action::{OwnPurpose, Purpose};
+use crate::action::Purpose;
 use crate::forgetting::Forgetting;
 use crate::life::Life;
 use crate::membership::Membership;
@@ -109,15 +108,6 @@ impl Engine {
     pub fn handle_leaving(&mut self, now_ms: u64) {
         if let Some(life) = self.life_at(now_ms) {
             life.leave();
-        }
-    }
-
-    /// The store has said what it expects its reply to a claim to be.
-    pub fn handle_forecast(&mut self, now_ms: u64, call: &Call, forecast: Forecast) {
-        if let Purpose::Own(tenure, OwnPurpose::Claim(shard, number)) = call.0
-            && let Some(life) = self.life_at(now_ms).filter(|life| life.tenure() == tenure)
-        {
-            life.handle_forecast(shard, number, forecast);
         }
     }
 

@@ -80,11 +80,21 @@ pub(crate) struct Job {
     pub reserves: bool,
     /// It has waited for another worker.
     pub crossed_workers: bool,
+    /// It was routed again after a forward, and that copy may have run, or may yet.
+    pub has_copies: bool,
 }
 
 impl Job {
     pub(crate) fn priority(&self) -> Priority {
         self.task.submission.priority
+    }
+
+    /// A refusal promises that the request never takes effect, which one copy cannot say for all.
+    pub(crate) fn qualify(&self, answer: Answer) -> Answer {
+        match answer {
+            Answer::Refused(problem) if self.has_copies => Answer::Unknown(problem),
+            answer => answer,
+        }
     }
 
     /// Whether it may have had effects by now.

@@ -4,14 +4,10 @@
 //! Entries are numbered and sent without waiting for earlier ones, and become
 //! durable in order (rule 10). An entry closes as soon as the pipeline is
 //! ready for it, so entries are small at light load and large at heavy load.
-//!
-//! An entry is *durable* once the store has it, and every premise that was made before it
-//! closed has been confirmed (rule 15). So all that waits for an entry waits for those too.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::mem;
 
-use leaseflow_protocol::forecast::{ClaimNumber, Premise};
 use leaseflow_protocol::store::{JournalRequest, Sequence};
 use leaseflow_protocol::{Fact, Value};
 use serde::{Deserialize, Serialize};
@@ -28,17 +24,8 @@ const RELEASE_BYTES_MIN: usize = 16 << 10;
 /// What one append holds. A new format is a new variant.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Entry {
-    /// Facts that take effect together or not at all. Every premise so far is met.
+    /// Facts that take effect together or not at all.
     Facts(Vec<Fact>),
-    /// Such facts, which count only if the premises of this entry and all before it are met.
-    Premised {
-        /// Oldest first.
-        facts: Vec<Fact>,
-        /// Those made since the entry before.
-        premises: Vec<Premise>,
-        /// The premises of the entries before this one are met.
-        doubtful_from: Sequence,
-    },
 }
 
 impl Entry {
@@ -49,7 +36,7 @@ impl Entry {
 
     /// Its facts, oldest first.
     pub fn into_facts(self) -> Vec<Fact> {
-        let (Self::Facts(facts) | Self::Premised { facts, .. }) = self;
+        let Self::Facts(facts) = self;
         facts
     }
 }
@@ -80,10 +67,6 @@ pub(crate) struct Journal<W> {
     facts: Vec<Fact>,
     fact_bytes: usize,
     waiting: Vec<W>,
-    /// Made since the last entry closed.
-    premises: Vec<Premise>,
-    /// The claims that premises name, each with the first entry that rests on it.
-    unconfirmed: BTreeMap<ClaimNumber, Sequence>,
     /// Not known to be durable, oldest first. The first `sent` are in flight.
     closed: VecDeque<Closed<W>>,
     sent: usize,
@@ -103,8 +86,6 @@ impl<W> Journal<W> {
             facts: Vec::new(),
             fact_bytes: 0,
             waiting: Vec::new(),
-            premises: Vec::new(),
-            unconfirmed: BTreeMap::new(),
             closed: VecDeque::new(),
             sent: 0,
             appended: Sequence::default(),
@@ -151,24 +132,6 @@ impl<W> Journal<W> {
         self.waiting.push(waiter);
     }
 
-    /// Makes every entry from the open one on rest on `premise`.
-    pub(crate) fn assume(&mut self, premise: Premise) {
-        let first = self.open_sequence();
-        self.unconfirmed.entry(premise.claim).or_insert(first);
-        self.premises.push(premise);
-    }
-
-    /// Notes that every premise which names `claim` is met.
-    pub(crate) fn confirm(&mut self, claim: ClaimNumber) {
-        if self.unconfirmed.remove(&claim) == Some(self.open_sequence()) {
-            self.premises.retain(|premise| premise.claim != claim);
-        }
-    }
-
-    fn doubtful_from(&self) -> Option<Sequence> {
-        self.unconfirmed.values().min().copied()
-    }
-
     /// Marks a point between workflows, where a full entry may end.
     pub(crate) fn boundary(&mut self, config: &Config) {
         if self.fact_bytes >= config.entry_bytes_max {
@@ -188,14 +151,8 @@ impl<W> Journal<W> {
         if self.facts.is_empty() && self.waiting.is_empty() {
             return;
         }
-        let (facts, premises) = (mem::take(&mut self.facts), mem::take(&mut self.premises));
-        let premise_bytes: usize =
-            premises.iter().map(|premise| 16 + premise.key.encoded().len()).sum();
-        let entry = match self.doubtful_from() {
-            Some(doubtful_from) => Entry::Premised { facts, premises, doubtful_from },
-            None => Entry::Facts(facts),
-        };
-        let buffer = Vec::with_capacity(self.fact_bytes + premise_bytes + 16);
+        let entry = Entry::Facts(mem::take(&mut self.facts));
+        let buffer = Vec::with_capacity(self.fact_bytes + 16);
         let encoded = postcard::to_extend(&entry, buffer).expect("facts can be encoded");
         self.closed.push_back(Closed {
             sequence: self.open_sequence(),
@@ -234,7 +191,7 @@ impl<W> Journal<W> {
     /// Takes the oldest entry, if it has become durable.
     pub(crate) fn pop_durable(&mut self, now_ms: u64) -> Option<Closed<W>> {
         let oldest = self.durable.next();
-        if oldest > self.appended || self.doubtful_from().is_some_and(|first| first <= oldest) {
+        if oldest > self.appended {
             return None;
         }
         let entry = self.closed.pop_front()?;

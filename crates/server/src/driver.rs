@@ -8,7 +8,6 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::Either;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use leaseflow_engine::{
@@ -16,11 +15,10 @@ use leaseflow_engine::{
 };
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::HotKey;
-use leaseflow_protocol::forecast::Forecast;
 use leaseflow_protocol::overview::{LatestAbort, WorkflowCounts};
 use leaseflow_protocol::request::{Answer, Code, Problem};
 use leaseflow_protocol::roster::{DeploymentId, Profile};
-use leaseflow_protocol::store::{PendingForecast, PendingReply, Reply, Unavailable};
+use leaseflow_protocol::store::{PendingReply, Reply, Unavailable};
 use slab::Slab;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::coop::unconstrained;
@@ -73,17 +71,8 @@ pub(crate) struct Driver {
     parts: Vec<Part>,
 }
 
-/// Something that the store has said of a call.
-enum News {
-    Reply(Result<Reply, Unavailable>),
-    Forecast(Option<Forecast>),
-}
-
-async fn remember(call: Call, pending: Either<PendingReply, PendingForecast>) -> (Call, News) {
-    match pending {
-        Either::Left(reply) => (call, News::Reply(reply.await)),
-        Either::Right(forecast) => (call, News::Forecast(forecast.await)),
-    }
+async fn remember(call: Call, reply: PendingReply) -> (Call, Result<Reply, Unavailable>) {
+    (call, reply.await)
 }
 
 impl Driver {
@@ -128,14 +117,8 @@ impl Driver {
             replies.extend(std::iter::from_fn(|| calls.next().now_or_never().flatten()));
 
             let now_ms = (woke - self.origin).as_millis() as u64;
-            for (call, news) in replies.drain(..) {
-                match news {
-                    News::Reply(reply) => self.engine.handle_store(now_ms, call, reply),
-                    News::Forecast(Some(forecast)) => {
-                        self.engine.handle_forecast(now_ms, &call, forecast)
-                    }
-                    News::Forecast(None) => {}
-                }
+            for (call, reply) in replies.drain(..) {
+                self.engine.handle_store(now_ms, call, reply);
             }
             self.update_standing();
             for input in inputs.drain(..) {
@@ -192,11 +175,7 @@ impl Driver {
         ControlFlow::Continue(())
     }
 
-    fn act(
-        &mut self,
-        now_ms: u64,
-        mut await_news: impl FnMut(Call, Either<PendingReply, PendingForecast>),
-    ) {
+    fn act(&mut self, now_ms: u64, mut await_reply: impl FnMut(Call, PendingReply)) {
         let (shell, view, now) = (&*self.shell, self.engine.view().clone(), Instant::now());
         for action in self.engine.poll_actions(now_ms) {
             match action {
@@ -209,13 +188,7 @@ impl Driver {
                     let (asker, _) = &mut self.askers[index as usize];
                     asker.advice = Some(advice);
                 }
-                Action::Store(call, request) => {
-                    let (reply, forecast) = shell.store.call_with_forecast(request);
-                    if let Some(forecast) = forecast {
-                        await_news(call.clone(), Either::Right(forecast));
-                    }
-                    await_news(call, Either::Left(reply));
-                }
+                Action::Store(call, request) => await_reply(call, shell.store.call(request)),
                 Action::Send(envelope) => self.peers.send(envelope, &view),
                 Action::Execute(part) => self.parts.push(part),
             }

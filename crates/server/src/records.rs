@@ -49,8 +49,7 @@ pub(crate) async fn read(shell: &Shell, key: &Key) -> Result<Record, Problem> {
     }
 }
 
-/// The default record if the journal's tail does not mention `key`. This is only shown to
-/// people, so it takes an entry's premises on trust.
+/// The default record if the journal's tail does not mention `key`.
 async fn last_journaled(shell: &Shell, tenure: Tenure, key: &Key) -> Result<Record, Problem> {
     let (mut last, mut after, mut first_end) = (Record::default(), Sequence::default(), None);
     while first_end.is_none_or(|end| after < end) {

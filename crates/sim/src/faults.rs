@@ -85,7 +85,7 @@ impl Faults {
                 return dice.within(self.seal_delay_us / 2..=self.seal_delay_us);
             }
             // So that one recovery overtakes another.
-            Request::Records(_, RecordRequest::Audit { .. }) if dice.chance(0.3) => {
+            Request::Journal(_, JournalRequest::Read { .. }) if dice.chance(0.1) => {
                 return dice.magnitude(MS..=1000 * MS);
             }
             Request::Records(_, RecordRequest::Claim { known, .. }) => {
@@ -103,7 +103,7 @@ impl World {
         let is_recovering = matches!(
             request,
             Request::Journal(_, JournalRequest::Seal)
-                | Request::Records(_, RecordRequest::Audit { .. } | RecordRequest::Retire(_))
+                | Request::Records(_, RecordRequest::Retire(_))
         );
         if is_recovering && self.faults.are_on && self.dice.chance(self.faults.ambush_chance) {
             self.tally.add("ambushes", 1);

@@ -3,16 +3,14 @@
 //! The ledger knows each key's true state: the last that a claim or a journal
 //! made durable, wherever write-back has got to. Clients might take seconds
 //! to notice what it sees at once, or might never notice.
-//! An entry is made durable by its append or by the last claim that it rests on.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use leaseflow_engine::Entry;
 use leaseflow_machines::MemoryStore;
-use leaseflow_protocol::forecast::Premise;
 use leaseflow_protocol::id::forgettable_date_ms;
 use leaseflow_protocol::request::Outcome;
-use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Sequence, Shard};
+use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Sequence};
 use leaseflow_protocol::{Fact, Key, Record, Space, Tenure};
 
 use crate::Tally;
@@ -26,13 +24,6 @@ pub(crate) struct Ledger {
     states: HashMap<Key, Vec<Record>>,
     ends: BTreeMap<Tenure, Sequence>,
     sealed: BTreeSet<Tenure>,
-    closed: BTreeSet<(Tenure, Shard)>,
-    retired: BTreeSet<(Tenure, Shard)>,
-    /// All that claims have ever given.
-    met: BTreeSet<(Tenure, Premise)>,
-    /// Entries that are appended, from the first with a premise that is not met. Each has
-    /// the verdict on its sharers as they were then, which stands if it ever becomes durable.
-    in_doubt: BTreeMap<Tenure, VecDeque<(Entry, Checked)>>,
     ids_forgotten_before_ms: u64,
 }
 
@@ -57,54 +48,29 @@ impl Ledger {
                 if self.ends.insert(*tenure, *end).unwrap_or_default() < *end {
                     require!(!is_sealed, Fencing, "the sealed journal of {tenure} took {end:?}");
                     let entry = Entry::decode(entry).expect("the engine wrote it");
-                    let (Entry::Facts(facts) | Entry::Premised { facts, .. }) = &entry;
-                    let recalled = facts.iter().try_for_each(|it| self.check_recalled(it, workers));
-                    self.in_doubt.entry(*tenure).or_default().push_back((entry, recalled));
-                    self.commit(*tenure, workers)?;
-                    tally
-                        .add("entries_ahead_of_claims", (!self.in_doubt[tenure].is_empty()).into());
+                    for fact in entry.into_facts() {
+                        self.check_recalled(&fact, workers)?;
+                        self.journaled(*tenure, fact)?;
+                    }
                 }
             }
             (Request::Records(_, RecordRequest::WriteBack(facts)), _) => {
                 facts.iter().try_for_each(|fact| self.check_durable(fact))?;
             }
             (
-                Request::Records(shard, RecordRequest::Claim { tenure, keys, known, serial }),
+                Request::Records(_, RecordRequest::Claim { tenure, keys, known, .. }),
                 Reply::Records(records),
             ) => {
                 known.iter().try_for_each(|fact| self.check_durable(fact))?;
-                let is_closed = self.closed.contains(&(*tenure, *shard));
-                tally.add("claims_after_closing", is_closed.into());
                 for (key, record) in
                     keys.iter().zip(records).filter(|(_, record)| record.holder == Some(*tenure))
                 {
-                    require!(!is_closed, Fencing, "{tenure} was given {key:?} after it was closed");
                     if !self.has_been(key, record) {
                         self.claimed(key, record, tally)?;
                     }
-                    let premise =
-                        Premise { claim: serial.number, key: key.clone(), stamp: record.stamp() };
-                    self.met.insert((*tenure, premise));
                 }
-                self.commit(*tenure, workers)?;
             }
-            (
-                Request::Records(shard, RecordRequest::Audit { tenure, premises, closes }),
-                Reply::Unmet(unmet),
-            ) => {
-                self.check_audit(*tenure, premises, unmet)?;
-                if *closes {
-                    self.closed.insert((*tenure, *shard));
-                    tally.add("premises_unmet_at_closing", unmet.len() as u64);
-                    tally.add("premises_met_at_closing", (premises.len() - unmet.len()) as u64);
-                }
-                tally.add(
-                    "audits_after_retirement",
-                    self.retired.contains(&(*tenure, *shard)).into(),
-                );
-            }
-            (Request::Records(shard, RecordRequest::Retire(tenure)), _) => {
-                self.retired.insert((*tenure, *shard));
+            (Request::Records(_, RecordRequest::Retire(tenure)), _) => {
                 require!(self.sealed.contains(tenure), Fencing, "{tenure} was retired unsealed");
             }
             (Request::Records(_, RecordRequest::ForgetIds { before_ms, .. }), _) => {
@@ -112,37 +78,6 @@ impl Ledger {
             }
             _ => {}
         }
-        Ok(())
-    }
-
-    fn is_met(&self, tenure: Tenure, premise: &Premise) -> bool {
-        self.met.contains(&(tenure, premise.clone()))
-    }
-
-    fn check_audit(&self, tenure: Tenure, premises: &[Premise], unmet: &[Premise]) -> Checked {
-        for premise in premises {
-            let is_right = self.is_met(tenure, premise) != unmet.contains(premise);
-            require!(is_right, Invariant, "an audit of {tenure} misjudged {premise:?}");
-        }
-        Ok(())
-    }
-
-    /// Takes in those of the tenure's entries that are no longer in doubt.
-    fn commit(&mut self, tenure: Tenure, workers: &[Worker]) -> Checked {
-        let mut entries = self.in_doubt.remove(&tenure).unwrap_or_default();
-        while let Some((entry, recalled)) = entries.pop_front_if(|(entry, _)| match entry {
-            Entry::Facts(_) => true,
-            Entry::Premised { premises, .. } => {
-                premises.iter().all(|premise| self.is_met(tenure, premise))
-            }
-        }) {
-            recalled?;
-            for fact in entry.into_facts() {
-                self.check_recalled(&fact, workers)?;
-                self.journaled(tenure, fact)?;
-            }
-        }
-        self.in_doubt.insert(tenure, entries);
         Ok(())
     }
 

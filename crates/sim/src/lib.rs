@@ -7,7 +7,7 @@
 //! | Module | Does |
 //! |---|---|
 //! | `phases` | A simulation from start to end: faults, healing, a full restart |
-//! | `world`, `worker`, `network`, `faults`, `forecasts` | The cluster, and all that goes wrong with it |
+//! | `world`, `worker`, `network`, `faults` | The cluster, and all that goes wrong with it |
 //! | `clients`, `workload`, `workflows`, `counting` | Who asks for what |
 //! | `backups`, `id_window` | What operators do meanwhile |
 //! | `history`, `check` | What clients saw, judged against the five promises |
@@ -23,7 +23,6 @@ mod clients;
 mod counting;
 mod dice;
 mod faults;
-mod forecasts;
 mod history;
 mod id_window;
 mod ledger;

@@ -17,23 +17,16 @@ const SEEDS: u64 = 400;
 const THREADS: u64 = 4;
 
 /// What the simulator counts for itself, besides faults and answers.
-const RARE_EVENTS: [&str; 16] = [
+const RARE_EVENTS: [&str; 9] = [
     "ambushes",
     "appends_after_seal",
-    "audits_after_retirement",
-    "claims_after_closing",
     "claims_after_removal",
     "claims_from_the_retired",
     "claims_of_forgotten_ids",
     "cuts_read",
-    "entries_ahead_of_claims",
-    "failovers_after_forecasts",
     "ids_expired",
     "pasts_read",
-    "premises_met_at_closing",
-    "premises_unmet_at_closing",
     "splits_read",
-    "stale_forecasts",
 ];
 
 #[test]

@@ -10,7 +10,6 @@ use leaseflow_engine::{
     Action, Call, Config, Counter, Engine, Envelope, Executed, Submission, Ticket,
 };
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::forecast::Forecast;
 use leaseflow_protocol::roster::Profile;
 use leaseflow_protocol::store::{Reply, Unavailable};
 use tracing::debug;
@@ -32,7 +31,6 @@ pub(crate) enum Input {
     Peer(Envelope),
     PeerGone(Tenure),
     Store(u64, Result<Reply, Unavailable>),
-    Forecast(u64, Forecast),
     Executed(Executed),
 }
 
@@ -159,7 +157,7 @@ impl World {
     pub(crate) fn receive(&mut self, index: usize, input: Input) {
         let worker = &mut self.workers[index];
         match (&mut worker.process, input) {
-            (Some(process), Input::Store(number, _) | Input::Forecast(number, _))
+            (Some(process), Input::Store(number, _))
                 if !process.store_calls.contains_key(&number) => {}
             (Some(process), input) => {
                 process.inbox.push(input);
@@ -230,11 +228,6 @@ impl World {
                 Input::Store(number, reply) => {
                     if let Some(call) = process.store_calls.remove(&number) {
                         engine.handle_store(now_ms, call, reply);
-                    }
-                }
-                Input::Forecast(number, forecast) => {
-                    if let Some(call) = process.store_calls.get(&number) {
-                        engine.handle_forecast(now_ms, call, forecast);
                     }
                 }
                 Input::Executed(executed) => engine.handle_executed(now_ms, executed),

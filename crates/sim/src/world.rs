@@ -11,7 +11,6 @@ use crate::backups::Backup;
 use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::faults::Faults;
-use crate::forecasts::Forecasts;
 use crate::history::History;
 use crate::ledger::Ledger;
 use crate::network::{Network, Node};
@@ -55,7 +54,6 @@ pub(crate) struct World {
     pub(crate) ledger: Ledger,
     pub(crate) clients: Clients,
     pub(crate) faults: Faults,
-    pub(crate) forecasts: Forecasts,
     pub(crate) history: History,
     pub(crate) tally: Tally,
     store_timeout_us: u64,
@@ -81,7 +79,6 @@ impl World {
             ledger: Ledger::default(),
             clients: Clients::draw(&mut dice),
             faults: Faults::draw(&mut dice),
-            forecasts: Forecasts::draw(&mut dice),
             history: History::default(),
             tally: Tally::default(),
             store_timeout_us: dice.magnitude(100 * MS..=2000 * MS),
@@ -172,9 +169,6 @@ impl World {
 
     fn serve(&mut self, worker: usize, number: u64, request: Request) -> Checked {
         debug!("{} store takes call {number} of worker {worker}", self.now_us());
-        if !self.forecast(worker, number, &request) {
-            return Ok(());
-        }
         let mut reply = self.apply(request.clone())?;
         // No journal here is long enough to fill a page, but any page may be short.
         if let Reply::Entries { entries, .. } = &mut reply {

@@ -45,6 +45,7 @@ impl Life {
             patience_ms: self.config.patience_ms,
             round_began_ms: self.now_ms,
             reserves: false,
+            has_copies: false,
         });
         self.route(job);
     }

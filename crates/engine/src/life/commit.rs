@@ -183,7 +183,7 @@ impl Life {
         }
     }
 
-    pub(super) fn release_durable(&mut self) {
+    fn release_durable(&mut self) {
         while let Some(entry) = self.journal.pop_durable(self.now_ms) {
             self.write_back.push(entry.sequence, entry.facts, entry.fact_bytes);
             entry.waiting.into_iter().for_each(|waiter| self.wake(waiter));
@@ -195,11 +195,12 @@ impl Life {
             // The job is gone if its time ran out.
             Waiter::Answer(id) if !self.jobs.contains_key(id) => {}
             Waiter::Answer(id) => {
-                let job = self.remove(id);
-                let Phase::Committing(answer) = job.phase else {
+                let mut job = self.remove(id);
+                let Phase::Committing(answer) = std::mem::replace(&mut job.phase, Phase::Running)
+                else {
                     unreachable!("a job that waits for the journal has run");
                 };
-                self.reply(job.origin, answer);
+                self.reply(job.origin, job.qualify(answer));
             }
             Waiter::Send(to, message) => self.send(to, *message),
             Waiter::Stir(slot) => self.stir_if_present(slot),

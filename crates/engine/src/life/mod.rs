@@ -1,8 +1,8 @@
 //! Everything that belongs to one tenure, and ends with it.
 //!
 //! The modules follow a workflow's path: [`admit`], [`route`], perhaps a [`line`](mod@line),
-//! [`gather`], [`schedule`] and [`commit`]. Beside it runs a key's: [`acquire`], perhaps on a
-//! [`forecast`], [`hand_off`], [`share`] and [`evict`]. Workflows that fight over keys [`rally`]
+//! [`gather`], [`schedule`] and [`commit`]. Beside it runs a key's: [`acquire`],
+//! [`hand_off`], [`share`] and [`evict`]. Workflows that fight over keys [`rally`]
 //! at one worker, and a [`backlog`] keeps its key. A [`cut`] divides the workflows into those
 //! before a backup and those after.
 //!
@@ -18,7 +18,6 @@ mod claims;
 mod commit;
 mod cut;
 mod evict;
-mod forecast;
 mod gather;
 mod hand_off;
 mod line;
@@ -73,8 +72,6 @@ pub(crate) struct Life {
     /// When a call to the store last got no reply.
     failed_ms: u64,
     sealed: bool,
-    /// It has run on a forecast that turned out wrong.
-    is_misled: bool,
 
     jobs: SlotMap<JobId, Job>,
     job_bytes: usize,
@@ -125,7 +122,6 @@ impl Life {
             ticked_ms: now_ms,
             failed_ms: 0,
             sealed: false,
-            is_misled: false,
             jobs: SlotMap::with_key(),
             job_bytes: 0,
             lanes: Lanes::new(&config),
@@ -166,7 +162,7 @@ impl Life {
     }
 
     pub(crate) fn is_fenced(&self) -> bool {
-        self.sealed || self.is_misled || self.view.has_ended(self.tenure)
+        self.sealed || self.view.has_ended(self.tenure)
     }
 
     pub(crate) fn stall(&self) -> Option<Stall> {

@@ -102,7 +102,7 @@ impl Life {
             if let (Origin::Client(ticket), Answer::Decided { .. }) = (job.origin, &answer) {
                 self.actions.extend(self.advice(&job).map(|advice| Action::Advise(ticket, advice)));
             }
-            self.reply(job.origin, answer);
+            self.reply(job.origin, job.qualify(answer));
         }
     }
 
@@ -144,6 +144,7 @@ impl Life {
                     let has_ended = self.view.has_ended(to);
                     if is_repeatable && (has_ended || self.now_ms >= sent_ms + forward_timeout_ms) {
                         self.stats.count(Counter::ForwardsRepeated);
+                        self.jobs[id].has_copies = true;
                         // Routed afresh, it might take keys from the copy that is only slow.
                         if has_ended || self.is_silent(to) {
                             self.route(id);

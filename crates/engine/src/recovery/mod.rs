@@ -3,21 +3,16 @@
 //! To recover a tenure is to seal its journal, write the tail back, and retire
 //! it. Anyone may do that, at the same time as anyone else. The cost follows
 //! the tail, never the number of keys held.
-//!
-//! The tail counts only up to its first unmet premise. Recovery closes the tenure at the
-//! shards that it asks about that, so that no late claim can change the answer (rule 16).
 
-mod tail;
 mod turns;
 
+use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{
     JournalRequest, Layout, MetaRequest, RecordRequest, Reply, Request, Sequence, Unavailable,
 };
-use leaseflow_protocol::{Tenure, Value};
 
-use self::tail::Tail;
 pub(crate) use self::turns::Recoveries;
-use crate::errands::{Errands, WRITE_BACK_KEYS_MAX};
+use crate::errands::{Errands, Facts, WRITE_BACK_KEYS_MAX};
 use crate::{Entry, Errand};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,9 +21,6 @@ enum Step {
     /// The journal's `end` is as it was when first seen.
     Reading {
         end: Option<Sequence>,
-    },
-    Auditing {
-        end: Sequence,
     },
     WritingBack {
         end: Sequence,
@@ -45,7 +37,7 @@ pub struct Settlement {
     layout: Layout,
     retires: bool,
     step: Step,
-    tail: Tail,
+    facts: Facts,
     errands: Errands,
 }
 
@@ -65,7 +57,7 @@ impl Settlement {
         let mut errands = Errands::default();
         errands.push(Request::Journal(tenure, first));
         let retires = step == Step::Sealing;
-        Self { tenure, layout, retires, step, tail: Tail::default(), errands }
+        Self { tenure, layout, retires, step, facts: Facts::default(), errands }
     }
 
     /// Whether there is nothing left to do.
@@ -85,11 +77,6 @@ impl Settlement {
         }
         let succeeded = reply.ok().and_then(|reply| self.advance(reply)).is_some();
         self.errands.finish(errand, succeeded, now_ms);
-        if let Step::Auditing { end } = self.step
-            && self.errands.is_empty()
-        {
-            self.write_back(end);
-        }
         if let Step::WritingBack { end } = self.step
             && self.errands.is_empty()
             && self.retires
@@ -110,13 +97,12 @@ impl Settlement {
             (Step::Reading { end: first_end }, Reply::Entries { entries, end }) => {
                 let end = first_end.unwrap_or(end);
                 let read = entries.last().map_or(end, |(sequence, _)| *sequence);
-                let decode =
-                    |(sequence, entry): (_, Value)| Some((sequence, Entry::decode(&entry)?));
-                let entries: Vec<_> = entries.into_iter().map(decode).collect::<Option<_>>()?;
-                entries.into_iter().for_each(|(sequence, entry)| self.tail.push(sequence, entry));
+                let entries = entries.iter().map(|(_, entry)| Entry::decode(entry));
+                for entry in entries.collect::<Option<Vec<_>>>()? {
+                    self.facts.extend(entry.into_facts());
+                }
                 self.read_on(read, end);
             }
-            (Step::Auditing { .. }, Reply::Unmet(unmet)) => self.tail.handle_unmet(unmet),
             (Step::WritingBack { .. } | Step::Leaving, Reply::Done) => {}
             _ => return None,
         }
@@ -129,17 +115,8 @@ impl Settlement {
             self.errands.push(Request::Journal(self.tenure, JournalRequest::Read { after }));
             return;
         }
-        self.step = Step::Auditing { end };
-        for (shard, premises) in self.tail.doubts(&self.layout) {
-            let audit =
-                RecordRequest::Audit { tenure: self.tenure, premises, closes: self.retires };
-            self.errands.push(Request::Records(shard, audit));
-        }
-    }
-
-    fn write_back(&mut self, end: Sequence) {
         self.step = Step::WritingBack { end };
-        self.errands.push_facts(&mut self.tail.take_facts(), &self.layout, WRITE_BACK_KEYS_MAX);
+        self.errands.push_facts(&mut self.facts, &self.layout, WRITE_BACK_KEYS_MAX);
         if self.retires {
             // Each shard frees the tenure's keys only after it has their last facts (rule 4).
             for shard in self.layout.shards() {

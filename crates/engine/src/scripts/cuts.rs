@@ -166,17 +166,3 @@ fn a_reader_that_has_stalled_keeps_its_cut_until_another_wants_one() {
     assert_eq!(world.hold_cut(2), CutStanding::Entering(Cut(2)));
     assert_eq!(world.hold_cut(1), CutStanding::Queued);
 }
-
-#[test]
-fn a_cut_waits_for_the_claims_that_came_before_it() {
-    let mut world = World::new();
-    world.gives_forecasts = true;
-    world.place(A, "y");
-    world.hold(A, Kind::Claim);
-    world.start(A, "add", &["x", "y"]);
-    world.hold_cut(1);
-    world.wait(RENEWAL_MS);
-    assert!(!matches!(world.hold_cut(1), CutStanding::Entered(_)));
-    world.release(A, Kind::Claim);
-    assert_eq!(world.read_cut(["x", "y"]), [1, 2]);
-}

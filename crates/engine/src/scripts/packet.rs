@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use leaseflow_protocol::forecast::Forecast;
 use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request};
 
 use crate::message::{AskReply, Message};
@@ -20,6 +19,7 @@ pub(super) enum Kind {
     Seal,
     Retire,
     Roster,
+    Forward,
     Grant,
     Share,
     Recall,
@@ -49,7 +49,6 @@ impl Packet {
 pub(super) enum Body {
     Call(Call, Request),
     Reply(Call, Reply),
-    Forecast(Call, Forecast),
     Peer(Envelope),
     Results(Rc<RefCell<Option<Executed>>>),
 }
@@ -70,6 +69,7 @@ pub(super) fn message_kind(envelope: &Envelope) -> Kind {
     match &envelope.message {
         Message::Reply(.., reply) if matches!(**reply, AskReply::Grant(_)) => Kind::Grant,
         Message::Reply(.., reply) if matches!(**reply, AskReply::Share(_)) => Kind::Share,
+        Message::Forward { .. } => Kind::Forward,
         Message::Recall(..) => Kind::Recall,
         Message::Released(..) => Kind::Released,
         Message::Pong => Kind::Pong,

@@ -4,7 +4,9 @@ use leaseflow_protocol::limits::VALUE_BYTES_MAX;
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
 
-pub(super) struct Workflows;
+pub(super) struct Workflows {
+    pub are_deployed: bool,
+}
 
 impl Runner for Workflows {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
@@ -15,6 +17,7 @@ impl Runner for Workflows {
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
         let keys: Vec<String> = serde_json::from_slice(invocation.arguments).unwrap();
         let counts: Result<Vec<u64>, Stop> = match invocation.workflow {
+            _ if !self.are_deployed => return Ending::UnknownWorkflow,
             "add" => keys.iter().map(|key| add(transaction, key)).collect(),
             "read" => keys.iter().map(|key| read(transaction, key)).collect(),
             "issue" => issue(transaction, &keys[0]).map(|number| vec![number]),

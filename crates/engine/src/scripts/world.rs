@@ -6,23 +6,21 @@ use std::rc::Rc;
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use leaseflow_protocol::roster::Profile;
-use leaseflow_protocol::store::{
-    JournalRequest, Layout, RecordRequest, Reply, Request, Unavailable,
-};
-use leaseflow_protocol::{Id, Key, Record};
+use leaseflow_protocol::store::{JournalRequest, Layout, RecordRequest, Reply, Request};
+use leaseflow_protocol::{Id, Key, Record, Tenure};
 
 use super::packet::{Body, Kind, Packet, message_kind, request_kind};
 use super::workflows::Workflows;
 use crate::engine::TICK_MS;
-use crate::{Action, Config, Counter, Engine, Room, Settlement, Submission, Ticket};
+use crate::{Action, Config, Counter, Engine, Room, Submission, Ticket};
 
 pub(super) struct World {
     /// Makes claims arrive without their leads, which are only a shortcut.
     pub drops_leads: bool,
     /// Gives all requests one priority, as copies of one forwarded request have.
     pub ties_priorities: bool,
-    /// Has each claim forecast as soon as it is sent.
-    pub gives_forecasts: bool,
+    /// No workflow is deployed, though `keys` still gives its hints.
+    pub lacks_code: bool,
     store: MemoryStore,
     engines: Vec<Engine>,
     paused: Vec<usize>,
@@ -54,7 +52,7 @@ impl World {
         let mut world = Self {
             drops_leads: false,
             ties_priorities: false,
-            gives_forecasts: false,
+            lacks_code: false,
             engines: (0..3).map(engine).collect(),
             store: MemoryStore::new(layout),
             paused: Vec::new(),
@@ -102,7 +100,13 @@ impl World {
     pub(super) fn submit_operation(&mut self, worker: usize, operation: Operation) -> Ticket {
         self.tickets += 1;
         let seed = if self.ties_priorities { 0 } else { self.tickets };
-        let submission = Submission::new(operation, 10_000, self.now_ms, seed, &mut Workflows);
+        let submission = Submission::new(
+            operation,
+            10_000,
+            self.now_ms,
+            seed,
+            &mut Workflows { are_deployed: true },
+        );
         self.engines[worker].handle_request(self.now_ms, Ticket(self.tickets), submission.unwrap());
         Ticket(self.tickets)
     }
@@ -138,19 +142,6 @@ impl World {
     /// Makes a request of the store, as an operator's call would.
     pub(super) fn ask(&mut self, request: Request) -> Reply {
         self.store.apply(request, self.now_ms).unwrap()
-    }
-
-    pub(super) fn layout(&self) -> Layout {
-        self.store.layout().clone()
-    }
-
-    /// Makes a settlement's next calls, from outside the workers.
-    pub(super) fn advance(&mut self, settlement: &mut Settlement, calls_max: usize) {
-        for _ in 0..calls_max {
-            let Some((errand, request)) = settlement.poll(self.now_ms) else { return };
-            let reply = self.ask(request);
-            settlement.handle(self.now_ms, errand, Ok(reply));
-        }
     }
 
     /// The key's record, as the store gives it.
@@ -231,14 +222,14 @@ impl World {
         self.settle();
     }
 
-    /// Tells a worker that a call of its own got no reply.
-    pub(super) fn fail(&mut self, packet: Packet) {
+    /// Answers a worker's call, which never reaches the store.
+    pub(super) fn reply(&mut self, packet: Packet, reply: Reply) {
         let Body::Call(call, _) = packet.body else { panic!("this packet is not a call") };
-        self.engines[packet.worker].handle_store(
-            self.now_ms,
-            call,
-            Err(Unavailable(String::new())),
-        );
+        self.inject(Packet { body: Body::Reply(call, reply), ..packet });
+    }
+
+    pub(super) fn tenure(&self, worker: usize) -> Tenure {
+        self.engines[worker].tenure().unwrap()
     }
 
     pub(super) fn wait(&mut self, duration_ms: u64) {
@@ -274,16 +265,11 @@ impl World {
                 }
                 Action::Advise(..) => self.advice_count += 1,
                 Action::Execute(part) => {
-                    let body = Body::Results(Rc::new(Some(part.execute(&mut Workflows)).into()));
+                    let mut workflows = Workflows { are_deployed: !self.lacks_code };
+                    let body = Body::Results(Rc::new(Some(part.execute(&mut workflows)).into()));
                     self.packets.push(Packet { worker, kind: Kind::Results, body });
                 }
                 Action::Store(call, request) => {
-                    if let Some(forecast) =
-                        self.store.forecast(&request).filter(|_| self.gives_forecasts)
-                    {
-                        let body = Body::Forecast(call.clone(), forecast);
-                        self.packets.push(Packet { worker, kind: Kind::Other, body });
-                    }
                     let kind = request_kind(&request);
                     self.packets.push(Packet { worker, kind, body: Body::Call(call, request) });
                 }
@@ -317,9 +303,6 @@ impl World {
             }
             Body::Reply(call, reply) => {
                 self.engines[worker].handle_store(self.now_ms, call, Ok(reply))
-            }
-            Body::Forecast(call, forecast) => {
-                self.engines[worker].handle_forecast(self.now_ms, &call, forecast)
             }
             Body::Results(results) => {
                 self.engines[worker]

@@ -18,7 +18,8 @@ impl Life {
             _ => now_ms + (timeout_ms << acquisition.backoffs),
         };
         acquisition.step = Step::Asking { sent: terms, until_ms };
-        let ask = Ask { from, attempt: acquisition.attempt, token: acquisition.lead.token, terms };
+        let token = acquisition.hint.map_or(acquisition.lead.token, |(_, token)| token);
+        let ask = Ask { from, attempt: acquisition.attempt, token, terms };
         self.stats.count(Counter::Asks);
         self.send(holder, Message::Ask(self.cache[slot].key.clone(), ask));
         self.stir_at(until_ms, slot);
@@ -44,6 +45,7 @@ impl Life {
             AskReply::Grant(_) => self.stats.count(Counter::StaleGrants),
             AskReply::Share(record) => self.handle_share(slot, record),
             AskReply::Moved(record) => {
+                self.acquisition(slot).hint = None;
                 let step = if self.follow(slot, record) {
                     Step::ToAsk
                 } else {

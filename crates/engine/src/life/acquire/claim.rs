@@ -1,9 +1,11 @@
-//! Claiming a key from the store, and acting on the reply or on a forecast of it.
+//! Claiming a key from the store, and acting on the reply.
 //!
 //! This is what one key makes of a claim. The calls that carry many are kept by `claims`.
 
-use leaseflow_protocol::store::Request;
-use leaseflow_protocol::{Fact, Record, Stamp};
+use std::iter;
+
+use leaseflow_protocol::store::{Claimed, RecordRequest, Reply, Request, Shard, Unavailable};
+use leaseflow_protocol::{Fact, Stamp};
 
 use super::{Step, is_in_progress};
 use crate::Counter;
@@ -11,7 +13,6 @@ use crate::action::OwnPurpose;
 use crate::cache::Slot;
 use crate::config::RETRY_PAUSE_MS;
 use crate::life::Life;
-use crate::life::claims::{Claimed, Heard};
 
 impl Life {
     /// Claims the key, or drops the attempt if nobody wants the key any more.
@@ -23,7 +24,7 @@ impl Life {
             return;
         }
         let acquisition = self.acquisition(slot);
-        (acquisition.terms, acquisition.step) = (terms, Step::Claiming);
+        (acquisition.terms, acquisition.step, acquisition.hint) = (terms, Step::Claiming, None);
         let attempt = acquisition.attempt;
         let shard = self.layout.shard_of(&self.cache[slot].key);
         self.claims.push(shard, slot, attempt);
@@ -31,7 +32,9 @@ impl Life {
 
     pub(in crate::life) fn send_claims(&mut self) {
         let is_current = |slot, attempt| is_in_progress(&self.cache, slot, attempt);
-        for (shard, batch) in self.claims.poll(&self.config, self.view.members.len(), is_current) {
+        for (shard, number, batch) in
+            self.claims.poll(&self.config, self.view.members.len(), is_current)
+        {
             let (mut keys, mut known) = (Vec::with_capacity(batch.len()), Vec::new());
             for (slot, _) in &batch {
                 let key = self.cache[*slot].key.clone();
@@ -42,71 +45,54 @@ impl Life {
                 keys.push(key);
             }
             self.stats.add(Counter::Claims, keys.len());
-            self.claims.open(shard, batch, keys, known);
+            let request = Request::Records(shard, RecordRequest::claim(self.tenure, keys, known));
+            self.call_store(OwnPurpose::Claim(shard, number), request);
         }
-        for (shard, number, request) in self.claims.poll_requests(self.tenure, self.now_ms) {
-            self.call_store(OwnPurpose::Claim(shard, number), Request::Records(shard, request));
+    }
+
+    pub(in crate::life) fn handle_claimed(
+        &mut self,
+        shard: Shard,
+        number: u64,
+        reply: Result<Reply, Unavailable>,
+    ) {
+        let answers = match reply {
+            Ok(Reply::Claimed(answers)) => answers,
+            Ok(Reply::Records(records)) => records.into_iter().map(Claimed::Record).collect(),
+            _ => Vec::new(),
+        };
+        let answers = answers.into_iter().map(Some).chain(iter::repeat(None));
+        for ((slot, attempt), answer) in self.claims.finish(shard, number).into_iter().zip(answers)
+        {
+            if self.is_current(Some(slot), attempt) {
+                self.handle_claimed_key(slot, answer);
+            }
         }
     }
 
     /// Takes what the store's reply says of one key, or that there was no reply.
-    pub(in crate::life) fn handle_claimed_key(&mut self, claimed: Claimed, record: Option<Record>) {
-        let Claimed { slot, attempt, heard } = claimed;
-        let has_moved_on = match heard {
-            Heard::Nothing => !self.is_current(Some(slot), attempt),
-            Heard::Lead | Heard::Premise(_) => !is_in_progress(&self.cache, slot, attempt),
-        };
-        if has_moved_on {
-            return;
-        }
-        // If it has been following a forecast's lead, it may be at any step.
-        let is_waiting = heard == Heard::Nothing;
-        match record {
-            Some(record) if self.may_adopt(slot, &record) => self.adopt_claimed(slot, record),
-            Some(record) if record.holder.is_some_and(|holder| holder != self.tenure) => {
-                let has_moved = self.follow(slot, record);
-                if is_waiting {
-                    self.acquisition(slot).step = Step::ToAsk;
-                } else if has_moved {
-                    self.ask_again(slot);
-                }
+    fn handle_claimed_key(&mut self, slot: Slot, answer: Option<Claimed>) {
+        match answer {
+            Some(Claimed::Record(record)) if self.may_adopt(slot, &record) => {
+                self.placement.handle_claim(&self.cache[slot].key, self.now_ms);
+                self.adopt(slot, record, false);
+            }
+            Some(Claimed::Record(record))
+                if record.holder.is_some_and(|holder| holder != self.tenure) =>
+            {
+                self.follow(slot, record);
+                self.acquisition(slot).step = Step::ToAsk;
                 self.redirect_all_asks(slot);
             }
-            _ if is_waiting => {
+            Some(Claimed::Hint { holder, token }) if holder != self.tenure => {
+                let acquisition = self.acquisition(slot);
+                (acquisition.hint, acquisition.step) = (Some((holder, token)), Step::ToAsk);
+                self.redirect_all_asks(slot);
+            }
+            _ => {
                 self.acquisition(slot).step = Step::ToClaim { at_ms: self.now_ms + RETRY_PAUSE_MS }
             }
-            _ => {}
         }
         self.stir(slot);
-    }
-
-    /// Acts on what a forecast says of one key, if that is of any use.
-    pub(in crate::life) fn handle_forecast_key(
-        &mut self,
-        claimed: Claimed,
-        record: Record,
-    ) -> Heard {
-        let Claimed { slot, attempt, .. } = claimed;
-        if !is_in_progress(&self.cache, slot, attempt) {
-            return Heard::Nothing;
-        }
-        if self.may_adopt(slot, &record) {
-            let stamp = record.stamp();
-            self.adopt_claimed(slot, record);
-            return Heard::Premise(stamp);
-        }
-        // Only news is acted on, or a lead that had gone cold would be chased at full speed.
-        let is_lead = record.holder.is_some_and(|holder| holder != self.tenure);
-        if is_lead && self.acquisition(slot).terms.is_some() && self.follow(slot, record) {
-            self.acquisition(slot).step = Step::ToAsk;
-            self.stir(slot);
-            return Heard::Lead;
-        }
-        Heard::Nothing
-    }
-
-    fn adopt_claimed(&mut self, slot: Slot, record: Record) {
-        self.placement.handle_claim(&self.cache[slot].key, self.now_ms);
-        self.adopt(slot, record, false);
     }
 }

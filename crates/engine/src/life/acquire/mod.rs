@@ -7,7 +7,7 @@
 mod ask;
 mod claim;
 
-use leaseflow_protocol::{Record, Stamp};
+use leaseflow_protocol::{Record, Stamp, Tenure, Token};
 
 use super::Life;
 use super::commit::Waiter;
@@ -24,6 +24,9 @@ const BACKOFFS_MAX: u32 = 2;
 pub(crate) struct Acquisition {
     pub(super) attempt: Attempt,
     pub(super) lead: Record,
+    /// Whom the store last said to ask. That grant may be lost, and its token given again,
+    /// so it is never passed on, and counts only until that tenure answers or we claim again.
+    hint: Option<(Tenure, Token)>,
     /// `None` if the key is wanted only to answer other workers' asks.
     terms: Option<Terms>,
     step: Step,
@@ -70,6 +73,7 @@ impl Life {
             entry.activity_mut().acquisition = Some(Acquisition {
                 attempt: Attempt(self.attempts),
                 lead: entry.record().clone(),
+                hint: None,
                 terms: None,
                 backoffs: 0,
                 step: if is_durable { Step::ToAsk } else { Step::AwaitingJournal },
@@ -110,7 +114,11 @@ impl Life {
             // A loan's return is tended once its grant has left, too.
             return;
         }
-        let holder = acquisition.lead.holder.filter(|holder| *holder != self.tenure);
+        let holder = acquisition
+            .hint
+            .map(|(holder, _)| holder)
+            .or(acquisition.lead.holder)
+            .filter(|holder| *holder != self.tenure);
         let live_holder = holder.filter(|holder| !self.view.has_ended(*holder));
         let is_recovering =
             live_holder.is_none() && holder.is_some_and(|holder| !self.view.is_retired(holder));
