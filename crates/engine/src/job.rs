@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use leaseflow_protocol::request::Answer;
+use leaseflow_protocol::request::{Answer, Code};
 use leaseflow_protocol::{Key, Tenure};
 use serde::{Deserialize, Serialize};
 
@@ -90,9 +90,12 @@ impl Job {
     }
 
     /// A refusal promises that the request never takes effect, which one copy cannot say for all.
+    /// That of an expired id already says that the outcome is not known.
     pub(crate) fn qualify(&self, answer: Answer) -> Answer {
         match answer {
-            Answer::Refused(problem) if self.has_copies => Answer::Unknown(problem),
+            Answer::Refused(problem) if self.has_copies && problem.code != Code::IdExpired => {
+                Answer::Unknown(problem)
+            }
             answer => answer,
         }
     }
