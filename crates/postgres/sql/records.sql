@@ -109,7 +109,12 @@ select
     case when position('\x00'::bytea in key) = 0 then convert_from(substr(key, 2), 'UTF8')
         else encode(substr(key, 2), 'escape') end as key,
     -- A counter that is split among workers is marked by a zero byte, and has no one value.
-    case when substr(value, 1, 1) <> '\x00' then convert_from(value, 'UTF8')::json end as value,
+    -- JSON's operators fail on a value with a zero character anywhere, so that becomes U+FFFD.
+    -- Meanwhile chr(1), which JSON never has, stands in for each escaped backslash.
+    case when substr(value, 1, 1) <> '\x00' then
+        replace(replace(replace(convert_from(value, 'UTF8'),
+            '\\', chr(1)), '\u0000', '\ufffd'), chr(1), '\\')::json
+    end as value,
     key as stored_key
 from leaseflow.records
 where key >= 'u' and key < 'v' and value is not null;

@@ -64,7 +64,7 @@ fn the_version_rises_whenever_the_tables_or_the_rosters_rules_change() {
     }
     assert_eq!(
         (SCHEMA_VERSION, format!("{:016x}", digest.digest()).as_str()),
-        (5, "d26b73d73d6b5abe"),
+        (6, "ece696a9a1d6b47b"),
         "raise SCHEMA_VERSION, and put it here with the new digest"
     );
 }

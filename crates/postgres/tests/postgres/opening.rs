@@ -108,6 +108,20 @@ async fn sql_readers_see_users_values_and_nothing_else() {
     insist(&store, claim(1, &[Key::user("unwritten")])).await;
 
     let all = "select string_agg(concat(key, '=', value), ' ' order by key) from leaseflow.lagging_values";
-    let expected = r#"split= wallet/é={"cents":5} zero\000="\u0000""#;
+    let expected = r#"split= wallet/é={"cents":5} zero\000="\ufffd""#;
     assert_eq!(servers.primary().sql(all).await.unwrap().unwrap(), expected);
+}
+
+#[tokio::test]
+async fn a_zero_character_in_one_value_does_not_break_a_report() {
+    let servers = Servers::start().await;
+    let store = servers.open().await;
+    put(&store, &Key::user("wallet/ann"), r#"{"cents":5,"note":"\\u0000"}"#.into()).await;
+    put(&store, &Key::user("wallet/bob"), r#"{"cents":7,"note":"\\\u0000\u0000"}"#.into()).await;
+
+    let report = "select concat_ws(' ', sum((value->>'cents')::bigint), \
+        string_agg(value->>'note', ' ' order by key)) \
+        from leaseflow.lagging_values where key like 'wallet/%'";
+    let expected = "12 \\u0000 \\\u{fffd}\u{fffd}";
+    assert_eq!(servers.primary().sql(report).await.unwrap().unwrap(), expected);
 }
