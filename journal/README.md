@@ -42,6 +42,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 **What users hold**
 
 - [The SDKs and the testbed](sdks.md)
+- [Numbers that a double cannot hold](large-numbers.md)
 - [TLS, tokens and settings](security.md)
 - [The dashboard](dashboard.md)
 - [The local cluster](local-cluster.md), and what 300 workers showed

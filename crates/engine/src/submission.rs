@@ -55,7 +55,7 @@ impl Submission {
                 check_size("the workflow's name", workflow.len(), KEY_BYTES_MAX)?;
                 check_size("the arguments", arguments.len(), ARGUMENTS_BYTES_MAX)?;
                 fingerprint = Some(Fingerprint::of(workflow, arguments).map_err(|error| {
-                    Problem::new(Code::BadRequest, format!("the arguments are not JSON: {error}"))
+                    Problem::new(Code::BadRequest, format!("the arguments are refused: {error}"))
                 })?);
                 let hints = runner.keys(Invocation { workflow, arguments, now_unix_ms, seed });
                 let usable = hints.iter().filter(|name| name.len() <= KEY_BYTES_MAX);

@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::Value;
+use crate::number::check_numbers;
 
 /// Ends a string or an array. It is no part of any UTF-8, and begins no value.
 const END: u8 = 0xff;
@@ -22,10 +23,13 @@ const USUAL_BYTES: usize = 512;
 pub struct Fingerprint([u8; 16]);
 
 impl Fingerprint {
-    /// Fails as [`check_json`] does.
+    /// Fails as [`check_json`] does, and on a number that a workflow would round, which
+    /// would also match its neighbours.
     pub fn of(workflow: &str, arguments: &[u8]) -> serde_json::Result<Self> {
         let name = Sha256::new_with_prefix(b"w").chain_update(workflow).chain_update([END]);
-        Ok(Self::finish(name.chain_update(canonical(arguments)?)))
+        let canonical = canonical(arguments)?;
+        check_numbers(arguments).map_err(de::Error::custom)?;
+        Ok(Self::finish(name.chain_update(canonical)))
     }
 
     /// A digest of a batch of names and values, byte for byte.

@@ -15,6 +15,7 @@ pub mod id;
 mod json;
 mod key;
 pub mod limits;
+pub mod number;
 pub mod overview;
 mod record;
 pub mod request;

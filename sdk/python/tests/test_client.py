@@ -59,6 +59,14 @@ def test_a_result_an_abort_and_a_refusal_are_told_apart(client):
     assert client.get("told") == 1
 
 
+def test_a_large_integer_is_refused_on_its_way_in_and_exact_on_its_way_out(client):
+    with pytest.raises(RefusedError, match="9007199254740993"):
+        client.run("put", {"key": "large", "value": 2**53 + 1})
+    for amount in [2**53 - 1, 2]:
+        client.run("collect", {"key": "large", "amount": amount})
+    assert client.get("large") == 2**53 + 1
+
+
 def test_an_id_replays_its_outcome_and_can_be_looked_up_or_cancelled(cluster, connect, client):
     args, id = {"keys": ["once"]}, "a/b?c"
     assert client.outcome(id) is None

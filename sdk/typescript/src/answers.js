@@ -1,5 +1,7 @@
 // What is sent as JSON, and what the answers mean. The client and the testbed share it.
 
+import { randomUUID } from "node:crypto";
+
 export class LeaseflowError extends Error {
   /** @param {string} code @param {string} message @param {object} [details] */
   constructor(code, message, details) {
@@ -36,6 +38,29 @@ export function toJson(value) {
         ? !Number.isFinite(member)
         : member instanceof Map || member instanceof Set;
     if (isLost) throw new TypeError(`JSON cannot carry ${member}${name && `, at "${name}"`}`);
+    if (typeof member === "number" && Math.abs(member) > 2 ** 53 && Math.abs(member) < 1e21) {
+      throw new TypeError(`${member} is beyond 2^53, and may have been rounded; use a string`);
+    }
     return member;
   });
+}
+
+/**
+ * `JSON.parse`, but an integer beyond 2^53 becomes a bigint, and is not rounded.
+ * @param {string} text
+ */
+export function fromJson(text) {
+  if (!/\d{16}/.test(text)) return JSON.parse(text);
+  // Node 20 shows a reviver no source text, so each such integer passes as a marked string.
+  const mark = randomUUID();
+  const marked = text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g, (token) =>
+    /^-?\d+$/.test(token) && BigInt(token.replace("-", "")) > 2n ** 53n
+      ? `"${mark}${token}"`
+      : token,
+  );
+  return JSON.parse(marked, (_, member) =>
+    typeof member === "string" && member.startsWith(mark)
+      ? BigInt(member.slice(mark.length))
+      : member,
+  );
 }

@@ -6,7 +6,7 @@
 import { spawn } from "node:child_process";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
-import { resultOf, toJson } from "./answers.js";
+import { fromJson, resultOf, toJson } from "./answers.js";
 
 export class Testbed {
   now = Date.now();
@@ -49,7 +49,7 @@ export class Testbed {
   /** @param {string} key */
   async get(key) {
     const body = await this.#ask({ get: { key } });
-    return body.status ? resultOf(body) : body.value && JSON.parse(body.value);
+    return body.status ? resultOf(body) : body.value && fromJson(body.value);
   }
 
   close() {

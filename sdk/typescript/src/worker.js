@@ -5,7 +5,7 @@
 
 import http from "node:http";
 import https from "node:https";
-import { AddressError } from "./answers.js";
+import { AddressError, fromJson } from "./answers.js";
 
 /** Shorter than a worker keeps an idle connection, so that it never closes one under us. */
 const IDLE_TIMEOUT_MS = 60_000;
@@ -116,7 +116,7 @@ async function read(response) {
 /** @param {string} text */
 function parse(text) {
   try {
-    return JSON.parse(text);
+    return fromJson(text);
   } catch {
     return undefined;
   }

@@ -57,6 +57,15 @@ test("a result, an abort and a refusal are told apart", async () => {
   assert.equal(await client.get("told"), 1);
 });
 
+test("a large integer is refused on its way in, and exact on its way out", async () => {
+  await assert.rejects(client.run("put", { key: "large", value: 2 ** 60 }), TypeError);
+  for (const amount of [2 ** 53 - 1, 2]) await client.run("collect", { key: "large", amount });
+  assert.equal(await client.get("large"), 2n ** 53n + 1n);
+  const value = ["9007199254740993", '"9007199254740993', 2 ** 53, 0.1 + 0.2, 1e21];
+  await client.run("put", { key: "large", value });
+  assert.deepEqual(await client.get("large"), value);
+});
+
 test("an id replays its outcome, and can be looked up or cancelled", async () => {
   const [args, id, original] = [{ keys: ["once"] }, "a/b?c", { status: "committed", result: [1] }];
   assert.equal(await client.outcome(id), undefined);

@@ -19,6 +19,10 @@ export const put = workflow({
   run: (tx, { key, value }: { key: string; value: any }) => tx.put(key, value),
 });
 
+export const collect = workflow({
+  run: (tx, { key, amount }: { key: string; amount: number }) => tx.add(key, amount),
+});
+
 export const decline = workflow({
   run(tx, { key }: { key: string }) {
     tx.put(key, "never seen");

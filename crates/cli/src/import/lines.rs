@@ -5,6 +5,8 @@
 use std::io::{BufRead, Read};
 
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use leaseflow_protocol::number::check_numbers;
+use leaseflow_protocol::workflow::count_of;
 use leaseflow_protocol::{Value, check_json};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -77,6 +79,10 @@ fn parse(line: &[u8]) -> Result<(String, Value), String> {
     }
     // It has only been skimmed, which lets through numbers and nesting that nothing can hold.
     check_json(value).map_err(|error| format!("the value cannot be stored: {}", cause(&error)))?;
+    // A counter is exact at any size. In any other value, such a number would fail every `tx.get`.
+    if count_of(Some(value)).is_err() {
+        check_numbers(value).map_err(|inexact| inexact.to_string())?;
+    }
     Ok((key, value.into()))
 }
 
@@ -133,6 +139,8 @@ mod tests {
             (r#"{"key":1,"value":1}"#.to_owned(), "expected a string"),
             (pair("a", "1") + "x", "trailing characters"),
             (pair("a", "1e999"), "out of range"),
+            (pair("a", r#"{"id":12345678901234567890}"#), "12345678901234567890"),
+            (pair("a", "0.12345678901234567891"), "0.12345678901234567891"),
             (pair(&"k".repeat(KEY_BYTES_MAX + 1), "1"), "the key has 513 bytes"),
             (pair("a", &text(VALUE_BYTES_MAX)), "the value has 65538 bytes"),
             (pair("a", &text(LINE_BYTES_MAX)), "longer than"),

@@ -149,3 +149,20 @@ async fn an_export_that_is_not_read_gives_way_and_never_ends_cleanly() {
     assert_eq!(test.worker(1).command(&["export"]).succeeds().len(), lines.len());
     assert!(stalled.bytes().await.is_err());
 }
+
+#[tokio::test]
+async fn a_large_counter_stays_exact_through_import_export_backup_and_restore() {
+    let test = TestCluster::start().await;
+    let line = |count: &str| format!("{{\"key\":\"fees\",\"value\":{count}}}\n");
+    test.worker(0).command_with_input(&["import", "-"], &line("12345678901234567890")).succeeds();
+    test.worker(1).run("collect", json!({"key": "fees", "amount": 7})).await.result();
+    let rounding = test.worker(2).run("increment", json!({"keys": ["fees"]})).await;
+    assert!(rounding.message(409, "aborted", "exception").contains("rounded"));
+    assert_eq!(test.worker(0).command(&["export"]).succeeds(), line("12345678901234567897"));
+
+    let file = test.place.path("backup").display().to_string();
+    test.worker(0).command(&["backup", &file]).succeeds();
+    let (restored, _cluster, _ports) = small_cluster(&test).await;
+    restored.command(&["restore", &file]).succeeds();
+    assert_eq!(restored.command(&["export"]).succeeds(), line("12345678901234567897"));
+}

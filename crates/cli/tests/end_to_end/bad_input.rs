@@ -176,3 +176,19 @@ async fn a_folder_or_a_store_of_another_cluster_is_refused() {
     }
     assert_all_is_well(&test).await;
 }
+
+#[tokio::test]
+async fn arguments_that_would_be_rounded_are_refused() {
+    let test = TestCluster::start().await;
+    let put = async |id: &str, value: &str| {
+        test.worker(0).run_as(id, "put", &format!(r#"{{"key":"key","value":{value}}}"#)).await
+    };
+    put("used", "9007199254740992").await.result();
+    for number in ["9007199254740993", "9007199254740993.0", "0.12345678901234567891", "1e-400"] {
+        // Under the used id, it must not be taken for a retry of its rounded neighbour.
+        for id in ["new", "used"] {
+            assert!(put(id, number).await.message(400, "refused", "bad_request").contains(number));
+        }
+    }
+    assert_eq!(test.worker(1).get("key").await, Some(json!(1_u64 << 53)));
+}

@@ -8,6 +8,7 @@ use std::{array, ptr, str};
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::limits::KEY_BYTES_MAX;
+use leaseflow_protocol::number::check_numbers;
 use leaseflow_protocol::workflow::{NotACounter, Stop, Transaction};
 use rquickjs_sys as sys;
 
@@ -102,6 +103,14 @@ unsafe extern "C" fn on_rejection(
 
 fn get(call: &Call<'_>, context: Context, [key, _]: Arguments<'_>) -> Result<Handle, Thrown> {
     match access(call, context, key, |transaction, key, _| transaction.get(key))? {
+        Some(json) if check_numbers(&json).is_err() => {
+            // It may own memory, and the guest may be abandoned from here on.
+            drop(json);
+            Err(context.throw_type_error(
+                c"the key's value has a number that would be rounded, such as an integer beyond \
+                  2^53; read it from outside a workflow",
+            ))
+        }
         Some(json) => {
             call.allow_for(json.len());
             call.parse(context, json)

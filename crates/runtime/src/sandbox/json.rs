@@ -7,6 +7,7 @@
 use std::{iter, str};
 
 use leaseflow_protocol::limits::{RESULT_BYTES_MAX, VALUE_BYTES_MAX};
+use leaseflow_protocol::number::{EXACT_INTEGER_MAX, is_inexact_integer};
 
 use super::call::{Call, Failure};
 use super::load::Program;
@@ -16,8 +17,6 @@ use crate::machine::halt;
 
 /// serde_json, and so many a client, reads no deeper.
 const DEPTH_MAX: usize = 127;
-/// Every integer up to this has its own `f64`.
-const EXACT_INTEGER_MAX: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
@@ -88,6 +87,9 @@ impl Writer<'_, '_> {
     fn number(&self, value: &Handle, number: f64) -> Result<(), Thrown> {
         if number.abs() <= EXACT_INTEGER_MAX && number as i64 as f64 == number {
             self.push(itoa::Buffer::new().format(number as i64).as_bytes());
+        } else if is_inexact_integer(number) {
+            let message = c"an integer beyond 2^53 may have been rounded; use a string";
+            return Err(self.program.context.throw_type_error(message));
         } else {
             let text = value.text()?;
             self.append(|json| text.append_to(json, self.bytes_max));

@@ -1,5 +1,7 @@
 //! What crosses between JavaScript and JSON.
 
+use leaseflow_protocol::workflow::Runner;
+
 use crate::support::*;
 
 #[test]
@@ -75,5 +77,25 @@ fn sizes_are_allowed_up_to_their_limits_exactly() {
             aborted_saying(&ending, "limit_exceeded", limit)
         };
         assert!(!passes_limit(largest) && passes_limit(largest + 1), "{limit}");
+    }
+}
+
+#[test]
+fn an_integer_that_may_have_been_rounded_is_not_written_or_returned() {
+    for value in ["2 ** 53 + 3", "{ cents: -(2 ** 60) }", "[1e20]"] {
+        for body in [format!("tx.put('k', {value})"), format!("return {value}")] {
+            let ending = run_body(&body);
+            assert!(aborted_saying(&ending, "exception", "beyond 2^53"), "{body}: {ending:?}");
+        }
+    }
+}
+
+#[test]
+fn a_stored_number_is_never_rounded_on_its_way_to_a_workflow() {
+    let mut sandbox = load(&main_with("return tx.get('k')"));
+    for stored in ["9007199254740993", r#"{"id":12345678901234567890}"#, "0.12345678901234567891"] {
+        let mut keys = Keys([("k".into(), stored.into())].into());
+        let ending = sandbox.run(invocation("main", "null"), &mut keys);
+        assert!(aborted_saying(&ending, "exception", "rounded"), "{stored}: {ending:?}");
     }
 }
