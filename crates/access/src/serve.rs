@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::response::Response;
+use futures::StreamExt;
 use futures::future::{Either, ok};
-use futures::{StreamExt, stream};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -20,11 +20,9 @@ use crate::Hosts;
 use crate::browsers::turn_away_other_origins;
 use crate::guard::FromNode;
 
-const CONNECTIONS_MAX: usize = 4096;
 const HEAD_BYTES_MAX: usize = 64 << 10;
 /// Longer than clients' pools keep a connection, so that they are the ones to close it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// What each request of one connection passes through.
 pub struct Entrance {
@@ -63,18 +61,9 @@ pub fn bounded_http() -> http1::Builder {
 
 /// Serves a port that only reports, such as a store node's, until it is dropped.
 pub async fn serve(listener: TcpListener, transport: Transport, hosts: Hosts, router: Router) {
-    let callers = stream::unfold(listener, async |listener| {
-        loop {
-            match listener.accept().await {
-                Ok((caller, _)) => return Some((caller, listener)),
-                Err(error) => tracing::warn!("cannot accept a connection: {error}"),
-            }
-            tokio::time::sleep(ACCEPT_PAUSE).await;
-        }
-    });
-    let streams = pin!(transport.accept_all(Port::Http, callers));
+    let streams = pin!(transport.listen(Port::Http, listener, Ok));
     let answering = |stream| answer(stream, hosts, router.clone());
-    streams.for_each_concurrent(CONNECTIONS_MAX, answering).await;
+    streams.for_each_concurrent(None, answering).await;
 }
 
 async fn answer(stream: Stream, hosts: Hosts, router: Router) {

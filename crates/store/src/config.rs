@@ -10,6 +10,7 @@ use leaseflow_tls::Transport;
 
 use crate::FORMAT;
 use crate::directory::Directory;
+use crate::folder::is_in_memory;
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
 
 const SHARED_MEMORY: &str = "/dev/shm";
@@ -80,7 +81,9 @@ impl NodeConfig {
             threads: 2,
             cache_mib: 256,
             log_retained_bytes: 64 << 20,
-            marker_directory: Path::new(SHARED_MEMORY).is_dir().then(|| SHARED_MEMORY.into()),
+            marker_directory: is_in_memory(SHARED_MEMORY.as_ref())
+                .unwrap_or(false)
+                .then(|| SHARED_MEMORY.into()),
         }
     }
 
@@ -144,6 +147,13 @@ pub enum Error {
     /// The data folder or the marker is held by another process.
     #[error("{} is locked by a store node that is running; stop that one first", .0.display())]
     Locked(PathBuf),
+    /// A marker on a disk could be restored along with old data, and vouch for it.
+    #[error(
+        "{} is not in memory, so a reboot would not clear it; give --marker-dir a folder on \
+         tmpfs, such as one in /dev/shm or /run",
+        .0.display()
+    )]
+    MarkerOnDisk(PathBuf),
     /// Creating a node would overwrite one.
     #[error("{} already holds a store node; start it, or choose another folder", .0.display())]
     AlreadyCreated(PathBuf),

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
-use futures::stream::{self, BoxStream};
+use futures::stream::BoxStream;
 use futures::{StreamExt, executor};
 use leaseflow_tls::{Port, Transport};
 use tokio::runtime::{self, Runtime};
@@ -27,8 +27,6 @@ use crate::status::NodeStatus;
 use crate::{consensus, http};
 
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
-const EXPLANATIONS_MAX: usize = 256;
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -168,7 +166,7 @@ impl Supervisor {
             }
         };
         runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let explaining = (self.listen)()?.for_each_concurrent(EXPLANATIONS_MAX, explain);
+            let explaining = (self.listen)()?.for_each_concurrent(None, explain);
             tokio::time::timeout(pause, explaining).await.ok();
             Ok(())
         })
@@ -202,23 +200,33 @@ impl Supervisor {
         })?;
         self.watch.show(Arc::downgrade(&host), None);
 
+        let (folder, watch) = (&self.folder, &self.watch);
+        let mut has_caught_up = false;
+        let mut note_progress = || {
+            if !has_caught_up && watch.status().is_ready() {
+                has_caught_up = true;
+                folder.mark_caught_up();
+            }
+        };
         let outcome = runtimes[0].block_on(async {
-            let reclaiming = pin!(async move {
+            let reclaiming = pin!(async {
                 loop {
                     tokio::time::sleep(RECLAIM_INTERVAL).await;
+                    note_progress();
                     let disk = disk.clone();
                     consensus::blocking(move || disk.reclaim()).await?;
                 }
             });
             tokio::select! {
-                fault = host.run((self.listen)()?) => Err(fault),
+                fault = host.clone().run((self.listen)()?) => Err(fault),
                 fault = reclaiming => fault,
                 _ = log_ended => Err(io::Error::other("the log has stopped")),
                 _ = self.stopping.wait_for(|stop| *stop) => Ok(()),
             }
         });
+        note_progress();
         self.watch.show(Weak::new(), None);
-        drop(runtimes);
+        drop((host, runtimes));
         // If the log failed, that is the cause of whatever else did.
         log_thread.join().unwrap_or_else(|_| Err(io::Error::other("the log panicked"))).and(outcome)
     }
@@ -264,14 +272,5 @@ fn accept(
     transport: Transport,
 ) -> io::Result<BoxStream<'static, Connection>> {
     let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
-    let callers = stream::unfold(listener, |listener| async move {
-        loop {
-            match listener.accept().await.and_then(|(stream, _)| tuned(stream)) {
-                Ok(caller) => return Some((caller, listener)),
-                Err(error) => tracing::warn!(%error, "cannot accept a connection"),
-            }
-            tokio::time::sleep(ACCEPT_PAUSE).await;
-        }
-    });
-    Ok(transport.accept_all(Port::Peer, callers).map(Connection::over_tcp).boxed())
+    Ok(transport.listen(Port::Peer, listener, tuned).map(Connection::over_tcp).boxed())
 }

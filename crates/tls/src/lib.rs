@@ -14,6 +14,7 @@
 //! What a client may do once connected is left to `leaseflow-access`.
 
 mod authority;
+mod listener;
 #[cfg(test)]
 mod tests;
 mod transport;

@@ -13,7 +13,6 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 use std::{fmt, io, thread};
 
-use futures::StreamExt;
 use parking_lot::RwLock;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -22,11 +21,11 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use crate::Error;
+use crate::listener::{Probation, outside_reserve};
 use crate::trust::{Files, Trust, node_name};
 
 const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const HANDSHAKES_MAX: usize = 4096;
 
 /// How a node makes and takes connections. The default is in the clear. Cheap to clone.
 #[derive(Clone, Default)]
@@ -42,7 +41,10 @@ pub enum Port {
 }
 
 /// A connection that a [`Transport`] made or took.
-pub struct Stream(Either<TcpStream, Box<Secured>>);
+pub struct Stream {
+    socket: Either<TcpStream, Box<Secured>>,
+    pub(crate) probation: Option<Probation>,
+}
 
 struct Folder {
     trust: RwLock<Arc<Trust>>,
@@ -80,7 +82,7 @@ impl Transport {
 
     /// Begins a connection that this node has opened to another's peer port.
     pub async fn connect(&self, stream: TcpStream) -> io::Result<Stream> {
-        let Some(folder) = &self.0 else { return Ok(Stream(Either::Left(stream))) };
+        let Some(folder) = &self.0 else { return Ok(Stream::plain(stream)) };
         let connector = TlsConnector::from(folder.trust().for_dialing.clone());
         let stream = timeout(HANDSHAKE_TIMEOUT, connector.connect(node_name(), stream)).await??;
         Stream::secured(stream.into(), folder)
@@ -88,29 +90,13 @@ impl Transport {
 
     /// Begins a connection that somebody has opened to this node.
     pub async fn accept(&self, port: Port, stream: TcpStream) -> io::Result<Stream> {
-        let Some(folder) = &self.0 else { return Ok(Stream(Either::Left(stream))) };
+        let Some(folder) = &self.0 else { return Ok(Stream::plain(stream)) };
         let acceptor = TlsAcceptor::from(match port {
             Port::Peer => folder.trust().for_peers.clone(),
             Port::Http => folder.trust().for_clients.clone(),
         });
         let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
         Stream::secured(stream.into(), folder)
-    }
-
-    /// Those of `callers` that are accepted. A slow one holds up no other.
-    pub fn accept_all<S: futures::Stream<Item = TcpStream>>(
-        self,
-        port: Port,
-        callers: S,
-    ) -> impl futures::Stream<Item = Stream> + use<S> {
-        let handshakes = callers.map(move |caller| {
-            let transport = self.clone();
-            async move { transport.accept(port, caller).await }
-        });
-        handshakes.buffer_unordered(HANDSHAKES_MAX).filter_map(|accepted| {
-            let turned_away = |error: &_| tracing::debug!("a handshake failed: {error}");
-            std::future::ready(accepted.inspect_err(turned_away).ok())
-        })
     }
 }
 
@@ -149,30 +135,35 @@ fn follow(folder: Weak<Folder>, dir: PathBuf, first: Files) {
 }
 
 impl Stream {
+    fn plain(stream: TcpStream) -> Self {
+        Self { socket: Either::Left(stream), probation: None }
+    }
+
     fn secured(stream: TlsStream<TcpStream>, folder: &Arc<Folder>) -> io::Result<Self> {
         let mut secured = Secured { stream, folder: folder.clone(), checked_generation: None };
         secured.checked()?;
-        Ok(Self(Either::Right(Box::new(secured))))
+        Ok(Self { socket: Either::Right(Box::new(secured)), probation: None })
     }
 
     /// Whether the other end has shown a node's certificate.
     pub fn is_node(&self) -> bool {
-        let Either::Right(secured) = &self.0 else { return false };
+        let Either::Right(secured) = &self.socket else { return false };
         secured.stream.get_ref().1.peer_certificates().is_some()
     }
 
     /// Has the current runtime watch the socket, in place of the one that did.
     pub fn move_here(&mut self) -> io::Result<()> {
-        let socket = match &mut self.0 {
+        let socket = match &mut self.socket {
             Either::Left(plain) => plain,
             Either::Right(secured) => secured.stream.get_mut().0,
         };
-        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        *socket =
+            TcpStream::from_std(outside_reserve(socket.as_fd().try_clone_to_owned()?)?.into())?;
         Ok(())
     }
 
     fn io(&mut self) -> io::Result<Either<&mut TcpStream, &mut TlsStream<TcpStream>>> {
-        Ok(match &mut self.0 {
+        Ok(match &mut self.socket {
             Either::Left(plain) => Either::Left(plain),
             Either::Right(secured) => Either::Right(secured.checked()?),
         })
@@ -198,6 +189,9 @@ impl AsyncRead for Stream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if let Some(probation) = &mut self.probation {
+            probation.check(context)?;
+        }
         Pin::new(&mut self.io()?).poll_read(context, buffer)
     }
 }
@@ -208,6 +202,10 @@ impl AsyncWrite for Stream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.probation.take_if(|probation| probation.ends_with_an_answer());
+        if let Some(probation) = &mut self.probation {
+            probation.check(context)?;
+        }
         Pin::new(&mut self.io()?).poll_write(context, bytes)
     }
 

@@ -1,18 +1,23 @@
 //! The file that keeps a node's chart.
 //!
-//! One that cannot be read counts as empty: the other nodes soon fill it again.
+//! One that is missing or damaged counts as empty: the other nodes soon fill it again.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
+use super::damage::Fault;
 use super::{seal, sync_directory};
 use crate::chart::Chart;
 
 const NAME: &str = "chart";
 
-pub(super) fn read(data: &Path) -> Chart {
-    fs::read(data.join(NAME)).ok().and_then(|bytes| seal::open(&bytes)).unwrap_or_default()
+pub(super) fn read(data: &Path) -> io::Result<Chart> {
+    match fs::read(data.join(NAME)) {
+        Ok(bytes) => Ok(seal::open(&bytes).unwrap_or_default()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Chart::default()),
+        Err(error) => Err(Fault::of_read(data.join(NAME).display(), &error).into()),
+    }
 }
 
 pub(super) fn write(data: &Path, chart: &Chart) -> io::Result<()> {

@@ -8,29 +8,17 @@
 //! A file always reads as if it had been written byte by byte, and then perhaps zeros.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
 
-use raft_engine::env::{self, DefaultFileSystem, FileSystem, Permission, WriteExt};
 use rustix::fs::OFlags;
 
 const BLOCK_BYTES: usize = 4 << 10;
 /// The most that goes to the disk in one call.
 const BUFFER_BYTES: usize = 256 << 10;
 
-pub(super) struct Direct;
-
-pub(super) struct Handle {
-    cached: Arc<<DefaultFileSystem as FileSystem>::Handle>,
-    path: PathBuf,
-    permission: Permission,
-}
-
-pub(super) struct Reader(<DefaultFileSystem as FileSystem>::Reader);
-
-pub(super) struct Writer {
+pub(super) struct DirectWriter {
     file: File,
     length: u64,
     position: u64,
@@ -41,78 +29,16 @@ pub(super) struct Writer {
 #[repr(align(4096))]
 struct Buffer([u8; BUFFER_BYTES]);
 
-impl FileSystem for Direct {
-    type Handle = Handle;
-    type Reader = Reader;
-    type Writer = Writer;
-
-    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Handle> {
-        let cached = DefaultFileSystem.create(&path)?.into();
-        Ok(Handle { cached, path: path.as_ref().into(), permission: Permission::ReadWrite })
-    }
-
-    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<Handle> {
-        let cached = DefaultFileSystem.open(&path, permission)?.into();
-        Ok(Handle { cached, path: path.as_ref().into(), permission })
-    }
-
-    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        DefaultFileSystem.delete(path)
-    }
-
-    fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
-        DefaultFileSystem.rename(from, to)
-    }
-
-    fn new_reader(&self, handle: Arc<Handle>) -> io::Result<Reader> {
-        DefaultFileSystem.new_reader(handle.cached.clone()).map(Reader)
-    }
-
-    fn new_writer(&self, handle: Arc<Handle>) -> io::Result<Writer> {
-        Writer::open(&handle.path)
-    }
-}
-
-impl env::Handle for Handle {
-    /// Only the newest file can have a torn end, and raft-engine opens the others to read.
-    fn truncate(&self, offset: usize) -> io::Result<()> {
-        if self.permission == Permission::ReadOnly {
-            let reason = format!("{} has a broken end", self.path.display());
-            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
-        }
-        self.cached.truncate(offset)
-    }
-
-    fn file_size(&self) -> io::Result<usize> {
-        self.cached.file_size()
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.cached.sync()
-    }
-}
-
-impl Read for Reader {
-    /// No shortage stops the reading of a file that is open, but a bad sector does, every time.
-    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        let unreadable = |_| io::Error::new(io::ErrorKind::InvalidData, "a file cannot be read");
-        self.0.read(bytes).map_err(unreadable)
-    }
-}
-
-impl Seek for Reader {
-    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        self.0.seek(to)
-    }
-}
-
-impl Writer {
-    fn open(path: &Path) -> io::Result<Self> {
+impl DirectWriter {
+    pub(super) fn open(path: &Path) -> io::Result<Self> {
         let open = |flags: OFlags| {
             File::options().read(true).write(true).custom_flags(flags.bits() as i32).open(path)
         };
         // Some file systems have no direct writes, and the same ones work through the cache.
-        let file = open(OFlags::DIRECT).or_else(|_| open(OFlags::empty()))?;
+        let file = match open(OFlags::DIRECT) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => open(OFlags::empty())?,
+            opened => opened?,
+        };
         let (length, buffer) = (file.metadata()?.len(), Box::new(Buffer([0; _])));
         Ok(Self { file, length, position: 0, buffer })
     }
@@ -122,15 +48,22 @@ impl Writer {
         let within = self.position % BLOCK_BYTES as u64;
         (self.position - within, within as usize)
     }
-}
 
-impl WriteExt for Writer {
-    fn truncate(&mut self, offset: usize) -> io::Result<()> {
+    pub(super) fn seek(&mut self, position: u64) -> io::Result<()> {
+        self.position = position;
+        let (start, kept) = self.block();
+        if kept > 0 && self.file.read_at(&mut self.buffer.0[..BLOCK_BYTES], start)? < kept {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        Ok(())
+    }
+
+    pub(super) fn truncate(&mut self, offset: usize) -> io::Result<()> {
         self.file.set_len(offset as u64).map(|()| self.length = offset as u64)
     }
 
     /// `offset` is never before the end of what the log has written.
-    fn allocate(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
+    pub(super) fn allocate(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
         let (zeros, end) = (Box::new(Buffer([0; _])), offset + bytes);
         // Even a failure may leave the file longer.
         self.length = self.length.max(end as u64);
@@ -143,7 +76,7 @@ impl WriteExt for Writer {
     }
 }
 
-impl Write for Writer {
+impl Write for DirectWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let (start, kept) = self.block();
         let taken = bytes.len().min(BUFFER_BYTES - kept);
@@ -162,18 +95,6 @@ impl Write for Writer {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
-    }
-}
-
-impl Seek for Writer {
-    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        let SeekFrom::Start(position) = to else { return Err(io::ErrorKind::Unsupported.into()) };
-        self.position = position;
-        let (start, kept) = self.block();
-        if kept > 0 && self.file.read_at(&mut self.buffer.0[..BLOCK_BYTES], start)? < kept {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        Ok(position)
     }
 }
 
@@ -207,7 +128,7 @@ mod tests {
         #[test]
         fn a_file_reads_as_if_written_plainly(steps in prop::collection::vec(step(), 1..12)) {
             let file = tempfile::NamedTempFile::new()?;
-            let mut writer = Writer::open(file.path())?;
+            let mut writer = DirectWriter::open(file.path())?;
             let (mut written, mut length) = (Vec::new(), 0);
             for step in steps {
                 match step {
@@ -225,8 +146,8 @@ mod tests {
                         writer.truncate(length)?;
                     }
                     Step::Reopen => {
-                        writer = Writer::open(file.path())?;
-                        writer.seek(SeekFrom::Start(written.len() as u64))?;
+                        writer = DirectWriter::open(file.path())?;
+                        writer.seek(written.len() as u64)?;
                     }
                 }
                 length = length.max(written.len());

@@ -7,11 +7,11 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::damage::Fault;
 use super::sync_directory;
 use crate::FORMAT;
 use crate::shape::Identity;
@@ -41,8 +41,7 @@ pub(super) fn read(data: &Path) -> io::Result<Found> {
     match fs::read(data.join(NAME)) {
         Ok(bytes) => Ok(parse(&bytes).unwrap_or(Found::Nothing)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Found::Nothing),
-        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Ok(Found::Nothing),
-        Err(error) => Err(error),
+        Err(error) => Err(Fault::of_read(data.join(NAME).display(), &error).into()),
     }
 }
 

@@ -4,6 +4,7 @@
 //! count. It cuts a torn end off its last file, and would do the same to a
 //! damaged one. That leaves an old disk, which the gate reports and repairs.
 
+use std::any::Any;
 use std::cell::Cell;
 use std::io;
 use std::ops::Range;
@@ -15,8 +16,8 @@ use openraft::LogIdOptionExt;
 use protobuf::well_known_types::BytesValue;
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 
-use super::Damage;
-use super::direct::Direct;
+use super::damage::{Fault, Place, Suspects};
+use super::fail_stop::FailStop;
 use crate::config::NodeConfig;
 use crate::consensus::{Entry, decode};
 use crate::disk::{Header, LogWrite};
@@ -24,13 +25,14 @@ use crate::shape::Group;
 
 pub(super) const DIRECTORY: &str = "log";
 const FILE_BYTES_MAX: u64 = 32 << 20;
+const VERIFY_BYTES: usize = 4 << 20;
 const HEADER_KEY: &[u8] = b"header";
 /// A region that no group has.
 const SYNC_REGION: u64 = u64::MAX;
 
 pub(super) struct Logs {
-    engine: Engine<Direct>,
-    damage: Damage,
+    engine: Engine<FailStop>,
+    guard: Guard,
 }
 
 /// An entry as raft-engine wants it: a protobuf, whose first eight bytes here are its number.
@@ -45,7 +47,7 @@ impl MessageExt for Numbered {
 }
 
 impl Logs {
-    pub(super) fn open(data: &Path, node: &NodeConfig) -> io::Result<Self> {
+    pub(super) fn open(data: &Path, node: &NodeConfig, suspects: Suspects) -> io::Result<Self> {
         let groups = node.shape.groups_per_node() as u64;
         let file_bytes = FILE_BYTES_MAX.min(node.log_retained_bytes);
         let config = Config {
@@ -57,11 +59,10 @@ impl Logs {
             batch_compression_threshold: ReadableSize(0),
             ..Config::default()
         };
-        let damage = Damage::in_folder(data);
-        let logs = Self {
-            engine: guard(&damage, || Engine::open_with_file_system(config, Direct.into()))?,
-            damage,
-        };
+        let guard = Guard { files: FailStop::over(&data.join(DIRECTORY))?, suspects };
+        let files = guard.files.clone().into();
+        let logs =
+            Self { engine: guard.run(|| Engine::open_with_file_system(config, files))?, guard };
         // A killed process may have left writes that can be read and are not durable.
         // `Engine::sync` does nothing, so this writes something.
         logs.write(|batch| batch.put(SYNC_REGION, HEADER_KEY.into(), Vec::new()))?;
@@ -69,16 +70,7 @@ impl Logs {
     }
 
     pub(super) fn header(&self, group: Group) -> io::Result<Header> {
-        let region = region(group);
-        let header = self.engine.get(region, HEADER_KEY).map(|bytes| decode(&bytes));
-        let header: Header = header.transpose()?.unwrap_or_default();
-        let wanted = number(header.purged.next_index())..number(header.last.next_index());
-        let complete = self.engine.first_index(region).is_some_and(|first| first <= wanted.start)
-            && self.engine.last_index(region) >= Some(wanted.end - 1);
-        if !wanted.is_empty() && !complete {
-            return Err(self.damage.report(format!("the log of {group} has lost entries")));
-        }
-        Ok(header)
+        self.header_of(region(group))
     }
 
     pub(super) fn entries(
@@ -87,16 +79,37 @@ impl Logs {
         indexes: Range<u64>,
         bytes_max: usize,
     ) -> io::Result<Vec<Entry>> {
+        self.entries_of(region(group), indexes, bytes_max)
+    }
+
+    /// Reads every entry that counts.
+    pub(super) fn verify(&self) -> io::Result<()> {
+        for region in self.engine.raft_groups().into_iter().filter(|found| *found != SYNC_REGION) {
+            let Header { purged, last, .. } = self.header_of(region)?;
+            let mut unread = purged.next_index()..last.next_index();
+            while !unread.is_empty() {
+                unread.start += self.entries_of(region, unread.clone(), VERIFY_BYTES)?.len() as u64;
+            }
+        }
+        Ok(())
+    }
+
+    fn header_of(&self, region: u64) -> io::Result<Header> {
+        let header = self.engine.get(region, HEADER_KEY).map(|bytes| decode(&bytes));
+        let header: Header = header.transpose()?.unwrap_or_default();
+        let wanted = number(header.purged.next_index())..number(header.last.next_index());
+        let complete = self.engine.first_index(region).is_some_and(|first| first <= wanted.start)
+            && self.engine.last_index(region) >= Some(wanted.end - 1);
+        if !wanted.is_empty() && !complete {
+            return Err(self.guard.fail(Fault::Corrupt("the log has lost entries".into())));
+        }
+        Ok(header)
+    }
+
+    fn entries_of(&self, region: u64, indexes: Range<u64>, bytes: usize) -> io::Result<Vec<Entry>> {
         let (start, end, mut stored) = (number(indexes.start), number(indexes.end), Vec::new());
-        guard(&self.damage, || {
-            let bytes_max = Some(bytes_max);
-            self.engine.fetch_entries_to::<Numbered>(
-                region(group),
-                start,
-                end,
-                bytes_max,
-                &mut stored,
-            )
+        self.guard.run(|| {
+            self.engine.fetch_entries_to::<Numbered>(region, start, end, Some(bytes), &mut stored)
         })?;
         let encoded = stored.iter().map(|entry| entry.value.get(size_of::<u64>()..));
         encoded.map(|bytes| decode(bytes.unwrap_or_default())).collect()
@@ -126,11 +139,11 @@ impl Logs {
     }
 
     pub(super) fn reclaim(&self) -> io::Result<()> {
-        guard(&self.damage, || self.engine.purge_expired_files().map(drop))
+        self.guard.run(|| self.engine.purge_expired_files().map(drop))
     }
 
     fn write(&self, fill: impl FnOnce(&mut LogBatch) -> Result<(), Error>) -> io::Result<()> {
-        guard(&self.damage, || {
+        self.guard.run(|| {
             let mut batch = LogBatch::default();
             fill(&mut batch)?;
             self.engine.write(&mut batch, true).map(drop)
@@ -142,32 +155,59 @@ thread_local! {
     static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Whether a panic on this thread, now, means a damaged log, which the node mends
-/// from its peers. A panic hook that aborts the process must let those unwind.
+/// Whether a panic on this thread, now, is a fault of the log, from which the node
+/// recovers. A panic hook that aborts the process must let those unwind.
 pub fn handles_panic() -> bool {
     // raft-engine replays its files on a pool, which passes a panic on to the guarded thread.
     IS_GUARDED.get() || rayon::current_thread_index().is_some()
 }
 
-/// Tells damage from trouble that passes, such as a full disk. raft-engine panics
-/// when a sync fails, and after that nothing read from its files can be believed.
-fn guard<T>(damage: &Damage, work: impl FnOnce() -> Result<T, Error>) -> io::Result<T> {
-    let was_guarded = IS_GUARDED.replace(true);
-    let ended = catch_unwind(AssertUnwindSafe(work));
-    IS_GUARDED.set(was_guarded);
-    match ended {
-        Ok(Ok(value)) => Ok(value),
-        Ok(Err(error @ (Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_)))) => {
-            Err(damage.report(format!("the log is corrupt: {error}")))
+/// Stands around every call to raft-engine that may touch a file.
+struct Guard {
+    files: FailStop,
+    suspects: Suspects,
+}
+
+impl Guard {
+    fn run<T>(&self, work: impl FnOnce() -> Result<T, Error>) -> io::Result<T> {
+        let was_guarded = IS_GUARDED.replace(true);
+        let ended = catch_unwind(AssertUnwindSafe(work));
+        IS_GUARDED.set(was_guarded);
+        match (ended, self.files.fault()) {
+            (_, Some(fault)) => Err(self.fail(fault.clone())),
+            (Ok(Ok(value)), None) => Ok(value),
+            // Raft may ask for entries while they are being purged, and that harms no file.
+            (Ok(Err(error @ (Error::EntryCompacted | Error::EntryNotFound))), None) => {
+                Err(io::Error::other(error))
+            }
+            (Ok(Err(error)), None) => Err(self.fail(fault_of_error(&error))),
+            (Err(panic), None) => Err(self.fail(fault_of_panic(panic.as_ref()))),
         }
-        Ok(Err(Error::Io(error))) if error.kind() == io::ErrorKind::UnexpectedEof => {
-            Err(damage.report(format!("a file of the log is cut short: {error}")))
-        }
-        Ok(Err(Error::Io(error))) if error.kind() == io::ErrorKind::InvalidData => {
-            Err(damage.report(format!("the log is corrupt: {error}")))
-        }
-        Ok(Err(error)) => Err(io::Error::other(format!("cannot use the log: {error}"))),
-        Err(_) => Err(damage.report("the log could not be synced or understood".into())),
+    }
+
+    fn fail(&self, fault: Fault) -> io::Error {
+        self.suspects.report(Place::Log, self.files.stop(fault))
+    }
+}
+
+fn fault_of_error(error: &Error) -> Fault {
+    let is_cut_short = matches!(error, Error::Io(io) if io.kind() == io::ErrorKind::UnexpectedEof);
+    if is_cut_short || matches!(error, Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_))
+    {
+        Fault::Corrupt(format!("the log is corrupt: {error}"))
+    } else {
+        Fault::Passing(format!("cannot use the log: {error}"))
+    }
+}
+
+/// raft-engine panics over entries that do not fit together. It also unwraps the system's
+/// errors when it syncs its folder and starts its threads.
+fn fault_of_panic(panic: &(dyn Any + Send)) -> Fault {
+    let message = panic.downcast_ref::<String>().map_or("", String::as_str);
+    if message.contains("Os { code") {
+        Fault::Passing(format!("cannot use the log: {message}"))
+    } else {
+        Fault::Corrupt(format!("the log cannot be understood: {message}"))
     }
 }
 
@@ -203,7 +243,7 @@ mod tests {
         let (data, address) = (tempfile::tempdir()?, ([127, 0, 0, 1], 0).into());
         let peers = vec![String::new()];
         let node = NodeConfig::new(ClusterId(1), 0, data.path().into(), peers, address, address);
-        let logs = Logs::open(data.path(), &node)?;
+        let logs = Logs::open(data.path(), &node, Suspects::default())?;
         for (number, bytes) in [(1u64, FILE_BYTES_MAX), (2, 1)] {
             let value = [&number.to_le_bytes(), &*vec![7; bytes as usize]].concat();
             let entry = BytesValue { value, ..BytesValue::default() };
@@ -213,8 +253,8 @@ mod tests {
         let first = data.path().join(DIRECTORY).join("0000000000000001.raftlog");
         File::options().write(true).open(first)?.write_all_at(&[8], FILE_BYTES_MAX / 2)?;
 
-        assert!(Logs::open(data.path(), &node).is_err());
-        assert!(Damage::in_folder(data.path()).reported().is_some());
+        let error = Logs::open(data.path(), &node, Suspects::default()).err().unwrap();
+        assert!(matches!(Fault::within(&error), Some(Fault::Corrupt(_))));
         Ok(())
     }
 }

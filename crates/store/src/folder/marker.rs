@@ -8,7 +8,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Mode, OFlags, statfs};
 use rustix::process::geteuid;
 
 use super::seal;
@@ -16,7 +16,15 @@ use crate::disk::{Marker, Marks};
 
 const FILE_BYTES_MAX: usize = 1 << 20;
 
+/// `TMPFS_MAGIC` and `RAMFS_MAGIC`, from statfs(2).
+const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+
 pub(super) struct MarkerFile(pub File);
+
+/// Whether a restart of the machine empties `directory`.
+pub(crate) fn is_in_memory(directory: &Path) -> io::Result<bool> {
+    Ok(MEMORY_FILE_SYSTEMS.contains(&(statfs(directory)?.f_type as u32)))
+}
 
 /// Any user can make files in shared memory. One who made this could vouch for an old
 /// disk, or point the node's writes at another file.

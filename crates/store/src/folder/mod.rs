@@ -7,14 +7,17 @@
 //! data/log/              raft-engine: every group's log and vote
 //! data/tables/GROUP/N/   RocksDB: one group's table
 //! data/condemned         why all of data/ must be set aside
-//! damaged-TIME/          a data/ that was set aside; the first and the last are kept
+//! damaged-TIME/          a data/ that was set aside
 //! ```
 //!
-//! Damage is never patched up in place. The node sets everything aside and
-//! starts as an empty replica, which the gate already makes safe.
+//! Damage is never patched up in place. Once it is [proven](damage), the node sets
+//! everything [aside] and starts as an empty replica, which the gate already makes safe.
 
+mod aside;
 mod chart;
+mod damage;
 mod direct;
+mod fail_stop;
 mod identity;
 mod log;
 mod marker;
@@ -35,15 +38,17 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 
+use self::damage::{Fault, Place, Suspects, UNREADABLE_PATIENCE};
 use self::identity::Found;
 use self::log::Logs;
 pub use self::log::handles_panic;
 use self::marker::MarkerFile;
+pub(crate) use self::marker::is_in_memory;
 use self::tables::Tables;
 use crate::chart::Chart;
 use crate::config::{Error, NodeConfig};
@@ -52,15 +57,19 @@ use crate::disk::{Disk, Header, LogWrite, Marker, Table};
 use crate::shape::{ClusterId, Group};
 
 const DATA: &str = "data";
-const DAMAGED_PREFIX: &str = "damaged-";
-/// The first may have the most data, and the last shows what keeps going wrong.
-const DAMAGED_FOLDERS_MAX: usize = 2;
+const CONDEMNED: &str = "condemned";
 
 /// A data folder that no other process is using.
 pub(crate) struct Folder {
     config: NodeConfig,
     data: PathBuf,
     marker: Option<Arc<MarkerFile>>,
+    suspects: Suspects,
+    /// The last corruption that a fresh open looked for, and did not find.
+    unconfirmed: Option<Fault>,
+    /// Since when no open has got past a read error.
+    unreadable_since: Option<Instant>,
+    unreadable_patience: Duration,
     _lock: File,
 }
 
@@ -77,9 +86,23 @@ impl Folder {
         let directory = &config.directory;
         fs::create_dir_all(directory).map_err(Error::at(directory))?;
         let lock = lock_file(&directory.join("lock"), open_for_lock)?;
+        if let Some(folder) = &config.marker_directory
+            && !is_in_memory(folder).map_err(Error::at(folder))?
+        {
+            return Err(Error::MarkerOnDisk(folder.clone()));
+        }
         let marker = config.marker_path().map(|path| lock_file(&path, marker::open)).transpose()?;
         let marker = marker.map(|file| Arc::new(MarkerFile(file)));
-        Ok(Self { config: config.clone(), data: directory.join(DATA), marker, _lock: lock })
+        Ok(Self {
+            config: config.clone(),
+            data: directory.join(DATA),
+            marker,
+            suspects: Suspects::default(),
+            unconfirmed: None,
+            unreadable_since: None,
+            unreadable_patience: UNREADABLE_PATIENCE,
+            _lock: lock,
+        })
     }
 
     /// Builds `data` under another name, so that a crash leaves all of it or none.
@@ -98,7 +121,9 @@ impl Folder {
             }
             identity::write(&draft, self.config.identity())?;
             let founding = LogWrite::founding(self.config.identity());
-            Logs::open(&draft, &self.config)?.commit(&founding.iter().collect::<Vec<_>>())?;
+            let logs = Logs::open(&draft, &self.config, Suspects::default())?;
+            logs.commit(&founding.iter().collect::<Vec<_>>())?;
+            drop(logs);
             sync_directory(&draft)?;
             fs::rename(&draft, &self.data)?;
             sync_directory(&self.config.directory)
@@ -106,9 +131,14 @@ impl Folder {
         create().map_err(Error::at(&self.config.directory))
     }
 
+    /// Refuses a stranger's folder. One that cannot be read just now is left to [`Self::open`].
     pub(crate) fn check_identity(&self) -> Result<(), Error> {
+        identity::read(&self.data).map_or(Ok(()), |found| self.accept(found))
+    }
+
+    fn accept(&self, found: Found) -> Result<(), Error> {
         let (directory, expected) = (self.config.directory.clone(), self.config.identity());
-        match identity::read(&self.data).map_err(Error::at(&self.data))? {
+        match found {
             Found::Format(format) => Err(Error::Format(directory, format)),
             Found::Node(found) if found != expected => {
                 let (found, expected) = (found.to_string(), expected.to_string());
@@ -122,22 +152,79 @@ impl Folder {
         self.marker.clone().map(|marker| marker as _)
     }
 
-    pub(crate) fn open(&self) -> io::Result<Arc<OpenFolder>> {
-        let damage = Damage::in_folder(&self.data);
-        if let Some(reason) = damage.reported() {
-            self.set_aside(&reason)?;
+    /// Nothing of the last opening may still be in use.
+    pub(crate) fn open(&mut self) -> io::Result<Arc<OpenFolder>> {
+        let opened = self.open_and_verify();
+        let is_damaged = match opened.as_ref().map_err(Fault::within) {
+            Err(Some(Fault::Corrupt(_))) => true,
+            Err(Some(Fault::Unreadable(_))) => {
+                let since = self.unreadable_since.get_or_insert_with(Instant::now);
+                since.elapsed() >= self.unreadable_patience
+            }
+            Ok(_) | Err(_) => {
+                self.unreadable_since = None;
+                false
+            }
+        };
+        match opened {
+            Err(damage) if is_damaged => {
+                self.set_aside(&damage.to_string())?;
+                self.suspects.clear_all();
+                (self.unconfirmed, self.unreadable_since) = (None, None);
+                self.open_and_verify()
+            }
+            opened => opened,
         }
-        if identity::read(&self.data)? == Found::Nothing {
-            if self.data.join(log::DIRECTORY).exists() {
-                self.set_aside("its identity file is missing or unreadable")?;
+    }
+
+    /// Lets go of the copies that were set aside. Call it when every replica has caught up.
+    pub(crate) fn mark_caught_up(&self) {
+        // Unmarked, they are only kept for longer.
+        aside::mark_replaced(&self.config.directory).ok();
+    }
+
+    fn open_and_verify(&mut self) -> io::Result<Arc<OpenFolder>> {
+        let found = identity::read(&self.data)?;
+        let is_anonymous = found == Found::Nothing;
+        self.accept(found).map_err(io::Error::other)?;
+        if self.data.join(CONDEMNED).try_exists()? {
+            let reason = fs::read_to_string(self.data.join(CONDEMNED));
+            return Err(Fault::Corrupt(reason.unwrap_or_else(|_| CONDEMNED.into())).into());
+        }
+        if is_anonymous {
+            if self.data.join(log::DIRECTORY).try_exists()? {
+                return Err(Fault::Corrupt("its identity file is missing or wrong".into()).into());
             }
             identity::write(&self.data, self.config.identity())?;
         }
-        let logs = Logs::open(&self.data, &self.config)?;
-        let tables = Tables::open(&self.data, &self.config)?;
+        let disk = OpenFolder {
+            data: self.data.clone(),
+            chart: chart::read(&self.data)?,
+            logs: Logs::open(&self.data, &self.config, self.suspects.clone())?,
+            tables: Tables::open(&self.data, &self.config, self.suspects.clone())?,
+            suspects: self.suspects.clone(),
+            condemned: OnceLock::new(),
+        };
         sync_directory(&self.data)?;
         sync_directory(&self.config.directory)?;
-        Ok(Arc::new(OpenFolder { data: self.data.clone(), logs, tables, damage }))
+        self.verify_suspects(&disk).map(|()| Arc::new(disk))
+    }
+
+    fn verify_suspects(&mut self, disk: &OpenFolder) -> io::Result<()> {
+        while let Some((place, fault)) = self.suspects.first() {
+            match place {
+                Place::Log => disk.logs.verify()?,
+                // Only lookups check a table's filters. Two openings have now found the same.
+                Place::Table(_) if self.unconfirmed.as_ref() == Some(&fault) => Err(fault.clone())?,
+                Place::Table(group) => disk.tables.current(group)?.verify(&fault.to_string())?,
+            }
+            tracing::warn!(%fault, "that was not found again, so the data is kept");
+            self.suspects.clear(place);
+            if matches!(fault, Fault::Corrupt(_)) {
+                self.unconfirmed = Some(fault);
+            }
+        }
+        Ok(())
     }
 
     fn set_aside(&self, reason: &str) -> io::Result<()> {
@@ -148,25 +235,25 @@ impl Folder {
                 directory.display()
             )));
         }
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-        let aside = directory.join(format!("{DAMAGED_PREFIX}{now_ms}"));
-        make_room_for_damaged(directory)?;
-        fs::rename(&self.data, &aside)?;
+        let aside = aside::add(directory, &self.data)?;
         tracing::error!(
             reason,
             aside = %aside.display(),
             "this node's data is damaged, and will be copied from its peers; \
              delete what was set aside once the node is ready"
         );
-        sync_directory(directory)
+        Ok(())
     }
 }
 
 pub(crate) struct OpenFolder {
     data: PathBuf,
+    /// As it was at the opening.
+    chart: Chart,
     logs: Logs,
     tables: Tables,
-    damage: Damage,
+    suspects: Suspects,
+    condemned: OnceLock<String>,
 }
 
 impl OpenFolder {
@@ -175,7 +262,9 @@ impl OpenFolder {
         self.logs.reclaim()?;
         self.tables.reclaim();
         // Whoever found damage may have been serving a peer, which stops nothing.
-        self.damage.reported().map_or(Ok(()), |reason| Err(io::Error::other(reason)))
+        let suspicion = self.suspects.first().map(|(_, fault)| fault.to_string());
+        let reason = self.condemned.get().cloned().or(suspicion);
+        reason.map_or(Ok(()), |reason| Err(io::Error::other(reason)))
     }
 }
 
@@ -193,7 +282,7 @@ impl Disk for OpenFolder {
     }
 
     fn open_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
-        self.tables.current(group)
+        Ok(self.tables.current(group)?)
     }
 
     fn stage_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
@@ -206,7 +295,7 @@ impl Disk for OpenFolder {
     }
 
     fn chart(&self) -> Chart {
-        chart::read(&self.data)
+        self.chart.clone()
     }
 
     fn save_chart(&self, chart: &Chart) -> io::Result<()> {
@@ -214,40 +303,10 @@ impl Disk for OpenFolder {
     }
 
     fn condemn(&self, reason: String) -> io::Error {
-        self.damage.report(reason)
+        // If the note cannot be written, the same will be found again.
+        fs::write(self.data.join(CONDEMNED), self.condemned.get_or_init(|| reason.clone())).ok();
+        io::Error::other(reason)
     }
-}
-
-/// The note that has a folder set aside.
-#[derive(Clone)]
-struct Damage(PathBuf);
-
-impl Damage {
-    fn in_folder(data: &Path) -> Self {
-        Self(data.join("condemned"))
-    }
-
-    fn report(&self, reason: String) -> io::Error {
-        // If the note cannot be written, the damage will be found again.
-        fs::write(&self.0, &reason).ok();
-        io::Error::new(io::ErrorKind::InvalidData, reason)
-    }
-
-    fn reported(&self) -> Option<String> {
-        fs::read(&self.0).ok().map(|reason| String::from_utf8_lossy(&reason).into_owned())
-    }
-}
-
-/// Otherwise a disk that keeps failing would fill with copies.
-fn make_room_for_damaged(directory: &Path) -> io::Result<()> {
-    let mut folders = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        let time_ms = |name: &str| name.strip_prefix(DAMAGED_PREFIX)?.parse::<u128>().ok();
-        folders.extend(entry.file_name().to_str().and_then(time_ms).map(|ms| (ms, entry.path())));
-    }
-    folders.sort();
-    folders.iter().skip(DAMAGED_FOLDERS_MAX - 1).try_for_each(|(_, path)| fs::remove_dir_all(path))
 }
 
 fn open_for_lock(path: &Path) -> io::Result<File> {

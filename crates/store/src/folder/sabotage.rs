@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use walkdir::WalkDir;
 
-use super::direct::Direct;
+use super::fail_stop::FailStop;
 use super::*;
 use crate::changes::Change;
 use crate::consensus::{Leadership, LogId, Proposal};
@@ -89,7 +89,7 @@ fn folder_in(directory: &Path) -> Folder {
     let mut config = NodeConfig::new(ClusterId(1), 0, directory.into(), peers, unused, unused);
     (config.shape.journal_groups, config.shape.record_groups) = (2, 1);
     (config.log_retained_bytes, config.marker_directory) = (LOG_RETAINED_BYTES, None);
-    Folder::lock(&config).unwrap()
+    Folder { unreadable_patience: Duration::ZERO, ..Folder::lock(&config).unwrap() }
 }
 
 fn entry(term: u64, index: u64) -> Entry {
@@ -160,9 +160,9 @@ fn copy(from: &Path, to: &Path) -> io::Result<()> {
 
 /// Starts as a node does: again, if the first try fails.
 fn recover(directory: &Path, past: &[Contents]) -> Result<(), String> {
-    let folder = folder_in(directory);
+    let mut folder = folder_in(directory);
     folder.check_identity().map_err(|error| error.to_string())?;
-    let start = || folder.open().and_then(|disk| read(&disk, disk.open_table(STEADY)?));
+    let mut start = || folder.open().and_then(|disk| read(&disk, disk.open_table(STEADY)?));
     let found = start().or_else(|_| start()).map_err(|error| format!("it is stuck: {error}"))?;
     for (group, log) in &found.logs {
         if past.iter().all(|once| once.logs.get(group) != Some(log)) {
@@ -228,7 +228,8 @@ fn a_bad_sector_is_damage() -> io::Result<()> {
         let past = [Contents::empty()];
         assert_eq!(recover(scratch.path(), &past), Ok(()), "{file}");
     }
-    let mut log = Direct.new_reader(Direct.open(UNREADABLE, Permission::ReadOnly)?.into())?;
-    assert_eq!(log.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::InvalidData);
+    let files = FailStop::default();
+    let mut log = files.new_reader(files.open(UNREADABLE, Permission::ReadOnly)?.into())?;
+    assert!(log.read(&mut [0]).is_err() && matches!(files.fault(), Some(Fault::Unreadable(_))));
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! One group's table, as a RocksDB of its own with no write-ahead log.
 
+use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,11 +11,12 @@ use rocksdb::{
     ReadOptions, ReadTier, WriteBatch, WriteOptions,
 };
 
+use super::damage::{Fault, Place, Suspects, names_a_shortage};
 use super::merge::Merges;
 use super::reclaim::Reclaimer;
+use super::run;
 use super::tables::Generation;
 use super::tuning::Tuning;
-use super::{Damage, run};
 use crate::changes::Change;
 use crate::disk::{Cursor, Sorted, Table};
 
@@ -29,7 +31,7 @@ pub(super) struct RocksTable {
     run_options: Options,
     cache_only: ReadOptions,
     generation: Generation,
-    damage: Damage,
+    suspects: Suspects,
     /// The last run may have ended between dropping rows and freeing their space.
     may_owe_a_merge: AtomicBool,
 }
@@ -40,7 +42,7 @@ impl RocksTable {
         is_new: bool,
         tuning: &Tuning,
         merges: Merges,
-        damage: Damage,
+        suspects: Suspects,
     ) -> io::Result<Self> {
         let mut options = tuning.table.clone();
         options.create_if_missing(is_new);
@@ -48,7 +50,8 @@ impl RocksTable {
         // Its one family is named only because reading many rows at once needs a handle.
         let family = [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
         let opened = DB::open_cf_with_opts(&options, generation.path(), family);
-        let database = Arc::new(opened.map_err(|error| explain(&damage, &error))?);
+        let place = Place::Table(generation.group);
+        let database = Arc::new(opened.map_err(|error| suspects.report(place, fault_of(&error)))?);
         let mut cache_only = ReadOptions::default();
         cache_only.set_read_tier(ReadTier::BlockCache);
         Ok(Self {
@@ -57,9 +60,33 @@ impl RocksTable {
             run_options: tuning.run.clone(),
             cache_only,
             generation,
-            damage,
+            suspects,
             may_owe_a_merge: true.into(),
         })
+    }
+
+    /// Reads the files that `complaint` names, and their rows. If it names none, reads all.
+    pub(super) fn verify(&self, complaint: &str) -> io::Result<()> {
+        let mut files = self.check(self.database.live_files())?;
+        if complaint.contains(".sst") {
+            files.retain(|file| complaint.contains(&file.name));
+        }
+        for file in &files {
+            let path = self.generation.path().join(file.name.trim_start_matches('/'));
+            match File::open(&path).and_then(|mut file| io::copy(&mut file, &mut io::sink())) {
+                // A merge has read it since, and RocksDB's own reads find one that is lost.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                read => read.map(drop).map_err(|error| Fault::of_read(path.display(), &error))?,
+            }
+        }
+        let first = files.iter().filter_map(|file| file.start_key.as_deref()).min();
+        let last = files.iter().filter_map(|file| file.end_key.as_deref()).max();
+        let mut rows = self.database.raw_iterator();
+        rows.seek(first.unwrap_or_default());
+        while rows.valid() && rows.key() <= last {
+            rows.next();
+        }
+        self.check(rows.status())
     }
 
     fn insert(&self, changes: Sorted<'_, '_>) -> Result<(), rocksdb::Error> {
@@ -88,7 +115,8 @@ impl RocksTable {
     }
 
     fn check<T>(&self, result: Result<T, rocksdb::Error>) -> io::Result<T> {
-        result.map_err(|error| explain(&self.damage, &error))
+        let place = Place::Table(self.generation.group);
+        result.map_err(|error| self.suspects.report(place, fault_of(&error)))
     }
 }
 
@@ -165,16 +193,18 @@ impl Table for RocksTable {
     }
 }
 
-/// Tells damage from trouble that passes, such as a full disk.
-fn explain(damage: &Damage, error: &rocksdb::Error) -> io::Error {
-    // RocksDB has only words for a file that is missing, or that is open and cannot be read.
-    let signs = ["No such file", "does not exist", "While pread", "While reading"];
-    if signs.iter().any(|sign| error.as_ref().contains(sign))
-        || error.kind() == ErrorKind::Corruption
-    {
-        damage.report(format!("a table is corrupt: {error}"))
+/// RocksDB has only words for a file that is missing, or that is open and cannot be read.
+fn fault_of(error: &rocksdb::Error) -> Fault {
+    let says = |signs: &[&str]| signs.iter().any(|sign| error.as_ref().contains(sign));
+    let is_corrupt = says(&["No such file", "does not exist"])
+        || error.kind() == ErrorKind::Corruption && !says(&["IO error"]);
+    let is_shortage = names_a_shortage(error.as_ref());
+    if !is_shortage && says(&["While pread", "While reading"]) {
+        Fault::Unreadable(format!("cannot read a table: {error}"))
+    } else if !is_shortage && is_corrupt {
+        Fault::Corrupt(format!("a table is corrupt: {error}"))
     } else {
-        io::Error::other(format!("cannot use a table: {error}"))
+        Fault::Passing(format!("cannot use a table: {error}"))
     }
 }
 

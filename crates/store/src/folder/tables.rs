@@ -9,11 +9,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use super::damage::Suspects;
 use super::merge::{Merges, Turn};
 use super::shredder::Shredder;
+use super::sync_directory;
 use super::table::RocksTable;
 use super::tuning::Tuning;
-use super::{Damage, sync_directory};
 use crate::config::NodeConfig;
 use crate::disk::Table;
 use crate::shape::Group;
@@ -25,11 +26,11 @@ pub(super) struct Tables {
     tuning: Tuning,
     shredder: Mutex<Shredder>,
     pub turn: Turn,
-    damage: Damage,
+    suspects: Suspects,
 }
 
 impl Tables {
-    pub(super) fn open(data: &Path, node: &NodeConfig) -> io::Result<Self> {
+    pub(super) fn open(data: &Path, node: &NodeConfig, suspects: Suspects) -> io::Result<Self> {
         let root = data.join("tables");
         fs::create_dir_all(&root)?;
         Ok(Self {
@@ -37,11 +38,11 @@ impl Tables {
             root,
             turn: Turn::default(),
             tuning: Tuning::new(node).map_err(io::Error::other)?,
-            damage: Damage::in_folder(data),
+            suspects,
         })
     }
 
-    pub(super) fn current(&self, group: Group) -> io::Result<Arc<dyn Table>> {
+    pub(super) fn current(&self, group: Group) -> io::Result<Arc<RocksTable>> {
         let home = self.root.join(group.to_string());
         fs::create_dir_all(&home)?;
         sync_directory(&self.root)?;
@@ -49,7 +50,7 @@ impl Tables {
         for stale in generations(&home)?.into_iter().filter(|found| Some(*found) != current) {
             fs::remove_dir_all(home.join(stale.to_string()))?;
         }
-        let table = self.open_generation(home, current.unwrap_or(0), current.is_none())?;
+        let table = self.open_generation(group, current.unwrap_or(0), current.is_none())?;
         table.adopt()?;
         Ok(table)
     }
@@ -57,12 +58,12 @@ impl Tables {
     pub(super) fn stage(&self, group: Group) -> io::Result<Arc<dyn Table>> {
         let home = self.root.join(group.to_string());
         let next = generations(&home)?.into_iter().max().map_or(0, |latest| latest + 1);
-        self.open_generation(home, next, true)
+        Ok(self.open_generation(group, next, true)?)
     }
 
     pub(super) fn erase(&self, group: Group) -> io::Result<()> {
         let home = self.root.join(group.to_string());
-        if home.exists() {
+        if home.try_exists()? {
             fs::remove_dir_all(home)?;
         }
         sync_directory(&self.root)
@@ -72,9 +73,10 @@ impl Tables {
         self.shredder.lock().expect("no holder panics").work();
     }
 
-    fn open_generation(&self, home: PathBuf, number: u64, new: bool) -> io::Result<Arc<dyn Table>> {
-        let (generation, merges) = (Generation { home, number }, Merges::taking(self.turn.clone()));
-        Ok(Arc::new(RocksTable::open(generation, new, &self.tuning, merges, self.damage.clone())?))
+    fn open_generation(&self, group: Group, number: u64, new: bool) -> io::Result<Arc<RocksTable>> {
+        let generation = Generation { group, home: self.root.join(group.to_string()), number };
+        let (merges, suspects) = (Merges::taking(self.turn.clone()), self.suspects.clone());
+        Ok(Arc::new(RocksTable::open(generation, new, &self.tuning, merges, suspects)?))
     }
 }
 
@@ -96,6 +98,7 @@ fn latest_adopted(home: &Path) -> io::Result<Option<u64>> {
 
 /// A table's folder, which goes when it is dropped unless it is its group's own.
 pub(super) struct Generation {
+    pub group: Group,
     home: PathBuf,
     number: u64,
 }

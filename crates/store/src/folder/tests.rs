@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use super::tables::Tables;
 use crate::changes::Change;
 use crate::consensus::encode;
+use crate::disk::Table;
 use crate::shape::Group;
 use crate::{ClusterId, NodeConfig};
 
@@ -23,7 +24,7 @@ const GROUP: Group = Group::Records(Shard(0));
 fn open(data: &Path) -> Tables {
     let unused = SocketAddr::from(([0; 4], 0));
     let node = NodeConfig::new(ClusterId(1), 0, data.into(), vec!["".into()], unused, unused);
-    Tables::open(data, &node).unwrap()
+    Tables::open(data, &node, Default::default()).unwrap()
 }
 
 fn until(is_so: impl Fn() -> bool) {

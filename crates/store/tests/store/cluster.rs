@@ -23,6 +23,7 @@ pub(crate) struct Cluster {
     pub configs: Vec<NodeConfig>,
     nodes: Vec<Option<Node>>,
     pub scratch: TempDir,
+    _markers: TempDir,
 }
 
 impl Cluster {
@@ -31,6 +32,7 @@ impl Cluster {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init().ok();
         let (scratch, cluster) = (tempfile::tempdir().unwrap(), ClusterId::random());
+        let markers = tempfile::tempdir_in("/dev/shm").unwrap();
         let listens: Vec<_> = (0..count).map(|_| free_address()).collect();
         let peers: Vec<_> = listens.iter().map(SocketAddr::to_string).collect();
         let configure = |(index, listen)| {
@@ -38,12 +40,12 @@ impl Cluster {
             let mut config =
                 NodeConfig::new(cluster, index, directory, peers.clone(), listen, free_address());
             (config.shape.journal_groups, config.shape.record_groups) = (2, 2);
-            config.marker_directory = Some(scratch.path().into());
+            config.marker_directory = Some(markers.path().into());
             adjust(&mut config);
             config
         };
         let configs = (0..count).zip(listens).map(configure).collect();
-        Self { configs, nodes: (0..count).map(|_| None).collect(), scratch }
+        Self { configs, nodes: (0..count).map(|_| None).collect(), scratch, _markers: markers }
     }
 
     pub(crate) async fn up(count: u16, adjust: impl Fn(&mut NodeConfig)) -> Self {

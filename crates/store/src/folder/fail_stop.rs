@@ -1,0 +1,213 @@
+//! The file system that raft-engine sees, which changes nothing more after its first failure.
+//!
+//! Left alone, raft-engine takes a failed read of its newest file for a torn end and cuts the
+//! file there, passes over a file that it cannot `stat`, and panics when a sync fails, even in
+//! a destructor. So the first failure is kept here, every later change is refused, and
+//! whoever called raft-engine must ask for [`FailStop::fault`] before believing its result.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+use raft_engine::env::{self, FileSystem, Permission, WriteExt};
+use rustix::fs::{Advice, fadvise};
+
+use super::damage::Fault;
+use super::direct::DirectWriter;
+
+/// For one opening of one log. Clones are the same.
+#[derive(Clone, Default)]
+pub(super) struct FailStop {
+    fault: Arc<OnceLock<Fault>>,
+    /// The log's files that raft-engine has yet to open.
+    unopened: Arc<Mutex<BTreeSet<PathBuf>>>,
+}
+
+pub(super) struct Handle {
+    system: FailStop,
+    file: File,
+    path: PathBuf,
+    permission: Permission,
+}
+
+pub(super) struct Reader {
+    handle: Arc<Handle>,
+    position: u64,
+}
+
+pub(super) struct Writer {
+    handle: Arc<Handle>,
+    direct: DirectWriter,
+}
+
+impl FailStop {
+    pub(super) fn over(directory: &Path) -> io::Result<Self> {
+        let system = Self::default();
+        fs::create_dir_all(directory)?;
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            let name = path.file_name().and_then(|name| name.to_str()?.split_once('.'));
+            if let Some((number, "raftlog" | "rewrite")) = name
+                && number.len() == 16
+                && number.parse::<u64>().is_ok()
+            {
+                system.unopened().insert(path);
+            }
+        }
+        Ok(system)
+    }
+
+    pub(super) fn fault(&self) -> Option<&Fault> {
+        self.fault.get()
+    }
+
+    /// Returns the first fault, which may be an earlier one.
+    pub(super) fn stop(&self, fault: Fault) -> Fault {
+        self.fault.get_or_init(|| fault).clone()
+    }
+
+    fn unopened(&self) -> MutexGuard<'_, BTreeSet<PathBuf>> {
+        self.unopened.lock().expect("nothing panics while it is held")
+    }
+
+    /// Does `work` on `path`, unless something has failed.
+    fn attempt<T>(&self, path: &Path, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        if let Some(fault) = self.fault() {
+            return Err(fault.clone().into());
+        }
+        work().map_err(|error| {
+            self.stop(Fault::Passing(format!("cannot use {}: {error}", path.display()))).into()
+        })
+    }
+
+    /// raft-engine opens every file that it has seen before it reads or makes any.
+    fn check_none_was_missed(&self) -> io::Result<()> {
+        let missed = self.unopened().first().cloned();
+        missed.map_or(Ok(()), |path| self.attempt(&path, || Err(io::Error::other("stat failed"))))
+    }
+
+    fn handle(&self, path: &Path, permission: Permission, is_new: bool) -> io::Result<Handle> {
+        let mut options = File::options();
+        options.read(true).write(permission == Permission::ReadWrite).create(is_new);
+        let file = self.attempt(path, || options.open(path))?;
+        Ok(Handle { system: self.clone(), file, path: path.into(), permission })
+    }
+}
+
+impl FileSystem for FailStop {
+    type Handle = Handle;
+    type Reader = Reader;
+    type Writer = Writer;
+
+    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Handle> {
+        self.check_none_was_missed()?;
+        self.handle(path.as_ref(), Permission::ReadWrite, true)
+    }
+
+    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<Handle> {
+        let handle = self.handle(path.as_ref(), permission, false)?;
+        if self.unopened().remove(path.as_ref()) && permission == Permission::ReadWrite {
+            // After a sync has failed, the cache may show what the disk never took.
+            handle.attempt(|file| Ok(fadvise(file, 0, None, Advice::DontNeed)?))?;
+        }
+        Ok(handle)
+    }
+
+    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        self.attempt(path.as_ref(), || fs::remove_file(&path))
+    }
+
+    fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        self.attempt(from.as_ref(), || fs::rename(&from, to))
+    }
+
+    fn new_reader(&self, handle: Arc<Handle>) -> io::Result<Reader> {
+        self.check_none_was_missed().map(|()| Reader { handle, position: 0 })
+    }
+
+    fn new_writer(&self, handle: Arc<Handle>) -> io::Result<Writer> {
+        let direct = handle.attempt(|_| DirectWriter::open(&handle.path))?;
+        Ok(Writer { handle, direct })
+    }
+}
+
+impl Handle {
+    fn attempt<T>(&self, work: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
+        self.system.attempt(&self.path, || work(&self.file))
+    }
+}
+
+impl env::Handle for Handle {
+    /// Only the newest file can have a torn end, and raft-engine opens the others to read.
+    fn truncate(&self, offset: usize) -> io::Result<()> {
+        if self.permission == Permission::ReadOnly {
+            self.system.stop(Fault::Corrupt(format!("{} has a broken end", self.path.display())));
+        }
+        self.attempt(|file| file.set_len(offset as u64))
+    }
+
+    fn file_size(&self) -> io::Result<usize> {
+        self.attempt(|file| Ok(file.metadata()?.len() as usize))
+    }
+
+    /// A failure shows only as the [`FailStop::fault`].
+    fn sync(&self) -> io::Result<()> {
+        self.attempt(File::sync_data).or(Ok(()))
+    }
+}
+
+impl Read for Reader {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let Handle { system, file, path, .. } = self.handle.as_ref();
+        let count = file.read_at(bytes, self.position).map_err(|error| match error.kind() {
+            io::ErrorKind::Interrupted => error,
+            _ => system.stop(Fault::of_read(path.display(), &error)).into(),
+        })?;
+        self.position += count as u64;
+        Ok(count)
+    }
+}
+
+impl Seek for Reader {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.position = offset(to)?;
+        Ok(self.position)
+    }
+}
+
+impl WriteExt for Writer {
+    fn truncate(&mut self, offset: usize) -> io::Result<()> {
+        self.handle.attempt(|_| self.direct.truncate(offset))
+    }
+
+    fn allocate(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
+        self.handle.attempt(|_| self.direct.allocate(offset, bytes))
+    }
+}
+
+impl Write for Writer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.handle.attempt(|_| self.direct.write_all(bytes)).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Seek for Writer {
+    /// raft-engine seeks back after a failed write, and would panic at a second failure.
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        let position = offset(to)?;
+        self.handle.attempt(|_| self.direct.seek(position)).ok();
+        Ok(position)
+    }
+}
+
+fn offset(to: SeekFrom) -> io::Result<u64> {
+    let SeekFrom::Start(offset) = to else { return Err(io::ErrorKind::Unsupported.into()) };
+    Ok(offset)
+}
