@@ -128,6 +128,9 @@ one disk. We did not measure whether a standby's replay keeps up at these rates.
 
 ## Forecasts
 
+*Since removed, with their accounts, closing and `is_fact`; `eb77ac0` has them. They lowered the median at light load,
+and never showed a gain in p99 or throughput. Once our own store had no use for them, that did not pay for a sub-protocol.*
+
 A claim's rows come back once the primary has committed it, and a quorum write before its barrier. They are
 an exact [forecast](new-keys.md), for nothing. A plain read ahead of the claim would have looked every key up
 twice, and been wrong in every race, each of which ends a tenure. The work was in the audit, and in two traps.

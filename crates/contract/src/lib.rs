@@ -2,10 +2,8 @@
 //!
 //! Each is an async function that takes a new, empty store, and panics if that
 //! breaks the contract. [`tests!`] makes a test of every one. They inject no
-//! faults, since those differ from store to store. A store that gives forecasts must also
-//! pass [`forecast_tests!`].
+//! faults, since those differ from store to store.
 
-pub mod forecasts;
 pub mod journals;
 pub mod meta;
 pub mod records;
@@ -48,26 +46,6 @@ macro_rules! tests {
             drop(store);
         }
     )*};
-}
-
-/// The same as [`tests!`], for the part of the contract that is about [`forecasts`].
-#[macro_export]
-macro_rules! forecast_tests {
-    ($open:path) => {
-        $crate::tests!($open =>
-            forecasts::only_the_winner_of_a_race_is_forecast_to_win,
-            forecasts::every_key_that_is_taken_is_forecast,
-            forecasts::an_audit_that_closes_is_final,
-        );
-    };
-}
-
-/// The same, for a store whose forecasts name every holder, however recent.
-#[macro_export]
-macro_rules! early_lead_tests {
-    ($open:path) => {
-        $crate::tests!($open => forecasts::a_claim_of_many_keys_is_forecast_whole,);
-    };
 }
 
 /// Repeats `request` until it is answered, as a worker would.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use leaseflow_protocol::id::encode_date;
-use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request, Shard, Store};
+use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply, Request, Shard, Store};
 use leaseflow_protocol::{Cut, Fact, Key, Past, Record, Space, Tenure, Value, Version};
 
 use crate::insist;
@@ -14,9 +14,13 @@ async fn ask_about(store: &dyn Store, key: &Key, request: RecordRequest) -> Repl
 }
 
 fn only_record(reply: Reply) -> Record {
-    match reply {
-        Reply::Records(mut records) if records.len() == 1 => records.remove(0),
-        other => panic!("asking for one record got {other:?}"),
+    match &reply {
+        Reply::Records(records) if records.len() == 1 => records[0].clone(),
+        Reply::Claimed(told) => match &told[..] {
+            [Claimed::Record(record)] => record.clone(),
+            _ => panic!("claiming one key got {reply:?}"),
+        },
+        _ => panic!("asking for one record got {reply:?}"),
     }
 }
 

@@ -13,9 +13,7 @@ create table leaseflow.records (
     value bytea,
     sharers bigint[],
     past_cut bigint,
-    past_value bytea,
-    -- Whether a write-back made this state, which was then durable already. Else a claim did.
-    is_fact boolean not null
+    past_value bytea
 ) with (fillfactor = 50, vacuum_truncate = false);
 
 create table leaseflow.retired (tenure bigint primary key);
@@ -28,7 +26,7 @@ insert into leaseflow.token_floor values (0);
 create view leaseflow.standing_records as
 select token, version,
     nullif(holder, (select tenure from leaseflow.retired where tenure = holder)) as holder,
-    key, value, sharers, past_cut, past_value, is_fact
+    key, value, sharers, past_cut, past_value
 from leaseflow.records;
 
 -- The caller must have locked these records already.
@@ -53,7 +51,7 @@ begin
                 update leaseflow.records stored
                 set token = fact.token, version = fact.version, holder = fact.holder,
                     value = fact.value, sharers = fact.sharers,
-                    past_cut = fact.past_cut, past_value = fact.past_value, is_fact = true
+                    past_cut = fact.past_cut, past_value = fact.past_value
                 from unnest($1) fact
                 where stored.key = fact.key
                     and (stored.token, stored.version) < (fact.token, fact.version)
@@ -91,7 +89,7 @@ end $$;
 -- Includes records without values, so that a long run of them cannot make a page slow.
 create function leaseflow.scan(first bytea, beyond bytea, page_bytes bigint)
 returns setof leaseflow.records language sql stable as $$
-    select token, version, holder, key, value, sharers, past_cut, past_value, is_fact
+    select token, version, holder, key, value, sharers, past_cut, past_value
     from (
         select stored.*, sum(bytes) over (order by key) - bytes as bytes_before
         from leaseflow.standing_records stored,

@@ -34,8 +34,8 @@ impl Batch {
                 Self::Appends { tenure, first: sequence, entries: vec![entry] }
             }
             Request::Journal(tenure, request) => Self::Journal(tenure, request),
-            Request::Records(_, RecordRequest::Claim { tenure, keys, known, serial }) => {
-                Self::Claims(Claims::new(tenure, keys, known, serial))
+            Request::Records(_, RecordRequest::Claim { tenure, keys, known, .. }) => {
+                Self::Claims(Claims::new(tenure, keys, known))
             }
             Request::Records(_, request) => Self::Records(request),
         }

@@ -6,7 +6,6 @@
 //!
 //! - No lock waits on a worker: a call is one statement, which commits before it replies.
 //! - No reply rests on what the standbys may lack. `session` sees to that, for every call.
-//!   Only a forecast, which promises nothing, is given sooner.
 //!
 //! Choosing a new primary is left to a failover tool. `docs/postgresql.md` says
 //! what that must guarantee.

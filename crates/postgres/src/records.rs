@@ -16,7 +16,7 @@ use leaseflow_protocol::{
 use postgres_types::{FromSql, ToSql};
 
 use crate::Error;
-use crate::claims::{self, Claims};
+use crate::claims::Claims;
 use crate::error::{bigint, unsigned};
 use crate::session::Session;
 
@@ -26,14 +26,13 @@ use crate::session::Session;
 pub(crate) struct Stored {
     token: i64,
     version: i64,
-    pub holder: Option<i64>,
-    pub key: Vec<u8>,
+    holder: Option<i64>,
+    key: Vec<u8>,
     value: Option<Vec<u8>>,
     /// Never empty.
     sharers: Option<Vec<i64>>,
     past_cut: Option<i64>,
     past_value: Option<Vec<u8>>,
-    pub is_fact: bool,
 }
 
 impl Stored {
@@ -48,7 +47,6 @@ impl Stored {
             sharers: (!record.sharers().is_empty()).then(|| sharers.collect()),
             past_cut: record.past().map(|past| bigint(past.cut.0)).transpose()?,
             past_value: record.past().and_then(|past| past.value.as_deref()).map(Vec::from),
-            is_fact: true,
         })
     }
 
@@ -74,22 +72,18 @@ impl Stored {
 
 pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Result<Reply, Error> {
     match request {
-        RecordRequest::Claim { tenure, keys, known, serial } => {
-            let mut replies = Claims::new(tenure, keys, known, serial).run(session).await?;
+        RecordRequest::Claim { tenure, keys, known, .. } => {
+            let mut replies = Claims::new(tenure, keys, known).run(session).await?;
             replies.pop().ok_or_else(|| Error::malformed("a reply"))
         }
-        RecordRequest::Audit { tenure, premises, closes } => {
-            if closes {
-                claims::close(session, tenure).await?;
-            }
-            claims::audit(session, tenure, &premises).await.map(Reply::Unmet)
-        }
+        RecordRequest::Audit { .. } => Err(Error::malformed("an audit")),
         RecordRequest::WriteBack(facts) => {
             session.call("call leaseflow.write_back($1)", &[&newest_by_key(facts)?]).await?;
             Ok(Reply::Done)
         }
         RecordRequest::Retire(tenure) => {
-            claims::retire(session, tenure).await.map(|()| Reply::Done)
+            session.call("call leaseflow.retire($1)", &[&i64::from(tenure.0)]).await?;
+            Ok(Reply::Done)
         }
         RecordRequest::Read(keys) => {
             let sql = "select array(select row(r.*)::leaseflow.records \
@@ -146,7 +140,7 @@ async fn list(session: &mut Session, listing: &Listing) -> Result<KeyPage, Error
     Ok(page)
 }
 
-pub(crate) fn decode_key(stored: Vec<u8>) -> Result<Key, Error> {
+fn decode_key(stored: Vec<u8>) -> Result<Key, Error> {
     Key::decode(stored.into()).ok_or_else(|| Error::malformed("a stored key"))
 }
 

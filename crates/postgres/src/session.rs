@@ -109,25 +109,15 @@ impl Session {
         sql: &'static str,
         arguments: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<Row>, Error> {
-        self.call_and_peek(sql, arguments, Ok).await
-    }
-
-    /// The same, but `read` has the rows as soon as they come, when they may yet be lost.
-    pub(crate) async fn call_and_peek<T>(
-        &mut self,
-        sql: &'static str,
-        arguments: &[&(dyn ToSql + Sync)],
-        read: impl FnOnce(Vec<Row>) -> Result<T, Error>,
-    ) -> Result<T, Error> {
         let statement = self.prepare(sql).await?;
         let barrier = self.prepare(BARRIER).await?;
         let settings = self.prepare(durability::SETTINGS).await?;
         self.warning.lock().take();
         let turn = self.turn.take();
         // A prepared statement is sent when first polled, and this macro polls in order.
-        let (outcome, _, settings) = in_time(async {
+        let (rows, _, settings) = in_time(async {
             Ok(futures::try_join!(
-                self.client.query(&statement, arguments).inspect_ok(|_| drop(turn)).map_ok(read),
+                self.client.query(&statement, arguments).inspect_ok(|_| drop(turn)),
                 self.client.execute(&barrier, &[]),
                 self.client.query_one(&settings, &[]),
             )?)
@@ -137,7 +127,7 @@ impl Session {
             return Err(Error::Unavailable(format!("{warning}; check the standbys")));
         }
         self.durability.check(settings.try_get(0)?, settings.try_get(1)?, settings.try_get(2)?)?;
-        outcome
+        Ok(rows)
     }
 
     /// Like [`Session::call`], for a statement that returns one row.

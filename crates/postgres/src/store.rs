@@ -6,12 +6,11 @@
 use std::future::ready;
 use std::path::PathBuf;
 
+use futures::TryFutureExt;
 use futures::future::try_join_all;
-use futures::{FutureExt, TryFutureExt};
 use leaseflow_protocol::Fact;
 use leaseflow_protocol::store::{
-    JournalRequest, Layout, PendingForecast, PendingReply, RecordRequest, Reply, Request, Store,
-    Unavailable,
+    JournalRequest, Layout, PendingReply, RecordRequest, Reply, Request, Store, Unavailable,
 };
 
 use crate::batch::Batch;
@@ -121,20 +120,12 @@ impl Store for PostgresStore {
     }
 
     fn call(&self, request: Request) -> PendingReply {
-        self.call_with_forecast(request).0
-    }
-
-    fn call_with_forecast(&self, request: Request) -> (PendingReply, Option<PendingForecast>) {
         let Some(lane) = self.lane_for(&request) else {
-            return (Box::pin(ready(Err(Unavailable("there is no such shard".to_owned())))), None);
+            return Box::pin(ready(Err(Unavailable("there is no such shard".to_owned()))));
         };
         match Batch::new(request) {
-            Batch::Records(RecordRequest::WriteBack(facts)) => (write_back(lane, facts), None),
-            Batch::Claims(mut claims) => {
-                let forecast = claims.forecast().map(|sent| Box::pin(sent.map(Result::ok)) as _);
-                (lane.call(Batch::Claims(claims)), forecast)
-            }
-            batch => (lane.call(batch), None),
+            Batch::Records(RecordRequest::WriteBack(facts)) => write_back(lane, facts),
+            batch => lane.call(batch),
         }
     }
 }

@@ -64,7 +64,7 @@ fn the_version_rises_whenever_the_tables_or_the_rosters_rules_change() {
     }
     assert_eq!(
         (SCHEMA_VERSION, format!("{:016x}", digest.digest()).as_str()),
-        (6, "ece696a9a1d6b47b"),
+        (7, "62e13701d9afd389"),
         "raise SCHEMA_VERSION, and put it here with the new digest"
     );
 }

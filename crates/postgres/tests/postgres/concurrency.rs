@@ -49,11 +49,15 @@ async fn records_behave_just_as_the_state_machine_does() {
             _ => RecordRequest::claim(tenure, keys.clone(), known),
         });
         let reply = insist(&store, request.clone()).await;
-        assert_eq!(reply, reference.apply(request.clone(), 0).unwrap(), "{request:?}");
-        if let Reply::Records(records) = reply {
-            let held = keys.iter().zip(records).filter(|(_, record)| record.holder.is_some());
-            facts.extend(held.map(|(key, record)| next_fact(key, record, &mut random)));
+        let expected = reference.apply(request.clone(), 0).unwrap();
+        if expected == Reply::Done {
+            assert_eq!(reply, expected, "{request:?}");
+            continue;
         }
+        let records = in_reply(reply);
+        assert_eq!(records, in_reply(expected), "{request:?}");
+        let held = keys.iter().zip(records).filter(|(_, record)| record.holder.is_some());
+        facts.extend(held.map(|(key, record)| next_fact(key, record, &mut random)));
     }
 }
 
@@ -181,10 +185,8 @@ async fn a_caller_that_never_reads_its_reply_keeps_no_lock() {
     let release = "update leaseflow.records set holder = null";
     servers.primary().sql(release).await.unwrap();
     let names: Vec<_> = keys.iter().map(|key| format!("'u{}'", key.name())).collect();
-    let call = format!(
-        "call leaseflow.claim(2, '{{1}}', 0, array[{}]::bytea[], '{{}}', null)",
-        names.join(",")
-    );
+    let call =
+        format!("call leaseflow.claim(2, array[{}]::bytea[], '{{}}', null)", names.join(","));
     let mut call = Box::pin(paused.simple_query(&call));
     assert!(futures::poll!(&mut call).is_pending());
     let is_stuck = "select 1 from pg_stat_activity where wait_event = 'ClientWrite'";

@@ -24,7 +24,6 @@ fn requests() -> Vec<Request> {
         records(RecordRequest::Read(vec![Key::user("held")])),
         records(RecordRequest::Scan { space: Space::User, cursor: None }),
         records(RecordRequest::Retire(Tenure(2))),
-        records(RecordRequest::Audit { tenure: Tenure(3), premises: Vec::new(), closes: false }),
         Request::Meta(MetaRequest::View),
     ]
 }

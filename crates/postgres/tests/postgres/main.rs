@@ -2,11 +2,9 @@
 
 mod concurrency;
 mod durability;
-mod forecasts;
 mod opening;
 mod servers;
 
 mod contract {
     leaseflow_contract::tests!(crate::servers::open_two_shards);
-    leaseflow_contract::forecast_tests!(crate::servers::open_two_shards);
 }

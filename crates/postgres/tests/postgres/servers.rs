@@ -7,7 +7,9 @@ use std::time::Duration;
 use leaseflow_cluster::{Cluster, Guard, Node, Ports, Shard, Spec};
 use leaseflow_contract::insist;
 use leaseflow_postgres::{Config, Error, PostgresStore};
-use leaseflow_protocol::store::{self, JournalRequest, RecordRequest, Reply, Request, Sequence};
+use leaseflow_protocol::store::{
+    self, Claimed, JournalRequest, RecordRequest, Reply, Request, Sequence,
+};
 use leaseflow_protocol::{Key, Record, Tenure};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -119,8 +121,15 @@ pub(crate) fn keys(count: usize) -> Vec<Key> {
 }
 
 pub(crate) fn in_reply(reply: Reply) -> Vec<Record> {
-    let Reply::Records(records) = reply else { panic!("{reply:?}") };
-    records
+    let record = |told| match told {
+        Claimed::Record(record) => record,
+        hint => panic!("every claim here is durable, but one gave {hint:?}"),
+    };
+    match reply {
+        Reply::Records(records) => records,
+        Reply::Claimed(told) => told.into_iter().map(record).collect(),
+        other => panic!("{other:?}"),
+    }
 }
 
 pub(crate) fn append(sequence: u64) -> Request {

@@ -15,8 +15,6 @@ mod replicated {
     }
 
     leaseflow_contract::tests!(open);
-    leaseflow_contract::forecast_tests!(open);
-    leaseflow_contract::early_lead_tests!(open);
 }
 
 /// Through a client that has not heard which group has what.
@@ -29,8 +27,6 @@ mod spread {
     }
 
     leaseflow_contract::tests!(open);
-    leaseflow_contract::forecast_tests!(open);
-    leaseflow_contract::early_lead_tests!(open);
 }
 
 mod embedded {
@@ -40,6 +36,4 @@ mod embedded {
     }
 
     leaseflow_contract::tests!(open);
-    leaseflow_contract::forecast_tests!(open);
-    leaseflow_contract::early_lead_tests!(open);
 }
