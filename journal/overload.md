@@ -51,8 +51,8 @@ disk would be taken for overload.
 
 ## Refusals
 
-Prompt refusals brought prompt retries. So a worker now [paces](../crates/server/src/refusals.rs)
-them: beyond two for each request served, they wait, for up to a second. A `Retry-After` would have
+Prompt refusals brought prompt retries. So a worker paced
+them, up to `20c8640`: beyond two for each request served, they wait, for up to a second. A `Retry-After` would have
 helped only the clients that obey it. In one pair of runs, refusals fell from 500,000 to 120,000 a
 second, and the generator's lateness from 88 to 25 ms. Goodput in that pair was the same, 29,300.
 

@@ -62,7 +62,7 @@ The losers were in throwaway builds. The one for HTTP also had the faster prelud
 ceiling, so the saving would have to stop at the loads where it matters. At 2,000 a second, both moves
 together took only 0.05 to 0.10 ms off a p50 of 1.4 to 1.7. And a runaway would need a second, shorter limit.
 
-**The [pause](../crates/server/src/breather.rs) follows how busy the engine's thread is.** The row above is a first
+**The pause, which lasted up to `20c8640`, followed how busy the engine's thread is.** The row above is a first
 version, which followed the number of requests inside. By our arithmetic that could slow a closed loop of 64
 clients by a third on an idle worker. Answers wait out the pause too, so it adds up to 1 ms each way. Making the engine's
 own loop sleep instead saved CPU in three runs of four, but lengthened p99 in three.

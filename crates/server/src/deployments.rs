@@ -16,28 +16,20 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::driver::Input;
-use crate::sandboxes::{self, Slot};
+use crate::inbox::{Deployment, Input};
 use crate::shell::{Shell, misfit};
 
 const RELOAD_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) const ROLLOUT_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
-/// What this worker serves.
-#[derive(Clone, Default)]
-pub(crate) struct Deployment {
-    pub(crate) id: DeploymentId,
-    pub(crate) workflows: Vec<String>,
-}
-
 /// Loads each deployment that the roster names.
-pub(crate) async fn follow(shell: Arc<Shell>, slots: Arc<[Slot]>) {
+pub(crate) async fn follow(shell: Arc<Shell>) {
     let mut standing = shell.standing.subscribe();
     loop {
         let serving = shell.deployment.borrow().id;
         let newer = standing.wait_for(|standing| standing.view.deployment > serving).await;
         let id = newer.map(|standing| standing.view.deployment).expect("the shell has the sender");
-        match load(&shell, id, slots.clone()).await {
+        match load(&shell, id).await {
             Ok(workflows) => {
                 tracing::info!("serving deployment {}: {}", id.0, workflows.join(", "));
                 shell.deployment.send_replace(Deployment { id, workflows });
@@ -51,27 +43,27 @@ pub(crate) async fn follow(shell: Arc<Shell>, slots: Arc<[Slot]>) {
     }
 }
 
-async fn load(shell: &Shell, id: DeploymentId, slots: Arc<[Slot]>) -> Result<Vec<String>, String> {
+async fn load(shell: &Shell, id: DeploymentId) -> Result<Vec<String>, String> {
     let Reply::Code(Some(code)) = shell.ask_store(Request::Meta(MetaRequest::Code(id))).await
     else {
         return Err("the store no longer has its code".to_owned());
     };
-    let log_console = shell.config.log_console;
+    let (sandboxes, log_console) = (shell.sandboxes.clone(), shell.config.log_console);
     off_the_runtime(move || {
         let bundle = Bundle::decode(&code).map_err(|error| error.to_string())?;
-        sandboxes::switch(&slots, &bundle, log_console).map_err(|error| error.to_string())
+        sandboxes.switch(&bundle, log_console).map_err(|error| error.to_string())
     })
     .await
 }
 
 /// Loads `code` and throws it away, to name its workflows or say what is wrong with it.
-/// `turn` lasts as long as the loading, even if the caller gives up.
+/// `permit` lasts as long as the loading, even if the caller gives up.
 pub(crate) async fn try_out(
     code: Value,
-    turn: OwnedSemaphorePermit,
+    permit: OwnedSemaphorePermit,
 ) -> Result<Vec<String>, Problem> {
     off_the_runtime(move || {
-        let _turn = turn;
+        let _permit = permit;
         let bundle = Bundle::decode(&code)
             .map_err(|error| Problem::new(Code::BadRequest, error.to_string()))?;
         let sandbox = Sandbox::load(&bundle, Limits::default()).map_err(|error| {

@@ -10,57 +10,35 @@ use std::time::{Duration, Instant};
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use leaseflow_engine::{
-    Action, Call, Engine, Envelope, Executed, Gauges, Part, Stats, Submission, Ticket,
-};
-use leaseflow_protocol::Tenure;
+use leaseflow_engine::{Action, Call, Engine, Part, Ticket};
 use leaseflow_protocol::admin::HotKey;
-use leaseflow_protocol::overview::{LatestAbort, WorkflowCounts};
+use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::request::{Answer, Code, Problem};
 use leaseflow_protocol::roster::{DeploymentId, Profile};
 use leaseflow_protocol::store::{PendingReply, Reply, Unavailable};
 use slab::Slab;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
 
-use crate::breather::Duty;
-use crate::overview::{Tally, WorkflowSlot};
+use crate::inbox::{Input, Report, Standing};
+use crate::metrics::Latencies;
 use crate::peers::Peers;
-use crate::request::Asker;
-use crate::shell::{Shell, Standing};
+use crate::responder::Responder;
+use crate::shell::Shell;
+use crate::tally::{Tally, WorkflowSlot};
 
 const REPORTED_HOT_KEYS_MAX: usize = 20;
-
-pub(crate) enum Input {
-    Submissions(Vec<(Submission, Asker)>),
-    /// The permit holds the connection back until these are handled.
-    Envelopes(Vec<Envelope>, OwnedSemaphorePermit),
-    PeerGone(Tenure),
-    Executed(Executed),
-    Deployed(DeploymentId),
-    Report(oneshot::Sender<Report>),
-    Leave,
-    Stop,
-}
-
-/// A look inside the engine.
-#[derive(Default)]
-pub(crate) struct Report {
-    pub(crate) stats: Stats,
-    pub(crate) gauges: Gauges,
-    /// Hottest first.
-    pub(crate) hot_keys: Vec<HotKey>,
-    pub(crate) workflows: Vec<WorkflowCounts>,
-    pub(crate) latest_aborts: Vec<LatestAbort>,
-}
 
 pub(crate) struct Driver {
     shell: Arc<Shell>,
     engine: Engine,
     origin: Instant,
     /// A ticket is an index into this.
-    askers: Slab<(Asker, WorkflowSlot)>,
+    requests: Slab<(Responder, WorkflowSlot)>,
+    /// For the answer that follows it.
+    advice: Option<(Ticket, Advice)>,
     tally: Tally,
+    latencies: Latencies,
     peers: Peers,
     standing: Standing,
     serving: DeploymentId,
@@ -85,7 +63,9 @@ impl Driver {
         Self {
             engine: Engine::new(config, shell.store.layout().clone(), rand::random()),
             origin: Instant::now(),
-            askers: Slab::new(),
+            requests: Slab::new(),
+            advice: None,
+            latencies: Latencies::default(),
             tally: Tally::default(),
             peers: Peers::new(shell.clone()),
             standing: Standing::default(),
@@ -102,7 +82,6 @@ impl Driver {
     }
 
     async fn drive(mut self, mut inbox: mpsc::UnboundedReceiver<Input>) {
-        let mut duty = Duty::new(self.origin);
         let mut calls = FuturesUnordered::new();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let (mut inputs, mut replies) = (Vec::new(), Vec::new());
@@ -134,7 +113,6 @@ impl Driver {
             }
             // The connections share this thread. They now write what it gave them, and read more.
             tokio::task::yield_now().await;
-            duty.record(woke, Instant::now(), &self.shell.breather);
         }
     }
 
@@ -144,17 +122,17 @@ impl Driver {
         match input {
             Input::Submissions(submissions) if !has_code => {
                 let message = "this worker is loading the current deployment; try another";
-                for (submission, asker) in submissions {
+                for (submission, responder) in submissions {
                     let problem = Problem::new(Code::Unavailable, message);
                     let answer =
                         Answer::turned_away(submission.operation().id().is_some(), problem);
-                    asker.answer(answer, Instant::now(), &self.shell);
+                    responder.send(answer, None, &self.shell.metrics);
                 }
             }
             Input::Submissions(submissions) => {
-                for (submission, asker) in submissions {
+                for (submission, responder) in submissions {
                     let slot = self.tally.slot_of(submission.operation());
-                    let ticket = Ticket(self.askers.insert((asker, slot)) as u64);
+                    let ticket = Ticket(self.requests.insert((responder, slot)) as u64);
                     engine.handle_request(now_ms, ticket, submission);
                 }
             }
@@ -179,22 +157,25 @@ impl Driver {
         let (shell, view, now) = (&*self.shell, self.engine.view().clone(), Instant::now());
         for action in self.engine.poll_actions(now_ms) {
             match action {
-                Action::Answer(Ticket(index), answer) => {
-                    let (asker, slot) = self.askers.remove(index as usize);
+                Action::Answer(ticket, answer) => {
+                    let (responder, slot) = self.requests.remove(ticket.0 as usize);
                     self.tally.count(slot, &answer);
-                    asker.answer(answer, now, shell);
+                    if !answer.is_overloaded() {
+                        let latency = now.saturating_duration_since(responder.received);
+                        self.latencies.record(latency);
+                        shell.metrics.latency.observe(latency.as_secs_f64());
+                    }
+                    let advice = self.advice.take_if(|(advised, _)| *advised == ticket);
+                    responder.send(answer, advice.map(|(_, advice)| advice), &shell.metrics);
                 }
-                Action::Advise(Ticket(index), advice) => {
-                    let (asker, _) = &mut self.askers[index as usize];
-                    asker.advice = Some(advice);
-                }
+                Action::Advise(ticket, advice) => self.advice = Some((ticket, advice)),
                 Action::Store(call, request) => await_reply(call, shell.store.call(request)),
                 Action::Send(envelope) => self.peers.send(envelope, &view),
                 Action::Execute(part) => self.parts.push(part),
             }
         }
         // The engine waits for no intake thread, and its next poll is never far off.
-        if let Some(mut room) = shell.intake.room.try_lock() {
+        if let Some(mut room) = shell.room.try_lock() {
             self.engine.renew(&mut room);
         }
         if self.has_code() && !self.parts.is_empty() {
@@ -216,6 +197,7 @@ impl Driver {
             hot_keys: hot_keys.collect(),
             workflows: self.tally.counts(),
             latest_aborts: self.tally.latest_aborts(),
+            latencies: self.latencies.clone(),
         }
     }
 

@@ -1,89 +1,52 @@
-//! Turning requests into submissions for the engine, on the threads that read them.
+//! Preparing clients' requests for the engine.
 //!
-//! This means parsing the arguments and calling the workflow's `keys`, which is
-//! user code and may take as long as its limits allow. It is never the engine's
-//! thread that waits for that, nor the connections to peers and the store.
+//! This means checking the arguments and calling the workflow's `keys`, which is user code.
+//! A request that the engine has no room for is refused before either.
 
-use std::time::{Duration, Instant};
+use std::mem;
 
-use foldhash::HashMap;
-use leaseflow_engine::{Room, Submission};
-use leaseflow_protocol::request::Answer;
-use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
-use parking_lot::{Mutex, MutexGuard};
+use leaseflow_engine::Submission;
+use leaseflow_protocol::request::{Answer, Operation};
+use parking_lot::MutexGuard;
 
-use crate::driver::Input;
-use crate::request::Request;
-use crate::sandboxes::Slot;
-use crate::shell::{Shell, unix_ms};
+use crate::clock::unix_ms;
+use crate::inbox::Input;
+use crate::responder::Responder;
+use crate::sandboxes::Loaded;
+use crate::shell::Shell;
 
-/// A `keys` that takes this long and gives nothing has run into a limit.
-const RUNAWAY_TIME: Duration = Duration::from_millis(50);
-/// How long such a workflow then goes without its hint.
-const RUNAWAY_BAN: Duration = Duration::from_secs(2);
-
-pub(crate) struct Intake {
-    /// One for each thread that reads requests.
-    hints: Vec<Mutex<Hints>>,
-    pub(crate) room: Mutex<Room>,
+/// Requests that were read together. They reach the engine together, when this is dropped.
+pub(crate) struct Intake<'a> {
+    shell: &'a Shell,
+    sandbox: MutexGuard<'a, Loaded>,
+    now_unix_ms: u64,
+    submissions: Vec<(Submission, Responder)>,
 }
 
-impl Intake {
-    pub(crate) fn new(slots: &[Slot]) -> Self {
-        let hints = |slot: &Slot| Hints { slot: slot.clone(), banned_until: HashMap::default() };
-        Self { hints: slots.iter().map(hints).map(Mutex::new).collect(), room: Mutex::default() }
+impl<'a> Intake<'a> {
+    pub(crate) fn new(shell: &'a Shell) -> Self {
+        let sandbox = shell.sandboxes.any_shared();
+        Self { shell, sandbox, now_unix_ms: unix_ms(), submissions: Vec::new() }
     }
 
-    fn hints(&self) -> MutexGuard<'_, Hints> {
-        self.hints.iter().find_map(Mutex::try_lock).unwrap_or_else(|| self.hints[0].lock())
-    }
-}
-
-/// The requests reach the engine together.
-pub(crate) fn submit(shell: &Shell, requests: impl ExactSizeIterator<Item = Request>) {
-    let mut hints = shell.intake.hints();
-    let mut submissions = Vec::with_capacity(requests.len());
-    let now_unix_ms = unix_ms();
-    for Request { operation, asker } in requests {
-        let admitted = shell.intake.room.lock().take(&operation);
+    pub(crate) fn submit(&mut self, operation: Operation, timeout_ms: u32, responder: Responder) {
+        let admitted = self.shell.room.lock().take(&operation);
         let submission = admitted.and_then(|()| {
-            Submission::new(operation, asker.timeout_ms, now_unix_ms, rand::random(), &mut *hints)
+            let (now_unix_ms, seed) = (self.now_unix_ms, rand::random());
+            Submission::new(operation, timeout_ms, now_unix_ms, seed, &mut *self.sandbox)
                 .map_err(Answer::Refused)
         });
         match submission {
-            Ok(submission) => submissions.push((submission, asker)),
-            Err(answer) => asker.answer(answer, Instant::now(), shell),
+            Ok(submission) => self.submissions.push((submission, responder)),
+            Err(answer) => responder.send(answer, None, &self.shell.metrics),
         }
-    }
-    if !submissions.is_empty() {
-        shell.breather.handle_read();
-        shell.tell_engine(Input::Submissions(submissions));
     }
 }
 
-/// Calls `keys`, except that of a workflow where it has just run away. It is
-/// only a hint, and every other workflow is waiting behind it.
-struct Hints {
-    slot: Slot,
-    banned_until: HashMap<String, Instant>,
-}
-
-impl Runner for Hints {
-    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
-        let start = Instant::now();
-        if self.banned_until.get(invocation.workflow).is_some_and(|until| start < *until) {
-            return Vec::new();
+impl Drop for Intake<'_> {
+    fn drop(&mut self) {
+        if !self.submissions.is_empty() {
+            self.shell.tell_engine(Input::Submissions(mem::take(&mut self.submissions)));
         }
-        let keys = self.slot.lock().keys(invocation);
-        if keys.is_empty() && start.elapsed() >= RUNAWAY_TIME {
-            tracing::warn!("the `keys` of {} runs away, so it is skipped", invocation.workflow);
-            self.banned_until.retain(|_, until| start < *until);
-            self.banned_until.insert(invocation.workflow.to_owned(), start + RUNAWAY_BAN);
-        }
-        keys
-    }
-
-    fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
-        self.slot.lock().run(invocation, transaction)
     }
 }

@@ -14,15 +14,16 @@
 //! to shares its thread. User code never does, so no workflow can hold up a
 //! renewal or another worker.
 
-mod admission;
-mod breather;
+mod clock;
 mod config;
 mod deployments;
-mod door;
 mod driver;
 mod http;
 mod id_window;
+mod inbox;
 mod intake;
+mod limits;
+mod listener;
 mod listing;
 mod metrics;
 mod outbox;
@@ -30,13 +31,13 @@ mod overview;
 mod peers;
 mod queue;
 mod records;
-mod refusals;
-mod request;
+mod responder;
+mod sample;
 mod sandboxes;
 mod shell;
 mod snapshot;
+mod tally;
 mod tasks;
-mod waits;
 mod worker;
 
 pub use config::Config;

@@ -1,156 +1,115 @@
-//! What `/metrics` says.
-//!
-//! The engine keeps its own plain counters, which are copied at each scrape.
-//! Only what the shell alone can see is counted here.
+//! What only the shell can count.
 
-use leaseflow_access::register_process;
-use leaseflow_engine::Counter as EngineCounter;
-use leaseflow_protocol::admin::HotKey;
-use leaseflow_protocol::overview::WorkflowCounts;
+use std::time::Duration;
+
 use leaseflow_protocol::request::{Answer, Outcome};
-use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::registry::Registry;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
-use crate::driver::Report;
-use crate::overview::FAULT_CODES;
-use crate::shell::Shell;
-use crate::waits::Waits;
-
-/// Each is a series in Prometheus, and they come and go.
-const HOT_KEYS_MAX: usize = 5;
 const STATUSES: [&str; 5] = ["committed", "aborted", "read", "refused", "unknown"];
-
-/// A metric with two labels.
-type Pairs<M> = Family<[(&'static str, String); 2], M>;
+const LATENCY_US_MAX: u64 = 3_600_000_000;
 
 pub(crate) struct Metrics {
-    answers: Family<[(&'static str, &'static str); 1], Counter>,
-    /// Members of `answers`, looked up once.
-    committed: Counter,
-    aborted: Counter,
-    read: Counter,
-    refused: Counter,
-    unknown: Counter,
-    pub(crate) waits: Waits,
-    peer_bytes: Counter,
-    peer_messages_dropped: Counter,
+    pub(crate) answers: Family<[(&'static str, &'static str); 1], Counter>,
+    /// The members of `answers`, looked up once.
+    by_status: [Counter; STATUSES.len()],
+    pub(crate) latency: Histogram,
+    pub(crate) peer_bytes: Counter,
+    pub(crate) peer_messages_dropped: Counter,
 }
 
 impl Metrics {
     pub(crate) fn new() -> Self {
         let answers = Family::<_, Counter>::default();
-        let with = |status| answers.get_or_create(&[("status", status)]).clone();
-        let [committed, aborted, read, refused, unknown] = STATUSES.map(with);
         Self {
+            by_status: STATUSES.map(|status| answers.get_or_create(&[("status", status)]).clone()),
             answers,
-            committed,
-            aborted,
-            read,
-            refused,
-            unknown,
-            waits: Waits::new(),
+            // From 250 µs to 16 s.
+            latency: Histogram::new(exponential_buckets(0.000_25, 2.0, 17)),
             peer_bytes: Counter::default(),
             peer_messages_dropped: Counter::default(),
         }
     }
 
-    pub(crate) fn answered(&self, answer: &Answer) {
+    pub(crate) fn count_answer(&self, answer: &Answer) {
+        let [committed, aborted, read, refused, unknown] = &self.by_status;
         let counter = match answer {
-            Answer::Decided { outcome: Outcome::Committed { .. }, .. } => &self.committed,
-            Answer::Decided { outcome: Outcome::Aborted { .. }, .. } => &self.aborted,
-            Answer::Found(_) | Answer::Undecided => &self.read,
-            Answer::Refused(_) | Answer::IdReused { .. } => &self.refused,
-            Answer::Unknown(_) => &self.unknown,
+            Answer::Decided { outcome: Outcome::Committed { .. }, .. } => committed,
+            Answer::Decided { outcome: Outcome::Aborted { .. }, .. } => aborted,
+            Answer::Found(_) | Answer::Undecided => read,
+            Answer::Refused(_) | Answer::IdReused { .. } => refused,
+            Answer::Unknown(_) => unknown,
         };
         counter.inc();
     }
 
-    /// How many have had an outcome or a value.
-    pub(crate) fn served(&self) -> u64 {
-        self.committed.get() + self.aborted.get() + self.read.get()
-    }
-
     /// How many have been given, by status.
-    pub(crate) fn answers(&self) -> [(&'static str, u64); STATUSES.len()] {
-        STATUSES.map(|status| (status, self.answers.get_or_create(&[("status", status)]).get()))
-    }
-
-    pub(crate) fn sent_to_peer(&self, bytes: usize) {
-        self.peer_bytes.inc_by(bytes as u64);
-    }
-
-    pub(crate) fn dropped_for_peer(&self) {
-        self.peer_messages_dropped.inc();
+    pub(crate) fn answer_counts(&self) -> [(&'static str, u64); STATUSES.len()] {
+        std::array::from_fn(|index| (STATUSES[index], self.by_status[index].get()))
     }
 }
 
-pub(crate) fn render(shell: &Shell, report: &Report) -> String {
-    let mut registry = Registry::default();
-    let ours = registry.sub_registry_with_prefix("leaseflow");
-    register_worker(ours, shell, report);
-    register_workflows(ours, &report.workflows);
-    register_hot_keys(ours, &report.hot_keys);
-    register_process(&mut registry);
-    let mut text = String::new();
-    encode(&mut text, &registry).expect("a string takes any text");
-    text
-}
+/// Latencies to within a sixteenth, for the overview. Prometheus's histogram cannot be read back.
+#[derive(Clone)]
+pub(crate) struct Latencies(hdrhistogram::Histogram<u64>);
 
-fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauges, .. }: &Report) {
-    for &counter in EngineCounter::ALL {
-        registry.register(counter.name(), counter.help(), ConstCounter::new(stats.get(counter)));
-    }
-    let Metrics { answers, waits, peer_bytes, peer_messages_dropped, .. } = &shell.metrics;
-    registry.register("answers", "Answers given to clients", answers.clone());
-    registry.register("wait_seconds", "From admitting a request to answering it", waits.counts());
-    registry.register("peer_bytes", "Bytes queued for other workers", peer_bytes.clone());
-    let help = "Messages that did not fit in another worker's queue";
-    registry.register("peer_messages_dropped", help, peer_messages_dropped.clone());
-    let live_workers = shell.standing.borrow().view.live().count();
-    for (name, help, value) in [
-        ("ready", "Whether it can serve", shell.reason_not_ready().is_none().into()),
-        ("live_workers", "Live tenures in its view", live_workers),
-        ("admitted_bytes", "What admitted requests are charged", shell.admission.used_bytes()),
-        ("jobs", "Requests in progress", gauges.jobs),
-        ("cached_keys", "Keys in memory", gauges.cached_keys),
-        ("cached_bytes", "What the cached keys take", gauges.cached_bytes),
-        ("journal_bytes", "The journal that is not yet written back", gauges.journal_bytes),
-    ] {
-        registry.register(name, help, ConstGauge::new(value as i64));
+/// Microseconds, and how many requests took that long.
+pub(crate) type LatencyCounts = Vec<(u64, u64)>;
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Self(hdrhistogram::Histogram::new_with_max(LATENCY_US_MAX, 1).expect("the range is valid"))
     }
 }
 
-fn register_workflows(registry: &mut Registry, workflows: &[WorkflowCounts]) {
-    let (answers, aborts) = (Pairs::<Counter>::default(), Pairs::<Counter>::default());
-    for WorkflowCounts { name, committed, aborted, replayed, undecided, .. } in workflows {
-        let labels = |label, value: &str| [("workflow", name.clone()), (label, value.to_owned())];
-        for (status, count) in [
-            ("committed", *committed),
-            ("aborted", aborted.values().sum()),
-            ("replayed", *replayed),
-            ("undecided", *undecided),
-        ] {
-            answers.get_or_create(&labels("status", status)).inc_by(count);
-        }
-        // An alert on a rise would miss the first fault, if its series began with it.
-        let faults = FAULT_CODES.map(|code| (code, 0));
-        for (code, count) in aborted.iter().map(|(code, count)| (&**code, *count)).chain(faults) {
-            aborts.get_or_create(&labels("code", code)).inc_by(count);
+impl Latencies {
+    pub(crate) fn record(&mut self, latency: Duration) {
+        self.0.saturating_record(latency.as_micros() as u64);
+    }
+
+    pub(crate) fn since(&self, earlier: &Self) -> Self {
+        let mut later = self.clone();
+        // This fails only for the empty report of an engine that has stopped.
+        later.0.subtract(&earlier.0).map_or_else(|_| Self::default(), |()| later)
+    }
+
+    pub(crate) fn counts(&self) -> LatencyCounts {
+        let pair = |bucket: hdrhistogram::iterators::IterationValue<u64>| {
+            (bucket.value_iterated_to(), bucket.count_at_value())
+        };
+        self.0.iter_recorded().map(pair).collect()
+    }
+
+    /// `counts` may come from another process, so nothing in it can overflow.
+    pub(crate) fn add(&mut self, counts: &LatencyCounts) {
+        for &(latency_us, count) in counts {
+            self.0.saturating_record_n(latency_us, count.min(u32::MAX.into()));
         }
     }
-    registry.register("workflow_answers", "Answers to each deployed workflow's requests", answers);
-    registry.register("workflow_aborts", "Its aborts, by their code", aborts);
+
+    pub(crate) fn quantile_ms(&self, quantile: f64) -> Option<f64> {
+        let middle_us = || self.0.median_equivalent(self.0.value_at_quantile(quantile));
+        (!self.0.is_empty()).then(|| middle_us() as f64 / 1e3)
+    }
 }
 
-fn register_hot_keys(registry: &mut Registry, hot_keys: &[HotKey]) {
-    let uses = Pairs::<Gauge>::default();
-    for hot in hot_keys.iter().take(HOT_KEYS_MAX) {
-        let labels = [("key", hot.key.clone()), ("reason", hot.reason.clone())];
-        uses.get_or_create(&labels).set(hot.uses_per_second.round() as i64);
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn latencies(all_ms: impl Iterator<Item = u64>) -> Latencies {
+        let mut latencies = Latencies::default();
+        all_ms.for_each(|ms| latencies.record(Duration::from_millis(ms)));
+        latencies
     }
-    let help = "The hottest keys that this worker holds, and why they are here";
-    registry.register("hot_key_uses_per_second", help, uses);
+
+    #[test]
+    fn quantiles_are_those_of_all_workers_requests_together() {
+        let mut all = latencies(1..=900);
+        all.add(&latencies(901..=1000).counts());
+        assert!((all.quantile_ms(0.5).unwrap() - 500.0).abs() < 5.0);
+        assert!((all.quantile_ms(0.99).unwrap() - 990.0).abs() < 30.0);
+        assert_eq!(all.since(&all).quantile_ms(0.5), None);
+    }
 }

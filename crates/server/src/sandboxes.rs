@@ -3,50 +3,91 @@
 //! A new deployment is loaded elsewhere and then swapped in, so switching holds
 //! no thread up, and a failure to load leaves the old code in place.
 
-use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
 use leaseflow_runtime::{Bundle, Console, KeyPatterns, Limits, LoadError, Sandbox};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
-/// One thread's sandbox. Its lock is contended only during a switch.
-pub(crate) type Slot = Arc<Mutex<Loaded>>;
+/// A `keys` that takes this long and gives nothing has run into a limit.
+const RUNAWAY_TIME: Duration = Duration::from_millis(50);
+/// How long such a workflow then goes without its hint.
+const RUNAWAY_BAN: Duration = Duration::from_secs(2);
 
-/// The code that is being served. Before the first deployment there is none.
+/// There is one for each thread, so a lock is waited for only during a switch.
+pub(crate) struct Sandboxes {
+    /// For whichever threads read requests.
+    shared: Vec<Mutex<Loaded>>,
+    executors: Vec<Mutex<Loaded>>,
+}
+
+impl Sandboxes {
+    pub(crate) fn new(shared: usize, executors: usize) -> Self {
+        let empty = |count| (0..count).map(|_| Mutex::default()).collect();
+        Self { shared: empty(shared), executors: empty(executors) }
+    }
+
+    pub(crate) fn any_shared(&self) -> MutexGuard<'_, Loaded> {
+        self.shared.iter().find_map(Mutex::try_lock).unwrap_or_else(|| self.shared[0].lock())
+    }
+
+    pub(crate) fn of_executor(&self, index: usize) -> MutexGuard<'_, Loaded> {
+        self.executors[index].lock()
+    }
+
+    /// Switches every sandbox to `bundle`, or none, and names its workflows. Blocks.
+    pub(crate) fn switch(
+        &self,
+        bundle: &Bundle,
+        log_console: bool,
+    ) -> Result<Vec<String>, LoadError> {
+        let load = |_| {
+            let console: Console = Box::new(|line| tracing::info!(target: "workflow", "{line}"));
+            Sandbox::load_with_console(bundle, Limits::default(), log_console.then_some(console))
+        };
+        let slots = self.shared.iter().chain(&self.executors);
+        let sandboxes = slots.clone().map(load).collect::<Result<Vec<_>, _>>()?;
+        let workflows = sandboxes.first().map(Sandbox::workflows).unwrap_or_default();
+        for (slot, sandbox) in slots.zip(sandboxes) {
+            let _old = slot.lock().code.replace((sandbox, KeyPatterns::new(bundle)));
+        }
+        Ok(workflows)
+    }
+}
+
+/// The code that is being served.
 #[derive(Default)]
-pub(crate) struct Loaded(Option<(Sandbox, KeyPatterns)>);
+pub(crate) struct Loaded {
+    /// Before the first deployment there is none.
+    code: Option<(Sandbox, KeyPatterns)>,
+    /// Workflows whose `keys` has just run away. It is only a hint, and others wait behind it.
+    banned_until: HashMap<String, Instant>,
+}
 
 impl Runner for Loaded {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
-        let Some((sandbox, patterns)) = &mut self.0 else { return Vec::new() };
-        patterns.keys(invocation, || sandbox.keys(invocation))
+        let Some((sandbox, patterns)) = &mut self.code else { return Vec::new() };
+        let start = Instant::now();
+        if self.banned_until.get(invocation.workflow).is_some_and(|until| start < *until) {
+            return Vec::new();
+        }
+        let keys = patterns.keys(invocation, || sandbox.keys(invocation));
+        if keys.is_empty() && start.elapsed() >= RUNAWAY_TIME {
+            tracing::warn!("the `keys` of {} runs away, so it is skipped", invocation.workflow);
+            self.banned_until.retain(|_, until| start < *until);
+            self.banned_until.insert(invocation.workflow.to_owned(), start + RUNAWAY_BAN);
+        }
+        keys
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
-        let Some((sandbox, _)) = &mut self.0 else { return Ending::UnknownWorkflow };
+        let Some((sandbox, _)) = &mut self.code else { return Ending::UnknownWorkflow };
         let ending = sandbox.run(invocation, transaction);
         if let Ending::Finished(Outcome::Aborted { code, message }) = &ending {
             tracing::debug!(target: "workflow", "{} aborted: {code}: {message}", invocation.workflow);
         }
         ending
     }
-}
-
-/// Switches every slot to `bundle`, or none, and names its workflows. Blocks.
-pub(crate) fn switch(
-    slots: &[Slot],
-    bundle: &Bundle,
-    log_console: bool,
-) -> Result<Vec<String>, LoadError> {
-    let load = |_| {
-        let console: Console = Box::new(|line| tracing::info!(target: "workflow", "{line}"));
-        Sandbox::load_with_console(bundle, Limits::default(), log_console.then_some(console))
-    };
-    let sandboxes = slots.iter().map(load).collect::<Result<Vec<_>, _>>()?;
-    let workflows = sandboxes.first().map(Sandbox::workflows).unwrap_or_default();
-    for (slot, sandbox) in slots.iter().zip(sandboxes) {
-        let _old = slot.lock().0.replace((sandbox, KeyPatterns::new(bundle)));
-    }
-    Ok(workflows)
 }

@@ -1,29 +1,25 @@
 //! What all of one worker's tasks and threads share.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use leaseflow_access::Caller;
-use leaseflow_engine::Part;
-use leaseflow_protocol::Tenure;
+use leaseflow_engine::{Part, Room};
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::roster::View;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request as StoreRequest, Store};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::Config;
-use crate::admission::Admission;
-use crate::breather::Breather;
-use crate::deployments::Deployment;
-use crate::driver::{Input, Report};
-use crate::http::Turns;
-use crate::intake::Intake;
+use crate::config::Config;
+use crate::inbox::{Deployment, Input, Report, Standing};
+use crate::limits::{ConcurrencyLimits, MemoryBudget};
 use crate::metrics::Metrics;
 use crate::outbox::Backlog;
-use crate::overview::Lookout;
 use crate::queue::Queue;
-use crate::refusals::Refusals;
+use crate::sample::Sample;
+use crate::sandboxes::Sandboxes;
 use crate::tasks::Tasks;
 
 const STORE_RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -32,29 +28,21 @@ pub(crate) struct Shell {
     pub(crate) config: Config,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) tasks: Tasks,
-    pub(crate) admission: Admission,
-    pub(crate) refusals: Refusals,
+    pub(crate) sandboxes: Arc<Sandboxes>,
+    pub(crate) memory: MemoryBudget,
+    pub(crate) limits: ConcurrencyLimits,
+    /// What the engine's admission control has room for, as of its last turn.
+    pub(crate) room: Mutex<Room>,
     /// Of the answers that clients have not read.
     pub(crate) backlog: Backlog,
-    pub(crate) turns: Turns,
     pub(crate) metrics: Metrics,
-    pub(crate) lookout: Lookout,
+    /// The latest, unless the engine has stopped answering.
+    pub(crate) sample: watch::Sender<Option<Arc<Sample>>>,
     pub(crate) standing: watch::Sender<Standing>,
     pub(crate) deployment: watch::Sender<Deployment>,
-    pub(crate) intake: Intake,
-    pub(crate) breather: Arc<Breather>,
     /// Bounded by the engine, which knows how many executors there are.
     pub(crate) parts: Queue<Part>,
-    /// Each kind of [`Input`] has a bound of its own.
     pub(crate) inputs: mpsc::UnboundedSender<Input>,
-}
-
-/// How the engine last stood in the cluster.
-#[derive(Clone, Default)]
-pub(crate) struct Standing {
-    pub(crate) view: Arc<View>,
-    pub(crate) tenure: Option<Tenure>,
-    pub(crate) ready: bool,
 }
 
 impl Shell {
@@ -81,7 +69,7 @@ impl Shell {
 
     pub(crate) fn reason_not_ready(&self) -> Option<&'static str> {
         let Standing { view, tenure, ready } = self.standing.borrow().clone();
-        if self.admission.is_closed() {
+        if self.memory.is_closed() {
             Some("stopping")
         } else if ready {
             None
@@ -116,9 +104,4 @@ impl Shell {
 pub(crate) fn misfit() -> Problem {
     let message = "the store's reply does not fit the request; run one version on every node";
     Problem::new(Code::Unavailable, message)
-}
-
-/// The wall clock, which nothing relies on to be right.
-pub(crate) fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

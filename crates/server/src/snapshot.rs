@@ -47,11 +47,11 @@ impl Snapshot {
     /// Waits for any other reader, then for every worker. The caller bounds the wait.
     pub(crate) async fn take(
         shell: Arc<Shell>,
-        turn: OwnedSemaphorePermit,
+        permit: OwnedSemaphorePermit,
     ) -> Result<Arc<Self>, Problem> {
         let (reporter, mut standing) = watch::channel(CutStanding::Queued);
         let (idle_since, watcher) = watch::channel(None);
-        shell.tasks.spawn(hold(shell.clone(), reporter, watcher, turn));
+        shell.tasks.spawn(hold(shell.clone(), reporter, watcher, permit));
         let cut = loop {
             standing.changed().await.map_err(|_| lost())?;
             if let CutStanding::Entered(cut) = *standing.borrow() {
@@ -134,7 +134,7 @@ async fn hold(
     shell: Arc<Shell>,
     reporter: watch::Sender<CutStanding>,
     idle_since: watch::Receiver<Option<Instant>>,
-    _turn: OwnedSemaphorePermit,
+    _permit: OwnedSemaphorePermit,
 ) {
     let nonce = rand::random();
     let idle = || idle_since.borrow().map_or(Duration::ZERO, |since| since.elapsed());

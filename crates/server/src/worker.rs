@@ -14,17 +14,17 @@ use tokio::runtime::{self, Runtime};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::admission::Admission;
-use crate::breather::Breather;
-use crate::driver::{Driver, Input, Report};
-use crate::intake::Intake;
+use crate::config::Config;
+use crate::driver::Driver;
+use crate::inbox::{Input, Report};
+use crate::limits::{ConcurrencyLimits, MemoryBudget};
 use crate::metrics::Metrics;
 use crate::outbox::Backlog;
 use crate::queue::Queue;
-use crate::sandboxes::Slot;
+use crate::sandboxes::Sandboxes;
 use crate::shell::Shell;
 use crate::tasks::{Tasks, spawn_thread};
-use crate::{Config, deployments, http, overview, peers, records, refusals};
+use crate::{deployments, http, overview, peers, records};
 
 const BACKLOG_CONNECTIONS_MAX: u32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -86,11 +86,6 @@ impl Worker {
         config.check().map_err(StartError::Config)?;
         let mut builder = runtime::Builder::new_multi_thread();
         builder.worker_threads(config.intake_threads).thread_name("intake").enable_all();
-        let breather = Arc::new(Breather::default());
-        builder.on_thread_park({
-            let breather = breather.clone();
-            move || breather.pause()
-        });
         let intake = builder.build().map_err(StartError::Thread)?;
         let (on_intake, _intake) = (intake.handle().clone(), IntakeThreads(Some(intake)));
         let (http_listener, http_address) = {
@@ -100,38 +95,33 @@ impl Worker {
         let (peer_listener, peer_address) = listen(config.peer_listen)?;
         let profile = config.profile(http_address, peer_address);
         let (inputs, inbox) = mpsc::unbounded_channel();
-        let slots: Arc<[Slot]> =
-            (0..config.intake_threads + config.executors).map(|_| Slot::default()).collect();
-        let (intake_slots, executor_slots) = slots.split_at(config.intake_threads);
         let shell = Arc::new(Shell {
+            sandboxes: Arc::new(Sandboxes::new(config.intake_threads, config.executors)),
             config,
             store,
             tasks: Tasks::default(),
-            admission: Admission::new(),
-            refusals: refusals::Refusals::default(),
+            memory: MemoryBudget::new(),
+            limits: ConcurrencyLimits::new(),
+            room: Default::default(),
             backlog: Backlog::default(),
-            turns: http::Turns::new(),
             metrics: Metrics::new(),
-            lookout: overview::Lookout::default(),
+            sample: watch::Sender::default(),
             standing: watch::Sender::default(),
             deployment: watch::Sender::default(),
-            intake: Intake::new(intake_slots),
-            breather,
             parts: Queue::new(),
             inputs,
         });
         let mut worker = Self { shell: shell.clone(), profile, executors: Vec::new(), _intake };
-        for slot in executor_slots.iter().cloned() {
+        for index in 0..shell.config.executors {
             let shell = shell.clone();
-            let executor = spawn_thread("executor", move || execute(&shell, slot));
+            let executor = spawn_thread("executor", move || execute(&shell, index));
             worker.executors.push(executor.map_err(StartError::Thread)?);
         }
         shell.tasks.spawn(Driver::new(shell.clone(), worker.profile.clone()).run(inbox));
-        shell.tasks.spawn(deployments::follow(shell.clone(), slots));
+        shell.tasks.spawn(deployments::follow(shell.clone()));
         shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
         let _entered = on_intake.enter();
         shell.tasks.spawn(overview::keep_sampling(shell.clone()));
-        shell.tasks.spawn(refusals::keep_releasing(shell.clone()));
         shell.tasks.spawn(http::serve(shell.clone(), http_listener));
         Ok(worker)
     }
@@ -152,13 +142,12 @@ impl Worker {
         let shell = self.shell.clone();
         shell.tell_engine(Input::Leave);
         let (drained, _) = tokio::join!(
-            timeout(DRAIN_TIMEOUT, shell.admission.drain()),
+            timeout(DRAIN_TIMEOUT, shell.memory.drain()),
             timeout(HAND_OVER_TIMEOUT, fall_quiet(&shell)),
         );
         if drained.is_err() {
             tracing::warn!("stopping with requests unanswered; their clients will retry");
         }
-        refusals::release_all(&shell);
         // An engine that outlived its tenure would begin another.
         shell.tell_engine(Input::Stop);
         shell.inputs.closed().await;
@@ -204,9 +193,9 @@ async fn fall_quiet(shell: &Shell) {
     }
 }
 
-fn execute(shell: &Shell, slot: Slot) {
+fn execute(shell: &Shell, index: usize) {
     while let Some(part) = shell.parts.take() {
-        let executed = part.execute(&mut *slot.lock());
+        let executed = part.execute(&mut *shell.sandboxes.of_executor(index));
         shell.tell_engine(Input::Executed(executed));
     }
 }

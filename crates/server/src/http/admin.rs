@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use leaseflow_access::Caller;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::admin::{Deployed, Deployments, KeyPage, Lease, Status};
@@ -18,13 +18,15 @@ use leaseflow_protocol::roster::DeploymentId;
 use leaseflow_protocol::store::Listing;
 use leaseflow_protocol::{IdWindow, Key, Value};
 use serde::Deserialize;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{Mutex, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
-use super::reading;
+use super::deadlines::{STORE_IS_LATE, acquire, by, deadline};
 use super::spelling::Failure;
-use super::turns::{STORE_IS_LATE, by, deadline, turn};
-use crate::shell::{Shell, unix_ms};
+use super::{prometheus, reading};
+use crate::clock::unix_ms;
+use crate::overview::Survey;
+use crate::shell::Shell;
 use crate::{deployments, id_window, listing, records};
 
 const LISTING_KEYS_DEFAULT: u16 = 100;
@@ -35,10 +37,10 @@ pub(super) async fn deploy(
     request: Request,
 ) -> Result<Json<Deployed>, Failure> {
     let (head, body) = request.into_parts();
-    let (code, _pass) = reading::body(body, DEPLOYMENT_BYTES_MAX, &shell.admission).await?;
+    let (code, _reservation) = reading::body(body, DEPLOYMENT_BYTES_MAX, &shell.memory).await?;
     let (code, deadline) = (Value::from(code), deadline(&head.headers)?);
-    let turn = turn(&shell.turns.trial_loads, deadline).await?;
-    switch_to(&shell, code, turn, deadline).await
+    let permit = acquire(&shell.limits.trial_loads, deadline).await?;
+    switch_to(&shell, code, permit, deadline).await
 }
 
 /// Deploys old code under a new number, so that the numbers that workers follow only rise.
@@ -50,18 +52,18 @@ pub(super) async fn roll_back(
     let number = reading::path_tail(&uri).trim_end_matches("/rollback").parse();
     let number = number.map_err(|_| reading::malformed("a deployment is named by its number"))?;
     let deadline = deadline(&headers)?;
-    let turn = turn(&shell.turns.trial_loads, deadline).await?;
+    let permit = acquire(&shell.limits.trial_loads, deadline).await?;
     let fetching = deployments::code_of(&shell, DeploymentId(number));
-    switch_to(&shell, by(deadline, STORE_IS_LATE, fetching).await?, turn, deadline).await
+    switch_to(&shell, by(deadline, STORE_IS_LATE, fetching).await?, permit, deadline).await
 }
 
 async fn switch_to(
     shell: &Shell,
     code: Value,
-    turn: OwnedSemaphorePermit,
+    permit: OwnedSemaphorePermit,
     deadline: Instant,
 ) -> Result<Json<Deployed>, Failure> {
-    let workflows = deployments::try_out(code.clone(), turn).await?;
+    let workflows = deployments::try_out(code.clone(), permit).await?;
     let publishing = deployments::publish(shell, code);
     let late = "the deployment has not reached every worker yet; see the status for who is behind";
     let deployment = by(deadline, late, publishing).await.map_err(Failure::Unknown)?;
@@ -73,7 +75,7 @@ pub(super) async fn deployments(
     headers: HeaderMap,
 ) -> Result<Json<Deployments>, Failure> {
     let deadline = deadline(&headers)?;
-    let _turn = turn(&shell.turns.listings, deadline).await?;
+    let _permit = acquire(&shell.limits.listings, deadline).await?;
     Ok(Json(by(deadline, STORE_IS_LATE, deployments::list(&shell)).await?))
 }
 
@@ -97,7 +99,7 @@ pub(super) async fn keys(
         return Err(reading::malformed(format!("limit is from 1 to {LISTING_KEYS_MAX}")).into());
     }
     check_key(&prefix).and(check_key(&start))?;
-    let _turn = turn(&shell.turns.listings, deadline).await?;
+    let _permit = acquire(&shell.limits.listings, deadline).await?;
     let listing = listing::page(&shell, Listing { prefix, start, limit });
     Ok(Json(by(deadline, STORE_IS_LATE, listing).await?))
 }
@@ -109,7 +111,7 @@ pub(super) async fn lease(
 ) -> Result<Json<Lease>, Failure> {
     let (key, deadline) = (reading::decode(reading::path_tail(&uri))?, deadline(&headers)?);
     check_key(&key)?;
-    let _turn = turn(&shell.turns.lease_lookups, deadline).await?;
+    let _permit = acquire(&shell.limits.lease_lookups, deadline).await?;
     Ok(Json(by(deadline, STORE_IS_LATE, records::lease(&shell, Key::user(&key))).await?))
 }
 
@@ -119,7 +121,7 @@ pub(super) async fn set_id_window(
     request: Request,
 ) -> Result<Json<IdWindow>, Failure> {
     let (head, body) = request.into_parts();
-    let (body, _pass) = reading::body(body, SETTING_BYTES_MAX, &shell.admission).await?;
+    let (body, _reservation) = reading::body(body, SETTING_BYTES_MAX, &shell.memory).await?;
     let window: IdWindow = serde_json::from_slice(&body)
         .map_err(|error| reading::malformed(format!("that is not an id window: {error}")))?;
     if window.length_ms.is_some_and(|length_ms| length_ms < ID_WINDOW_MS_MIN) {
@@ -154,9 +156,10 @@ pub(super) async fn status(State(shell): State<Arc<Shell>>, caller: Caller) -> J
 /// It needs only the scope that still holds while the store is down, when it matters most.
 pub(super) async fn overview(
     State(shell): State<Arc<Shell>>,
+    Extension(survey): Extension<Arc<Mutex<Survey>>>,
     caller: Caller,
 ) -> Json<Arc<Overview>> {
-    let mut overview = crate::overview::gather(&shell).await;
+    let mut overview = crate::overview::gather(&shell, &survey).await;
     if !caller.rights().allow(Need::Read) {
         Arc::make_mut(&mut overview).withhold_data();
     }
@@ -173,7 +176,7 @@ pub(super) async fn readiness(State(shell): State<Arc<Shell>>) -> (StatusCode, S
 pub(super) async fn metrics(State(shell): State<Arc<Shell>>, caller: Caller) -> impl IntoResponse {
     let report = shell.report_for(&caller).await;
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    ([(header::CONTENT_TYPE, content_type)], crate::metrics::render(&shell, &report))
+    ([(header::CONTENT_TYPE, content_type)], prometheus::render(&shell, &report))
 }
 
 fn check_key(key: &str) -> Result<(), Problem> {

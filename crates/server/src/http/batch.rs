@@ -2,9 +2,10 @@
 //!
 //! Every call that is read gets one return. A frame that cannot be read ends
 //! the connection, since nothing after it can be trusted. The token that opened
-//! the connection is judged again for each operation, so revoking it reaches here.
+//! the connection is checked again for each operation, so revoking it reaches here.
 
 use std::convert::Infallible;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -18,11 +19,12 @@ use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, UPGRADE};
 use leaseflow_protocol::request::{Answer, Code};
 use leaseflow_wire::Reader;
 use tokio::io::AsyncRead;
+use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Place, spelling};
-use crate::intake;
+use super::spelling;
+use crate::intake::Intake;
 use crate::outbox::Outbox;
-use crate::request::{Asker, Request, Route};
+use crate::responder::{ReplyTo, Responder};
 use crate::shell::Shell;
 
 /// Calls that reach the engine together. Refused ones count, since each adds to the outbox.
@@ -39,7 +41,8 @@ pub(super) async fn upgrade(
         let refusal = spelling::refusal(StatusCode::UPGRADE_REQUIRED, "upgrade_required", &message);
         return (headers, refusal).into_response();
     }
-    let place = request.extensions().get::<Place>().cloned();
+    // The connection keeps its permit from the listener.
+    let permit = request.extensions().get::<Arc<OwnedSemaphorePermit>>().cloned();
     let upgraded = hyper::upgrade::on(request);
     shell.tasks.clone().spawn(async move {
         let Ok(stream) = upgraded.await else { return };
@@ -51,7 +54,7 @@ pub(super) async fn upgrade(
             Err(error) = read(&shell, &caller, source, &outbox) => error,
         };
         tracing::debug!("a batched connection ended: {error}");
-        drop(place);
+        drop(permit);
     });
     (StatusCode::SWITCHING_PROTOCOLS, headers).into_response()
 }
@@ -63,36 +66,48 @@ async fn read(
     outbox: &Arc<Outbox>,
 ) -> Result<Infallible, leaseflow_wire::Error> {
     let mut reader = Reader::new(source, FRAME_BYTES_MAX);
-    let mut group = Vec::new();
     loop {
         outbox.wait_for_room().await;
-        let mut next = Some(reader.next().await?);
-        let (admitted, rights) = (Instant::now(), caller.rights());
-        let may_read = rights.allow(Need::Read);
-        let mut calls = 0;
-        while let Some(Call { number, timeout_ms, operation }) = next {
-            let route = Route::Batch { outbox: outbox.clone(), number };
-            let allowed = rights.check(Need::of(&operation));
-            match allowed.and_then(|()| shell.admission.admit(operation.size_bytes())) {
-                Ok(pass) => {
-                    let asker = Asker { route, admitted, timeout_ms, pass, advice: None, may_read };
-                    group.push(Request { operation, asker });
-                }
-                Err(problem) if matches!(problem.code, Code::Unauthenticated | Code::Forbidden) => {
-                    route.send(Answer::Refused(problem), None, &shell.metrics);
-                }
-                Err(problem) => {
-                    let answer = Answer::turned_away(operation.id().is_some(), problem);
-                    route.send(answer, None, &shell.metrics);
-                }
-            }
-            calls += 1;
-            next = if calls < GROUP_CALLS_MAX { reader.buffered()? } else { None };
-        }
-        intake::submit(shell, group.drain(..));
+        let first = reader.next().await?;
         // Otherwise a client that never pauses would keep its own answers from being written.
-        if calls == GROUP_CALLS_MAX {
+        if submit_group(shell, caller, outbox, first, &mut reader)?.is_break() {
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// Submits `call` and those that have arrived behind it. Breaks if it had to leave some.
+fn submit_group(
+    shell: &Shell,
+    caller: &Caller,
+    outbox: &Arc<Outbox>,
+    mut call: Call,
+    reader: &mut Reader<impl AsyncRead + Unpin>,
+) -> Result<ControlFlow<()>, leaseflow_wire::Error> {
+    let (received, rights, mut intake) = (Instant::now(), caller.rights(), Intake::new(shell));
+    let may_read = rights.allow(Need::Read);
+    for count in 1.. {
+        let Call { number, timeout_ms, operation } = call;
+        let reply_to = ReplyTo::Batch { outbox: outbox.clone(), number };
+        let allowed = rights.check(Need::of(&operation));
+        match allowed.and_then(|()| shell.memory.reserve(operation.size_bytes())) {
+            Ok(reservation) => {
+                let responder = Responder { reply_to, received, reservation, may_read };
+                intake.submit(operation, timeout_ms, responder);
+            }
+            Err(problem) if matches!(problem.code, Code::Unauthenticated | Code::Forbidden) => {
+                reply_to.send(Answer::Refused(problem), None, &shell.metrics);
+            }
+            Err(problem) => {
+                let answer = Answer::turned_away(operation.id().is_some(), problem);
+                reply_to.send(answer, None, &shell.metrics);
+            }
+        }
+        if count == GROUP_CALLS_MAX {
+            break;
+        }
+        let Some(next) = reader.buffered()? else { return Ok(ControlFlow::Continue(())) };
+        call = next;
+    }
+    Ok(ControlFlow::Break(()))
 }

@@ -18,10 +18,11 @@ use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::roster::DeploymentId;
 use tokio::time::Instant;
 
+use super::deadlines::{STORE_IS_LATE, acquire, by, deadline};
 use super::spelling::{self, Failure};
-use super::turns::{STORE_IS_LATE, by, deadline, turn};
+use crate::clock::unix_ms;
 use crate::deployments;
-use crate::shell::{Shell, unix_ms};
+use crate::shell::Shell;
 use crate::snapshot::{Pairs, Snapshot};
 
 pub(super) async fn export(
@@ -61,10 +62,10 @@ pub(super) async fn backup(
 }
 
 async fn snapshot(shell: &Arc<Shell>, deadline: Instant) -> Result<Arc<Snapshot>, Problem> {
-    let turn = turn(&shell.turns.exports, deadline).await?;
+    let permit = acquire(&shell.limits.exports, deadline).await?;
     let late = "no cut was taken in time; another backup or export may be running, \
                 or the store may be down";
-    by(deadline, late, Snapshot::take(shell.clone(), turn)).await
+    by(deadline, late, Snapshot::take(shell.clone(), permit)).await
 }
 
 fn streamed(

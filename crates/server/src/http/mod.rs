@@ -5,40 +5,38 @@
 mod admin;
 mod batch;
 mod dashboard;
+mod deadlines;
 mod export;
 mod needs;
 mod operations;
+mod prometheus;
 mod reading;
 mod spelling;
 mod tokens;
-mod turns;
 
 use std::io;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
 use axum::response::Response;
 use axum::routing::{delete, get, post, put};
+use axum::{Extension, Router};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use leaseflow_access::{Entrance, Keyring, bounded_http, guard};
 use leaseflow_tls::Port;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{Mutex, OwnedSemaphorePermit};
 
-pub(crate) use self::turns::Turns;
-use crate::Config;
-use crate::door::Door;
+use crate::config::Config;
+use crate::listener::Listener;
+use crate::overview::Survey;
 use crate::shell::Shell;
 
 const CONNECTIONS_MAX: usize = 16 << 10;
 
-/// A connection's place at the door, which it keeps if it is upgraded.
-type Place = Arc<OwnedSemaphorePermit>;
-
 pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
-    let door = Door::new(listener, CONNECTIONS_MAX);
+    let listener = Listener::new(listener, CONNECTIONS_MAX);
     let mut router = router(shell.clone());
     if shell.config.transport.is_secured() {
         let (keyring, store) = (Arc::<Keyring>::default(), shell.store.clone());
@@ -46,10 +44,10 @@ pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
         shell.tasks.spawn(async move { match keyring.follow(store.as_ref()).await {} });
     }
     loop {
-        let (stream, place) = door.accept().await;
+        let (stream, permit) = listener.accept().await;
         let (shell, router) = (shell.clone(), router.clone());
         shell.tasks.clone().spawn(async move {
-            if let Err(error) = converse(&shell.config, router, stream, Place::new(place)).await {
+            if let Err(error) = converse(&shell.config, router, stream, Arc::new(permit)).await {
                 tracing::debug!("an HTTP connection ended: {error}");
             }
         });
@@ -60,13 +58,13 @@ async fn converse(
     config: &Config,
     router: Router,
     stream: TcpStream,
-    place: Place,
+    permit: Arc<OwnedSemaphorePermit>,
 ) -> io::Result<()> {
     let stream = config.transport.accept(Port::Http, stream).await?;
     let entrance = Entrance::new(router, config.hosts, &stream);
     let service = service_fn(move |mut request: hyper::Request<_>| {
         if request.uri().path() == leaseflow_protocol::batch::PATH {
-            request.extensions_mut().insert(place.clone());
+            request.extensions_mut().insert(permit.clone());
         }
         entrance.call(request)
     });
@@ -77,6 +75,7 @@ async fn converse(
 }
 
 fn router(shell: Arc<Shell>) -> Router {
+    let survey = Arc::<Mutex<Survey>>::default();
     Router::new()
         .route("/v1/workflows/{*name}", post(operations::run))
         .route("/v1/outcomes/{*id}", get(operations::outcome).post(operations::cancel))
@@ -95,7 +94,7 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/tokens", get(tokens::list).post(tokens::create))
         .route("/v1/tokens/{name}", delete(tokens::revoke))
         .route("/v1/status", get(admin::status))
-        .route("/v1/overview", get(admin::overview))
+        .route("/v1/overview", get(admin::overview).layer(Extension(survey)))
         .route("/", get(dashboard::file))
         .route("/dashboard/{*file}", get(dashboard::file))
         .route("/healthz", get(async || "ok\n"))

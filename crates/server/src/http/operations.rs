@@ -15,9 +15,9 @@ use tokio::sync::oneshot;
 
 use super::reading::{self, decode, path_tail};
 use super::spelling::{self, Failure};
-use crate::admission::Pass;
-use crate::intake;
-use crate::request::{Asker, Request, Route};
+use crate::intake::Intake;
+use crate::limits::Reservation;
+use crate::responder::{ReplyTo, Responder};
 use crate::shell::Shell;
 
 pub(super) async fn run(
@@ -26,14 +26,15 @@ pub(super) async fn run(
     request: HttpRequest,
 ) -> Result<Response, Failure> {
     let (head, body) = request.into_parts();
-    let body = reading::body(body, ARGUMENTS_BYTES_MAX, &shell.admission).await;
+    let body = reading::body(body, ARGUMENTS_BYTES_MAX, &shell.memory).await;
     let workflow = decode(path_tail(&head.uri))?;
     let id = reading::id(&head.headers)?;
     let timeout_ms = reading::timeout_ms(&head.headers)?;
     let answer = match body {
-        Ok((arguments, pass)) => {
+        Ok((arguments, reservation)) => {
             let operation = Operation::Run { workflow, arguments: arguments.into(), id };
-            perform(&shell, operation, timeout_ms, pass, caller.rights().allow(Need::Read)).await
+            perform(&shell, operation, timeout_ms, reservation, caller.rights().allow(Need::Read))
+                .await
         }
         Err(problem) if matches!(problem.code, Code::BadRequest | Code::TooLarge) => {
             return Err(problem.into());
@@ -83,9 +84,9 @@ async fn ask(
     let subject = decode(encoded_subject)?;
     let timeout_ms = reading::timeout_ms(headers)?;
     let operation = operation(subject.clone());
-    let answer = match shell.admission.admit(operation.size_bytes()) {
+    let answer = match shell.memory.reserve(operation.size_bytes()) {
         // Each of these calls needs the right to read.
-        Ok(pass) => perform(shell, operation, timeout_ms, pass, true).await,
+        Ok(reservation) => perform(shell, operation, timeout_ms, reservation, true).await,
         Err(problem) => turn_away(shell, operation.id().is_some(), problem),
     };
     Ok(spelling::answer(answer, &subject))
@@ -95,25 +96,19 @@ async fn perform(
     shell: &Shell,
     operation: Operation,
     timeout_ms: u32,
-    pass: Pass,
+    reservation: Reservation,
     may_read: bool,
 ) -> Answer {
     let (sender, receiver) = oneshot::channel();
-    let asker = Asker {
-        route: Route::Http(sender),
-        admitted: Instant::now(),
-        timeout_ms,
-        pass,
-        advice: None,
-        may_read,
-    };
-    intake::submit(shell, [Request { operation, asker }].into_iter());
+    let (reply_to, received) = (ReplyTo::Http(sender), Instant::now());
+    let responder = Responder { reply_to, received, reservation, may_read };
+    Intake::new(shell).submit(operation, timeout_ms, responder);
     let stopped = |_| Problem::new(Code::Unavailable, "this worker stopped; ask another");
     receiver.await.map_err(stopped).unwrap_or_else(Answer::Unknown)
 }
 
 fn turn_away(shell: &Shell, has_id: bool, problem: Problem) -> Answer {
     let answer = Answer::turned_away(has_id, problem);
-    shell.metrics.answered(&answer);
+    shell.metrics.count_answer(&answer);
     answer
 }

@@ -10,7 +10,7 @@ use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::{Code, Problem};
 use percent_encoding::percent_decode_str;
 
-use crate::admission::{Admission, Pass};
+use crate::limits::{MemoryBudget, Reservation};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How much of an unwanted body is read and dropped. Closing a socket on unread
@@ -57,15 +57,15 @@ fn only<'a>(headers: &'a HeaderMap, name: &'static str) -> Result<Option<&'a str
 }
 
 /// Reads a body of at most `bytes_max`. Only bytes that have arrived are
-/// charged to `admission`, so announcing a large body reserves nothing.
+/// charged to `memory`, so announcing a large body reserves nothing.
 pub(super) async fn body(
     body: Body,
     bytes_max: usize,
-    admission: &Admission,
-) -> Result<(Vec<u8>, Pass), Problem> {
+    memory: &MemoryBudget,
+) -> Result<(Vec<u8>, Reservation), Problem> {
     let reading = async {
         let mut chunks = body.into_data_stream();
-        let mut kept = admission.admit(0).map(|pass| (Vec::new(), pass));
+        let mut kept = memory.reserve(0).map(|reservation| (Vec::new(), reservation));
         let mut seen_bytes = 0;
         while seen_bytes <= DISCARDED_BYTES_MAX
             && let Some(chunk) = chunks.next().await
@@ -76,10 +76,10 @@ pub(super) async fn body(
                 let message = format!("the body is over the limit of {bytes_max} bytes");
                 kept = Err(Problem::new(Code::TooLarge, message));
             }
-            kept = kept.and_then(|(mut bytes, mut pass)| {
-                admission.charge(&mut pass, chunk.len())?;
+            kept = kept.and_then(|(mut bytes, mut reservation)| {
+                memory.grow(&mut reservation, chunk.len())?;
                 bytes.extend_from_slice(&chunk);
-                Ok((bytes, pass))
+                Ok((bytes, reservation))
             });
         }
         kept

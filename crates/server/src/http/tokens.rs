@@ -8,9 +8,9 @@ use axum::http::{HeaderMap, Uri};
 use leaseflow_access::tokens;
 use leaseflow_protocol::access::{NewToken, TokenSpecs};
 
+use super::deadlines::{STORE_IS_LATE, by, deadline};
 use super::reading;
 use super::spelling::Failure;
-use super::turns::{STORE_IS_LATE, by, deadline};
 use crate::shell::Shell;
 
 /// Every node keeps every token's name and scopes in memory.
@@ -22,7 +22,7 @@ pub(super) async fn create(
     request: Request,
 ) -> Result<Json<NewToken>, Failure> {
     let (head, body) = request.into_parts();
-    let (body, _pass) = reading::body(body, GRANT_BYTES_MAX, &shell.admission).await?;
+    let (body, _reservation) = reading::body(body, GRANT_BYTES_MAX, &shell.memory).await?;
     let spec = serde_json::from_slice(&body);
     let spec = spec.map_err(|error| reading::malformed(format!("the body is wrong: {error}")))?;
     let creating = async { Ok(tokens::create(shell.store.as_ref(), spec).await) };

@@ -1,27 +1,31 @@
 //! Adding up the workers' samples.
 //!
-//! Waits are added as histograms, so the p99 is that of all requests together.
+//! Latencies are added as histograms, so the p99 is that of all requests together.
 //! Samples come from other processes, so no sum here may overflow.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use leaseflow_protocol::overview::{HeldKey, LatestAbort, Overview, WorkflowCounts};
+use leaseflow_protocol::overview::{HeldKey, LatestAbort, Overview, WorkerHealth, WorkflowCounts};
 
-use super::Surveyed;
-use super::tally::{count_abort, keep_latest};
-use crate::waits::WaitCounts;
+use crate::metrics::Latencies;
+use crate::sample::Sample;
+use crate::tally::{count_abort, keep_latest};
 
 const HOT_KEYS_MAX: usize = 100;
+
+/// A worker, and its sample if it gave one.
+pub(super) type Surveyed = (WorkerHealth, Option<Arc<Sample>>);
 
 /// Fills in all that comes from the workers.
 pub(super) fn merge(surveyed: Vec<Surveyed>) -> Overview {
     let mut overview = Overview::default();
-    let mut waits = WaitCounts::default();
+    let mut latencies = Latencies::default();
     let mut workflows = BTreeMap::<String, WorkflowCounts>::new();
     let mut aborts = Vec::<LatestAbort>::new();
     for (mut worker, sample) in surveyed {
         if let Some(sample) = sample {
-            waits.add(&sample.waits);
+            latencies.add(&sample.latencies);
             for (name, rate) in &sample.per_second {
                 *overview.traffic.per_second.entry(name.clone()).or_default() += rate;
             }
@@ -35,8 +39,8 @@ pub(super) fn merge(surveyed: Vec<Surveyed>) -> Overview {
         }
         overview.workers.push(worker);
     }
-    overview.traffic.wait_p50_ms = waits.quantile_ms(0.5);
-    overview.traffic.wait_p99_ms = waits.quantile_ms(0.99);
+    overview.traffic.wait_p50_ms = latencies.quantile_ms(0.5);
+    overview.traffic.wait_p99_ms = latencies.quantile_ms(0.99);
     // Shorter first, so that worker-2 comes before worker-10.
     overview.workers.sort_by_cached_key(|worker| (worker.name.len(), worker.name.clone()));
     // Samples are not taken at one instant, so a key that has just moved may be in two.

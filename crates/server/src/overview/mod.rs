@@ -1,12 +1,11 @@
 //! Seeing the whole cluster from any one worker.
 //!
-//! Each worker takes a [`Sample`] of itself every second. When somebody asks, one
+//! Each worker takes a sample of itself every second. When somebody asks, one
 //! worker fetches the others' over the peer port, and adds them up. However many
 //! people ask, it does that at most about once a second, and never when nobody does.
 
 mod merge;
-mod sample;
-mod tally;
+mod sampler;
 
 use std::mem;
 use std::sync::Arc;
@@ -17,40 +16,30 @@ use futures::future::{join, join_all};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::overview::{Overview, WorkerHealth};
 use leaseflow_protocol::roster::Member;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::Mutex;
 
-pub(crate) use self::sample::{Sample, keep_sampling};
-pub(crate) use self::tally::{FAULT_CODES, Tally, WorkflowSlot};
-use crate::peers::Line;
-use crate::shell::{Shell, Standing, unix_ms};
+use self::merge::Surveyed;
+pub(crate) use self::sampler::keep_sampling;
+use crate::clock::unix_ms;
+use crate::inbox::Standing;
+use crate::peers::SampleClient;
+use crate::shell::Shell;
 
 /// A little under a second, so that a page that asks each second always gets news.
 const FRESH_TIME: Duration = Duration::from_millis(800);
 
+/// What is kept between overviews.
 #[derive(Default)]
-pub(crate) struct Lookout {
-    /// This worker's, unless its engine has stopped answering.
-    sample: watch::Sender<Option<Arc<Sample>>>,
-    survey: Mutex<Survey>,
-}
-
-#[derive(Default)]
-struct Survey {
+pub(crate) struct Survey {
     /// Kept from one survey to the next, since a handshake costs more than a sample.
-    lines: HashMap<Tenure, Line>,
+    clients: HashMap<Tenure, SampleClient>,
     last: Option<(Instant, Arc<Overview>)>,
 }
 
-impl Lookout {
-    pub(crate) fn sample(&self) -> Option<Arc<Sample>> {
-        self.sample.borrow().clone()
-    }
-}
-
 /// Takes a few seconds at most, whoever is down.
-pub(crate) async fn gather(shell: &Shell) -> Arc<Overview> {
+pub(crate) async fn gather(shell: &Shell, survey: &Mutex<Survey>) -> Arc<Overview> {
     let asked = Instant::now();
-    let mut survey = shell.lookout.survey.lock().await;
+    let mut survey = survey.lock().await;
     // Whoever queued behind a slow survey shares its result.
     if let Some((ended, overview)) = &survey.last
         && asked.saturating_duration_since(*ended) < FRESH_TIME
@@ -70,30 +59,28 @@ pub(crate) async fn gather(shell: &Shell) -> Arc<Overview> {
     overview
 }
 
-type Surveyed = (WorkerHealth, Option<Arc<Sample>>);
-
 impl Survey {
     async fn ask_workers(&mut self, shell: &Shell, standing: &Standing) -> Vec<Surveyed> {
-        // A survey that is cancelled closes its lines, so none is left with a reply unread.
-        let mut old_lines = mem::take(&mut self.lines);
+        // A survey that is cancelled closes its connections, so none is left with a reply unread.
+        let mut old_clients = mem::take(&mut self.clients);
         let asking = standing.view.members.iter().map(|member| {
-            let mut line = old_lines.remove(&member.tenure).unwrap_or_default();
+            let mut client = old_clients.remove(&member.tenure).unwrap_or_default();
             async move {
                 let sample = match member.verdict {
                     Some(_) => None,
-                    None if Some(member.tenure) == standing.tenure => shell.lookout.sample(),
-                    None => line.ask(shell, &member.profile.peer_address).await,
+                    None if Some(member.tenure) == standing.tenure => shell.sample.borrow().clone(),
+                    None => client.ask(shell, &member.profile.peer_address).await,
                 };
-                ((member.tenure, line), (introduce(member), sample))
+                ((member.tenure, client), (introduce(member), sample))
             }
         });
         let mut workers: Vec<Surveyed>;
-        (self.lines, workers) = join_all(asking).await.into_iter().unzip();
+        (self.clients, workers) = join_all(asking).await.into_iter().unzip();
         if standing.tenure.is_none() {
             let (name, url) = (shell.config.name.clone(), String::new());
             let own = WorkerHealth { name, url, tenure: None, verdict: None, vitals: None };
             workers.retain(|(worker, _)| worker.name != own.name);
-            workers.push((own, shell.lookout.sample()));
+            workers.push((own, shell.sample.borrow().clone()));
         }
         workers
     }

@@ -11,11 +11,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::{
+use super::frames::{
     Echo, FORMAT_VERSION, FRAME_BYTES_MAX, Frame, GREETING_PATIENCE, Hello, PATIENCE, Welcome,
 };
-use crate::door::Door;
-use crate::driver::Input;
+use crate::inbox::Input;
+use crate::listener::Listener;
 use crate::shell::Shell;
 
 const CONNECTIONS_MAX: usize = 4096;
@@ -26,14 +26,14 @@ const UNSEEN_READS_MAX: usize = 4;
 const SILENCE_MAX: Duration = Duration::from_secs(120);
 
 pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
-    let door = Door::new(listener, CONNECTIONS_MAX);
+    let listener = Listener::new(listener, CONNECTIONS_MAX);
     loop {
-        let (stream, place) = door.accept().await;
+        let (stream, permit) = listener.accept().await;
         let shell = shell.clone();
         shell.tasks.clone().spawn(async move {
             let Err(error) = receive(&shell, stream).await;
             tracing::debug!("a connection from a peer ended: {error}");
-            drop(place);
+            drop(permit);
         });
     }
 }
@@ -43,7 +43,7 @@ async fn receive(shell: &Shell, stream: TcpStream) -> Result<Infallible, Error> 
     let (source, sink) = tokio::io::split(stream);
     let (mut reader, mut writer) = (Reader::new(source, FRAME_BYTES_MAX), Writer::new(sink));
     let hello = timeout(GREETING_PATIENCE, reader.next()).await.map_err(io::Error::from)??;
-    let welcome = judge(shell, &hello);
+    let welcome = check_hello(shell, &hello);
     writer.push(&welcome);
     writer.flush().await?;
     welcome.map_err(io::Error::other)?;
@@ -61,17 +61,17 @@ async fn receive(shell: &Shell, stream: TcpStream) -> Result<Infallible, Error> 
             next = reader.buffered()?;
         }
         if is_surveyed {
-            writer.push(&shell.lookout.sample());
+            writer.push(&*shell.sample.borrow());
         }
         if !envelopes.is_empty() {
-            let place = unseen_reads.clone().acquire_owned().await.expect("it is never closed");
-            shell.tell_engine(Input::Envelopes(envelopes, place));
+            let permit = unseen_reads.clone().acquire_owned().await.expect("it is never closed");
+            shell.tell_engine(Input::Envelopes(envelopes, permit));
         }
         timeout(PATIENCE, writer.flush()).await.map_err(io::Error::from)??;
     }
 }
 
-fn judge(shell: &Shell, hello: &Hello) -> Welcome {
+fn check_hello(shell: &Shell, hello: &Hello) -> Welcome {
     let (name, sender) = (&shell.config.name, &hello.sender);
     if hello.format_version != FORMAT_VERSION {
         return Err(format!(

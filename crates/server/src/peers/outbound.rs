@@ -22,35 +22,31 @@ use leaseflow_tls::Stream;
 use leaseflow_wire::{Error, Reader, Writer};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{
+use super::frames::{
     Echo, FORMAT_VERSION, Frame, GREETING_PATIENCE, Hello, IDLE_MIN, PATIENCE, PROBE_INTERVAL,
     Welcome,
 };
-use crate::driver::Input;
+use crate::inbox::Input;
 use crate::outbox::Outbox;
 use crate::shell::Shell;
 
 const REPLY_BYTES_MAX: usize = 4 << 10;
 const REDIAL_PAUSE_FIRST: Duration = Duration::from_millis(5);
 const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(250);
-/// Of links that timed out. So the slower the network, the fewer dials it gets.
-const REDIALS_AT_ONCE_MAX: usize = 8;
 
 /// The engine's way out to other workers.
 pub(crate) struct Peers {
     shell: Arc<Shell>,
     links: HashMap<Tenure, (Arc<Link>, DropGuard)>,
-    redials: Arc<Semaphore>,
 }
 
 impl Peers {
     pub(crate) fn new(shell: Arc<Shell>) -> Self {
-        let redials = Arc::new(Semaphore::new(REDIALS_AT_ONCE_MAX));
-        Self { shell, links: HashMap::default(), redials }
+        Self { shell, links: HashMap::default() }
     }
 
     pub(crate) fn send(&mut self, envelope: Envelope, view: &View) {
@@ -61,8 +57,7 @@ impl Peers {
                 (member.profile.peer_address.clone(), Default::default());
             let link =
                 Arc::new(Link { shell: shell.clone(), tenure, address, outbox, used, doubted });
-            let (running, retired) =
-                (link.clone().run(self.redials.clone()), CancellationToken::new());
+            let (running, retired) = (link.clone().run(), CancellationToken::new());
             shell.tasks.spawn(retired.clone().run_until_cancelled_owned(running).map(drop));
             (link, retired.drop_guard())
         });
@@ -71,9 +66,9 @@ impl Peers {
             link.doubted.notify_one();
         }
         if link.outbox.is_full() {
-            shell.metrics.dropped_for_peer();
+            shell.metrics.peer_messages_dropped.inc();
         } else {
-            shell.metrics.sent_to_peer(link.outbox.push(&Frame::Envelope(envelope)));
+            shell.metrics.peer_bytes.inc_by(link.outbox.push(&Frame::Envelope(envelope)) as u64);
         }
     }
 
@@ -94,12 +89,12 @@ struct Link {
 }
 
 impl Link {
-    async fn run(self: Arc<Self>, redials: Arc<Semaphore>) -> Infallible {
+    async fn run(self: Arc<Self>) -> Infallible {
         let Self { shell, tenure, address, .. } = &*self;
-        let (mut pause, mut turn) = (REDIAL_PAUSE_FIRST, None);
+        let (mut pause, mut redial_permit) = (REDIAL_PAUSE_FIRST, None);
         loop {
             let dialed = timeout(GREETING_PATIENCE, dial(shell, address, REPLY_BYTES_MAX)).await;
-            drop(turn.take());
+            drop(redial_permit.take());
             let error = match dialed.unwrap_or_else(|elapsed| Err(Error::Io(elapsed.into()))) {
                 Ok(dialed) => {
                     pause = REDIAL_PAUSE_FIRST;
@@ -126,7 +121,7 @@ impl Link {
             sleep(pause).await;
             self.used.notified().await;
             if is_timeout(&error) {
-                turn = redials.acquire().await.ok();
+                redial_permit = shell.limits.redials.acquire().await.ok();
             }
             pause = REDIAL_PAUSE_MAX.min(pause * 2);
         }
@@ -179,6 +174,7 @@ pub(super) async fn dial(
     address: &str,
     reply_bytes_max: usize,
 ) -> Result<Dialed, Error> {
+    let _permit = shell.limits.dials.acquire().await;
     let stream =
         timeout(PATIENCE, TcpStream::connect(address)).await.map_err(io::Error::from)??;
     stream.set_nodelay(true)?;

@@ -88,7 +88,6 @@ async fn a_flood_is_answered_in_full_and_what_was_refused_is_counted_and_did_not
     store.journals_stuck.store(true, SeqCst);
     let add = Operation::Run { workflow: "add".into(), arguments: r#"["x"]"#.into(), id: None };
     let answers: Vec<_> = (0..CALLS).map(|_| connection.call(add.clone(), PATIENCE)).collect();
-    // Nothing is served, so most of these have had to wait until they were due.
     let refused = async || node.metric(r#"leaseflow_answers_total{status="refused"}"#).await;
     eventually(async || refused().await >= (CALLS / 3) as f64).await;
     store.journals_stuck.store(false, SeqCst);

@@ -8,26 +8,26 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Frees the place of a client whose machine has vanished.
+/// Frees the permit of a client whose machine has vanished.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-pub(crate) struct Door {
-    listener: TcpListener,
-    places: Arc<Semaphore>,
+pub(crate) struct Listener {
+    socket: TcpListener,
+    permits: Arc<Semaphore>,
 }
 
-impl Door {
-    pub(crate) fn new(listener: TcpListener, connections_max: usize) -> Self {
-        Self { listener, places: Arc::new(Semaphore::new(connections_max)) }
+impl Listener {
+    pub(crate) fn new(socket: TcpListener, connections_max: usize) -> Self {
+        Self { socket, permits: Arc::new(Semaphore::new(connections_max)) }
     }
 
-    /// The next connection, and the place that it holds until it closes.
+    /// The next connection, and the permit that it holds until it closes.
     pub(crate) async fn accept(&self) -> (TcpStream, OwnedSemaphorePermit) {
-        let place = self.places.clone().acquire_owned().await.expect("it is never closed");
+        let permit = self.permits.clone().acquire_owned().await.expect("it is never closed");
         loop {
-            match self.listener.accept().await {
-                Ok((stream, _)) if tune(&stream).is_ok() => return (stream, place),
+            match self.socket.accept().await {
+                Ok((stream, _)) if tune(&stream).is_ok() => return (stream, permit),
                 Ok(_) => {}
                 Err(error) => {
                     tracing::warn!("cannot accept a connection: {error}; check `ulimit -n`");

@@ -11,7 +11,7 @@ use leaseflow_protocol::overview::{LatestAbort, WorkflowCounts};
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use slotmap::{SlotMap, new_key_type};
 
-use crate::shell::unix_ms;
+use crate::clock::unix_ms;
 
 const WORKFLOWS_MAX: usize = 256;
 const CODES_MAX: usize = 16;
@@ -96,7 +96,7 @@ impl Workflow {
 }
 
 /// Gives the code that they were counted under.
-pub(super) fn count_abort<'a>(
+pub(crate) fn count_abort<'a>(
     aborted: &mut BTreeMap<String, u64>,
     code: &'a str,
     count: u64,
@@ -111,7 +111,7 @@ pub(super) fn count_abort<'a>(
 }
 
 /// The newest of each kind, newest first.
-pub(super) fn keep_latest(mut aborts: Vec<LatestAbort>) -> Vec<LatestAbort> {
+pub(crate) fn keep_latest(mut aborts: Vec<LatestAbort>) -> Vec<LatestAbort> {
     aborts.sort_by_key(|abort| Reverse(abort.unix_ms));
     let mut kinds = BTreeSet::new();
     let is_first = |abort: &LatestAbort| kinds.insert((abort.workflow.clone(), abort.code.clone()));

@@ -1,4 +1,4 @@
-//! One worker's last second.
+//! Taking a [`Sample`] of this worker every second.
 //!
 //! Rates are worked out here, from two readings on one clock. So whoever adds
 //! samples up needs no memory, and is not misled by a worker that restarts.
@@ -9,35 +9,22 @@ use std::time::{Duration, Instant};
 
 use leaseflow_access::Usage;
 use leaseflow_engine::Counter;
-use leaseflow_protocol::admin::HotKey;
-use leaseflow_protocol::overview::{LatestAbort, Vitals, WorkflowCounts};
-use serde::{Deserialize, Serialize};
+use leaseflow_protocol::overview::{Vitals, WorkflowCounts};
 use tokio::time::{sleep, timeout};
 
-use crate::driver::Report;
+use crate::inbox::Report;
+use crate::sample::Sample;
 use crate::shell::Shell;
-use crate::waits::WaitCounts;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// An engine that takes longer is stuck, and its last sample would hide that.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Sample {
-    pub(super) vitals: Vitals,
-    pub(super) per_second: BTreeMap<String, f64>,
-    pub(super) waits: WaitCounts,
-    pub(super) hot_keys: Vec<HotKey>,
-    pub(super) workflows: Vec<WorkflowCounts>,
-    pub(super) latest_aborts: Vec<LatestAbort>,
-}
 
 /// Every total, at one moment.
 struct Reading {
     taken: Instant,
     report: Report,
     answers: [(&'static str, u64); 5],
-    waits: WaitCounts,
     usage: Usage,
 }
 
@@ -46,7 +33,7 @@ pub(crate) async fn keep_sampling(shell: Arc<Shell>) {
     loop {
         let reading = timeout(REPORT_TIMEOUT, Reading::take(&shell)).await.ok();
         let sample = reading.as_ref().map(|now| now.since(earlier.as_ref().unwrap_or(now), &shell));
-        shell.lookout.sample.send_replace(sample.map(Arc::new));
+        shell.sample.send_replace(sample.map(Arc::new));
         earlier = reading.or(earlier);
         sleep(SAMPLE_INTERVAL).await;
     }
@@ -55,14 +42,8 @@ pub(crate) async fn keep_sampling(shell: Arc<Shell>) {
 impl Reading {
     async fn take(shell: &Shell) -> Self {
         let report = shell.report().await;
-        let (answers, waits) = (shell.metrics.answers(), shell.metrics.waits.counts());
-        Self {
-            taken: Instant::now(),
-            report,
-            answers,
-            waits,
-            usage: Usage::read().unwrap_or_default(),
-        }
+        let answers = shell.metrics.answer_counts();
+        Self { taken: Instant::now(), report, answers, usage: Usage::read().unwrap_or_default() }
     }
 
     fn totals(&self) -> impl Iterator<Item = (&'static str, u64)> {
@@ -89,12 +70,12 @@ impl Reading {
             }
         }
 
-        let waits = self.waits.since(&earlier.waits);
+        let latencies = self.report.latencies.since(&earlier.report.latencies);
         let vitals = Vitals {
             reason_not_ready: shell.reason_not_ready().map(String::from),
             serving: shell.deployment.borrow().id,
             answers_per_second: self.answers.iter().map(|(status, _)| rate_of(status)).sum(),
-            wait_p99_ms: waits.quantile_ms(0.99),
+            wait_p99_ms: latencies.quantile_ms(0.99),
             runs_per_second: rate_of(Counter::Finished.name()),
             cpu_cores: (self.usage.cpu_seconds - earlier.usage.cpu_seconds).max(0.0) / seconds,
             resident_bytes: self.usage.resident_bytes,
@@ -102,6 +83,13 @@ impl Reading {
             journal_bytes: gauges.journal_bytes as u64,
         };
         let (hot_keys, latest_aborts) = (hot_keys.clone(), latest_aborts.clone());
-        Sample { vitals, per_second, waits, hot_keys, workflows, latest_aborts }
+        Sample {
+            vitals,
+            per_second,
+            latencies: latencies.counts(),
+            hot_keys,
+            workflows,
+            latest_aborts,
+        }
     }
 }

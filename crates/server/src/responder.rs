@@ -1,66 +1,50 @@
-//! A client's request inside the worker, and the way back for its answer.
-//!
-//! The request does not depend on its client: if that hangs up, the work goes
-//! on and only the answer is dropped.
+//! The way back to the client of one request.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::batch::Return;
-use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_protocol::request::{Answer, Code, Problem};
 use tokio::sync::oneshot;
 
-use crate::admission::Pass;
+use crate::limits::Reservation;
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
-use crate::refusals;
-use crate::shell::Shell;
 
-pub(crate) struct Request {
-    pub(crate) operation: Operation,
-    pub(crate) asker: Asker,
-}
-
-/// Whoever waits for an admitted request.
-pub(crate) struct Asker {
-    pub(crate) route: Route,
-    pub(crate) admitted: Instant,
-    pub(crate) timeout_ms: u32,
-    pub(crate) pass: Pass,
-    pub(crate) advice: Option<Advice>,
-    /// Whether it may see the outcomes of requests other than its own.
+/// Answers a request that has memory reserved, once.
+pub(crate) struct Responder {
+    pub(crate) reply_to: ReplyTo,
+    pub(crate) received: Instant,
+    pub(crate) reservation: Reservation,
+    /// Whether the client may see the outcomes of requests other than its own.
     pub(crate) may_read: bool,
 }
 
-pub(crate) enum Route {
+pub(crate) enum ReplyTo {
     Http(oneshot::Sender<Answer>),
     Batch { outbox: Arc<Outbox>, number: u64 },
 }
 
-impl Asker {
-    pub(crate) fn answer(self, mut answer: Answer, now: Instant, shell: &Shell) {
-        if answer.is_overloaded() {
-            return refusals::send(shell, self.route, answer, now, self.timeout_ms);
-        }
+impl Responder {
+    pub(crate) fn send(self, mut answer: Answer, advice: Option<Advice>, metrics: &Metrics) {
         if !self.may_read && matches!(answer, Answer::IdReused { .. }) {
             answer = Answer::Refused(Problem::id_reused());
         }
-        shell.metrics.waits.record(now.saturating_duration_since(self.admitted));
-        self.route.send(answer, self.advice, &shell.metrics);
+        self.reply_to.send(answer, advice, metrics);
         // Only now, so that a worker that has drained has no answer left to give.
-        drop(self.pass);
+        drop(self.reservation);
     }
 }
 
-impl Route {
+impl ReplyTo {
     pub(crate) fn send(self, mut answer: Answer, advice: Option<Advice>, metrics: &Metrics) {
         // A full outbox stops the reading, so these short frames are bounded in number.
         if matches!(&self, Self::Batch { outbox, .. } if outbox.is_full()) {
             let message = "answers are not being read; read them faster";
             answer = Answer::Unknown(Problem::new(Code::Overloaded, message));
         }
-        metrics.answered(&answer);
+        metrics.count_answer(&answer);
         match self {
             Self::Http(sender) => drop(sender.send(answer)),
             Self::Batch { outbox, number } => {

@@ -9,9 +9,9 @@ use std::time::Duration;
 use leaseflow_wire::{Error, Writer};
 use tokio::time::timeout;
 
-use super::Frame;
+use super::frames::Frame;
 use super::outbound::{Dialed, dial};
-use crate::overview::Sample;
+use crate::sample::Sample;
 use crate::shell::Shell;
 
 const SAMPLE_BYTES_MAX: usize = 1 << 20;
@@ -19,9 +19,9 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A way to one worker, which connects when it must.
 #[derive(Default)]
-pub(crate) struct Line(Option<Dialed>);
+pub(crate) struct SampleClient(Option<Dialed>);
 
-impl Line {
+impl SampleClient {
     pub(crate) async fn ask(&mut self, shell: &Shell, address: &str) -> Option<Arc<Sample>> {
         let kept = self.0.take();
         let asking = async {

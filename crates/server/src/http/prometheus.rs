@@ -1,0 +1,90 @@
+//! What `/metrics` says. The engine's and the driver's plain counters are copied at each scrape.
+
+use leaseflow_access::register_process;
+use leaseflow_engine::Counter as EngineCounter;
+use leaseflow_protocol::admin::HotKey;
+use leaseflow_protocol::overview::WorkflowCounts;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+use crate::inbox::Report;
+use crate::metrics::Metrics;
+use crate::shell::Shell;
+use crate::tally::FAULT_CODES;
+
+/// Each is a series in Prometheus, and they come and go.
+const HOT_KEYS_MAX: usize = 5;
+
+/// A metric with two labels.
+type Pairs<M> = Family<[(&'static str, String); 2], M>;
+
+pub(super) fn render(shell: &Shell, report: &Report) -> String {
+    let mut registry = Registry::default();
+    let ours = registry.sub_registry_with_prefix("leaseflow");
+    register_worker(ours, shell, report);
+    register_workflows(ours, &report.workflows);
+    register_hot_keys(ours, &report.hot_keys);
+    register_process(&mut registry);
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("a string takes any text");
+    text
+}
+
+fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauges, .. }: &Report) {
+    for &counter in EngineCounter::ALL {
+        registry.register(counter.name(), counter.help(), ConstCounter::new(stats.get(counter)));
+    }
+    let Metrics { answers, latency, peer_bytes, peer_messages_dropped, .. } = &shell.metrics;
+    registry.register("answers", "Answers given to clients", answers.clone());
+    registry.register("wait_seconds", "From admitting a request to answering it", latency.clone());
+    registry.register("peer_bytes", "Bytes queued for other workers", peer_bytes.clone());
+    let help = "Messages that did not fit in another worker's queue";
+    registry.register("peer_messages_dropped", help, peer_messages_dropped.clone());
+    let live_workers = shell.standing.borrow().view.live().count();
+    for (name, help, value) in [
+        ("ready", "Whether it can serve", shell.reason_not_ready().is_none().into()),
+        ("live_workers", "Live tenures in its view", live_workers),
+        ("admitted_bytes", "What admitted requests are charged", shell.memory.used_bytes()),
+        ("jobs", "Requests in progress", gauges.jobs),
+        ("cached_keys", "Keys in memory", gauges.cached_keys),
+        ("cached_bytes", "What the cached keys take", gauges.cached_bytes),
+        ("journal_bytes", "The journal that is not yet written back", gauges.journal_bytes),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+}
+
+fn register_workflows(registry: &mut Registry, workflows: &[WorkflowCounts]) {
+    let (answers, aborts) = (Pairs::<Counter>::default(), Pairs::<Counter>::default());
+    for WorkflowCounts { name, committed, aborted, replayed, undecided, .. } in workflows {
+        let labels = |label, value: &str| [("workflow", name.clone()), (label, value.to_owned())];
+        for (status, count) in [
+            ("committed", *committed),
+            ("aborted", aborted.values().sum()),
+            ("replayed", *replayed),
+            ("undecided", *undecided),
+        ] {
+            answers.get_or_create(&labels("status", status)).inc_by(count);
+        }
+        // An alert on a rise would miss the first fault, if its series began with it.
+        let faults = FAULT_CODES.map(|code| (code, 0));
+        for (code, count) in aborted.iter().map(|(code, count)| (&**code, *count)).chain(faults) {
+            aborts.get_or_create(&labels("code", code)).inc_by(count);
+        }
+    }
+    registry.register("workflow_answers", "Answers to each deployed workflow's requests", answers);
+    registry.register("workflow_aborts", "Its aborts, by their code", aborts);
+}
+
+fn register_hot_keys(registry: &mut Registry, hot_keys: &[HotKey]) {
+    let uses = Pairs::<Gauge>::default();
+    for hot in hot_keys.iter().take(HOT_KEYS_MAX) {
+        let labels = [("key", hot.key.clone()), ("reason", hot.reason.clone())];
+        uses.get_or_create(&labels).set(hot.uses_per_second.round() as i64);
+    }
+    let help = "The hottest keys that this worker holds, and why they are here";
+    registry.register("hot_key_uses_per_second", help, uses);
+}

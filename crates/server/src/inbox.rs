@@ -1,0 +1,55 @@
+//! What other tasks and threads tell the driver, and what they can learn from it.
+
+use std::sync::Arc;
+
+use leaseflow_engine::{Envelope, Executed, Gauges, Stats, Submission};
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::admin::HotKey;
+use leaseflow_protocol::overview::{LatestAbort, WorkflowCounts};
+use leaseflow_protocol::roster::{DeploymentId, View};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::metrics::Latencies;
+use crate::responder::Responder;
+
+/// The inbox itself is unbounded, since each kind of input has a bound of its own.
+pub(crate) enum Input {
+    /// Bounded by the memory that each responder has reserved.
+    Submissions(Vec<(Submission, Responder)>),
+    /// The permit holds the connection back until these are handled.
+    Envelopes(Vec<Envelope>, OwnedSemaphorePermit),
+    PeerGone(Tenure),
+    /// Bounded by the engine, which gives out only a few parts at a time.
+    Executed(Executed),
+    Deployed(DeploymentId),
+    Report(oneshot::Sender<Report>),
+    Leave,
+    Stop,
+}
+
+/// A look inside the engine.
+#[derive(Default)]
+pub(crate) struct Report {
+    pub(crate) stats: Stats,
+    pub(crate) gauges: Gauges,
+    /// Hottest first.
+    pub(crate) hot_keys: Vec<HotKey>,
+    pub(crate) workflows: Vec<WorkflowCounts>,
+    pub(crate) latest_aborts: Vec<LatestAbort>,
+    pub(crate) latencies: Latencies,
+}
+
+/// The engine's place in the cluster, as the driver last published it.
+#[derive(Clone, Default)]
+pub(crate) struct Standing {
+    pub(crate) view: Arc<View>,
+    pub(crate) tenure: Option<Tenure>,
+    pub(crate) ready: bool,
+}
+
+/// What this worker serves.
+#[derive(Clone, Default)]
+pub(crate) struct Deployment {
+    pub(crate) id: DeploymentId,
+    pub(crate) workflows: Vec<String>,
+}

@@ -1,0 +1,42 @@
+//! What is said on a connection between workers, and how long each side waits for it.
+
+use std::time::Duration;
+
+use leaseflow_engine::Envelope;
+use serde::{Deserialize, Serialize};
+
+/// Rises with any change to the frames here, or to the engine's messages.
+pub(super) const FORMAT_VERSION: u32 = 7;
+pub(super) const FRAME_BYTES_MAX: usize = 256 << 20;
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A sender hangs up after one or two of these with nothing to say.
+pub(super) const IDLE_MIN: Duration = Duration::from_secs(45);
+/// How long the other side has to take a connection, or to echo a probe.
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+/// Once its machine has taken a connection, a worker that is slow would be no faster for another.
+pub(super) const GREETING_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The first frame. Its shape is the same in every version.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Hello {
+    pub format_version: u32,
+    pub cluster_id: String,
+    pub sender: String,
+}
+
+/// The reply to a [`Hello`]: nothing, or why the sender is not welcome.
+pub(super) type Welcome = Result<(), String>;
+
+/// Every later frame from the sender.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Frame {
+    Envelope(Envelope),
+    /// Asks for an [`Echo`]. TCP alone takes minutes to give up on a dead path,
+    /// and as long to notice that it has healed.
+    Probe,
+    /// Asks for the worker's last sample of itself. Sent on a connection of its own.
+    Survey,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Echo;
