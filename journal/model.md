@@ -9,10 +9,11 @@ removal of deleted keys, and shared read leases. `crates/model` checks them toge
 exhaustively within small bounds.
 
 ```sh
-cargo run --release -p leaseflow-model -- hold     # the whole protocol, in 17 scenarios
-cargo run --release -p leaseflow-model -- break    # a shortest story for each rule left out
-cargo run --release -p leaseflow-model -- explore --tenures 3 --attempts 4 --writes 1 \
+cargo run --release -p leaseflow-model -- leases hold    # the whole protocol, in 13 scenarios
+cargo run --release -p leaseflow-model -- leases break   # a shortest story for each rule left out
+cargo run --release -p leaseflow-model -- leases explore --tenures 3 --attempts 4 --writes 1 \
     --reads 1 --handoffs 3 --evictions 1 --recoveries 1
+cargo run --release -p leaseflow-model -- soft hold      # the same three, for soft claims
 ```
 
 ## Choices
@@ -80,14 +81,47 @@ One search did not finish: three tenures, four attempts, and one each of write, 
 release, hint, eviction and recovery. It reached a 19 GB limit on address space after 92 s,
 with no violation so far.
 
-## Forecasts
+## Soft claims
 
-[Forecasts](new-keys.md) came later, with six more rules, whose shortest counterexamples have 10 to 20 steps.
-The whole protocol holds in their scenarios: forecasts (157,316 states), forecast backup (17,259),
-forecast handoffs (175,653) and forecast two keys (728,869). The model leaves out how a leader avoids wrong
-forecasts, since any may be wrong, and how a shard forgets the claims that are vouched for.
+Soft claims have a model of their own, `soft`, on the same search. To add leaders, tables and
+clients to the first would have multiplied its states by those of a failover, for rules that do not
+interact: a soft grant is never wrong, so the engine cannot tell it from a durable one. It has one key,
+up to three tenures and three leaders. With no ledger, it asks of every state that at most one
+holder could commit, and that it, any sharer, and a record that is written back have the last value.
 
-## What it leaves out
+The ten rules make 39 conditions. Each is needed, with shortest counterexamples of 7 to 24 steps.
+The design's own prototype had 29. We added merge operands, rows read ahead of a claim, the numbering
+of grants, replicas that compact at different times, a deposed leader that goes on applying, and
+a child group that is born some time before it gets the key.
+
+**That found one hole**, in 15 steps. A parent proposes a floor, a child is born with the old one,
+and the proposal is applied. The parent drops a tombstone, and the page moves without it. A late
+write-back then brings the deleted value back at the child. So it is not enough that the parent stops
+*proposing* floors: it must ignore one that is *applied* during a split (`FloorAwaitsSplit`). The
+child may raise its own.
+
+Three more were true of the design, but easy to get wrong in code:
+
+| Condition | Without it |
+|---|---|
+| `EitherOperandMayCreate` | A key's first fact and a later one are merged after the floor has passed their token. The newer wins, with its own bit, and the record is never made. |
+| `CompactionUsesSavedFloor` | A late, old fact waits in the buffer while the floor rises. The tombstone under it is dropped, and it shows through. |
+| `FloorIsReadAfterRow` | A claim judges its lead by the floor from before a tombstone was dropped, and is granted the deleted value. |
+
+| Scenario | States | Scenario | States |
+|---|--:|---|--:|
+| failover | 177,723 | removal failover | 1,016,964 |
+| two failovers | 913,648 | id window | 206,925 |
+| dismissal | 256,653 | operands | 510,593 |
+| recovery | 2,356,550 | stale rows | 364,459 |
+| shares | 615,408 | transfer | 119,233 |
+| removal | 369,695 | split | 711,295 |
+
+A state takes about 11 µs. With all the counterexamples, both models took 3 minutes of processor time
+on a machine that eight other builds shared. Progress, timing, several keys and backups are left to
+[the simulator](simulation.md).
+
+## What the first model leaves out
 
 - **Progress.** A key that is stuck for ever is no violation here. We know one way to get
   there: a worker that keeps a record in its own name without adopting it can never adopt

@@ -1,44 +1,46 @@
-//! An exhaustive check of the lease protocol.
+//! Exhaustive checks of the protocol, in two models.
 //!
-//! A few tenures contend for one or two keys, over a network that loses, delays,
-//! reorders and repeats every message. No clock appears, so any worker may be
-//! paused at any step for any time, and recovered while it still runs.
+//! In each, a few tenures contend for a key or two, over a network that loses, delays,
+//! reorders and repeats every message. No clock appears, so any process may be
+//! paused at any step for any time, and replaced while it still runs.
 //!
-//! [`explore`] visits every state of a [`Scenario`]. With the whole protocol,
-//! every history must be strictly serializable. Without any one [`Rule`], some
-//! history must not be, and the shortest is told in words:
+//! - [`leases`] has the workers in full, over record shards that are linearizable.
+//! - [`soft`] takes the workers' rules for granted, and opens up one record group:
+//!   its leaders grant keys from memory, and are deposed without knowing it.
+//!
+//! [`Model::explore`] visits every state of a scenario. With the whole protocol, none may be
+//! wrong. Without any one rule, some state must be, and the shortest way there is told in words:
 //!
 //! ```text
-//! cargo run --release -p leaseflow-model -- break sealed-journal-is-closed
+//! cargo run --release -p leaseflow-model -- leases break sealed-journal-is-closed
+//! cargo run --release -p leaseflow-model -- soft break grace-grants-nothing
 //! ```
 //!
-//! The model shares no code with the system, so it can be read alone, in this order:
-//!
-//! | Module | Says |
-//! |---|---|
-//! | `record`, `network` | What is stored, and what is sent |
-//! | `world` | The whole state, and every step that can follow it |
-//! | `leases`, `commit`, `sharing` | What a worker does |
-//! | `store` | What the store and recovery do |
-//! | `forecast` | What both do so that a claim need not be waited for |
-//! | `ledger` | What it means to be right |
-//! | `rule`, `budget`, `scenario`, `search` | What is checked, and how |
+//! The models share no code with the system, so they can be read alone.
 
-mod budget;
-mod commit;
-mod forecast;
-mod leases;
-mod ledger;
-mod network;
+pub mod leases;
 mod record;
-mod rule;
-mod scenario;
 mod search;
-mod sharing;
-mod store;
-mod world;
+mod set;
+pub mod soft;
+mod step;
 
-pub use budget::Budget;
-pub use rule::Rule;
-pub use scenario::Scenario;
-pub use search::{Counterexample, Verdict, explore};
+use std::fmt::Debug;
+
+use clap::{Args, ValueEnum};
+pub use search::{Counterexample, Verdict};
+
+/// A model, as the bounds of one search of it.
+pub trait Model: Args + Copy + PartialEq + 'static {
+    /// Something that the protocol cannot do without.
+    type Rule: ValueEnum + Copy + Debug + Send + Sync;
+
+    /// Every scenario that the tests explore, by name.
+    const SCENARIOS: &[(&str, Self)];
+
+    /// A scenario that holds with `rule`, and breaks without it.
+    fn witness(rule: Self::Rule) -> Self;
+
+    /// Visits every state within these bounds, under the whole protocol or `without` one rule.
+    fn explore(&self, without: Option<Self::Rule>) -> Verdict;
+}

@@ -11,11 +11,26 @@ use foldhash::HashSet;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::world::World;
-use crate::{Rule, Scenario};
-
 /// How many states are expanded before their successors are merged.
 const BATCH_STATES: usize = 4096;
+
+/// The whole state of a model, and the steps that can follow it.
+pub(crate) trait State: Clone + Eq + Hash + Send + Sync {
+    type Scenario: Sync;
+    type Step: Copy;
+
+    /// Every step worth trying. Not all will be allowed.
+    fn steps(&self, scenario: &Self::Scenario) -> Vec<Self::Step>;
+
+    /// Returns `None`, and changes nothing, if the step is not allowed.
+    fn take(&mut self, step: Self::Step) -> Option<()>;
+
+    /// What is wrong with this state, in words.
+    fn violation(&self) -> Option<String>;
+
+    /// Where steps tell what they do. It is `Some` only while a counterexample is retold.
+    fn story(&mut self) -> &mut Option<Vec<String>>;
+}
 
 /// What a search found.
 pub struct Verdict {
@@ -23,11 +38,11 @@ pub struct Verdict {
     pub states: usize,
     /// How many steps away the furthest of them was.
     pub depth: usize,
-    /// `None` if every history in the scenario is strictly serializable.
+    /// `None` if nothing is wrong in any state.
     pub counterexample: Option<Counterexample>,
 }
 
-/// A history that is not strictly serializable, in words.
+/// A shortest way to a wrong state, in words.
 pub struct Counterexample {
     steps: Vec<String>,
     violation: String,
@@ -40,15 +55,14 @@ struct Origin {
     step: u16,
 }
 
-struct Successor {
+struct Successor<World> {
     world: World,
     fingerprint: u128,
     origin: Origin,
 }
 
-/// Visits every state of `scenario`, under the whole protocol or `without` one rule.
-pub fn explore(scenario: &Scenario, without: Option<Rule>) -> Verdict {
-    let start = World::new(scenario, without);
+/// Visits every state that can follow `start`.
+pub(crate) fn explore<World: State>(scenario: &World::Scenario, start: World) -> Verdict {
     let mut seen = HashSet::from_iter([fingerprint(&start)]);
     let mut levels: Vec<Vec<Origin>> = Vec::new();
     let mut frontier = vec![start.clone()];
@@ -60,7 +74,7 @@ pub fn explore(scenario: &Scenario, without: Option<Rule>) -> Verdict {
             let expand = |(index, world)| unseen_successors(scenario, &world, index, &seen);
             let successors: Vec<_> = batch.into_par_iter().map(expand).collect();
             for Successor { world, fingerprint, origin } in successors.into_iter().flatten() {
-                if world.ledger.violation.is_some() {
+                if world.violation().is_some() {
                     let counterexample = Some(retell(scenario, start, &levels, origin));
                     return Verdict { states: seen.len(), depth: levels.len() + 1, counterexample };
                 }
@@ -75,12 +89,12 @@ pub fn explore(scenario: &Scenario, without: Option<Rule>) -> Verdict {
     Verdict { states: seen.len(), depth: levels.len() - 1, counterexample: None }
 }
 
-fn unseen_successors(
-    scenario: &Scenario,
+fn unseen_successors<World: State>(
+    scenario: &World::Scenario,
     world: &World,
     parent: u32,
     seen: &HashSet<u128>,
-) -> Vec<Successor> {
+) -> Vec<Successor<World>> {
     let mut successors = Vec::new();
     let mut scratch = world.clone();
     for (index, step) in (0..).zip(world.steps(scenario)) {
@@ -103,8 +117,8 @@ fn unseen_successors(
     successors
 }
 
-fn retell(
-    scenario: &Scenario,
+fn retell<World: State>(
+    scenario: &World::Scenario,
     mut world: World,
     levels: &[Vec<Origin>],
     last: Origin,
@@ -114,16 +128,16 @@ fn retell(
         path.push(level[path[path.len() - 1].parent as usize]);
     }
     let tell_step = |origin: &Origin| {
-        world.story = Some(Vec::new());
+        *world.story() = Some(Vec::new());
         world.take(world.steps(scenario)[usize::from(origin.step)]);
-        world.story.take().unwrap_or_default().join(" ")
+        world.story().take().unwrap_or_default().join(" ")
     };
     let steps = path.iter().rev().map(tell_step).collect();
-    let violation = world.ledger.violation.expect("the same steps end in the same state");
-    Counterexample { steps, violation: violation.to_string() }
+    let violation = world.violation().expect("the same steps end in the same state");
+    Counterexample { steps, violation }
 }
 
-fn fingerprint(world: &World) -> u128 {
+fn fingerprint(world: &impl Hash) -> u128 {
     let mut bytes = Bytes(Vec::with_capacity(512));
     world.hash(&mut bytes);
     xxh3_128(&bytes.0)
@@ -135,6 +149,10 @@ struct Bytes(Vec<u8>);
 impl Hasher for Bytes {
     fn write(&mut self, bytes: &[u8]) {
         self.0.extend_from_slice(bytes);
+    }
+
+    fn write_u8(&mut self, byte: u8) {
+        self.0.push(byte);
     }
 
     fn write_usize(&mut self, length_or_variant: usize) {

@@ -1,27 +1,25 @@
-//! The protocol holds whole, and breaks without any one of its rules.
+//! Each model holds whole, and breaks without any one of its rules.
 
 use clap::ValueEnum;
-use leaseflow_model::{Rule, Scenario, explore};
+use leaseflow_model::{Model, leases, soft};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-#[test]
-fn the_whole_protocol_is_strictly_serializable() {
-    for (name, scenario) in Scenario::ALL {
-        if let Some(counterexample) = explore(&scenario, None).counterexample {
+fn assert_holds<M: Model>() {
+    for (name, scenario) in M::SCENARIOS {
+        if let Some(counterexample) = scenario.explore(None).counterexample {
             panic!("the protocol breaks in the scenario of {name}:\n{counterexample}");
         }
     }
 }
 
-#[test]
-fn every_rule_is_needed() {
-    for &rule in Rule::value_variants() {
-        let witness = rule.witness();
-        let holds_whole = Scenario::ALL.iter().any(|&(_, scenario)| scenario == witness);
-        assert!(holds_whole, "add the witness of {rule:?} to Scenario::ALL");
-        let Some(counterexample) = explore(&witness, Some(rule)).counterexample else {
+fn assert_needs_every_rule<M: Model>() {
+    for &rule in M::Rule::value_variants() {
+        let witness = M::witness(rule);
+        let holds_whole = M::SCENARIOS.iter().any(|&(_, scenario)| scenario == witness);
+        assert!(holds_whole, "add the witness of {rule:?} to the standard scenarios");
+        let Some(counterexample) = witness.explore(Some(rule)).counterexample else {
             panic!("nothing breaks without {rule:?}; give it a larger witness, or drop the rule");
         };
         println!("Without {rule:?}:\n{counterexample}\n");
@@ -29,8 +27,28 @@ fn every_rule_is_needed() {
 }
 
 #[test]
+fn the_whole_protocol_is_strictly_serializable() {
+    assert_holds::<leases::Scenario>();
+}
+
+#[test]
+fn every_rule_is_needed() {
+    assert_needs_every_rule::<leases::Scenario>();
+}
+
+#[test]
+fn a_soft_grant_is_never_wrong() {
+    assert_holds::<soft::Scenario>();
+}
+
+#[test]
+fn every_rule_of_soft_claims_is_needed() {
+    assert_needs_every_rule::<soft::Scenario>();
+}
+
+#[test]
 fn a_counterexample_is_a_shortest_one_told_in_words() {
-    let verdict = explore(&Scenario::RECOVERY, Some(Rule::AnswerAfterAppend));
+    let verdict = leases::Scenario::RECOVERY.explore(Some(leases::Rule::AnswerAfterAppend));
     let expected = "  \
   1. A begins attempt 1 to get x.
   2. A's claim of x for attempt 1 reaches the store. The reply is [nothing, stamp 1.0, held by A].

@@ -5,13 +5,15 @@
 //! store's acknowledgements arrive at once. What they report stays true, so a
 //! late one is the same as a worker that is slow to act on it.
 
-use crate::commit::{Access, Pipeline};
-use crate::leases::Lease;
-use crate::ledger::Ledger;
-use crate::network::{Answer, Attempt, Message, Network};
-use crate::record::{Key, PerKey, PerTenure, Record, Tenure};
-use crate::store::{Journal, Shard};
-use crate::{Budget, Rule, Scenario};
+use super::commit::{Access, Pipeline};
+use super::custody::Lease;
+use super::ledger::Ledger;
+use super::network::{Answer, Attempt, Message};
+use super::store::{Journal, Shard};
+use super::{Budget, Rule, Scenario};
+use crate::record::{Key, PerKey, PerTenure, Tenure};
+use crate::search::State;
+use crate::set::Set;
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(crate) struct World {
@@ -19,7 +21,7 @@ pub(crate) struct World {
     pub pipelines: PerTenure<Pipeline>,
     pub journals: PerTenure<Journal>,
     pub shards: PerKey<Shard>,
-    pub network: Network,
+    pub network: Set<Message>,
     pub ledger: Ledger,
     /// What the scenario still allows.
     pub left: Budget,
@@ -31,7 +33,6 @@ pub(crate) struct World {
 #[derive(Clone, Copy)]
 pub(crate) enum Step {
     Deliver(Message),
-    Forecast(Attempt, Option<Record>),
 
     BeginAttempt(Tenure, Key),
     HandOff(Tenure, Attempt),
@@ -48,31 +49,68 @@ pub(crate) enum Step {
     ClearSharers(Tenure, Key),
 
     Seal(Tenure),
-    Audit(Tenure, Key),
     WriteTailBack(Tenure, Key),
     Retire(Tenure, Key),
-    BackUp(Tenure, Key),
 }
 
-/// Adds a sentence to the story, if one is being told.
-macro_rules! tell {
-    ($world:ident, $($sentence:tt)+) => {
-        if let Some(story) = &mut $world.story {
-            story.push(format!($($sentence)+));
+impl State for World {
+    type Scenario = Scenario;
+    type Step = Step;
+
+    fn steps(&self, scenario: &Scenario) -> Vec<Step> {
+        let mut steps: Vec<Step> = self.network.iter().map(Step::Deliver).collect();
+        for tenure in (0..scenario.tenures).map(Tenure) {
+            let keys = (0..scenario.keys).map(Key);
+            steps.extend(keys.clone().map(|key| Step::BeginAttempt(tenure, key)));
+            if self.leases[tenure].iter().all(Lease::is_untried) {
+                // Tenures that have done nothing are all alike, so one stands for the rest.
+                break;
+            }
+            steps.extend([Step::Trim(tenure), Step::Seal(tenure)]);
+            steps.extend(self.transactions(tenure).map(|accesses| Step::Run(tenure, accesses)));
+            for key in keys {
+                steps.extend(STEPS_ON_A_KEY.map(|step| step(tenure, key)));
+            }
+            for message in self.network.iter() {
+                if let Message::Ask(ask) = message
+                    && ask.tenure != tenure
+                {
+                    steps.extend(STEPS_ON_AN_ASK.map(|step| step(tenure, ask)));
+                }
+            }
         }
-    };
-}
-pub(crate) use tell;
+        steps
+    }
 
-/// Disallows the step unless `condition` holds.
-pub(crate) fn require(condition: bool) -> Option<()> {
-    condition.then_some(())
-}
+    fn take(&mut self, step: Step) -> Option<()> {
+        match step {
+            Step::Deliver(message) => self.deliver(message),
+            Step::BeginAttempt(tenure, key) => self.begin_attempt(tenure, key),
+            Step::HandOff(holder, ask) => self.hand_off(holder, ask),
+            Step::Redirect(tenure, ask) => self.redirect(tenure, ask),
+            Step::HandToNobody(holder, key) => self.hand_to_nobody(holder, key),
+            Step::Forget(tenure, key) => self.forget(tenure, key),
+            Step::Run(tenure, accesses) => self.run(tenure, accesses),
+            Step::Trim(tenure) => self.trim(tenure),
+            Step::Share(holder, ask) => self.share(holder, ask),
+            Step::DropShare(sharer, key) => self.drop_share(sharer, key),
+            Step::Recall(holder, key) => self.recall(holder, key),
+            Step::ClearSharers(holder, key) => self.clear_sharers(holder, key),
+            Step::Seal(tenure) => self.seal(tenure),
+            Step::WriteTailBack(tenure, key) => self.write_tail_back(tenure, key),
+            Step::Retire(tenure, key) => self.retire(tenure, key),
+        }?;
+        self.discard_spent_answers();
+        Some(())
+    }
 
-/// Takes one from an allowance, and disallows the step if none is left.
-pub(crate) fn spend(allowance: &mut u8) -> Option<()> {
-    *allowance = allowance.checked_sub(1)?;
-    Some(())
+    fn violation(&self) -> Option<String> {
+        self.ledger.violation.map(|violation| violation.to_string())
+    }
+
+    fn story(&mut self) -> &mut Option<Vec<String>> {
+        &mut self.story
+    }
 }
 
 impl World {
@@ -88,62 +126,6 @@ impl World {
         self.without == Some(rule)
     }
 
-    /// Every step worth trying. Not all will be allowed.
-    pub(crate) fn steps(&self, scenario: &Scenario) -> Vec<Step> {
-        let mut steps: Vec<Step> = self.network.messages().map(Step::Deliver).collect();
-        for message in self.network.messages().filter(|_| self.left.forecasts > 0) {
-            if let Message::Claim { attempt, known } = message {
-                steps.push(Step::Forecast(attempt, known));
-            }
-        }
-        for tenure in (0..scenario.tenures).map(Tenure) {
-            let keys = (0..scenario.keys).map(Key);
-            steps.extend(keys.clone().map(|key| Step::BeginAttempt(tenure, key)));
-            if self.leases[tenure].iter().all(Lease::is_untried) {
-                // Tenures that have done nothing are all alike, so one stands for the rest.
-                break;
-            }
-            steps.extend([Step::Trim(tenure), Step::Seal(tenure)]);
-            steps.extend(self.transactions(tenure).map(|accesses| Step::Run(tenure, accesses)));
-            for key in keys {
-                steps.extend(STEPS_ON_A_KEY.map(|step| step(tenure, key)));
-            }
-            for message in self.network.messages() {
-                if let Message::Ask(ask) = message
-                    && ask.tenure != tenure
-                {
-                    steps.extend(STEPS_ON_AN_ASK.map(|step| step(tenure, ask)));
-                }
-            }
-        }
-        steps
-    }
-
-    pub(crate) fn take(&mut self, step: Step) -> Option<()> {
-        match step {
-            Step::Deliver(message) => self.deliver(message),
-            Step::Forecast(attempt, known) => self.forecast(attempt, known),
-            Step::BeginAttempt(tenure, key) => self.begin_attempt(tenure, key),
-            Step::HandOff(holder, ask) => self.hand_off(holder, ask),
-            Step::Redirect(tenure, ask) => self.redirect(tenure, ask),
-            Step::HandToNobody(holder, key) => self.hand_to_nobody(holder, key),
-            Step::Forget(tenure, key) => self.forget(tenure, key),
-            Step::Run(tenure, accesses) => self.run(tenure, accesses),
-            Step::Trim(tenure) => self.trim(tenure),
-            Step::Share(holder, ask) => self.share(holder, ask),
-            Step::DropShare(sharer, key) => self.drop_share(sharer, key),
-            Step::Recall(holder, key) => self.recall(holder, key),
-            Step::ClearSharers(holder, key) => self.clear_sharers(holder, key),
-            Step::Seal(tenure) => self.seal(tenure),
-            Step::Audit(tenure, key) => self.audit(tenure, key),
-            Step::BackUp(tenure, key) => self.back_up(tenure, key),
-            Step::WriteTailBack(tenure, key) => self.write_tail_back(tenure, key),
-            Step::Retire(tenure, key) => self.retire(tenure, key),
-        }?;
-        self.discard_spent_answers();
-        Some(())
-    }
-
     fn deliver(&mut self, message: Message) -> Option<()> {
         match message {
             // A worker has a choice of answers, so each is a step of its own.
@@ -151,8 +133,7 @@ impl World {
             Message::Claim { attempt, known } => self.on_claim(attempt, known),
             Message::Answer(Answer::Share, attempt, record) => self.on_share(attempt, record),
             Message::Answer(answer, attempt, record) => self.on_answer(answer, attempt, record),
-            Message::Forecast(attempt, record) => self.on_forecast(attempt, record),
-            Message::Append(from, entry) => self.on_append(from, entry),
+            Message::Append { from, sequence, facts } => self.on_append(from, sequence, facts),
             Message::WriteBack { from, key, record } => self.on_write_back(from, key, record),
             Message::Recall(recall) => self.on_recall(recall),
             Message::Released(recall) => self.on_released(recall),
@@ -163,27 +144,24 @@ impl World {
     /// for ever. Keeping them would only multiply the states.
     fn discard_spent_answers(&mut self) {
         let mut network = std::mem::take(&mut self.network);
-        network.discard(|message| match message {
+        network.remove_if(|message| match message {
             Message::Answer(answer, attempt, _) => {
                 self.follows(answer.attempt_rule()) && !self.is_in_progress(attempt)
             }
-            Message::Forecast(attempt, _) => !self.is_in_progress(attempt),
             _ => false,
         });
         self.network = network;
     }
 }
 
-const STEPS_ON_A_KEY: [fn(Tenure, Key) -> Step; 9] = [
+const STEPS_ON_A_KEY: [fn(Tenure, Key) -> Step; 7] = [
     Step::HandToNobody,
     Step::Forget,
     Step::DropShare,
     Step::Recall,
     Step::ClearSharers,
-    Step::Audit,
     Step::WriteTailBack,
     Step::Retire,
-    Step::BackUp,
 ];
 
 const STEPS_ON_AN_ASK: [fn(Tenure, Attempt) -> Step; 3] =

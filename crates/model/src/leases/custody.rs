@@ -6,11 +6,12 @@
 //! A loan needs no step of its own. It is a handoff followed at once by a new
 //! attempt, whose ask any later holder may answer.
 
-use crate::Rule;
-use crate::network::{Answer, Attempt, Message};
+use super::Rule;
+use super::network::{Answer, Attempt, Message};
+use super::sharing::Recalling;
+use super::world::World;
 use crate::record::{Key, Record, Stamp, Tenure, Tenures};
-use crate::sharing::Recalling;
-use crate::world::{World, require, spend, tell};
+use crate::step::{require, spend, tell};
 
 /// All that one worker knows about one key.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -85,8 +86,8 @@ impl World {
         lease.attempts += 1;
         lease.attempting = true;
         let attempt = Attempt { tenure, key, number: lease.attempts };
-        self.network.send(Message::Claim { attempt, known: None });
-        self.network.send(Message::Ask(attempt));
+        self.network.insert(Message::Claim { attempt, known: None });
+        self.network.insert(Message::Ask(attempt));
         tell!(self, "{tenure} begins attempt {} to get {key}.", attempt.number);
         Some(())
     }
@@ -110,13 +111,13 @@ impl World {
             self.leases[tenure][key].keep_if_newer(record);
         }
         if answer == Answer::Moved {
-            self.network.send(Message::Claim { attempt, known: Some(record) });
+            self.network.insert(Message::Claim { attempt, known: Some(record) });
         }
         tell!(self, "{tenure} learns from {answer} that {key} = {record}.");
         Some(())
     }
 
-    pub(crate) fn adopt(&mut self, tenure: Tenure, key: Key, record: Record) -> Option<()> {
+    fn adopt(&mut self, tenure: Tenure, key: Key, record: Record) -> Option<()> {
         let is_higher = record.stamp.token > self.leases[tenure][key].record.stamp.token;
         require(is_higher || self.lacks(Rule::AdoptOnlyHigherToken))?;
         let lease = &mut self.leases[tenure][key];

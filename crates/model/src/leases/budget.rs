@@ -41,12 +41,6 @@ pub struct Budget {
     /// Recalls begun.
     #[arg(long, default_value_t)]
     pub recalls: u8,
-    /// Claims forecast.
-    #[arg(long, default_value_t)]
-    pub forecasts: u8,
-    /// Times that a backup writes one key back from a journal.
-    #[arg(long, default_value_t)]
-    pub backups: u8,
 }
 
 pub(crate) const NOTHING: Budget = Budget {
@@ -62,6 +56,4 @@ pub(crate) const NOTHING: Budget = Budget {
     recoveries: 0,
     shares: 0,
     recalls: 0,
-    forecasts: 0,
-    backups: 0,
 };

@@ -3,33 +3,26 @@
 //! Each step is one request to one shard. Replication is taken for granted: a
 //! shard is linearizable and loses nothing.
 
-use std::collections::BTreeMap;
-
-use crate::Rule;
-use crate::forecast::{Premise, Verdict};
-use crate::network::{Answer, Attempt, Entry, Message, Sequence};
-use crate::record::{Key, PerKey, Record, Stamp, Tenure, Tenures, Value};
-use crate::world::{World, require, spend, tell};
+use super::Rule;
+use super::network::{Answer, Attempt, Facts, Message, Sequence};
+use super::world::World;
+use crate::record::{Key, Record, Stamp, Tenure, Tenures, Value};
+use crate::step::{require, spend, tell};
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Journal {
     /// The entries not yet trimmed.
-    pub tail: Vec<Entry>,
-    pub end: Sequence,
-    pub sealed: bool,
-    /// The latest from each shard. Only recovery knows these.
-    pub verdicts: PerKey<Option<Verdict>>,
+    pub tail: Vec<(Sequence, Facts)>,
+    end: Sequence,
+    sealed: bool,
 }
 
 /// A record shard, with its one key.
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Shard {
     record: Option<Record>,
     highest_removed_token: u8,
-    /// Only for what was forecast, since keeping all takings would just multiply the states.
-    pub is_met: BTreeMap<Premise, bool>,
-    pub closed: Tenures,
-    pub retired: Tenures,
+    retired: Tenures,
     /// Tenures whose tails have been written back here. Only recovery knows this.
     recovered: Tenures,
 }
@@ -39,8 +32,12 @@ impl World {
         !self.journals[tenure].sealed || self.lacks(Rule::SealedJournalIsClosed)
     }
 
-    pub(crate) fn on_append(&mut self, from: Tenure, entry: Entry) -> Option<()> {
-        let sequence = entry.sequence;
+    pub(crate) fn on_append(
+        &mut self,
+        from: Tenure,
+        sequence: Sequence,
+        facts: Facts,
+    ) -> Option<()> {
         require(self.takes_appends(from))?;
         let next = self.journals[from].end + 1;
         require(sequence <= next || self.lacks(Rule::GapIsRefused))?;
@@ -49,10 +46,10 @@ impl World {
         }
         let journal = &mut self.journals[from];
         journal.end = next.max(sequence);
-        journal.tail.push(Entry { sequence: journal.end, ..entry });
+        journal.tail.push((journal.end, facts));
         let end = journal.end;
         tell!(self, "{from}'s journal takes entry {sequence}, and says that it ends at {end}.");
-        self.on_stored(from, end);
+        self.on_durable(from, end);
         Some(())
     }
 
@@ -85,38 +82,25 @@ impl World {
     pub(crate) fn on_claim(&mut self, attempt: Attempt, known: Option<Record>) -> Option<()> {
         let Attempt { tenure, key, number } = attempt;
         tell!(self, "{tenure}'s claim of {key} for attempt {number} reaches the store.");
-        let record = self.claim(attempt, known);
-        tell!(self, "The reply is {record}.");
-        if record.names(tenure) && self.admits_claims(tenure, key) {
-            self.on_taken(attempt, record);
-        }
-        if record.names(tenure)
-            || self.is_in_progress(attempt) && spend(&mut self.left.hints).is_some()
-        {
-            self.network.send(Message::Answer(Answer::ClaimReply, attempt, record));
-        }
-        Some(())
-    }
-
-    pub(crate) fn admits_claims(&self, tenure: Tenure, key: Key) -> bool {
-        !self.shards[key].retired.contains(tenure) && !self.shards[key].closed.contains(tenure)
-    }
-
-    pub(crate) fn claim(&mut self, attempt: Attempt, known: Option<Record>) -> Record {
-        let Attempt { tenure, key, .. } = attempt;
         if let Some(fact) = known {
             tell!(self, "It carries the fact {fact}.");
             self.apply(key, fact);
         }
         let mut record = self.shards[key].record.unwrap_or_else(|| self.blank_record(key));
-        if self.is_free(key, record) && self.admits_claims(tenure, key) {
+        if self.is_free(key, record) && !self.shards[key].retired.contains(tenure) {
             record.pass_to(Some(tenure));
             if self.lacks(Rule::ClaimKeepsSharers) {
                 record.sharers = Tenures::NONE;
             }
             self.shards[key].record = Some(record);
         }
-        record
+        tell!(self, "The reply is {record}.");
+        if record.names(tenure)
+            || self.is_in_progress(attempt) && spend(&mut self.left.hints).is_some()
+        {
+            self.network.insert(Message::Answer(Answer::ClaimReply, attempt, record));
+        }
+        Some(())
     }
 
     fn blank_record(&self, key: Key) -> Record {
@@ -146,19 +130,14 @@ impl World {
     pub(crate) fn write_tail_back(&mut self, tenure: Tenure, key: Key) -> Option<()> {
         require(self.journals[tenure].sealed || self.lacks(Rule::SealBeforeReadingTail))?;
         require(!self.shards[key].recovered.contains(tenure))?;
-        let end = self.recovered_end(tenure)?;
         tell!(self, "Recovery writes back what {tenure}'s journal says of {key}.");
-        self.apply_tail(tenure, key, end);
-        self.shards[key].recovered.insert(tenure);
-        Some(())
-    }
-
-    pub(crate) fn apply_tail(&mut self, tenure: Tenure, key: Key, end: Sequence) {
-        for entry in self.journals[tenure].tail.clone() {
-            if let Some(fact) = entry.facts[key].filter(|_| entry.sequence <= end) {
+        for (_, facts) in self.journals[tenure].tail.clone() {
+            if let Some(fact) = facts[key] {
                 self.apply(key, fact);
             }
         }
+        self.shards[key].recovered.insert(tenure);
+        Some(())
     }
 
     /// Waits only for this shard's part of the tail, so the shards go at their own pace.
@@ -168,7 +147,6 @@ impl World {
         require(is_recovered || self.lacks(Rule::RetireAfterWriteBack))?;
         self.shards[key].retired.insert(tenure);
         tell!(self, "Recovery retires {tenure} at the shard of {key}.");
-        self.settle_ledger(tenure);
         Some(())
     }
 

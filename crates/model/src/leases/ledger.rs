@@ -10,7 +10,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::network::Sequence;
+use super::network::Sequence;
 use crate::record::{KEYS, Key, PerKey, Tenure, Value};
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]

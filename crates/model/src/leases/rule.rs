@@ -6,7 +6,7 @@
 
 use clap::ValueEnum;
 
-use crate::Scenario;
+use super::Scenario;
 
 /// Something that the protocol cannot do without.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, ValueEnum)]
@@ -80,24 +80,10 @@ pub enum Rule {
     RecalledShareIsIgnored,
     /// A late recall does not lower the recalled stamp.
     HighestRecallIsKept,
-
-    /// An entry is durable only once the premises that it rests on are confirmed.
-    DurableAwaitsConfirmation,
-    /// A premise is met only by the very stamp that was forecast.
-    PremiseNamesStamp,
-    /// Recovery writes back no entry from the first unmet premise on.
-    RecoveryDropsUnmet,
-    /// A shard that recovery has audited gives the tenure nothing more.
-    AuditCloses,
-    /// A shard remembers what was unmet even after it retires the tenure.
-    UnmetOutlivesRetirement,
-    /// A backup writes back no entry from the first unmet premise on.
-    BackupSkipsUnmet,
 }
 
 impl Rule {
-    /// A scenario that holds with this rule, and breaks without it.
-    pub fn witness(self) -> Scenario {
+    pub(super) fn witness(self) -> Scenario {
         match self {
             Self::SealedJournalIsClosed
             | Self::AnswerAfterAppend
@@ -128,11 +114,6 @@ impl Rule {
             | Self::RecalledShareIsIgnored
             | Self::HighestRecallIsKept => Scenario::RECALLS,
             Self::HandoffKeepsSharers | Self::SharedRecordStays => Scenario::SHARE_HANDOFFS,
-            Self::DurableAwaitsConfirmation | Self::PremiseNamesStamp | Self::AuditCloses => {
-                Scenario::FORECASTS
-            }
-            Self::RecoveryDropsUnmet | Self::BackupSkipsUnmet => Scenario::FORECAST_BACKUP,
-            Self::UnmetOutlivesRetirement => Scenario::FORECAST_TWO_KEYS,
         }
     }
 }

@@ -4,11 +4,12 @@
 //! While it may still do so, every record of the key from its share onwards
 //! lists it, and nobody writes the key.
 
-use crate::Rule;
-use crate::leases::{Lease, Role};
-use crate::network::{Answer, Attempt, Message, Recall};
+use super::Rule;
+use super::custody::{Lease, Role};
+use super::network::{Answer, Attempt, Message, Recall};
+use super::world::World;
 use crate::record::{Key, Record, Stamp, Tenure, Tenures};
-use crate::world::{World, require, spend, tell};
+use crate::step::{require, spend, tell};
 
 /// A recall in progress, as the holder sees it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -70,7 +71,7 @@ impl World {
         let mut awaited = sharers;
         awaited.remove(holder);
         for sharer in awaited.iter() {
-            self.network.send(Message::Recall(Recall { holder, sharer, key, stamp }));
+            self.network.insert(Message::Recall(Recall { holder, sharer, key, stamp }));
         }
         self.leases[holder][key].recalling = Some(Recalling { stamp, awaited });
         tell!(self, "{holder} recalls {key} at {stamp}.");
@@ -89,7 +90,7 @@ impl World {
             lease.recalled = Some(stamp);
         }
         self.leases[sharer][key] = lease;
-        self.network.send(Message::Released(recall));
+        self.network.insert(Message::Released(recall));
         tell!(self, "{sharer} gets the recall of {key} at {stamp}, and answers it.");
         Some(())
     }

@@ -7,21 +7,13 @@
 
 use std::fmt;
 
-use crate::forecast::Premises;
 use crate::record::{Key, PerKey, Record, Stamp, Tenure};
 
 /// A position in a journal. The first entry is number 1.
 pub(crate) type Sequence = u8;
 
-/// The new state of each key that an entry changes.
+/// A journal entry: the new state of each key that it changes.
 pub(crate) type Facts = PerKey<Option<Record>>;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Entry {
-    pub sequence: Sequence,
-    pub facts: Facts,
-    pub premises: Premises,
-}
 
 /// One tenure's try at getting one key. It spans any number of claims and asks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,8 +32,11 @@ pub(crate) enum Message {
         known: Option<Record>,
     },
     Answer(Answer, Attempt, Record),
-    Forecast(Attempt, Record),
-    Append(Tenure, Entry),
+    Append {
+        from: Tenure,
+        sequence: Sequence,
+        facts: Facts,
+    },
     WriteBack {
         from: Tenure,
         key: Key,
@@ -78,24 +73,4 @@ pub(crate) struct Recall {
     pub sharer: Tenure,
     pub key: Key,
     pub stamp: Stamp,
-}
-
-/// Sorted, so that the order of sending does not tell two states apart.
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Network(Vec<Message>);
-
-impl Network {
-    pub(crate) fn send(&mut self, message: Message) {
-        if let Err(position) = self.0.binary_search(&message) {
-            self.0.insert(position, message);
-        }
-    }
-
-    pub(crate) fn messages(&self) -> impl Iterator<Item = Message> {
-        self.0.iter().copied()
-    }
-
-    pub(crate) fn discard(&mut self, is_spent: impl Fn(Message) -> bool) {
-        self.0.retain(|&message| !is_spent(message));
-    }
 }

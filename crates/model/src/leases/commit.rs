@@ -3,13 +3,13 @@
 //! A transaction runs on the cache at once, on top of any that are not durable
 //! yet. Nothing that depends on an append leaves the worker until it is durable.
 
-use crate::Rule;
-use crate::forecast::{Premise, Premises};
-use crate::leases::Role;
-use crate::ledger::{Effect, Transaction};
-use crate::network::{Entry, Facts, Message, Sequence};
+use super::Rule;
+use super::custody::Role;
+use super::ledger::{Effect, Transaction};
+use super::network::{Facts, Message, Sequence};
+use super::world::World;
 use crate::record::{KEYS, Key, PerKey, Record, Stamp, Tenure, Tenures, Value};
-use crate::world::{World, require, spend, tell};
+use crate::step::{require, spend, tell};
 
 /// What a transaction does with one key. It reads whatever it changes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,12 +24,7 @@ pub(crate) enum Access {
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Pipeline {
     appended: Sequence,
-    /// The last entry that the store is known to have.
-    stored: Sequence,
-    /// The same, but short of any that rests on an unconfirmed premise.
     durable: Sequence,
-    /// Each with the first entry that rests on it.
-    unconfirmed: PerKey<Option<(Premise, Sequence)>>,
     /// Messages that wait for an entry to be durable.
     held_back: Vec<(Sequence, Message)>,
     /// Facts that no acknowledged write-back covers yet.
@@ -46,19 +41,6 @@ struct Unwritten {
 impl Pipeline {
     pub(crate) fn has_sent(&self, sequence: Sequence) -> bool {
         sequence <= self.appended
-    }
-
-    pub(crate) fn premises(&self) -> Premises {
-        self.unconfirmed.map(|unconfirmed| unconfirmed.map(|(premise, _)| premise))
-    }
-
-    pub(crate) fn assume(&mut self, key: Key, premise: Premise) {
-        self.unconfirmed[key] = Some((premise, self.appended + 1));
-    }
-
-    /// Says whether it was waiting for that.
-    pub(crate) fn confirm(&mut self, key: Key, met: Premise) -> bool {
-        self.unconfirmed[key].take_if(|(premise, _)| *premise == met).is_some()
     }
 
     pub(crate) fn has_written_back(&self, key: Key) -> bool {
@@ -141,8 +123,7 @@ impl World {
     fn append(&mut self, from: Tenure, facts: Facts) -> Sequence {
         self.pipelines[from].appended += 1;
         let sequence = self.pipelines[from].appended;
-        let premises = self.pipelines[from].premises();
-        self.network.send(Message::Append(from, Entry { sequence, facts, premises }));
+        self.network.insert(Message::Append { from, sequence, facts });
         tell!(self, "It appends entry {sequence}.");
         for key in KEYS {
             let Some(record) = facts[key] else { continue };
@@ -166,33 +147,24 @@ impl World {
             Some(sequence) if sequence > pipeline.durable && self.follows(rule) => {
                 self.pipelines[from].held_back.push((sequence, message));
             }
-            _ => self.network.send(message),
+            _ => self.network.insert(message),
         }
     }
 
     /// The worker hears that its journal has reached `end`.
-    pub(crate) fn on_stored(&mut self, tenure: Tenure, end: Sequence) {
-        self.pipelines[tenure].stored = end.min(self.pipelines[tenure].appended);
-        self.release_durable(tenure);
-    }
-
-    pub(crate) fn release_durable(&mut self, tenure: Tenure) {
-        let waits = self.follows(Rule::DurableAwaitsConfirmation);
+    pub(crate) fn on_durable(&mut self, tenure: Tenure, end: Sequence) {
         let pipeline = &mut self.pipelines[tenure];
-        let doubts = pipeline.unconfirmed.into_iter().flatten().filter(|_| waits);
-        let end = doubts.fold(pipeline.stored, |end, (_, first)| end.min(first - 1));
-        pipeline.durable = end;
+        pipeline.durable = end.min(pipeline.appended);
         for (_, message) in pipeline.held_back.extract_if(.., |(sequence, _)| *sequence <= end) {
-            self.network.send(message);
+            self.network.insert(message);
         }
         self.settle_ledger(tenure);
     }
 
     /// Tells the ledger which of the tenure's transactions have met their fate.
     pub(crate) fn settle_ledger(&mut self, tenure: Tenure) {
-        let Pipeline { stored, durable, .. } = self.pipelines[tenure];
-        self.ledger.commit_through(tenure, self.last_met(tenure).min(stored).max(durable));
-        if !self.takes_appends(tenure) && self.is_past_doubt(tenure) {
+        self.ledger.commit_through(tenure, self.pipelines[tenure].durable);
+        if !self.takes_appends(tenure) {
             self.ledger.abort_the_rest(tenure);
         }
     }
@@ -205,9 +177,9 @@ impl World {
             _ => pipeline.durable,
         };
         let tail = &mut self.journals[tenure].tail;
-        require(tail.first().is_some_and(|entry| entry.sequence <= through))?;
+        require(tail.first().is_some_and(|&(sequence, _)| sequence <= through))?;
         spend(&mut self.left.trims)?;
-        tail.retain(|entry| entry.sequence > through);
+        tail.retain(|&(sequence, _)| sequence > through);
         tell!(self, "{tenure} trims its journal through entry {through}.");
         Some(())
     }

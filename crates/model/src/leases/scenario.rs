@@ -6,7 +6,7 @@
 
 use clap::{Args, value_parser};
 
-use crate::budget::{Budget, NOTHING};
+use super::budget::{Budget, NOTHING};
 use crate::record::{KEYS_MAX, TENURES_MAX};
 
 /// Who takes part, and how much may happen.
@@ -174,61 +174,7 @@ impl Scenario {
         budget: Budget { attempts: 3, writes: 2, reads: 1, shares: 1, recalls: 1, ..NOTHING },
     };
 
-    /// Two tenures run on forecasts of one key, which is used and freed in between.
-    pub const FORECASTS: Self = Self {
-        tenures: 2,
-        keys: 1,
-        budget: Budget {
-            attempts: 2,
-            writes: 1,
-            reads: 1,
-            releases: 1,
-            forecasts: 2,
-            recoveries: 1,
-            ..NOTHING
-        },
-    };
-
-    /// A backup reads a journal that is in doubt.
-    pub const FORECAST_BACKUP: Self = Self {
-        tenures: 2,
-        keys: 1,
-        budget: Budget {
-            attempts: 2,
-            writes: 1,
-            reads: 1,
-            forecasts: 1,
-            backups: 1,
-            trims: 1,
-            recoveries: 1,
-            ..NOTHING
-        },
-    };
-
-    /// A key that was only forecast is handed on.
-    pub const FORECAST_HANDOFFS: Self = Self {
-        tenures: 2,
-        keys: 1,
-        budget: Budget {
-            attempts: 3,
-            writes: 1,
-            reads: 1,
-            handoffs: 1,
-            forecasts: 1,
-            recoveries: 1,
-            ..NOTHING
-        },
-    };
-
-    /// An entry that is in doubt writes a second key, which is really held.
-    pub const FORECAST_TWO_KEYS: Self = Self {
-        tenures: 2,
-        keys: 2,
-        budget: Budget { attempts: 3, writes: 1, reads: 1, forecasts: 1, recoveries: 1, ..NOTHING },
-    };
-
-    /// Every scenario that the tests explore, by name.
-    pub const ALL: [(&str, Self); 17] = [
+    pub(super) const ALL: [(&str, Self); 13] = [
         ("recovery", Self::RECOVERY),
         ("handoffs", Self::HANDOFFS),
         ("three tenures", Self::THREE_TENURES),
@@ -242,9 +188,5 @@ impl Scenario {
         ("share handoffs", Self::SHARE_HANDOFFS),
         ("share recovery", Self::SHARE_RECOVERY),
         ("share two keys", Self::SHARE_TWO_KEYS),
-        ("forecasts", Self::FORECASTS),
-        ("forecast backup", Self::FORECAST_BACKUP),
-        ("forecast handoffs", Self::FORECAST_HANDOFFS),
-        ("forecast two keys", Self::FORECAST_TWO_KEYS),
     ];
 }

@@ -1,0 +1,210 @@
+//! What a leader does from memory: it answers claims, and makes proposals of its own.
+
+use std::fmt::{self, Display, Formatter};
+use std::ops::{Index, IndexMut};
+
+use super::Rule;
+use super::group::Group;
+use super::table::Table;
+use super::world::{Attempt, Message, World};
+use crate::record::{Record, Tenure};
+use crate::set::Set;
+use crate::step::{require, spend, tell};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct LeaderId(pub u8);
+
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub(super) struct Leader {
+    /// As far as it has applied the log.
+    pub group: Group,
+    /// The one that it opened.
+    pub epoch: u8,
+    /// Its soft table.
+    pub grants: Set<Grant>,
+    granted: u8,
+    /// No grant has a lower token.
+    pub mark: u8,
+    /// Sent to the log, and not yet applied.
+    pub proposal: Option<Proposal>,
+    /// The row and the floor, as they were read ahead for a claim.
+    pub read: Option<(Table, u8)>,
+    /// A tombstone that it has dropped, and that its successor may still have.
+    pub dropped: Option<Record>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Grant {
+    pub epoch: u8,
+    /// Counts the grants of one epoch.
+    pub number: u8,
+    pub record: Record,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Proposal {
+    Persist(Record),
+    RaiseFloor(u8),
+    Dismiss(Tenure),
+}
+
+impl Leader {
+    pub(super) fn first() -> Self {
+        Self::of(Group { epoch: 1, floor: 1, ..Group::default() })
+    }
+
+    pub(super) fn of(group: Group) -> Self {
+        Self { group, epoch: group.epoch, mark: group.floor, ..Self::default() }
+    }
+
+    /// Every grant with a lower number has left the table. Each reply says so.
+    pub(super) fn oldest_grant(&self) -> u8 {
+        self.grants.iter().map(|grant| grant.number).min().unwrap_or(self.granted)
+    }
+}
+
+impl World {
+    /// The claim that uses this row may come at any later step.
+    pub(super) fn read_row(&mut self) -> Option<()> {
+        require(self.leader().read.is_none())?;
+        spend(&mut self.left.early_reads)?;
+        let leader = self.leader_mut();
+        leader.read = Some((Table::of(leader.group.table.row()), leader.group.floor));
+        tell!(self, "The leader reads the key's row, for a claim.");
+        Some(())
+    }
+
+    /// The newest of the row, the lead and the table's grants, and whether that is a grant.
+    fn newest(&self, at: LeaderId, lead: Option<Record>) -> (Option<Record>, bool) {
+        let Leader { group, read, ref grants, .. } = self.leaders[at];
+        let (table, floor) = match read {
+            None => (group.table, group.floor),
+            Some((table, _)) if self.follows(Rule::FloorIsReadAfterRow) => (table, group.floor),
+            Some((_, floor)) => (group.table, floor),
+        };
+        let row = table.row();
+        let lead = lead.filter(|lead| {
+            row.is_some() || lead.stamp.token >= floor || self.lacks(Rule::LeadObeysFloor)
+        });
+        let durable = row.max(lead);
+        let soft = grants.iter().map(|grant| grant.record).max();
+        let stamp = |record: Option<Record>| record.map(|record| record.stamp);
+        if stamp(soft) > stamp(durable) { (soft, true) } else { (durable, false) }
+    }
+
+    pub(super) fn claim(
+        &mut self,
+        at: LeaderId,
+        attempt: Attempt,
+        lead: Option<Record>,
+    ) -> Option<()> {
+        let (taker, retired) = (attempt.tenure, self.leaders[at].group.retired);
+        let (newest, is_soft) = self.newest(at, lead);
+        let record = newest.unwrap_or_default();
+        match record.holder.filter(|holder| !retired.contains(*holder)) {
+            None => self.grant(at, attempt, newest)?,
+            Some(holder) if holder == taker => {
+                require(self.lacks(Rule::OwnNameComesFromLog))?;
+                let grant = Grant { epoch: self.leaders[at].epoch, number: 0, record };
+                self.network.insert(Message::SoftGrant(attempt, grant));
+                tell!(self, "From memory, {at} tells {taker} that it has {record} already.");
+            }
+            // A hint that is only used to ask needs no step, since any holder may answer any ask.
+            Some(_) => {
+                require(is_soft && self.lacks(Rule::HintIsNoLead))?;
+                self.network.insert(Message::Fact(record));
+                tell!(self, "{taker} is told of {record} by {at}, and passes that on as a lead.");
+            }
+        }
+        Some(())
+    }
+
+    fn grant(&mut self, at: LeaderId, attempt: Attempt, newest: Option<Record>) -> Option<()> {
+        let Leader { group, epoch, granted: number, mark, proposal, .. } = self.leaders[at];
+        let taker = attempt.tenure;
+        let is_dismissed = proposal == Some(Proposal::Dismiss(taker));
+        require(group.clients[taker].is_some() || self.lacks(Rule::OnlyRegisteredClients))?;
+        require(!is_dismissed || self.lacks(Rule::DismissalStopsGrants))?;
+        require(!group.is_in_grace() || self.lacks(Rule::GraceGrantsNothing))?;
+        spend(&mut self.left.grants)?;
+
+        let mut record = newest.unwrap_or_default();
+        record.pass_to(Some(taker));
+        let rule = if newest.is_some() { Rule::EveryTokenFromMark } else { Rule::NewTokenFromMark };
+        if self.follows(rule) {
+            record.stamp.token = record.stamp.token.max(mark);
+        }
+        if self.lacks(Rule::GrantOutlivesLaterOne) {
+            self.leaders[at].grants = Set::default();
+        }
+        let (grant, leader) = (Grant { epoch, number, record }, &mut self.leaders[at]);
+        leader.grants.insert(grant);
+        (leader.granted, leader.read) = (number + 1, None);
+        self.token_max = self.token_max.max(record.stamp.token);
+        self.network.insert(Message::SoftGrant(attempt, grant));
+        tell!(self, "For attempt {}, {at} grants {record}.", attempt.number);
+        Some(())
+    }
+
+    pub(super) fn propose(&mut self, proposal: Proposal) -> Option<()> {
+        require(self.leader().proposal.is_none())?;
+        match proposal {
+            Proposal::Persist(record) => self.propose_to_persist(record),
+            Proposal::RaiseFloor(floor) => self.propose_floor(floor),
+            Proposal::Dismiss(tenure) => self.propose_to_dismiss(tenure),
+        }?;
+        self.leader_mut().proposal = Some(proposal);
+        Some(())
+    }
+
+    fn propose_to_persist(&mut self, record: Record) -> Option<()> {
+        spend(&mut self.left.persists)?;
+        if self.lacks(Rule::GrantStaysUntilApplied) {
+            self.leader_mut().grants.remove_if(|grant| grant.record == record);
+        }
+        tell!(self, "The leader proposes to persist {record}.");
+        Some(())
+    }
+
+    fn propose_floor(&mut self, floor: u8) -> Option<()> {
+        let Leader { group, grants, .. } = self.leader();
+        let is_behind = grants.iter().all(|grant| grant.record.stamp.token >= floor);
+        require(is_behind || self.lacks(Rule::FloorPassesNoGrant))?;
+        require(!group.is_in_grace() || self.lacks(Rule::FloorAwaitsGrace))?;
+        spend(&mut self.left.floors)?;
+        self.leader_mut().mark = floor;
+        tell!(self, "The leader proposes a floor of {floor}.");
+        Some(())
+    }
+
+    fn propose_to_dismiss(&mut self, tenure: Tenure) -> Option<()> {
+        let Leader { group, grants, .. } = self.leader();
+        let is_current = group.clients[tenure]? == group.epoch;
+        require(is_current || self.lacks(Rule::AwaitedClientIsNotDismissed))?;
+        let has_none = !grants.iter().any(|grant| grant.record.names(tenure));
+        require(has_none || self.lacks(Rule::DismissalAwaitsPersistence))?;
+        spend(&mut self.left.dismissals)?;
+        tell!(self, "The leader proposes to dismiss {tenure}.");
+        Some(())
+    }
+}
+
+impl Index<LeaderId> for Vec<Leader> {
+    type Output = Leader;
+
+    fn index(&self, id: LeaderId) -> &Leader {
+        &self[usize::from(id.0)]
+    }
+}
+
+impl IndexMut<LeaderId> for Vec<Leader> {
+    fn index_mut(&mut self, id: LeaderId) -> &mut Leader {
+        &mut self[usize::from(id.0)]
+    }
+}
+
+impl Display for LeaderId {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write!(formatter, "leader {}", self.0 + 1)
+    }
+}

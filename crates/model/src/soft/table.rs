@@ -1,0 +1,102 @@
+//! How a replica stores the key.
+//!
+//! A write-back reads nothing. It leaves a merge operand, which says whether it may create a
+//! record, and is merged with the row at any later time. The *saved* part stands for all the
+//! files that a compaction of the whole table takes in, and the *unsaved* for all that is newer.
+
+use super::Rule;
+use super::world::World;
+use crate::record::{Record, Tenures, Value};
+use crate::step::{require, spend, tell};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(super) struct Table {
+    saved: Option<Record>,
+    /// The group's floor as of the last checkpoint. Kept only where checkpoints are steps.
+    saved_floor: u8,
+    unsaved: Option<Operand>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Operand {
+    pub record: Record,
+    pub may_create: bool,
+}
+
+impl Table {
+    pub(super) fn of(row: Option<Record>) -> Self {
+        Self { saved: row, ..Self::default() }
+    }
+
+    pub(super) fn row(&self) -> Option<Record> {
+        match (self.saved, self.unsaved) {
+            (Some(saved), Some(Operand { record, .. })) if record.stamp > saved.stamp => {
+                Some(record)
+            }
+            (None, Some(Operand { record, may_create: true })) => Some(record),
+            _ => self.saved,
+        }
+    }
+}
+
+impl World {
+    pub(super) fn merge(&self, mut table: Table, operand: Operand) -> Table {
+        let earlier = table.unsaved.unwrap_or(operand);
+        let mut newest =
+            if operand.record.stamp > earlier.record.stamp { operand } else { earlier };
+        if self.follows(Rule::EitherOperandMayCreate) {
+            newest.may_create = earlier.may_create || operand.may_create;
+        }
+        table.unsaved = Some(newest);
+        if self.left.lazy_merges { table } else { Table::of(table.row()) }
+    }
+
+    pub(super) fn checkpoint(&mut self) -> Option<()> {
+        require(self.left.lazy_merges)?;
+        let group = &mut self.leader_mut().group;
+        group.table = Table { saved_floor: group.floor, ..Table::of(group.table.row()) };
+        tell!(self, "The leader saves a checkpoint.");
+        Some(())
+    }
+
+    /// Drops a tombstone.
+    pub(super) fn compact(&mut self) -> Option<()> {
+        let (mut table, floor) = (self.leader().group.table, self.leader().group.floor);
+        let is_saved = self.left.lazy_merges && self.follows(Rule::CompactionUsesSavedFloor);
+        let floor = if is_saved { table.saved_floor } else { floor };
+        let is_droppable = |record: Record| {
+            let is_passed = record.stamp.token < floor || self.lacks(Rule::TombstoneAwaitsFloor);
+            is_passed && self.is_tombstone(record)
+        };
+        let dropped = if self.follows(Rule::OnlyFullCompactionDrops) {
+            table.saved.take_if(|record| is_droppable(*record))?
+        } else {
+            table.unsaved.take_if(|operand| is_droppable(operand.record))?.record
+        };
+        let has_successor = self.left.elections > 0;
+        let leader = self.leader_mut();
+        leader.group.table = table;
+        leader.dropped = has_successor.then_some(dropped);
+        tell!(self, "A compaction drops the tombstone {dropped}.");
+        Some(())
+    }
+
+    /// The table of a replica that has not compacted as lately as the leader.
+    pub(super) fn uncompacted(&self) -> Option<Table> {
+        let (table, tombstone) = (self.leader().group.table, self.leader().dropped?);
+        table.saved.is_none().then_some(Table { saved: Some(tombstone), ..table })
+    }
+
+    fn is_tombstone(&self, record: Record) -> bool {
+        let has_value = record.value != Value(None) && record.value > self.forgotten;
+        !has_value && record.holder.is_none() && record.sharers == Tenures::NONE
+    }
+
+    pub(super) fn forget_ids(&mut self) -> Option<()> {
+        require(self.truth > self.forgotten)?;
+        spend(&mut self.left.expiries)?;
+        self.forgotten = self.truth;
+        tell!(self, "The horizon passes the last write.");
+        Some(())
+    }
+}

@@ -1,0 +1,202 @@
+//! The engine and recovery, which do not know a soft grant from any other.
+
+use super::Rule;
+use super::world::{Attempt, Message, World};
+use crate::record::{Record, TENURES_MAX, Tenure, Tenures, Value};
+use crate::step::{require, spend, tell};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(super) struct Worker {
+    /// As the store sees it. The worker is never told.
+    pub is_sealed: bool,
+    is_holder: bool,
+    pub is_sharer: bool,
+    pub record: Record,
+    /// The value that its next commit rests on.
+    pub base: Value,
+    /// Appended and not yet durable, each with the message that waits for it.
+    pipeline: [Option<(Record, Option<Message>)>; 2],
+    /// The newest durable fact, until it is written back.
+    pub unwritten: Option<Record>,
+    pub attempts: u8,
+    is_attempting: bool,
+}
+
+/// What a holder may journal.
+#[derive(Clone, Copy)]
+pub(super) enum Change {
+    Write {
+        frees: bool,
+    },
+    Delete {
+        frees: bool,
+    },
+    Free,
+    HandOff(Tenure),
+    Share(Tenure),
+    /// One step here. Its races are in the other model.
+    Recall,
+}
+
+impl Worker {
+    pub(super) fn awaits(&self, attempt: Attempt) -> bool {
+        self.is_attempting && attempt.number == self.attempts
+    }
+
+    pub(super) fn can_write(&self) -> bool {
+        self.is_holder || self.pipeline[0].is_some()
+    }
+
+    /// As early as rules 8 and 9 allow, which only makes the worker easier to deceive.
+    pub(super) fn forget_what_it_may(&mut self) {
+        if !self.can_write() {
+            self.base = Value(None);
+            if !self.is_sharer && !self.is_attempting && self.unwritten.is_none() {
+                self.record = Record::default();
+            }
+        }
+    }
+
+    fn accept(&mut self, record: Record) {
+        if self.pipeline[0].is_none() {
+            self.base = record.value;
+        }
+        (self.record, self.is_attempting) = (record, false);
+    }
+}
+
+impl World {
+    pub(super) fn begin_attempt(&mut self, tenure: Tenure) -> Option<()> {
+        let worker = &mut self.workers[tenure];
+        require(!(worker.is_holder || worker.is_sharer || worker.is_attempting))?;
+        require(!worker.is_sealed)?;
+        spend(&mut self.left.attempts)?;
+        (worker.attempts, worker.is_attempting) = (worker.attempts + 1, true);
+        tell!(self, "{tenure} begins attempt {}.", worker.attempts);
+        Some(())
+    }
+
+    pub(super) fn adopt(&mut self, attempt: Attempt, record: Record) -> Option<()> {
+        let worker = &mut self.workers[attempt.tenure];
+        require(worker.awaits(attempt) && record.stamp.token > worker.record.stamp.token)?;
+        worker.accept(record);
+        worker.is_holder = true;
+        tell!(self, "{} adopts {record}.", attempt.tenure);
+        Some(())
+    }
+
+    pub(super) fn on_share(&mut self, attempt: Attempt, record: Record) -> Option<()> {
+        let worker = &mut self.workers[attempt.tenure];
+        require(worker.awaits(attempt))?;
+        worker.accept(record);
+        worker.is_sharer = true;
+        tell!(self, "{} accepts a share of {record}.", attempt.tenure);
+        Some(())
+    }
+
+    /// Every change that the tenure has the lease for.
+    pub(super) fn changes(&self, tenure: Tenure) -> impl Iterator<Item = Change> {
+        let Worker { is_holder, record, .. } = self.workers[tenure];
+        let is_shared = record.sharers != Tenures::NONE;
+        let askers = (0..TENURES_MAX as u8).map(Tenure);
+        let askers = askers.filter(move |&to| to != tenure && self.workers[to].attempts > 0);
+        let writes = [false, true].map(|frees| [Change::Write { frees }, Change::Delete { frees }]);
+        let all = (askers.flat_map(|to| [Change::HandOff(to), Change::Share(to)]))
+            .chain([Change::Free, Change::Recall])
+            .chain(writes.into_iter().flatten());
+        all.take_while(move |_| is_holder).filter(move |change| match change {
+            Change::Free | Change::HandOff(_) => true,
+            Change::Recall => is_shared,
+            Change::Share(_) => !is_shared && self.left.shares > 0,
+            Change::Write { .. } => !is_shared,
+            Change::Delete { .. } => !is_shared && record.value != Value(None),
+        })
+    }
+
+    pub(super) fn journal(&mut self, tenure: Tenure, change: Change) -> Option<()> {
+        let place = self.workers[tenure].pipeline.iter().position(Option::is_none)?;
+        spend(&mut self.left.entries)?;
+        let (mut record, mut message) = (self.workers[tenure].record, None);
+        let attempt_of = |tenure: Tenure| Attempt { tenure, number: self.workers[tenure].attempts };
+        record.stamp.version += u8::from(!matches!(change, Change::Free | Change::HandOff(_)));
+        match change {
+            Change::Write { .. } => {
+                self.values_written += 1;
+                record.value = Value(Some(self.values_written));
+            }
+            Change::Delete { .. } => record.value = Value(None),
+            Change::Free => record.pass_to(None),
+            Change::HandOff(taker) => {
+                record.pass_to(Some(taker));
+                message = Some(Message::DurableGrant(attempt_of(taker), record));
+            }
+            Change::Share(sharer) => {
+                self.left.shares -= 1;
+                record.sharers.insert(sharer);
+                message = Some(Message::Share(attempt_of(sharer), record));
+            }
+            Change::Recall => {
+                for sharer in std::mem::take(&mut record.sharers).iter() {
+                    let sharer = &mut self.workers[sharer];
+                    (sharer.is_sharer, sharer.is_attempting) = (false, false);
+                }
+            }
+        }
+        if let Change::Write { frees: true } | Change::Delete { frees: true } = change {
+            record.pass_to(None);
+        }
+        let worker = &mut self.workers[tenure];
+        (worker.record, worker.is_holder) = (record, record.names(tenure));
+        worker.pipeline[place] = Some((record, message));
+        self.token_max = self.token_max.max(record.stamp.token);
+        tell!(self, "{tenure} appends {record}.");
+        Some(())
+    }
+
+    pub(super) fn commit(&mut self, tenure: Tenure) -> Option<()> {
+        let worker = &mut self.workers[tenure];
+        let (record, message) = worker.pipeline[0].take()?;
+        worker.pipeline.rotate_left(1);
+        (worker.unwritten, worker.base, self.truth) = (Some(record), record.value, record.value);
+        self.network.insert(Message::Fact(record));
+        message.into_iter().for_each(|message| self.network.insert(message));
+        tell!(self, "{tenure}'s entry {record} is durable.");
+        Some(())
+    }
+
+    pub(super) fn on_write_back(&mut self, fact: Record) -> Option<()> {
+        self.apply_fact(fact);
+        for worker in &mut self.workers {
+            worker.unwritten.take_if(|unwritten| *unwritten == fact);
+        }
+        tell!(self, "The write-back of {fact} is applied.");
+        Some(())
+    }
+
+    /// Needs no reason: the worker may be alive and well.
+    pub(super) fn seal(&mut self, tenure: Tenure) -> Option<()> {
+        let Worker { is_sealed, unwritten, attempts, .. } = self.workers[tenure];
+        require(!is_sealed)?;
+        spend(&mut self.left.recoveries)?;
+        self.workers[tenure] = Worker { is_sealed: true, unwritten, attempts, ..Worker::default() };
+        if self.lacks(Rule::ClientCountsUntilRetired) {
+            self.unregister(tenure);
+        }
+        tell!(self, "Recovery seals {tenure}'s journal.");
+        Some(())
+    }
+
+    /// The journal's tail is the facts in the network.
+    pub(super) fn retire(&mut self, tenure: Tenure) -> Option<()> {
+        require(self.workers[tenure].is_sealed && self.workers[tenure].unwritten.is_none())?;
+        self.leader_mut().group.retired.insert(tenure);
+        self.unregister(tenure);
+        tell!(self, "Recovery retires {tenure}.");
+        Some(())
+    }
+
+    fn unregister(&mut self, tenure: Tenure) {
+        self.leader_mut().group.clients[tenure] = None;
+        self.leader_mut().grants.remove_if(|grant| grant.record.names(tenure));
+    }
+}
