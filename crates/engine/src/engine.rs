@@ -75,6 +75,14 @@ impl Engine {
         }
     }
 
+    /// The caller has gone. Unless the request has run or been forwarded, it is dropped, and
+    /// answered at the next poll. `ticket` must not have been answered yet.
+    pub fn handle_abandoned(&mut self, now_ms: u64, ticket: Ticket) {
+        if let Some(life) = self.life_at(now_ms) {
+            life.handle_abandoned(ticket);
+        }
+    }
+
     /// Another worker's message has arrived.
     pub fn handle_peer(&mut self, now_ms: u64, envelope: Envelope) {
         let Envelope { from, to, .. } = envelope;

@@ -44,6 +44,7 @@ const IMPORT_RECORD_BYTES_MAX: usize = WORKFLOW_KEYS_MAX * 2 * VALUE_BYTES_MAX;
 #[derive(Debug)]
 pub struct Part {
     pub(crate) tenure: Tenure,
+    pub(crate) executor: usize,
     pub(crate) began_ms: u64,
     /// Its workflows have lately run into their limits.
     pub(crate) has_suspects: bool,
@@ -109,8 +110,23 @@ pub(crate) struct Cell {
 pub struct Executed(pub(crate) Part);
 
 impl Part {
+    /// Below [`Config::executors`](crate::Config::executors). Parts with the same number must run
+    /// one at a time, in the order given out, though on any thread.
+    pub fn executor(&self) -> usize {
+        self.executor
+    }
+
     /// Runs the workflows. This takes as long as they do.
-    pub fn execute(mut self, runner: &mut dyn Runner) -> Executed {
+    pub fn execute(self, runner: &mut dyn Runner) -> Executed {
+        self.execute_while(runner, || true)
+    }
+
+    /// The same, but `goes_on` is asked after each. Those that did not run are scheduled again.
+    pub fn execute_while(
+        mut self,
+        runner: &mut dyn Runner,
+        mut goes_on: impl FnMut() -> bool,
+    ) -> Executed {
         let mut journaled_bytes = 0;
         let mut neighbours = Neighbours::default();
         let mut chain = Chain::new();
@@ -159,7 +175,7 @@ impl Part {
                 }
                 _ => run.reserves,
             };
-            if must_wait || journaled_bytes >= self.journaled_bytes_max {
+            if must_wait || journaled_bytes >= self.journaled_bytes_max || !goes_on() {
                 break;
             }
         }

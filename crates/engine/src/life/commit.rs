@@ -36,6 +36,7 @@ impl Life {
     /// Puts all of a part's writes in one entry, so that no workflow spans two (rule 10).
     pub(crate) fn commit(&mut self, mut part: Part) {
         self.parts_running -= 1;
+        self.idle_executors.push(part.executor);
         self.pace.record(&part, self.now_ms);
         self.runaways.is_running &= !part.has_suspects;
         self.queue_changed = true;

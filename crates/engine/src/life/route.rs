@@ -35,6 +35,17 @@ impl Life {
         self.admit(Origin::Client(ticket), timeout_ms, task);
     }
 
+    pub(crate) fn handle_abandoned(&mut self, ticket: Ticket) {
+        let is_droppable = |job: &Job| {
+            matches!(job.origin, Origin::Client(it) if it == ticket)
+                && !job.is_in_doubt()
+                && !matches!(job.phase, Phase::Running)
+        };
+        if let Some((id, _)) = self.jobs.iter().find(|(_, job)| is_droppable(job)) {
+            self.give_up(id, Code::Timeout, "the caller hung up");
+        }
+    }
+
     pub(super) fn handle_forward(&mut self, from: Tenure, job: JobId, timeout_ms: u32, task: Task) {
         if self.peers.forwards_open.insert((from, job)) {
             self.admit(Origin::Peer(from, job), timeout_ms, task);

@@ -149,6 +149,7 @@ impl Life {
         let cells_expected = jobs.len() * 8;
         let mut part = Part {
             tenure: self.tenure,
+            executor: self.idle_executors.pop().expect("an executor is free"),
             began_ms: self.now_ms,
             has_suspects,
             cut: self.cuts.entered,
