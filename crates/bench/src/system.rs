@@ -48,6 +48,11 @@ pub(crate) trait Subject {
 
     fn meter(&self) -> Result<Meter>;
 
+    /// The role and id of each process on this machine whose threads are worth telling apart.
+    fn processes(&self) -> Vec<(&'static str, u32)> {
+        Vec::new()
+    }
+
     /// Installs the job's code, and opens the accounts.
     async fn set_up(
         &self,

@@ -16,7 +16,7 @@ use crate::check::{Audit, Books, Page, Referee};
 use crate::job::{Names, Population};
 use crate::load::{Load, Timeline};
 use crate::system::Subject;
-use crate::testbed::{Reading, Testbed};
+use crate::testbed::{Reading, Testbed, ThreadWatch};
 use crate::traffic::{Plan, Traffic};
 
 pub(crate) struct Workload<'a, S = Testbed> {
@@ -35,6 +35,8 @@ pub(crate) struct Stretch {
     pub(crate) timeline: Timeline,
     /// The nodes' metrics at each whole second from the start of the warm-up.
     pub(crate) readings: Vec<Reading>,
+    /// Over the seconds that count.
+    pub(crate) threads: ThreadWatch,
 }
 
 impl Stretch {
@@ -86,12 +88,12 @@ impl<'a, S: Subject> Workload<'a, S> {
         let sender_count = self.args.sender_count(plan.effort_per_second(), each).min(senders_max);
         let connect = self.testbed.connector(self.names, self.args, sender_count);
         let load = Load::new(traffic, self.referee.clone());
-        let (timeline, readings, acted) = tokio::try_join!(
+        let (timeline, (readings, threads), acted) = tokio::try_join!(
             load.drive(self.args.part, sender_count, self.seed, &mut self.ledger, connect),
             watch(self.testbed, &load),
             action(load.start),
         )?;
-        Ok((Stretch { plan, timeline, readings }, acted))
+        Ok((Stretch { plan, timeline, readings, threads }, acted))
     }
 
     pub(crate) async fn check(self) -> Result<Books> {
@@ -114,11 +116,12 @@ impl<'a, S: Subject> Workload<'a, S> {
 }
 
 /// Reads the nodes' metrics each second, and shows how the load is going.
-async fn watch(testbed: &impl Subject, load: &Load) -> Result<Vec<Reading>> {
+async fn watch(testbed: &impl Subject, load: &Load) -> Result<(Vec<Reading>, ThreadWatch)> {
     let measured = load.traffic.plan.measured();
     let progress = progress("warming up", measured.end as u64);
     let mut meter = testbed.meter()?;
     let (mut readings, mut committed_before) = (Vec::new(), 0);
+    let mut threads = ThreadWatch::default();
     for second in 0..=measured.end {
         sleep_until_second(load.start, second).await;
         let committed = load.committed.load(Relaxed);
@@ -127,9 +130,12 @@ async fn watch(testbed: &impl Subject, load: &Load) -> Result<Vec<Reading>> {
             .set_message(format!("{phase}: {} a second", HumanCount(committed - committed_before)));
         progress.set_position(second as u64);
         committed_before = committed;
+        if second >= measured.start {
+            threads.sample(testbed.processes().into_iter().chain([("bench", std::process::id())]));
+        }
         readings.push(meter.read().await);
     }
-    Ok(readings)
+    Ok((readings, threads))
 }
 
 pub(crate) async fn sleep_until_second(start: Instant, second: usize) {

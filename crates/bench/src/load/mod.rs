@@ -86,13 +86,13 @@ async fn on_own_thread<T: Send + 'static>(
 ) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (mut sender, receiver) = oneshot::channel();
-    thread::spawn(move || {
+    thread::Builder::new().name("sender".to_owned()).spawn(move || {
         runtime.block_on(async {
             tokio::select! {
                 result = work() => drop(sender.send(result)),
                 () = sender.closed() => {}
             }
         });
-    });
+    })?;
     receiver.await.context("a thread of the generator panicked")?
 }

@@ -15,7 +15,7 @@ use crate::check::Books;
 use crate::load::Summary;
 use crate::scenario::Scenario;
 use crate::system::System;
-use crate::testbed::{Floors, Metric};
+use crate::testbed::{Floors, Metric, ThreadCpu};
 use crate::traffic::Class;
 use crate::workload::Stretch;
 
@@ -66,6 +66,8 @@ pub(crate) struct Figures {
     classes: Vec<ClassSummary>,
     /// For each committed workflow.
     cpu_us: Cpu,
+    /// Of the processes on this machine.
+    threads: Vec<ThreadCpu>,
     /// Commits for each second of CPU that workers and store nodes used.
     committed_per_core_second: f64,
     send_lag_p99_ms: f64,
@@ -129,6 +131,7 @@ impl Figures {
             classes: classes.into_iter().filter(|class| class.summary.due > 0).collect(),
             committed_per_core_second: 1e6 / (cpu_us.workers + cpu_us.stores),
             cpu_us,
+            threads: stretch.threads.summary(all.committed, plan.length_s),
             send_lag_p99_ms: timeline.send_lags.quantile_ms(0.99),
             local_share: change.local_share(),
             lease_moves_per_second: change[Metric::LeaseMoves] / f64::from(plan.length_s),

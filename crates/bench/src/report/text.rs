@@ -9,11 +9,13 @@ use crate::check::Books;
 use crate::load::Summary;
 use crate::scenario::P99_MS_MAX;
 use crate::system::System;
-use crate::testbed::{Floor, Floors};
+use crate::testbed::{Floor, Floors, ThreadCpu};
 use crate::traffic::Class;
 
 /// A shorter run may not see compaction.
 const SECONDS_MIN: u32 = 60;
+/// Threads that use less of all the CPU than this are only in the JSON.
+const THREAD_SHARE_MIN: f64 = 0.005;
 const WAIT_HEADINGS: [&str; 6] =
     ["commits/s", "p50 ms", "p99 ms", "p99.9 ms", "worst 1 s", "longest"];
 
@@ -88,6 +90,7 @@ impl Display for Figures {
         if !self.findings.is_empty() {
             writeln!(out)?;
         }
+        write_threads(out, &self.threads)?;
         self.write_details(out)
     }
 }
@@ -148,6 +151,22 @@ fn write_waits(out: &mut Formatter<'_>, label: &str, summary: &Summary) -> Resul
     let Summary { committed_per_second, p50_ms, p99_ms, p999_ms, .. } = *summary;
     let (worst, longest) = (summary.worst_second_p99_ms, summary.longest_ms);
     row(out, label, [committed_per_second, p50_ms, p99_ms, p999_ms, worst, longest].map(number))
+}
+
+fn write_threads(out: &mut Formatter<'_>, threads: &[ThreadCpu]) -> Result {
+    let all_us: f64 = threads.iter().map(|thread| thread.cpu_us).sum();
+    let headings = ["threads", "µs a commit", "in kernel", "queued", "switches", "busiest %"];
+    for role in threads.chunk_by(|one, other| one.role == other.role) {
+        row(out, role[0].role, headings)?;
+        for thread in role.iter().filter(|thread| thread.cpu_us >= THREAD_SHARE_MIN * all_us) {
+            let ThreadCpu { cpu_us, system_us, queued_us, switches, busiest_cores, .. } = *thread;
+            let figures = [cpu_us, system_us, queued_us, switches, 100.0 * busiest_cores];
+            let cells = [thread.count.to_string()].into_iter().chain(figures.map(number));
+            row(out, &thread.name, cells)?;
+        }
+        writeln!(out)?;
+    }
+    Ok(())
 }
 
 fn write_curve(out: &mut Formatter<'_>, curve: &[Point]) -> Result {

@@ -53,7 +53,7 @@ pub(super) fn flood(stretch: &Stretch, worker_count: usize) -> [Finding; 2] {
 }
 
 pub(super) fn overload(stretch: &Stretch, sustainable_per_second: f64) -> Vec<Finding> {
-    let Stretch { plan, timeline, readings } = stretch;
+    let Stretch { plan, timeline, readings, .. } = stretch;
     let Range { start, end } = plan.event_s;
     let summary = |seconds| timeline.summary(&Class::ALL, plan.window(seconds));
     let goodput = summary(start..end).committed_per_second;

@@ -10,6 +10,7 @@ mod http;
 mod meter;
 mod parts;
 mod subject;
+mod threads;
 
 use std::env;
 use std::path::{Path, PathBuf};
@@ -24,6 +25,7 @@ use tokio::process::Command;
 pub(crate) use self::clients::{Clients, Protocol};
 pub(crate) use self::floors::{Floor, Floors};
 pub(crate) use self::meter::{Meter, Metric, Reading};
+pub(crate) use self::threads::{ThreadCpu, ThreadWatch};
 use crate::args::ClusterArgs;
 use crate::postgres_tuning;
 use crate::traffic::Share;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use leaseflow_cluster::{Node, UsageWatch};
+use leaseflow_cluster::{Node, Role, UsageWatch};
 
 use super::{Clients, Floors, Meter, Protocol, Testbed};
 use crate::args::{LoadArgs, core_count};
@@ -54,6 +54,13 @@ impl Subject for Testbed {
         } else {
             Meter::new(self.http()?, &self.worker_urls, &[], Some(UsageWatch::new(servers)))
         }
+    }
+
+    fn processes(&self) -> Vec<(&'static str, u32)> {
+        let nodes = self.own.iter().flat_map(|(cluster, _)| cluster.nodes());
+        let role = |node: &Node| if node.role == Role::Worker { "worker" } else { "store" };
+        let nodes = nodes.filter(|node| !node.is_postgres());
+        nodes.filter_map(|node| Some((role(node), node.pid()?))).collect()
     }
 
     async fn set_up(

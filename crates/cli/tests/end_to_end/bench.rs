@@ -72,6 +72,10 @@ async fn nothing_is_stale_when_the_promos_holder_is_paused() {
     {
         assert!(last_second[metric].is_number(), "the nodes no longer export {metric}");
     }
+    let threads = report["load"]["threads"].as_array().unwrap();
+    for role in ["worker", "store", "bench"] {
+        assert!(threads.iter().any(|it| it["role"] == role && it["cpu_us"].as_f64() > Some(0.0)));
+    }
     assert!(place.path(&format!("plots/paused-owner-{}.svg", report["seed"])).exists());
 }
 

@@ -1,0 +1,101 @@
+//! Where the CPU goes in processes on this machine, by the names of their threads.
+//!
+//! It reads `/proc`, so it costs the nodes nothing. A thread that ends counts as it was last
+//! seen, and one that lives between two samples is missed.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs;
+use std::path::Path;
+
+use serde::Serialize;
+
+/// The unit of times in `/proc/*/stat`, on every Linux that we run on.
+const TICK_SECONDS: f64 = 0.01;
+
+/// What all the threads of one name used, in all the processes of one role.
+#[derive(Clone, Debug, Default, Serialize)]
+pub(crate) struct ThreadCpu {
+    pub(crate) role: &'static str,
+    pub(crate) name: String,
+    pub(crate) count: usize,
+    /// For each commit, as are the next three.
+    pub(crate) cpu_us: f64,
+    /// The kernel's part of that.
+    pub(crate) system_us: f64,
+    /// Ready to run, with no core to run on.
+    pub(crate) queued_us: f64,
+    /// Times that one was put on a core.
+    pub(crate) switches: f64,
+    /// The share of a core that the busiest one used. Near 1, it is the bottleneck.
+    pub(crate) busiest_cores: f64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Times {
+    cpu_s: f64,
+    system_s: f64,
+    queued_s: f64,
+    switches: f64,
+}
+
+struct Thread {
+    role: &'static str,
+    name: String,
+    first: Times,
+    last: Times,
+}
+
+/// Counts from its first sample to its last.
+#[derive(Default)]
+pub(crate) struct ThreadWatch {
+    threads: HashMap<u32, Thread>,
+}
+
+impl ThreadWatch {
+    /// Takes each process's role and id.
+    pub(crate) fn sample(&mut self, processes: impl IntoIterator<Item = (&'static str, u32)>) {
+        let is_first = self.threads.is_empty();
+        for (role, pid) in processes {
+            let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+            for (id, name, last) in tasks.filter_map(|task| read_thread(&task.path())) {
+                let first = if is_first { last } else { Times::default() };
+                self.threads.entry(id).or_insert(Thread { role, name, first, last }).last = last;
+            }
+        }
+    }
+
+    /// By role, and within one the most costly first.
+    pub(crate) fn summary(&self, commits: u64, seconds: u32) -> Vec<ThreadCpu> {
+        let mut groups = BTreeMap::<_, ThreadCpu>::new();
+        for Thread { role, name, first, last } in self.threads.values() {
+            let new = || ThreadCpu { role, name: name.clone(), ..ThreadCpu::default() };
+            let group = groups.entry((role, name)).or_insert_with(new);
+            let (cpu_s, commits) = (last.cpu_s - first.cpu_s, commits as f64);
+            group.count += 1;
+            group.cpu_us += 1e6 * cpu_s / commits;
+            group.system_us += 1e6 * (last.system_s - first.system_s) / commits;
+            group.queued_us += 1e6 * (last.queued_s - first.queued_s) / commits;
+            group.switches += (last.switches - first.switches) / commits;
+            group.busiest_cores = group.busiest_cores.max(cpu_s / f64::from(seconds));
+        }
+        let mut groups: Vec<_> = groups.into_values().filter(|group| group.cpu_us > 0.0).collect();
+        groups.sort_by(|one, other| {
+            other.role.cmp(one.role).then(other.cpu_us.total_cmp(&one.cpu_us))
+        });
+        groups
+    }
+}
+
+/// Its id, its name without any number at the end, and its times.
+fn read_thread(folder: &Path) -> Option<(u32, String, Times)> {
+    let stat = fs::read_to_string(folder.join("stat")).ok()?;
+    let (id, rest) = stat.split_once(" (")?;
+    let (name, fields) = rest.rsplit_once(") ")?;
+    let name = name.trim_end_matches(|last: char| last.is_ascii_digit() || "-_ ".contains(last));
+    let system_s = fields.split(' ').nth(12)?.parse::<f64>().ok()? * TICK_SECONDS;
+    let schedstat = fs::read_to_string(folder.join("schedstat")).ok()?;
+    let mut numbers = schedstat.split_whitespace().map_while(|number| number.parse::<f64>().ok());
+    let (cpu_s, queued_s) = (numbers.next()? / 1e9, numbers.next()? / 1e9);
+    let times = Times { cpu_s, system_s, queued_s, switches: numbers.next()? };
+    Some((id.parse().ok()?, name.to_owned(), times))
+}
