@@ -10,6 +10,7 @@
 //! gets its entries in fewer and larger requests. Should the quorum stall, the spare's next answer
 //! comes first, and it is a spare no longer.
 
+use std::collections::VecDeque;
 use std::io;
 use std::pin::pin;
 use std::time::Duration;
@@ -20,10 +21,13 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 use super::vetting::Vetting;
-use crate::consensus::{LogId, Raft, Types, Vote};
+use crate::consensus::{LogId, Raft, Types, Vote, entry_bytes};
 use crate::net::{Connection, within};
 
 const UNANSWERED_MAX: usize = 32;
+/// A slow follower must write all of this before it can take a snapshot, and its leader keeps
+/// the log meanwhile.
+const UNANSWERED_BYTES_MAX: usize = 4 << 20;
 /// Between requests to a spare. It is also the most that a stalled follower delays a commit.
 const SPARE_INTERVAL: Duration = Duration::from_millis(4);
 
@@ -64,7 +68,8 @@ impl From<Response> for AppendResult<Types> {
 /// The leader's end.
 pub(super) struct Pipeline {
     connection: Connection,
-    unanswered: usize,
+    /// The size of each request that has had no answer.
+    unanswered: VecDeque<usize>,
     /// When the peer last answered, or was first owed an answer.
     heard_at: Instant,
     broken: bool,
@@ -77,7 +82,7 @@ impl Pipeline {
         let (heard_at, entries_sent_at) = (Instant::now(), Instant::now());
         Self {
             connection,
-            unanswered: 0,
+            unanswered: VecDeque::new(),
             heard_at,
             broken: false,
             is_spare: false,
@@ -87,7 +92,7 @@ impl Pipeline {
 
     /// Whether it can carry another stream of requests.
     pub(super) fn is_idle(&self) -> bool {
-        self.unanswered == 0 && !self.broken
+        self.unanswered.is_empty() && !self.broken
     }
 
     pub(super) fn send(
@@ -115,8 +120,10 @@ impl Pipeline {
         requests: &mut stream::Fuse<impl Stream<Item = Request> + Unpin>,
         timeout: Duration,
     ) -> io::Result<Option<AppendResult<Types>>> {
-        while !self.broken && (self.unanswered > 0 || !requests.is_done()) {
-            let has_room = self.unanswered < UNANSWERED_MAX && !requests.is_done();
+        while !self.broken && (!self.unanswered.is_empty() || !requests.is_done()) {
+            let has_room = self.unanswered.len() < UNANSWERED_MAX
+                && self.unanswered.iter().sum::<usize>() < UNANSWERED_BYTES_MAX
+                && !requests.is_done();
             let send_at = self.entries_sent_at + SPARE_INTERVAL;
             let is_early = self.is_spare && Instant::now() < send_at;
             tokio::select! {
@@ -124,7 +131,7 @@ impl Pipeline {
                 response = self.connection.receive::<Response>() => {
                     let response = response?;
                     let unasked = || io::Error::other("a peer answered what was never asked");
-                    self.unanswered = self.unanswered.checked_sub(1).ok_or_else(unasked)?;
+                    self.unanswered.pop_front().ok_or_else(unasked)?;
                     self.heard_at = Instant::now();
                     return Ok(Some(response.into()));
                 }
@@ -134,13 +141,13 @@ impl Pipeline {
                     if !request.entries.is_empty() {
                         self.entries_sent_at = Instant::now();
                     }
-                    if self.unanswered == 0 {
+                    if self.unanswered.is_empty() {
                         self.heard_at = Instant::now();
                     }
-                    self.unanswered += 1;
+                    self.unanswered.push_back(request.entries.iter().map(entry_bytes).sum());
                     within(timeout, self.connection.send(&request)).await?;
                 }
-                () = sleep_until(self.heard_at + timeout), if self.unanswered > 0 => {
+                () = sleep_until(self.heard_at + timeout), if !self.unanswered.is_empty() => {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
             }

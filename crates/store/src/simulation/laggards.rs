@@ -11,10 +11,12 @@ use crate::shape::Group;
 
 const RETAINED_ENTRIES: u64 = 64;
 const LAGGARD: usize = 2;
+/// One for each speed of network.
+const SEEDS: [u64; 3] = [0, 1, 2];
 
-/// Node 0 leads, and is sent about 70 appends a second, which are all out of turn.
-fn under_load(entry_bytes: usize) -> World {
-    let mut world = World::new(2, SHAPE, RETAINED_ENTRIES * entry_bytes as u64);
+/// Node 0 leads, and is sent 70 to 130 appends a second, by the seed. All are out of turn.
+fn under_load(seed: u64, entry_bytes: usize) -> World {
+    let mut world = World::new(seed, SHAPE, RETAINED_ENTRIES * entry_bytes as u64);
     world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
     let append =
         JournalRequest::Append { sequence: Sequence(2), entry: vec![0; entry_bytes].into() };
@@ -46,23 +48,27 @@ fn keeps_its_log_short(world: &mut World, seconds: u64) {
 
 #[test]
 fn a_leader_does_not_keep_its_log_for_a_replica_that_can_never_take_a_snapshot() {
-    let mut world = under_load(4 << 10);
-    world.kill(&[LAGGARD]);
-    world.run_until("left it behind", is_left_behind);
-    world.nodes[LAGGARD].disk.state().has_no_room_for_snapshots = true;
-    world.start(LAGGARD);
-    keeps_its_log_short(&mut world, 60);
-    world.nodes[LAGGARD].disk.state().has_no_room_for_snapshots = false;
-    world.run_until("caught up", |world| !is_left_behind(world));
+    for seed in SEEDS {
+        let mut world = under_load(seed, 4 << 10);
+        world.kill(&[LAGGARD]);
+        world.run_until("left it behind", is_left_behind);
+        world.nodes[LAGGARD].disk.state().has_no_room_for_snapshots = true;
+        world.start(LAGGARD);
+        keeps_its_log_short(&mut world, 60);
+        world.nodes[LAGGARD].disk.state().has_no_room_for_snapshots = false;
+        world.run_until("caught up", |world| !is_left_behind(world));
+    }
 }
 
 #[test]
 fn nor_for_one_that_answers_in_time_but_keeps_losing_ground() {
-    let mut world = under_load(256 << 10);
-    world.nodes[LAGGARD].disk.state().entry_ms = 40;
-    keeps_its_log_short(&mut world, 20);
-    world.nodes[LAGGARD].disk.state().entry_ms = 0;
-    world.run_until("caught up", |world| {
-        header(world, LAGGARD).last.next_index() + 4 > header(world, 0).last.next_index()
-    });
+    for seed in SEEDS {
+        let mut world = under_load(seed, 256 << 10);
+        world.nodes[LAGGARD].disk.state().entry_ms = 40;
+        keeps_its_log_short(&mut world, 20);
+        world.nodes[LAGGARD].disk.state().entry_ms = 0;
+        world.run_until("caught up", |world| {
+            header(world, LAGGARD).last.next_index() + 4 > header(world, 0).last.next_index()
+        });
+    }
 }
