@@ -103,17 +103,26 @@ impl Client {
         // Nothing is released until the child has shown that it serves.
         let mut held = self.show_after(child, Step::Show).await?.places.end;
         let mut holds = Holds::default();
+        let measure = async |start: Place| match self.take(parent, Step::Measure(start)).await? {
+            Outcome::Measured(end) => Ok(end),
+            _ => Err(misfit(parent)),
+        };
+        let mut measured = None;
         while held < Place::of_slot(self.shape().slots_of(child).end) {
-            let Outcome::Measured(end) = self.take(parent, Step::Measure(held.clone())).await?
-            else {
-                return Err(misfit(parent));
+            let end = match measured.take() {
+                Some((start, Ok(end))) if start == held => end,
+                _ => measure(held.clone()).await?,
             };
             let released_at = Instant::now();
             let Outcome::Parcel(parcel) = self.take(parent, Step::Release(held..end)).await? else {
                 return Err(misfit(parent));
             };
             holds.keys += parcel.facts.len();
-            held = self.show_after(child, Step::Adopt(parcel)).await?.places.end;
+            // The next page is measured meanwhile, which saves one round of Raft in three.
+            let next = parcel.places.end.clone();
+            let adopting = self.show_after(child, Step::Adopt(parcel));
+            let (adopted, next_end) = futures::join!(adopting, measure(next.clone()));
+            (held, measured) = (adopted?.places.end, Some((next, next_end)));
             let hold = released_at.elapsed();
             (holds.pages, holds.total) = (holds.pages + 1, holds.total + hold);
             holds.longest = holds.longest.max(hold);
