@@ -16,11 +16,15 @@ use crate::changes::Change;
 use crate::chart::{Chart, Seating};
 use crate::consensus::{Entry, LogId, Vote};
 use crate::gate::Standing;
+use crate::log::index::Index;
 use crate::shape::{Group, Identity};
 
 /// One node's disk: a log that all its groups share, and a table for each.
 pub(crate) trait Disk: Send + Sync + 'static {
     fn header(&self, group: Group) -> io::Result<Header>;
+
+    /// The last that was written.
+    fn log_index(&self, group: Group) -> io::Result<Index>;
 
     /// The first entries of `indexes`: at least one, and about `bytes_max` at most.
     fn entries(
@@ -59,6 +63,8 @@ pub(crate) struct Header {
     pub purged: Option<LogId>,
     /// Equal to `purged` when there are none.
     pub last: Option<LogId>,
+    /// How many bytes have ever been appended.
+    pub end_offset: u64,
 }
 
 impl Header {
@@ -80,6 +86,8 @@ pub(crate) struct LogWrite {
     pub group: Group,
     pub entries: Vec<Entry>,
     pub header: Header,
+    /// If it has changed.
+    pub index: Option<Index>,
 }
 
 impl LogWrite {
@@ -88,7 +96,7 @@ impl LogWrite {
         let found = |group| {
             let entry = Seating::founding(node.shape.replicas_of(group)).first_entry();
             let header = Header { last: Some(entry.log_id), ..Header::default() };
-            Self { group, entries: vec![entry], header }
+            Self { group, entries: vec![entry], header, index: None }
         };
         node.shape.groups_on(node.index).map(found).collect()
     }

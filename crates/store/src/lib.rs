@@ -52,4 +52,4 @@ pub use shape::{ClusterId, NodeIndex, Shape};
 pub use status::{GroupStatus, Handover, NodeStatus, Phase};
 
 /// The version of all that the store puts on a disk or on the wire.
-const FORMAT: u32 = 9;
+const FORMAT: u32 = 10;

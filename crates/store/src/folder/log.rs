@@ -21,12 +21,14 @@ use super::fail_stop::FailStop;
 use crate::config::NodeConfig;
 use crate::consensus::{Entry, decode};
 use crate::disk::{Header, LogWrite};
+use crate::log::index::Index;
 use crate::shape::Group;
 
 pub(super) const DIRECTORY: &str = "log";
 const FILE_BYTES_MAX: u64 = 32 << 20;
 const VERIFY_BYTES: usize = 4 << 20;
 const HEADER_KEY: &[u8] = b"header";
+const INDEX_KEY: &[u8] = b"index";
 /// A region that no group has.
 const SYNC_REGION: u64 = u64::MAX;
 
@@ -73,6 +75,10 @@ impl Logs {
         self.header_of(region(group))
     }
 
+    pub(super) fn index(&self, group: Group) -> io::Result<Index> {
+        self.engine.get(region(group), INDEX_KEY).map_or(Ok(Index::default()), |it| decode(&it))
+    }
+
     pub(super) fn entries(
         &self,
         group: Group,
@@ -117,7 +123,7 @@ impl Logs {
 
     pub(super) fn commit(&self, writes: &[&LogWrite]) -> io::Result<()> {
         self.write(|batch| {
-            for LogWrite { group, entries, header } in writes {
+            for LogWrite { group, entries, header, index } in writes {
                 let region = region(*group);
                 if entries.is_empty() {
                     let index = number(header.purged.next_index());
@@ -126,6 +132,9 @@ impl Logs {
                 let entries: Vec<_> = entries.iter().map(to_stored).collect();
                 batch.add_entries::<Numbered>(region, &entries)?;
                 batch.put(region, HEADER_KEY.into(), crate::consensus::encode(header))?;
+                if let Some(index) = index {
+                    batch.put(region, INDEX_KEY.into(), crate::consensus::encode(index))?;
+                }
             }
             Ok(())
         })

@@ -54,6 +54,7 @@ use crate::chart::Chart;
 use crate::config::{Error, NodeConfig};
 use crate::consensus::Entry;
 use crate::disk::{Disk, Header, LogWrite, Marker, Table};
+use crate::log::index::Index;
 use crate::shape::{ClusterId, Group};
 
 const DATA: &str = "data";
@@ -271,6 +272,10 @@ impl OpenFolder {
 impl Disk for OpenFolder {
     fn header(&self, group: Group) -> io::Result<Header> {
         self.logs.header(group)
+    }
+
+    fn log_index(&self, group: Group) -> io::Result<Index> {
+        self.logs.index(group)
     }
 
     fn entries(&self, group: Group, indexes: Range<u64>, bytes: usize) -> io::Result<Vec<Entry>> {

@@ -125,12 +125,17 @@ fn live(directory: &Path, image: &Path, random: &mut StdRng) -> io::Result<Vec<C
             let entries: Vec<_> = (start..start + 3).map(|index| entry(round, index)).collect();
             header.last = Some(entry(round, start + 2).log_id);
             if is_due {
-                disk.logs.commit(&[&LogWrite { group, entries, header }])?;
+                disk.logs.commit(&[&LogWrite { group, entries, header, index: None }])?;
             }
             if group == BUSY && round % 30 == 29 {
                 header.purged = Some(disk.entries(group, end - 9..end, 0)?[0].log_id);
                 past.push(read(&disk, table.clone())?);
-                disk.logs.commit(&[&LogWrite { group, entries: Vec::new(), header }])?;
+                disk.logs.commit(&[&LogWrite {
+                    group,
+                    entries: Vec::new(),
+                    header,
+                    index: None,
+                }])?;
             }
         }
         disk.reclaim()?;

@@ -5,11 +5,12 @@
 //! its disk. Every entry that is not in memory is durable.
 
 pub(crate) mod commit;
+pub(crate) mod index;
 
 use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::io;
-use std::ops::{Bound, Range, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds, RangeInclusive};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -21,6 +22,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use self::commit::{Change, Job, Queue, Waiter};
+use self::index::{Index, Landmark};
 use crate::consensus::{Entry, Leadership, LogId, Types, Vote, blocking, entry_bytes};
 use crate::disk::{Disk, Header, LogWrite};
 use crate::gate::Standing;
@@ -45,20 +47,37 @@ pub(crate) struct Log {
 #[derive(Default)]
 struct State {
     header: Header,
+    index: Index,
+    /// Whether the next write must carry the index.
+    has_index_changed: bool,
     /// Consecutive entries that end at `header.last`.
     tail: VecDeque<Entry>,
     tail_bytes: usize,
     /// The entries before this index are on the disk. Set by the committer.
     durable_end: Arc<AtomicU64>,
     trusted: bool,
-    appended_bytes: u64,
-    appended_entries: u64,
     vote_settles_at: Option<Instant>,
 }
 
 impl State {
     fn tail_start(&self) -> u64 {
         self.header.last.next_index() - self.tail.len() as u64
+    }
+
+    fn end(&self) -> Option<Landmark> {
+        Some(Landmark { id: self.header.last?, offset: self.header.end_offset })
+    }
+
+    fn index_end(&mut self) {
+        if let Some(end) = self.end().filter(|end| Some(end.id) > self.header.purged) {
+            self.index.push(end);
+            self.has_index_changed = true;
+        }
+    }
+
+    fn trim_index(&mut self) {
+        self.index.trim(self.header.purged, self.header.last);
+        self.has_index_changed = true;
     }
 
     fn shrink(&mut self) {
@@ -75,8 +94,8 @@ impl State {
 
 impl Log {
     pub(crate) fn open(group: Group, disk: Arc<dyn Disk>, queue: Queue) -> io::Result<Self> {
-        let header = disk.header(group)?;
-        let state = State { header, ..State::default() };
+        let (header, index) = (disk.header(group)?, disk.log_index(group)?);
+        let state = State { header, index, ..State::default() };
         Ok(Self { group, disk, queue, state: Arc::new(Mutex::new(state)) })
     }
 
@@ -85,10 +104,18 @@ impl Log {
         self.lock().header
     }
 
-    /// How much has been appended since this start, with `bytes_per_entry` more for each entry.
-    pub(crate) fn appended_bytes(&self, bytes_per_entry: u64) -> u64 {
-        let state = self.lock();
-        state.appended_bytes + state.appended_entries * bytes_per_entry
+    pub(crate) fn end(&self) -> Option<Landmark> {
+        self.lock().end()
+    }
+
+    /// Makes the last entry a landmark. It is saved with the next write.
+    pub(crate) fn index_end(&self) {
+        self.lock().index_end();
+    }
+
+    /// The last of the leading landmarks that are `is_old`.
+    pub(crate) fn last_landmark(&self, is_old: impl Fn(&Landmark) -> bool) -> Option<Landmark> {
+        self.lock().index.landmarks().iter().copied().take_while(is_old).last()
     }
 
     /// Whether the election behind the latest vote may still be waiting on disks, or on dials
@@ -138,7 +165,8 @@ impl Log {
         // Queued under the lock, so that the disk sees headers in the order they were made.
         let mut state = self.lock();
         change(&mut state, &entries);
-        let write = LogWrite { group: self.group, entries, header: state.header };
+        let index = std::mem::take(&mut state.has_index_changed).then(|| state.index.clone());
+        let write = LogWrite { group: self.group, entries, header: state.header, index };
         let durable_end = state.durable_end.clone();
         let change = Some(Change { write, trusted: state.trusted, durable_end });
         room.send(Job { change, waiter });
@@ -220,6 +248,10 @@ impl RaftLogReader<Types> for Log {
         self.page(start..end).await
     }
 
+    async fn get_key_log_ids(&mut self, log: RangeInclusive<LogId>) -> io::Result<Vec<LogId>> {
+        Ok(self.lock().index.leaders_ends(*log.end()))
+    }
+
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
         Ok(self.header().vote)
     }
@@ -254,11 +286,13 @@ impl RaftLogStorage<Types> for Log {
         self.change(entries, Waiter::Raft(callback), |state, entries| {
             for entry in entries {
                 let bytes = entry_bytes(entry);
+                if state.header.last.is_some_and(|last| last.leader_id != entry.log_id.leader_id) {
+                    state.index_end();
+                }
                 state.header.last = Some(entry.log_id);
+                state.header.end_offset += bytes as u64;
                 state.tail.push_back(entry.clone());
                 state.tail_bytes += bytes;
-                state.appended_bytes += bytes as u64;
-                state.appended_entries += 1;
             }
             state.shrink();
         })
@@ -272,6 +306,7 @@ impl RaftLogStorage<Types> for Log {
                 state.tail_bytes -= entry_bytes(&entry);
             }
             state.header.last = last.max(state.header.purged);
+            state.trim_index();
         })
         .await
     }
@@ -283,6 +318,7 @@ impl RaftLogStorage<Types> for Log {
             }
             state.header.purged = Some(through);
             state.header.last = state.header.last.max(Some(through));
+            state.trim_index();
         })
         .await
     }

@@ -3,20 +3,19 @@
 //!
 //! None affects what is correct.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::f64::consts::GOLDEN_RATIO;
 use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep};
 
 use super::Replica;
 use crate::chart::{Chart, Seating};
-use crate::consensus::Raft;
+use crate::consensus::{LogId, Raft};
+use crate::log::index::Landmark;
 use crate::shape::{Group, Identity};
 
 const LOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -34,7 +33,8 @@ const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 const STEADY_CHECKS: u32 = 12;
 
 /// When one replica checkpoints. Groups fill at one pace, and would all write at the same
-/// moment, so each replica's first checkpoint comes early by a share of its own.
+/// moment, so each replica's first checkpoint comes early by a share of its own. So does the
+/// first after one that was owed, since every replica owes those together.
 struct Cadence {
     /// Between 0 and 1.
     phase: f64,
@@ -57,7 +57,7 @@ impl Cadence {
         self.owed_at = is_owed.then(|| self.owed_at.unwrap_or_else(spread));
         let is_due = fill >= self.due_fill || self.owed_at.is_some_and(|at| at <= Instant::now());
         if is_due {
-            self.due_fill = 1.0;
+            self.due_fill = if is_owed { 1.0 - self.phase } else { 1.0 };
         }
         is_due
     }
@@ -69,44 +69,49 @@ impl Replica {
     pub(super) async fn bound_log(&self, raft: &Raft) -> io::Result<Infallible> {
         let retained_bytes = self.context.log_retained_bytes;
         let step_bytes = (retained_bytes / 2).clamp(1, CHECKPOINT_BYTES_MAX);
-        // Bytes appended since this start, and the index applied by then.
-        let (mut checkpoints, mut checkpointed_bytes) = (VecDeque::new(), None);
+        let position = |Landmark { id, offset }: Landmark| {
+            offset + id.index * (retained_bytes / RETAINED_ENTRIES_MAX)
+        };
         let mut cadence = Cadence::new(self.context.identity, self.group);
-        let last_at_start = self.log.header().last;
+        let start = self.log.end();
+        // Where the log ended at the last checkpoint since this start, and what that must cover.
+        let mut checkpoint: Option<(u64, LogId)> = None;
+        // The first entry that a snapshot's receiver needs, and where the log ended when it had it.
+        let mut needed = (u64::MAX, 0);
         loop {
             sleep(LOG_CHECK_INTERVAL).await;
             let metrics = raft.metrics().borrow_watched().clone();
             metrics.running_state.map_err(io::Error::other)?;
-            let appended_bytes = self.log.appended_bytes(retained_bytes / RETAINED_ENTRIES_MAX);
-            let unsaved_bytes = appended_bytes - checkpointed_bytes.unwrap_or(0);
+            let Some((applied, end)) = metrics.last_applied.zip(self.log.end().map(position))
+            else {
+                continue;
+            };
+            let saved = checkpoint.map(|(end, _)| end).or(start.map(position)).unwrap_or(0);
             let (buffer_fill, has_ids_to_drop) = self.machine.reasons_to_checkpoint().await;
-            let fill = buffer_fill.max(unsaved_bytes as f64 / step_bytes as f64);
+            let fill = buffer_fill.max(end.saturating_sub(saved) as f64 / step_bytes as f64);
             // Or a node that restarts often would apply a longer log again at each start.
-            let has_just_replayed = checkpointed_bytes.is_none()
-                && metrics.snapshot < last_at_start
-                && metrics.last_applied >= last_at_start;
-            if let Some(applied) = metrics.last_applied
-                && cadence.is_due(fill, has_ids_to_drop || has_just_replayed)
-            {
-                checkpoints.push_back((appended_bytes, applied.index));
-                checkpointed_bytes = Some(appended_bytes);
+            let has_just_replayed = checkpoint.is_none()
+                && start
+                    .is_some_and(|start| metrics.snapshot < Some(start.id) && applied >= start.id);
+            if cadence.is_due(fill, has_ids_to_drop || has_just_replayed) {
+                checkpoint = Some((end, applied));
+                self.log.index_end();
             }
             // Raft ignores a request while it makes a checkpoint, or to drop what none covers.
-            let saved_end = metrics.snapshot.next_index();
-            if checkpoints.back().is_some_and(|(_, index)| *index >= saved_end) {
+            if checkpoint.map(|(_, applied)| applied) > metrics.snapshot {
                 raft.trigger().snapshot().await.map_err(io::Error::other)?;
             }
-            if let Some(first_needed) = self.peers.transfers.first_needed() {
-                // A snapshot's receiver will need the log after it, and time to fetch that. The
-                // rest must still go, or a receiver that always fails would fill this disk.
-                let needed = checkpoints.iter_mut().filter(|(_, index)| *index >= first_needed);
-                needed.for_each(|(bytes, _)| *bytes = appended_bytes);
-            }
-            let is_old = |(bytes, index): &mut (u64, u64)| {
-                appended_bytes - *bytes >= retained_bytes && *index < saved_end
-            };
-            while let Some((_, index)) = checkpoints.pop_front_if(is_old) {
-                self.peers.obsolete_end.store(index + 1, Ordering::Relaxed);
+            // A snapshot's receiver will need the log after it, and time to fetch that. The
+            // rest must still go, or a receiver that always fails would fill this disk.
+            needed = self.peers.transfers.first_needed().map_or(needed, |first| (first, end));
+            let old = self.log.last_landmark(|landmark| {
+                let needed_until = if landmark.id.index >= needed.0 { needed.1 } else { 0 };
+                end >= position(*landmark).max(needed_until) + retained_bytes
+                    && Some(landmark.id) <= metrics.snapshot
+            });
+            if let Some(Landmark { id: LogId { index, .. }, .. }) = old
+                && self.peers.obsolete_end.swap(index + 1, Ordering::Relaxed) != index + 1
+            {
                 raft.trigger().purge_log(index).await.map_err(io::Error::other)?;
             }
         }
@@ -142,5 +147,27 @@ impl Replica {
             }
             sleep(LOG_CHECK_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::shape::{ClusterId, Shape};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_checkpoint_that_all_replicas_owe_leaves_them_out_of_phase() {
+        let (shape, mut fills) = (Shape::for_nodes(3), Vec::new());
+        for (index, group) in itertools::iproduct!(0..3, shape.groups().collect::<Vec<_>>()) {
+            let mut cadence = Cadence::new(Identity { cluster: ClusterId(1), shape, index }, group);
+            while !cadence.is_due(0.0, true) {
+                sleep(LOG_CHECK_INTERVAL).await;
+            }
+            fills.extend(
+                (1..=100).find(|percent| cadence.is_due(f64::from(*percent) / 100.0, false)),
+            );
+        }
+        fills.sort_unstable();
+        assert!(fills.windows(3).all(|three| three[0] < three[2]), "due at {fills:?}%");
     }
 }

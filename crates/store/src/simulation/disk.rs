@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use itertools::Itertools;
 use openraft::LogIdOptionExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -14,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use crate::chart::Chart;
 use crate::consensus::Entry;
 use crate::disk::{Cursor, Disk, Header, LogWrite, Marker, Marks, Sorted, Table};
+use crate::log::index::Index;
 use crate::machine::is_forgotten_row;
 use crate::shape::Group;
 
@@ -23,6 +25,7 @@ type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 #[derive(Clone, Default)]
 pub(super) struct Durable {
     logs: BTreeMap<Group, (Header, BTreeMap<u64, Entry>)>,
+    indexes: BTreeMap<Group, Index>,
     tables: BTreeMap<Group, Rows>,
     pub chart: Chart,
 }
@@ -36,6 +39,7 @@ impl Durable {
         for write in writes {
             let (header, entries) = self.logs.entry(write.group).or_default();
             *header = write.header;
+            self.indexes.extend(write.index.clone().map(|index| (write.group, index)));
             entries.extend(write.entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
             entries.split_off(&header.last.next_index());
             *entries = entries.split_off(&header.purged.next_index());
@@ -54,6 +58,8 @@ pub(super) struct State {
     /// Makes every snapshot that it is sent fail at the end.
     pub has_no_room_for_snapshots: bool,
     pub condemned: Option<String>,
+    /// How many times entries have been read.
+    pub log_reads: u64,
     /// Which table is each group's own, by the order in which they were made.
     adopted: BTreeMap<Group, u64>,
     tables_made: u64,
@@ -74,6 +80,7 @@ impl SimulatedDisk {
             full: false,
             has_no_room_for_snapshots: false,
             condemned: None,
+            log_reads: 0,
             adopted: BTreeMap::new(),
             tables_made: 0,
             random: SmallRng::seed_from_u64(seed),
@@ -109,8 +116,21 @@ impl Disk for SimulatedDisk {
         Ok(self.state().durable.logs.get(&group).map(|(header, _)| *header).unwrap_or_default())
     }
 
+    /// Checks it against the entries, at every start of every seed.
+    fn log_index(&self, group: Group) -> io::Result<Index> {
+        let durable = &self.state().durable;
+        let index = durable.indexes.get(&group).cloned().unwrap_or_default();
+        let entries = durable.logs.get(&group).into_iter().flat_map(|(_, log)| log.values());
+        let ids = entries.map(|entry| entry.log_id).rev();
+        let mut ends: Vec<_> = ids.dedup_by(|one, next| one.leader_id == next.leader_id).collect();
+        ends.reverse();
+        assert_eq!(ends.last().map_or(Vec::new(), |last| index.leaders_ends(*last)), ends);
+        Ok(index)
+    }
+
     fn entries(&self, group: Group, indexes: Range<u64>, _: usize) -> io::Result<Vec<Entry>> {
-        let state = self.state();
+        let mut state = self.state();
+        state.log_reads += 1;
         Ok(indexes.take(7).map(|index| state.durable.logs[&group].1[&index].clone()).collect())
     }
 
@@ -139,6 +159,7 @@ impl Disk for SimulatedDisk {
         let mut state = self.writable()?;
         state.durable.tables.remove(&group);
         state.durable.logs.remove(&group);
+        state.durable.indexes.remove(&group);
         Ok(())
     }
 

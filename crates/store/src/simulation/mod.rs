@@ -13,6 +13,7 @@ mod faults;
 mod garbage;
 mod laggards;
 mod moves;
+mod restarts;
 mod revivals;
 pub(crate) mod runtime;
 mod scripts;

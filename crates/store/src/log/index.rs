@@ -1,0 +1,48 @@
+//! A sparse index of one group's log, which is saved with it.
+//!
+//! Reading an entry costs its whole group commit, so a start must not search the log. It
+//! needs two things from it: where each leader's entries end, and how old they are in bytes.
+//!
+//! Invariants, for the entries that the log has now:
+//! - Landmarks are in order, and each names one of those entries.
+//! - Every entry that is followed by another leader's has a landmark.
+
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::LogId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Landmark {
+    pub id: LogId,
+    /// How many bytes this replica had ever appended, once it had that entry.
+    pub offset: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Index(Vec<Landmark>);
+
+impl Index {
+    pub(crate) fn landmarks(&self) -> &[Landmark] {
+        &self.0
+    }
+
+    /// The last entry of each leader, in a log that ends with `last`.
+    pub(crate) fn leaders_ends(&self, last: LogId) -> Vec<LogId> {
+        let ids: Vec<_> = self.0.iter().map(|landmark| landmark.id).chain([last]).collect();
+        let leaders = ids.chunk_by(|one, next| one.leader_id == next.leader_id);
+        leaders.filter_map(|ids| ids.last().copied()).collect()
+    }
+
+    pub(super) fn push(&mut self, landmark: Landmark) {
+        let last = self.0.last().map(|last| last.id);
+        assert!(last <= Some(landmark.id), "a landmark is at the end of the log");
+        if last < Some(landmark.id) {
+            self.0.push(landmark);
+        }
+    }
+
+    /// Keeps those that are after `purged`, and not after `last`.
+    pub(super) fn trim(&mut self, purged: Option<LogId>, last: Option<LogId>) {
+        self.0.retain(|landmark| purged < Some(landmark.id) && Some(landmark.id) <= last);
+    }
+}
