@@ -111,6 +111,13 @@ async fn a_store_leader_cut_off() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_of_records_lost_with_a_worker_or_twice_in_a_row() {
+    let faults = "kill-leader-and-worker,pause-leader-and-worker,depose-leader-beside-worker,\
+        fail-over-twice,stall-two-stores";
+    others_take_over_in(faults, "--reboots never --bulk-rate 400").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_disk_empty_old_corrupt_or_full() {
     others_take_over_in("empty-disk,old-disk,corrupt-disk,full-disk", "--reboots sometimes").await;
 }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
+use crate::check::Findings;
 use crate::workload::Job;
 
 /// Events waiting for the disk. When it is full, the load waits.
@@ -27,6 +28,13 @@ pub(crate) type Number = u32;
 pub(crate) enum Event {
     Call(Call),
     Fault(Episode),
+    /// How many jobs of the bulk load committed in one second.
+    Bulk {
+        from_us: u64,
+        committed: u64,
+    },
+    /// All that was wrong with them.
+    BulkFindings(Findings),
     /// A node crashed by itself, or the cluster did not come back.
     Trouble {
         at_us: u64,

@@ -52,6 +52,10 @@ pub struct Args {
     /// Jobs started each second
     #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..=1_000_000))]
     rate: u32,
+    /// Further jobs each second, on cold keys. They are checked as they are answered, and
+    /// not recorded, so they may be many and go on for hours
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=10_000_000))]
+    bulk_rate: u32,
     /// How many workers to start
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(2..))]
     workers: u8,

@@ -17,7 +17,7 @@ use rustix::process::{Resource, getrlimit};
 use crate::deploy::Deployer;
 use crate::faults::{Nemesis, Testbed};
 use crate::history::{Event, Recorder};
-use crate::load::Load;
+use crate::load::{Bulk, Load};
 use crate::workload::Mix;
 use crate::{Args, Report};
 
@@ -91,6 +91,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     deployer.deploy(&urls[0]).await?;
     let load = &Load::new(&urls, &args.credentials, recorder.clone())?;
     load.open_banks().await?;
+    let bulk = Bulk::new(&urls, &args.credentials, args.bulk_rate)?;
 
     let mut mix = Mix::new(seed, urls.len());
     let random = StdRng::seed_from_u64(seed);
@@ -122,19 +123,25 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     let harmed = tokio::select! {
         harmed = faults => harmed,
         never = load.generate(&mut mix, args.rate) => never,
+        never = bulk.generate(recorder) => never,
     };
     if !recorder.note(harmed).await {
         load.give_up();
     }
     recorder.note(load.drain().await).await;
+    recorder.note(bulk.drain().await).await;
 
-    let Some(nemesis) = &mut nemesis else {
-        recorder.note(load.read_everything(&mix).await).await;
-        return Ok(());
+    let is_up = match &mut nemesis {
+        Some(nemesis) => recorder.note(nemesis.restart_everything().await).await,
+        None => true,
     };
-    if recorder.note(nemesis.restart_everything().await).await {
+    if is_up {
         recorder.note(load.read_everything(&mix).await).await;
+        recorder.note(bulk.read_everything().await).await;
+    }
+    if let Some(nemesis) = nemesis.filter(|_| is_up) {
         nemesis.report_crashes(&[]).await;
     }
+    bulk.record_findings(recorder).await;
     Ok(())
 }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 use crate::history::Number;
 
 /// One fault often causes thousands of anomalies, and the first few tell the story.
@@ -42,7 +44,7 @@ impl fmt::Display for Promise {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Anomaly {
     /// An acknowledged append is missing from the final read.
     LostWrite,
@@ -96,21 +98,21 @@ impl Anomaly {
 }
 
 /// One case of an anomaly.
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Example {
     pub explanation: String,
     /// The jobs whose calls prove it.
     pub jobs: Vec<Number>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Finding {
     pub count: u64,
     pub examples: Vec<Example>,
 }
 
 /// All that is wrong with a history.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Findings(pub BTreeMap<Anomaly, Finding>);
 
 impl Findings {

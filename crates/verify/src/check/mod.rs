@@ -7,6 +7,7 @@
 
 mod anomaly;
 mod bank;
+mod bulk;
 mod counters;
 mod cycles;
 mod ids;
@@ -20,6 +21,7 @@ use serde::Deserialize;
 
 pub use self::anomaly::Promise;
 pub(crate) use self::anomaly::{Anomaly, Findings};
+pub(crate) use self::bulk::BulkLedger;
 use crate::history::{Call, Number, Outcome, Purpose, Reply, Request};
 use crate::workload::{Glimpse, ON_PURPOSE, Testimony};
 
@@ -151,6 +153,15 @@ impl Checker {
     fn garbage(&mut self, call: &Call) {
         let explanation = format!("job {} got an answer that it cannot have produced", call.number);
         self.findings.add(Anomaly::Garbage, &[call.number], explanation);
+    }
+
+    /// Takes what was found while the load ran.
+    pub(crate) fn include(&mut self, found: Findings) {
+        for (anomaly, found) in found.0 {
+            let finding = self.findings.0.entry(anomaly).or_default();
+            finding.count += found.count;
+            finding.examples.extend(found.examples);
+        }
     }
 
     pub(crate) fn finish(mut self) -> Findings {

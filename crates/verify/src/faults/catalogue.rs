@@ -40,6 +40,16 @@ pub enum Fault {
     StoreFromStores,
     /// Cut a holder and a leader off from the rest, but not from each other
     SplitCluster,
+    /// Kill a leader of records and a holder together
+    KillLeaderAndWorker,
+    /// Freeze a leader of records and a holder together
+    PauseLeaderAndWorker,
+    /// Cut a leader of records off from all but one holder, which can still commit
+    DeposeLeaderBesideWorker,
+    /// Freeze a leader of records and a holder, and kill the next leader while it awaits that holder
+    FailOverTwice,
+    /// Freeze two store nodes for 330 ms, three times
+    StallTwoStores,
     /// Kill every node at once
     RestartAll,
     /// Kill a holder, and then another worker and a leader while it is being recovered
@@ -114,6 +124,11 @@ impl<'a> Nemesis<'a> {
             Fault::WorkerFromWorkers => self.cut_off(&[Worker], &[Worker]).await,
             Fault::StoreFromStores => self.cut_off(&[Store], &[Store]).await,
             Fault::SplitCluster => self.cut_off(&[Worker, Store], &[Worker, Store]).await,
+            Fault::KillLeaderAndWorker => self.kill_leader_and_worker().await,
+            Fault::PauseLeaderAndWorker => self.pause_leader_and_worker().await,
+            Fault::DeposeLeaderBesideWorker => self.depose_leader_beside_worker().await,
+            Fault::FailOverTwice => self.fail_over_twice().await,
+            Fault::StallTwoStores => self.stall_two_stores().await,
             Fault::RestartAll => self.kill_all().await,
             Fault::CrashInRecovery => self.crash_in_recovery().await,
             Fault::CrashInRestart => self.crash_in_restart().await,

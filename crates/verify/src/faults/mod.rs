@@ -8,6 +8,7 @@
 mod catalogue;
 mod disk;
 mod disk_faults;
+mod failovers;
 mod network;
 mod node_faults;
 mod operations;

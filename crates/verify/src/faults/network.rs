@@ -25,6 +25,8 @@ const CHUNK_BYTES: usize = 32 << 10;
 const HELLO_BYTES_MAX: u32 = 4 << 10;
 /// For each proxy. Every one takes a socket, and a node that is cut off dials without end.
 const ABANDONED_DIALS_MAX: usize = 32;
+/// The same, for dials that have said so much that a hang-up behind it cannot be seen.
+const SILENCED_DIALS_MAX: usize = 256;
 const RELISTEN_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -54,6 +56,7 @@ impl Network {
                 target: link.address,
                 state: state.clone(),
                 abandoned_dials: Arc::new(Semaphore::new(ABANDONED_DIALS_MAX)),
+                silenced_dials: Arc::new(Semaphore::new(SILENCED_DIALS_MAX)),
             };
             tokio::spawn(proxy.serve(address));
             address
@@ -94,6 +97,7 @@ struct Proxy {
     target: SocketAddr,
     state: watch::Receiver<State>,
     abandoned_dials: Arc<Semaphore>,
+    silenced_dials: Arc<Semaphore>,
 }
 
 impl Proxy {
@@ -144,17 +148,18 @@ impl Proxy {
             self.until_open(from, &self.to).await?;
             TcpStream::connect(self.target).await
         });
-        loop {
+        let waiting_room = loop {
             tokio::select! {
                 callee = &mut dial => return callee,
-                read = caller.read_buf(said), if said.len() < CHUNK_BYTES => {
-                    if matches!(read, Ok(0) | Err(_)) {
-                        let _room = self.abandoned_dials.try_acquire().map_err(io::Error::other)?;
-                        return dial.await;
-                    }
+                read = caller.read_buf(said) => match read {
+                    Ok(0) | Err(_) => break &self.abandoned_dials,
+                    Ok(_) if said.len() >= CHUNK_BYTES => break &self.silenced_dials,
+                    Ok(_) => {}
                 }
             }
-        }
+        };
+        let _place = waiting_room.try_acquire().map_err(io::Error::other)?;
+        dial.await
     }
 
     /// Ends once the sender's hang-up has got through.

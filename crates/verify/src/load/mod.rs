@@ -4,6 +4,7 @@
 //! holder can only give a wrong answer if it is asked. Every call is awaited to
 //! its end, so that no request is missing from the history.
 
+mod bulk;
 mod caller;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
+pub(crate) use self::bulk::Bulk;
 use self::caller::{Caller, Envelope};
 use crate::history::{Number, Purpose, Recorder, Request};
 use crate::workload::{BANK_COUNT, Errand, HOT_KEYS, Job, Manner, Mix, Step};

@@ -31,6 +31,8 @@ pub struct Report {
     /// The calls of each job that a finding names.
     evidence: BTreeMap<Number, Vec<Call>>,
     timeline: Vec<Stretch>,
+    /// When each second of the bulk load began, and how many of its jobs committed.
+    bulk: Vec<(u64, u64)>,
     stretch_us: u64,
 }
 
@@ -39,7 +41,7 @@ impl Report {
     pub fn of(path: &Path) -> Result<Self> {
         let (mut checker, mut waits) = (Checker::default(), Waits::default());
         let (mut episodes, mut troubles, mut answers) = (Vec::new(), Vec::new(), BTreeMap::new());
-        let mut is_complete = false;
+        let (mut bulk, mut is_complete) = (Vec::new(), false);
         for event in history::read(path)? {
             match event? {
                 Event::Call(call) => {
@@ -48,6 +50,11 @@ impl Report {
                     *answers.entry(kind_of(&call.reply)).or_default() += 1;
                 }
                 Event::Fault(episode) => episodes.push(episode),
+                Event::Bulk { from_us, committed } => {
+                    bulk.push((from_us, committed));
+                    *answers.entry("committed in bulk".into()).or_default() += committed;
+                }
+                Event::BulkFindings(findings) => checker.include(findings),
                 Event::Trouble { at_us, message } => troubles.push((at_us, message)),
                 Event::End => is_complete = true,
             }
@@ -62,6 +69,7 @@ impl Report {
             evidence: gather_evidence(path, &findings)?,
             findings,
             timeline: waits.timeline(stretch_us),
+            bulk,
             stretch_us,
         })
     }
@@ -78,11 +86,17 @@ impl Report {
 
     fn write_timeline(&self, out: &mut Formatter<'_>) -> fmt::Result {
         writeln!(out, "Timeline, by when jobs were first sent")?;
-        writeln!(out, "   from  committed  unanswered  longest wait")?;
+        let bulk_heading = if self.bulk.is_empty() { "" } else { "    in bulk" };
+        writeln!(out, "   from  committed  unanswered  longest wait{bulk_heading}")?;
         for (index, stretch) in (0..).zip(&self.timeline) {
             let Stretch { committed, unanswered, longest_wait_us } = *stretch;
             let (from_s, wait) = (index * self.stretch_us / SECOND_US, Seconds(longest_wait_us));
             write!(out, "{from_s:5} s  {committed:9}  {unanswered:10}  {wait:>12}")?;
+            if !self.bulk.is_empty() {
+                let within =
+                    self.bulk.iter().filter(|(from_us, _)| from_us / self.stretch_us == index);
+                write!(out, "  {:9}", within.map(|(_, committed)| committed).sum::<u64>())?;
+            }
             for (number, Impact { episode, .. }) in (1..).zip(&self.impacts) {
                 if episode.began_us / self.stretch_us == index {
                     write!(out, "  fault {number}")?;
@@ -95,7 +109,7 @@ impl Report {
 
     fn write_faults(&self, out: &mut Formatter<'_>) -> fmt::Result {
         writeln!(out, "\nFaults, and the longest waits at the workers that they spared")?;
-        writeln!(out, "          at     lasted   any keys   own keys  drained after")?;
+        writeln!(out, "              at     lasted   any keys   own keys  drained after")?;
         for (number, impact) in (1..).zip(&self.impacts) {
             let episode = &impact.episode;
             let [at, lasted, any, own, drained] = [
@@ -107,7 +121,7 @@ impl Report {
             ]
             .map(Seconds);
             let stuck = if episode.served_meanwhile == Some(false) { " (NO TAKEOVER)" } else { "" };
-            write!(out, "{number:<3}{at:>9}  {lasted:>9}  {any:>9}  {own:>9}  {drained:>13}")?;
+            write!(out, "{number:<4}  {at:>10}  {lasted:>9}  {any:>9}  {own:>9}  {drained:>13}")?;
             writeln!(out, "  {}{stuck}", episode.description)?;
         }
         Ok(())

@@ -114,3 +114,16 @@ export const verify_count = workflow({
     return job.abort ? abort("on_purpose", JSON.stringify(testimony)) : testimony;
   },
 });
+
+/** Returns how often each account has been written, and perhaps writes it once more. */
+export const verify_bulk = workflow({
+  keys: (job: { prefix: string; accounts: number[]; writes: boolean }) =>
+    job.accounts.map((account) => `${job.prefix}bulk/${account}`),
+  run: (tx, job) =>
+    job.accounts.map((account) => {
+      const key = `${job.prefix}bulk/${account}`;
+      const count: number = tx.get(key) ?? 0;
+      if (job.writes) tx.put(key, count + 1);
+      return count;
+    }),
+});
