@@ -105,6 +105,18 @@ Its own trouble is no longer blamed on the cluster. A node is dead only if its l
 files run short all the same, or the history cannot be written, the run ends at once, says so, and has no
 report. The cluster's trouble is printed when it happens.
 
+## A load too large to record
+
+A recorded job costs about 1 KB of history and 750 bytes of the checker's memory, and most jobs fight over
+50 keys. So 200,000 a second could be neither served nor kept: an hour is 700 GB. We thought of running a
+hundred copies of the load, each with its own keys and history, which loses no rigour. But that needs the same
+disk, and loads handoffs, where the fast path is made of claims.
+
+So `--bulk-rate` adds a second load, shaped like a payment, which is checked as it is answered. Each account
+counts its writes, and each job reports the counts that it found. Those must be 0, 1, 2 and so on, once each and in
+step with real time, and the final count must match. That takes 8 bytes an account, whatever the length of the run.
+It looks at one key at a time, so write skew and half a workflow's *reads* are left to the recorded load, which runs beside it.
+
 ## Planted bugs, whole
 
 `planted/run` gives each checking program a copy of its own, and builds incrementally. On the busy 32-core
