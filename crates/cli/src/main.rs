@@ -32,6 +32,7 @@ mod worker;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::thread;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
@@ -133,7 +134,7 @@ impl Command {
 
 fn main() -> ExitCode {
     process::abort_on_panic();
-    parse().and_then(run).unwrap_or_else(|error| {
+    parse().and_then(run_on_its_thread).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
@@ -150,6 +151,16 @@ fn print_completions(shell: clap_complete::Shell) -> io::Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Command::command(), "leaseflow", &mut script);
     io::stdout().write_all(&script)
+}
+
+/// A thread that has run a workflow blocks signals for good, and the engine's thread may run
+/// them. So it is not the main thread, which is left to take SIGTERM.
+fn run_on_its_thread(command: Command) -> Result<ExitCode> {
+    if !matches!(command, Command::Worker(_)) {
+        return run(command);
+    }
+    let engine = thread::Builder::new().name("engine".to_owned()).spawn(|| run(command))?;
+    engine.join().expect("a panic stops the process")
 }
 
 fn run(command: Command) -> Result<ExitCode> {

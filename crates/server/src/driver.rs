@@ -1,16 +1,22 @@
-//! The task that owns the engine.
+//! The task that owns the engine: the worker's event loop.
 //!
-//! It hands the engine everything that has arrived, and only then polls it. So
-//! the busier the worker is, the more each batch, append and write carries. It
-//! never waits for anything but its next input.
+//! In each *turn* it hands the engine everything that has arrived, and only then polls it. So
+//! the busier the worker is, the more each batch, append and write carries.
+//!
+//! Most of what a small turn costs is wake-ups and system calls, here and at the store. So with
+//! many requests in flight, turns are spaced out, as a network card coalesces interrupts. With
+//! few there is no pause, and nor is there once a turn's own work fills the interval.
 
 use std::ops::ControlFlow;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use leaseflow_engine::{Action, Call, Engine, Part, Ticket};
+use leaseflow_engine::{Action, Call, Engine, Ticket};
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::request::{Answer, Code, Problem};
@@ -19,7 +25,9 @@ use leaseflow_protocol::store::{PendingReply, Reply, Unavailable};
 use slab::Slab;
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
+use tokio::task::yield_now;
 
+use crate::executors::Executors;
 use crate::inbox::{Input, Report, Standing};
 use crate::metrics::Latencies;
 use crate::peers::Peers;
@@ -28,6 +36,13 @@ use crate::shell::Shell;
 use crate::tally::{Tally, WorkflowSlot};
 
 const REPORTED_HOT_KEYS_MAX: usize = 20;
+/// From the start of one turn to the next, for each request in flight.
+const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
+const INTERVAL_MAX: Duration = Duration::from_micros(300);
+/// The kernel may lengthen any sleep by this much.
+const TIMER_SLACK: Duration = Duration::from_micros(50);
+/// How often requests are checked for clients that have hung up.
+const SWEEP_INTERVAL_MS: u64 = 100;
 
 pub(crate) struct Driver {
     shell: Arc<Shell>,
@@ -37,65 +52,77 @@ pub(crate) struct Driver {
     requests: Slab<(Responder, WorkflowSlot)>,
     /// For the answer that follows it.
     advice: Option<(Ticket, Advice)>,
+    next_sweep_ms: u64,
+    calls: FuturesUnordered<StoreCall>,
+    executors: Executors,
+    peers: Peers,
     tally: Tally,
     latencies: Latencies,
-    peers: Peers,
     standing: Standing,
     serving: DeploymentId,
     /// What was current when the tenure began. A deploy waits only for tenures
     /// that have begun, so it may already have reported anything older as replaced.
     required: DeploymentId,
-    /// Waiting for the required code. The engine gives out only a few at a time.
-    parts: Vec<Part>,
 }
 
-async fn remember(call: Call, reply: PendingReply) -> (Call, Result<Reply, Unavailable>) {
-    (call, reply.await)
+/// A reply, with the engine's reason for asking.
+struct StoreCall(Option<Call>, PendingReply);
+
+impl Future for StoreCall {
+    type Output = (Call, Result<Reply, Unavailable>);
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let reply = ready!(self.1.poll_unpin(context));
+        Poll::Ready((self.0.take().expect("it is not polled once it is ready"), reply))
+    }
 }
 
 impl Driver {
-    pub(crate) fn new(shell: Arc<Shell>, profile: Profile) -> Self {
+    /// Fails if the executors' threads cannot be started.
+    pub(crate) fn new(shell: Arc<Shell>, profile: Profile) -> io::Result<Self> {
         let config = leaseflow_engine::Config {
             executors: shell.config.executors,
             cache_bytes_max: shell.config.cache_bytes,
             ..leaseflow_engine::Config::new(profile)
         };
-        Self {
+        Ok(Self {
             engine: Engine::new(config, shell.store.layout().clone(), rand::random()),
             origin: Instant::now(),
             requests: Slab::new(),
             advice: None,
-            latencies: Latencies::default(),
-            tally: Tally::default(),
+            next_sweep_ms: 0,
+            calls: FuturesUnordered::new(),
+            executors: Executors::start(&shell)?,
             peers: Peers::new(shell.clone()),
+            tally: Tally::default(),
+            latencies: Latencies::default(),
             standing: Standing::default(),
             serving: DeploymentId::default(),
             required: DeploymentId::default(),
-            parts: Vec::new(),
             shell,
-        }
+        })
     }
 
-    /// Runs until [`Input::Stop`]. It yields between polls, and never in the middle of draining.
+    /// Runs until [`Input::Stop`]. It yields after it polls, and never in the middle of draining.
     pub(crate) async fn run(self, inbox: mpsc::UnboundedReceiver<Input>) {
         unconstrained(self.drive(inbox)).await;
     }
 
     async fn drive(mut self, mut inbox: mpsc::UnboundedReceiver<Input>) {
-        let mut calls = FuturesUnordered::new();
-        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         let (mut inputs, mut replies) = (Vec::new(), Vec::new());
         loop {
             tokio::select! {
                 biased;
                 _ = inbox.recv_many(&mut inputs, usize::MAX) => {}
-                Some(reply) = calls.next() => replies.push(reply),
+                Some(reply) = self.calls.next() => replies.push(reply),
                 () = &mut timer => {}
+                () = async {}, if self.has_inline_work() => {}
             }
-            let woke = Instant::now();
-            replies.extend(std::iter::from_fn(|| calls.next().now_or_never().flatten()));
-
-            let now_ms = (woke - self.origin).as_millis() as u64;
+            let began = Instant::now();
+            let now_ms = (began - self.origin).as_millis() as u64;
+            self.shell.offload.review(began);
+            replies.extend(std::iter::from_fn(|| self.calls.next().now_or_never().flatten()));
             for (call, reply) in replies.drain(..) {
                 self.engine.handle_store(now_ms, call, reply);
             }
@@ -105,14 +132,26 @@ impl Driver {
                     return;
                 }
             }
-            self.act(now_ms, |call, pending| calls.push(remember(call, pending)));
+            self.act(now_ms).await;
+            if self.has_code()
+                && let Some(executed) = self.executors.run_inline()
+            {
+                let now_ms = self.origin.elapsed().as_millis() as u64;
+                self.engine.handle_executed(now_ms, executed);
+                self.act(now_ms).await;
+            }
 
             let due = (self.origin + Duration::from_millis(self.engine.poll_timeout())).into();
             if timer.deadline() != due {
                 timer.as_mut().reset(due);
             }
-            // The connections share this thread. They now write what it gave them, and read more.
-            tokio::task::yield_now().await;
+            let interval = INTERVAL_MAX.min(INTERVAL_PER_REQUEST * self.requests.len() as u32);
+            let pause = interval.saturating_sub(began.elapsed() + TIMER_SLACK);
+            if !pause.is_zero() && !self.has_inline_work() {
+                // The thread itself sleeps, so that no socket can wake it.
+                thread::sleep(pause);
+                yield_now().await;
+            }
         }
     }
 
@@ -136,11 +175,14 @@ impl Driver {
                     engine.handle_request(now_ms, ticket, submission);
                 }
             }
-            Input::Envelopes(envelopes, _place) => {
+            Input::Envelopes(envelopes, _permit) => {
                 envelopes.into_iter().for_each(|envelope| engine.handle_peer(now_ms, envelope));
             }
             Input::PeerGone(tenure) => engine.handle_peer_gone(now_ms, tenure),
-            Input::Executed(executed) => engine.handle_executed(now_ms, executed),
+            Input::Executed(executor, executed) => {
+                self.executors.handle_finished(executor);
+                engine.handle_executed(now_ms, executed);
+            }
             Input::Deployed(deployment) => {
                 self.serving = deployment;
                 self.tally.follow(&self.shell.deployment.borrow().workflows);
@@ -153,7 +195,8 @@ impl Driver {
         ControlFlow::Continue(())
     }
 
-    fn act(&mut self, now_ms: u64, mut await_reply: impl FnMut(Call, PendingReply)) {
+    /// Polls the engine, and does what it says.
+    async fn act(&mut self, now_ms: u64) {
         let (shell, view, now) = (&*self.shell, self.engine.view().clone(), Instant::now());
         for action in self.engine.poll_actions(now_ms) {
             match action {
@@ -169,17 +212,34 @@ impl Driver {
                     responder.send(answer, advice.map(|(_, advice)| advice), &shell.metrics);
                 }
                 Action::Advise(ticket, advice) => self.advice = Some((ticket, advice)),
-                Action::Store(call, request) => await_reply(call, shell.store.call(request)),
+                Action::Store(call, request) => {
+                    self.calls.push(StoreCall(Some(call), shell.store.call(request)));
+                }
                 Action::Send(envelope) => self.peers.send(envelope, &view),
-                Action::Execute(part) => self.parts.push(part),
+                Action::Execute(part) => self.executors.push(part),
             }
+        }
+        if self.has_code() {
+            self.executors.dispatch();
         }
         // The engine waits for no intake thread, and its next poll is never far off.
         if let Some(mut room) = shell.room.try_lock() {
             self.engine.renew(&mut room);
         }
-        if self.has_code() && !self.parts.is_empty() {
-            shell.parts.put(self.parts.drain(..));
+        self.drop_abandoned(now_ms);
+        // The connections share this thread. They now write what it gave them, and read more.
+        yield_now().await;
+    }
+
+    /// Only straight after a poll is every ticket here one that the engine has yet to answer.
+    fn drop_abandoned(&mut self, now_ms: u64) {
+        if now_ms >= self.next_sweep_ms {
+            self.next_sweep_ms = now_ms + SWEEP_INTERVAL_MS;
+            for (index, (responder, _)) in &self.requests {
+                if responder.is_abandoned() {
+                    self.engine.handle_abandoned(now_ms, Ticket(index as u64));
+                }
+            }
         }
     }
 
@@ -217,6 +277,10 @@ impl Driver {
             self.standing = Standing { view: view.clone(), tenure, ready };
             self.shell.standing.send_replace(self.standing.clone());
         }
+    }
+
+    fn has_inline_work(&self) -> bool {
+        self.has_code() && self.executors.has_inline_work()
     }
 
     fn has_code(&self) -> bool {

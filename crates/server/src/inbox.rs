@@ -19,8 +19,8 @@ pub(crate) enum Input {
     /// The permit holds the connection back until these are handled.
     Envelopes(Vec<Envelope>, OwnedSemaphorePermit),
     PeerGone(Tenure),
-    /// Bounded by the engine, which gives out only a few parts at a time.
-    Executed(Executed),
+    /// From that executor's thread. The engine gives out only a few parts at a time.
+    Executed(usize, Executed),
     Deployed(DeploymentId),
     Report(oneshot::Sender<Report>),
     Leave,

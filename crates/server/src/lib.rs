@@ -4,20 +4,20 @@
 //! bounded queue that is emptied in one go, so batches grow with the load.
 //!
 //! ```text
-//!  intake threads           the caller's runtime        executor threads
+//!  intake                   the engine's thread         executors
 //!  clients' connections ◀─▶ driver, with the engine ◀─▶ workflows' `run`
 //!  workflows' `keys`        peers' connections
 //!                           the store's connections
 //! ```
 //!
-//! Waking a thread costs more than a workflow does, so all that the engine talks
-//! to shares its thread. User code never does, so no workflow can hold up a
-//! renewal or another worker.
+//! Waking a thread costs more than a workflow does. So all that the engine talks to shares its
+//! thread, and so do intake and the executors, until there is enough work to `offload` them.
 
 mod clock;
 mod config;
 mod deployments;
 mod driver;
+mod executors;
 mod http;
 mod id_window;
 mod inbox;
@@ -26,10 +26,10 @@ mod limits;
 mod listener;
 mod listing;
 mod metrics;
+mod offload;
 mod outbox;
 mod overview;
 mod peers;
-mod queue;
 mod records;
 mod responder;
 mod sample;

@@ -7,8 +7,8 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 use std::{io, mem};
 
@@ -34,6 +34,7 @@ pub(crate) struct Outbox {
     frames: Mutex<Frames>,
     filled: Notify,
     emptied: Notify,
+    closed: AtomicBool,
 }
 
 /// Bytes that count towards a backlog until they are cleared or dropped.
@@ -97,6 +98,15 @@ impl Outbox {
             self.filled.notify_one();
         }
         bytes
+    }
+
+    /// Says that nobody will read it again.
+    pub(crate) fn close(&self) {
+        self.closed.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.closed.load(Relaxed)
     }
 
     pub(crate) fn clear(&self) {

@@ -27,6 +27,14 @@ pub(crate) enum ReplyTo {
 }
 
 impl Responder {
+    /// Whether the client has hung up.
+    pub(crate) fn is_abandoned(&self) -> bool {
+        match &self.reply_to {
+            ReplyTo::Http(sender) => sender.is_closed(),
+            ReplyTo::Batch { outbox, .. } => outbox.is_closed(),
+        }
+    }
+
     pub(crate) fn send(self, mut answer: Answer, advice: Option<Advice>, metrics: &Metrics) {
         if !self.may_read && matches!(answer, Answer::IdReused { .. }) {
             answer = Answer::Refused(Problem::id_reused());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leaseflow_access::Caller;
-use leaseflow_engine::{Part, Room};
+use leaseflow_engine::Room;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::roster::View;
@@ -16,8 +16,8 @@ use crate::config::Config;
 use crate::inbox::{Deployment, Input, Report, Standing};
 use crate::limits::{ConcurrencyLimits, MemoryBudget};
 use crate::metrics::Metrics;
+use crate::offload::Offload;
 use crate::outbox::Backlog;
-use crate::queue::Queue;
 use crate::sample::Sample;
 use crate::sandboxes::Sandboxes;
 use crate::tasks::Tasks;
@@ -28,6 +28,7 @@ pub(crate) struct Shell {
     pub(crate) config: Config,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) tasks: Tasks,
+    pub(crate) offload: Arc<Offload>,
     pub(crate) sandboxes: Arc<Sandboxes>,
     pub(crate) memory: MemoryBudget,
     pub(crate) limits: ConcurrencyLimits,
@@ -40,8 +41,6 @@ pub(crate) struct Shell {
     pub(crate) sample: watch::Sender<Option<Arc<Sample>>>,
     pub(crate) standing: watch::Sender<Standing>,
     pub(crate) deployment: watch::Sender<Deployment>,
-    /// Bounded by the engine, which knows how many executors there are.
-    pub(crate) parts: Queue<Part>,
     pub(crate) inputs: mpsc::UnboundedSender<Input>,
 }
 

@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{io, mem};
 
@@ -19,11 +18,11 @@ use crate::driver::Driver;
 use crate::inbox::{Input, Report};
 use crate::limits::{ConcurrencyLimits, MemoryBudget};
 use crate::metrics::Metrics;
+use crate::offload::Offload;
 use crate::outbox::Backlog;
-use crate::queue::Queue;
 use crate::sandboxes::Sandboxes;
 use crate::shell::Shell;
-use crate::tasks::{Tasks, spawn_thread};
+use crate::tasks::Tasks;
 use crate::{deployments, http, overview, peers, records};
 
 const BACKLOG_CONNECTIONS_MAX: u32 = 4096;
@@ -63,7 +62,6 @@ pub enum StartError {
 pub struct Worker {
     shell: Arc<Shell>,
     profile: Profile,
-    executors: Vec<JoinHandle<()>>,
     _intake: IntakeThreads,
 }
 
@@ -82,24 +80,24 @@ impl Worker {
     ///
     /// The engine and its peers' connections run on the caller's runtime. That is
     /// fastest with a single thread, which `store`'s own tasks share.
+    /// Workflows may run there too, and a thread that has run one takes no more signals.
     pub async fn start(config: Config, store: Arc<dyn Store>) -> Result<Self, StartError> {
         config.check().map_err(StartError::Config)?;
         let mut builder = runtime::Builder::new_multi_thread();
         builder.worker_threads(config.intake_threads).thread_name("intake").enable_all();
         let intake = builder.build().map_err(StartError::Thread)?;
         let (on_intake, _intake) = (intake.handle().clone(), IntakeThreads(Some(intake)));
-        let (http_listener, http_address) = {
-            let _entered = on_intake.enter();
-            listen(config.listen)?
-        };
+        let (http_listener, http_address) = listen(config.listen)?;
         let (peer_listener, peer_address) = listen(config.peer_listen)?;
         let profile = config.profile(http_address, peer_address);
         let (inputs, inbox) = mpsc::unbounded_channel();
+        let tasks = Tasks::default();
         let shell = Arc::new(Shell {
-            sandboxes: Arc::new(Sandboxes::new(config.intake_threads, config.executors)),
+            offload: Arc::new(Offload::new(on_intake, tasks.clone())),
+            sandboxes: Arc::new(Sandboxes::new(config.intake_threads + 1, config.executors)),
             config,
             store,
-            tasks: Tasks::default(),
+            tasks,
             memory: MemoryBudget::new(),
             limits: ConcurrencyLimits::new(),
             room: Default::default(),
@@ -108,22 +106,15 @@ impl Worker {
             sample: watch::Sender::default(),
             standing: watch::Sender::default(),
             deployment: watch::Sender::default(),
-            parts: Queue::new(),
             inputs,
         });
-        let mut worker = Self { shell: shell.clone(), profile, executors: Vec::new(), _intake };
-        for index in 0..shell.config.executors {
-            let shell = shell.clone();
-            let executor = spawn_thread("executor", move || execute(&shell, index));
-            worker.executors.push(executor.map_err(StartError::Thread)?);
-        }
-        shell.tasks.spawn(Driver::new(shell.clone(), worker.profile.clone()).run(inbox));
+        let driver = Driver::new(shell.clone(), profile.clone()).map_err(StartError::Thread)?;
+        shell.tasks.spawn(driver.run(inbox));
         shell.tasks.spawn(deployments::follow(shell.clone()));
         shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
-        let _entered = on_intake.enter();
         shell.tasks.spawn(overview::keep_sampling(shell.clone()));
         shell.tasks.spawn(http::serve(shell.clone(), http_listener));
-        Ok(worker)
+        Ok(Self { shell, profile, _intake })
     }
 
     /// Where clients reach it.
@@ -170,13 +161,8 @@ impl Worker {
 }
 
 impl Drop for Worker {
-    /// Blocks for as long as the user code that is running takes to finish.
     fn drop(&mut self) {
         self.shell.tasks.stop();
-        self.shell.parts.close();
-        for executor in self.executors.drain(..) {
-            executor.join().expect("a thread that panics stops the process");
-        }
     }
 }
 
@@ -190,13 +176,6 @@ async fn fall_quiet(shell: &Shell) {
             return;
         }
         sleep(QUIET_MIN).await;
-    }
-}
-
-fn execute(shell: &Shell, index: usize) {
-    while let Some(part) = shell.parts.take() {
-        let executed = part.execute(&mut *shell.sandboxes.of_executor(index));
-        shell.tell_engine(Input::Executed(executed));
     }
 }
 

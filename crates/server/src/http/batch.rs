@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Request as HttpRequest, State};
 use axum::http::{StatusCode, header};
@@ -27,8 +27,8 @@ use crate::outbox::Outbox;
 use crate::responder::{ReplyTo, Responder};
 use crate::shell::Shell;
 
-/// Calls that reach the engine together. Refused ones count, since each adds to the outbox.
-const GROUP_CALLS_MAX: usize = 64;
+/// Calls that are prepared within this time reach the engine together.
+const GROUP_TIME_MAX: Duration = Duration::from_micros(250);
 
 pub(super) async fn upgrade(
     State(shell): State<Arc<Shell>>,
@@ -44,7 +44,7 @@ pub(super) async fn upgrade(
     // The connection keeps its permit from the listener.
     let permit = request.extensions().get::<Arc<OwnedSemaphorePermit>>().cloned();
     let upgraded = hyper::upgrade::on(request);
-    shell.tasks.clone().spawn(async move {
+    shell.offload.clone().spawn(Box::pin(async move {
         let Ok(stream) = upgraded.await else { return };
         let (source, sink) = tokio::io::split(TokioIo::new(stream));
         let outbox = Arc::new(Outbox::sharing(shell.backlog.clone()));
@@ -54,8 +54,9 @@ pub(super) async fn upgrade(
             Err(error) = read(&shell, &caller, source, &outbox) => error,
         };
         tracing::debug!("a batched connection ended: {error}");
+        outbox.close();
         drop(permit);
-    });
+    }));
     (StatusCode::SWITCHING_PROTOCOLS, headers).into_response()
 }
 
@@ -86,7 +87,7 @@ fn submit_group(
 ) -> Result<ControlFlow<()>, leaseflow_wire::Error> {
     let (received, rights, mut intake) = (Instant::now(), caller.rights(), Intake::new(shell));
     let may_read = rights.allow(Need::Read);
-    for count in 1.. {
+    loop {
         let Call { number, timeout_ms, operation } = call;
         let reply_to = ReplyTo::Batch { outbox: outbox.clone(), number };
         let allowed = rights.check(Need::of(&operation));
@@ -103,11 +104,10 @@ fn submit_group(
                 reply_to.send(answer, None, &shell.metrics);
             }
         }
-        if count == GROUP_CALLS_MAX {
-            break;
+        if received.elapsed() >= GROUP_TIME_MAX {
+            return Ok(ControlFlow::Break(()));
         }
         let Some(next) = reader.buffered()? else { return Ok(ControlFlow::Continue(())) };
         call = next;
     }
-    Ok(ControlFlow::Break(()))
 }

@@ -7,6 +7,7 @@ mod batch;
 mod dashboard;
 mod deadlines;
 mod export;
+mod hangup;
 mod needs;
 mod operations;
 mod prometheus;
@@ -28,6 +29,7 @@ use leaseflow_tls::Port;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, OwnedSemaphorePermit};
 
+use self::hangup::Socket;
 use crate::config::Config;
 use crate::listener::Listener;
 use crate::overview::Survey;
@@ -46,11 +48,11 @@ pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
     loop {
         let (stream, permit) = listener.accept().await;
         let (shell, router) = (shell.clone(), router.clone());
-        shell.tasks.clone().spawn(async move {
+        shell.offload.clone().spawn(Box::pin(async move {
             if let Err(error) = converse(&shell.config, router, stream, Arc::new(permit)).await {
                 tracing::debug!("an HTTP connection ended: {error}");
             }
-        });
+        }));
     }
 }
 
@@ -60,12 +62,14 @@ async fn converse(
     stream: TcpStream,
     permit: Arc<OwnedSemaphorePermit>,
 ) -> io::Result<()> {
+    let socket = Socket::of(&stream);
     let stream = config.transport.accept(Port::Http, stream).await?;
     let entrance = Entrance::new(router, config.hosts, &stream);
     let service = service_fn(move |mut request: hyper::Request<_>| {
         if request.uri().path() == leaseflow_protocol::batch::PATH {
             request.extensions_mut().insert(permit.clone());
         }
+        request.extensions_mut().insert(socket);
         entrance.call(request)
     });
     let mut http = bounded_http();

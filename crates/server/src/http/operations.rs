@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use axum::Extension;
 use axum::extract::{Request as HttpRequest, State};
 use axum::http::{HeaderMap, Uri};
 use axum::response::Response;
@@ -13,6 +14,7 @@ use leaseflow_protocol::limits::ARGUMENTS_BYTES_MAX;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use tokio::sync::oneshot;
 
+use super::hangup::Socket;
 use super::reading::{self, decode, path_tail};
 use super::spelling::{self, Failure};
 use crate::intake::Intake;
@@ -22,6 +24,7 @@ use crate::shell::Shell;
 
 pub(super) async fn run(
     State(shell): State<Arc<Shell>>,
+    Extension(socket): Extension<Socket>,
     caller: Caller,
     request: HttpRequest,
 ) -> Result<Response, Failure> {
@@ -33,8 +36,14 @@ pub(super) async fn run(
     let answer = match body {
         Ok((arguments, reservation)) => {
             let operation = Operation::Run { workflow, arguments: arguments.into(), id };
-            perform(&shell, operation, timeout_ms, reservation, caller.rights().allow(Need::Read))
-                .await
+            let may_read = caller.rights().allow(Need::Read);
+            tokio::select! {
+                biased;
+                answer = perform(&shell, operation, timeout_ms, reservation, may_read) => answer,
+                () = socket.hung_up() => {
+                    Answer::Unknown(Problem::new(Code::Timeout, "the client closed its side"))
+                }
+            }
         }
         Err(problem) if matches!(problem.code, Code::BadRequest | Code::TooLarge) => {
             return Err(problem.into());

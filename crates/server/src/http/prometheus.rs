@@ -46,6 +46,7 @@ fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauge
     let live_workers = shell.standing.borrow().view.live().count();
     for (name, help, value) in [
         ("ready", "Whether it can serve", shell.reason_not_ready().is_none().into()),
+        ("offloaded", "Whether it has more work than one thread", shell.offload.is_on().into()),
         ("live_workers", "Live tenures in its view", live_workers),
         ("admitted_bytes", "What admitted requests are charged", shell.memory.used_bytes()),
         ("jobs", "Requests in progress", gauges.jobs),

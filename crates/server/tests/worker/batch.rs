@@ -105,3 +105,24 @@ async fn a_runaway_hint_is_skipped_rather_than_waited_for_each_time() {
         assert_eq!(outcome, Ok(Outcome::Committed { result: "\"ran\"".into() }));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_call_that_has_not_run_is_dropped_when_its_client_hangs_up() {
+    let (store, [node]) = cluster().await;
+    store.claims_stuck.store(true, SeqCst);
+    let mut writer = Writer::new(upgraded(&node).await);
+    let operation =
+        Operation::Run { workflow: "add".into(), arguments: r#"["x"]"#.into(), id: None };
+    writer.push(&Call { number: 0, timeout_ms: 600_000, operation });
+    writer.flush().await.unwrap();
+    let mut http = TcpStream::connect(&node.worker.url()["http://".len()..]).await.unwrap();
+    let request = "POST /v1/workflows/add HTTP/1.1\r\nLeaseflow-Timeout-Ms: 600000\r\n\
+                   Content-Length: 5\r\n\r\n[\"x\"]";
+    http.write_all(request.as_bytes()).await.unwrap();
+    eventually(async || node.metric("leaseflow_jobs").await == 2.0).await;
+
+    drop((writer, http));
+    eventually(async || node.metric("leaseflow_admitted_bytes").await == 0.0).await;
+    store.claims_stuck.store(false, SeqCst);
+    assert_eq!(node.add(&["x"]).await, [1]);
+}

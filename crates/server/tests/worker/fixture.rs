@@ -43,6 +43,8 @@ pub(crate) struct TestStore {
     pub(crate) journals_stuck: AtomicBool,
     /// Write-backs fail, so that records fall behind the journals.
     pub(crate) records_stuck: AtomicBool,
+    /// Claims fail, so that requests wait for their keys.
+    pub(crate) claims_stuck: AtomicBool,
     /// Deployments cannot be fetched.
     pub(crate) code_stuck: AtomicBool,
 }
@@ -57,6 +59,7 @@ impl TestStore {
             down: AtomicBool::new(false),
             journals_stuck: AtomicBool::new(false),
             records_stuck: AtomicBool::new(false),
+            claims_stuck: AtomicBool::new(false),
             code_stuck: AtomicBool::new(false),
         })
     }
@@ -79,6 +82,7 @@ impl Store for TestStore {
         let stuck = match request {
             Request::Journal(_, JournalRequest::Append { .. }) => &self.journals_stuck,
             Request::Records(_, RecordRequest::WriteBack(_)) => &self.records_stuck,
+            Request::Records(_, RecordRequest::Claim { .. }) => &self.claims_stuck,
             Request::Meta(MetaRequest::Code(_)) => &self.code_stuck,
             _ => &self.down,
         };

@@ -1,0 +1,35 @@
+//! Noticing that an HTTP client has hung up while its request waits.
+//!
+//! The HTTP library can do that only by dropping every request whose client has closed its
+//! sending side, and some clients do so before they read. So only a slow request looks.
+
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The socket that a request came by. It must not leave the request's handler.
+#[derive(Clone, Copy)]
+pub(super) struct Socket(RawFd);
+
+impl Socket {
+    pub(super) fn of(stream: &TcpStream) -> Self {
+        Self(stream.as_raw_fd())
+    }
+
+    pub(super) async fn hung_up(self) {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            // SAFETY: a handler is polled only by its connection, which keeps the socket open.
+            let socket = unsafe { BorrowedFd::borrow_raw(self.0) };
+            let mut interest = [PollFd::new(&socket, PollFlags::RDHUP)];
+            if poll(&mut interest, Some(&Timespec::default())) == Ok(1) {
+                return;
+            }
+        }
+    }
+}
