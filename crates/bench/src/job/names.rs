@@ -70,12 +70,13 @@ impl Names {
 
     /// Its number, as sixteen hexadecimal digits.
     pub(crate) fn name(self, index: u32) -> ArrayString<16> {
+        ArrayString::from_byte_string(&self.digits(index)).expect("digits are ASCII")
+    }
+
+    /// The same, as bytes.
+    pub(crate) fn digits(self, index: u32) -> [u8; 16] {
         let bits = self.number(index);
-        let digit =
-            |place: u32| char::from(b"0123456789abcdef"[(bits >> (4 * place)) as usize & 15]);
-        let mut name = ArrayString::new();
-        (0..16).rev().for_each(|place| name.push(digit(place)));
-        name
+        std::array::from_fn(|place| b"0123456789abcdef"[(bits >> (60 - 4 * place)) as usize & 15])
     }
 
     /// The inverse of [`Names::name`], or `None` for a name that is not this run's.

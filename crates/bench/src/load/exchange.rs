@@ -38,26 +38,33 @@ pub(super) struct Exchange {
     pub(super) resent: u32,
 }
 
-/// Makes attempts until one is final, or the next would start after `deadline`.
-pub(super) async fn persist(
-    mut entry: usize,
-    entry_count: usize,
-    deadline: Instant,
-    attempt_at: impl AsyncFn(usize) -> Attempt,
-) -> Exchange {
-    let (mut backoff, mut resent) = (BACKOFF_FIRST, 0);
-    loop {
-        let attempt = attempt_at(entry).await;
-        let ended = Instant::now();
-        let is_open = matches!(attempt, Attempt::Busy | Attempt::Lost);
-        if !is_open || ended + backoff > deadline {
-            return Exchange { attempt, ended, resent };
+impl Exchange {
+    pub(super) fn new(attempt: Attempt) -> Self {
+        Self { attempt, ended: Instant::now(), resent: 0 }
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        matches!(self.attempt, Attempt::Busy | Attempt::Lost)
+    }
+
+    /// After an attempt at `entry`, makes more until one is final, or the next would start
+    /// after `deadline`.
+    pub(super) async fn persist(
+        mut self,
+        mut entry: usize,
+        entry_count: usize,
+        deadline: Instant,
+        attempt_at: impl AsyncFn(usize) -> Attempt,
+    ) -> Self {
+        let mut backoff = BACKOFF_FIRST;
+        while self.is_open() && self.ended + backoff <= deadline {
+            if self.attempt == Attempt::Lost {
+                entry = (entry + rand::random_range(1..entry_count.max(2))) % entry_count;
+            }
+            tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            backoff = BACKOFF_MAX.min(2 * backoff);
+            self = Self { resent: self.resent + 1, ..Self::new(attempt_at(entry).await) };
         }
-        if attempt == Attempt::Lost {
-            entry = (entry + rand::random_range(1..entry_count.max(2))) % entry_count;
-        }
-        tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
-        backoff = BACKOFF_MAX.min(2 * backoff);
-        resent += 1;
+        self
     }
 }

@@ -8,11 +8,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use futures::future::OptionFuture;
+use futures::future::join;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use tokio::task::unconstrained;
 
-use super::exchange::{Exchange, persist};
+use super::exchange::Exchange;
 use super::pacer::Pacer;
 use super::timeline::Ending;
 use super::{Attempt, Gateway, Load, Timeline};
@@ -90,10 +90,10 @@ impl<'a> Sender<'a> {
         Sent { call, bounds, class, due, entry }
     }
 
-    fn finish(&mut self, sent: Sent, original: Exchange, copy: Option<Exchange>) {
+    fn finish(&mut self, sent: Sent, original: Exchange, copy: Option<Box<Exchange>>) {
         // The wait is the original's even if its copy was quicker: a copy is no hedge.
         let mut first: Option<(&Reply, bool, Instant)> = None;
-        for exchange in [Some(&original), copy.as_ref()].into_iter().flatten() {
+        for exchange in [Some(&original), copy.as_deref()].into_iter().flatten() {
             match (&exchange.attempt, first) {
                 (Attempt::Busy | Attempt::Lost, _) => {}
                 (Attempt::Wrong(description), _) => self.object(&sent, description),
@@ -127,7 +127,9 @@ impl<'a> Sender<'a> {
         let cancel = |sent: Sent| async move {
             let attempt_at = async |entry| gateway.cancel(entry, &sent.call).await;
             let deadline = Instant::now() + CANCEL_PATIENCE;
-            let attempt = persist(sent.entry, entry_count, deadline, attempt_at).await.attempt;
+            let first = Exchange::new(attempt_at(sent.entry).await);
+            let attempt =
+                first.persist(sent.entry, entry_count, deadline, attempt_at).await.attempt;
             (sent, attempt)
         };
         let given_up = stream::iter(std::mem::take(&mut self.given_up));
@@ -160,18 +162,35 @@ impl<'a> Sender<'a> {
     }
 }
 
-async fn send(
+/// A sender keeps thousands of these futures, so all but the usual path is boxed. An `async fn`
+/// would hold its arguments twice.
+#[expect(clippy::manual_async_fn)]
+fn send(
     load: &Load,
     gateway: &impl Gateway,
     sent: Sent,
     copy_entry: Option<usize>,
-) -> (Sent, Exchange, Option<Exchange>) {
-    let deadline = load.start + sent.due + load.traffic.plan.patience;
-    let call = &sent.call;
-    let attempt_at = async move |entry| gateway.send(entry, call).await;
-    let exchange = |entry| persist(entry, load.traffic.worker_count, deadline, attempt_at);
-    // Boxed, so that the many requests with no copy do not carry room for one.
-    let copy = OptionFuture::from(copy_entry.map(|entry| Box::pin(exchange(entry))));
-    let (original, copy) = futures::join!(exchange(sent.entry), copy);
-    (sent, original, copy)
+) -> impl Future<Output = (Sent, Exchange, Option<Box<Exchange>>)> {
+    async move {
+        if let Some(copy_entry) = copy_entry {
+            let to = |entry| exchange(load, gateway, &sent, entry);
+            let (original, copy) = Box::pin(join(to(sent.entry), to(copy_entry))).await;
+            return (sent, original, Some(Box::new(copy)));
+        }
+        let original = exchange(load, gateway, &sent, sent.entry).await;
+        (sent, original, None)
+    }
+}
+
+async fn exchange(load: &Load, gateway: &impl Gateway, sent: &Sent, entry: usize) -> Exchange {
+    let persist = {
+        let first = Exchange::new(gateway.send(entry, &sent.call).await);
+        if !first.is_open() {
+            return first;
+        }
+        let deadline = load.start + sent.due + load.traffic.plan.patience;
+        let attempt_at = async move |entry| gateway.send(entry, &sent.call).await;
+        Box::pin(first.persist(entry, load.traffic.worker_count, deadline, attempt_at))
+    };
+    persist.await
 }

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use arrayvec::{ArrayString, ArrayVec};
+use futures::FutureExt;
+use futures::future::Either;
 use leaseflow_client::{
     Answer, Code, Connection, Credentials, Id, Operation, Outcome, Pool, Problem,
 };
 use serde::Serialize;
 use serde_json::json;
-use uuid::Uuid;
 
 use super::http::Http;
 use crate::job::{Call, Names, Reply, Request, Ride, fee_percent};
@@ -46,20 +47,7 @@ impl Protocol {
 enum Transport {
     Batched(Vec<Connection>),
     Routed(Pool),
-    Http(Http),
-}
-
-#[derive(Serialize)]
-struct RideArguments {
-    id: Option<Uuid>,
-    riders: ArrayVec<ArrayString<16>, 4>,
-    driver: ArrayString<16>,
-    city: ArrayString<16>,
-    fare: u32,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    promo: Option<ArrayString<16>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    tariff: Option<ArrayString<16>>,
+    Http(Vec<Http>),
 }
 
 #[derive(Serialize)]
@@ -90,23 +78,26 @@ impl Clients {
         let transport = match protocol {
             Protocol::Batched => Transport::Batched(connect()?),
             Protocol::Routed => Transport::Routed(Pool::new(connect()?)),
-            Protocol::Http => Transport::Http(Http::new(urls, credentials)?),
+            Protocol::Http => Transport::Http(
+                urls.iter().map(|url| Http::new(url, credentials)).collect::<Result<_>>()?,
+            ),
         };
         Ok(Self { names, transport })
     }
 
     fn id(&self, call: &Call) -> Option<Id> {
-        let name = self.names.id(call.ticket?).into();
+        let name = self.names.id(call.ticket?).hyphenated().encode_lower(&mut [0; 36]).to_owned();
         Some(Id { name, first_sent_ms: Some(call.first_sent_ms) })
     }
 
-    fn operation(&self, call @ Call { ticket, request, .. }: &Call) -> Operation {
+    fn operation(&self, call: &Call) -> Operation {
         let names = self.names;
-        let id = ticket.map(|ticket| names.id(ticket));
+        let id = self.id(call);
         let mut text = Vec::with_capacity(256);
-        let (workflow, written) = match request {
+        let (workflow, written) = match &call.request {
             Request::Settle(ride) => {
-                ("settle", serde_json::to_writer(&mut text, &ride_arguments(names, id, ride)))
+                write_ride(&mut text, names, &id.as_ref().expect("a ride has an id").name, ride);
+                ("settle", Ok(()))
             }
             Request::Statement { accounts, reads_tariff } => {
                 let accounts = accounts.iter().map(|account| names.key(*account)).collect();
@@ -128,49 +119,51 @@ impl Clients {
             }
         };
         written.expect("plain data can be written to memory");
-        Operation::Run { workflow: workflow.into(), arguments: text.into(), id: self.id(call) }
+        Operation::Run { workflow: workflow.into(), arguments: text.into(), id }
+    }
+
+    /// The future is small, since a sender keeps thousands.
+    fn call(&self, entry: usize, operation: Operation) -> impl Future<Output = Answer> {
+        match &self.transport {
+            Transport::Batched(workers) => {
+                Either::Left(workers[entry].call(operation, ATTEMPT_TIMEOUT))
+            }
+            Transport::Routed(pool) => {
+                Either::Right(pool.call(entry, operation, ATTEMPT_TIMEOUT).boxed_local())
+            }
+            Transport::Http(workers) => {
+                Either::Right(workers[entry].call(operation, ATTEMPT_TIMEOUT).boxed_local())
+            }
+        }
     }
 }
 
 impl Gateway for Clients {
-    async fn send(&self, entry: usize, call: &Call) -> Attempt {
-        let answer = match &self.transport {
-            Transport::Batched(workers) => {
-                workers[entry].call(self.operation(call), ATTEMPT_TIMEOUT).await
-            }
-            Transport::Routed(pool) => {
-                pool.call(entry, self.operation(call), ATTEMPT_TIMEOUT).await
-            }
-            // Boxed, so that the batched protocol's many requests do not carry room for it.
-            Transport::Http(http) => {
-                Box::pin(http.call(entry, self.operation(call), ATTEMPT_TIMEOUT)).await
-            }
-        };
-        interpret(call, answer)
+    fn send(&self, entry: usize, call: &Call) -> impl Future<Output = Attempt> {
+        self.call(entry, self.operation(call)).map(|answer| interpret(call, answer))
     }
 
     async fn cancel(&self, entry: usize, call: &Call) -> Attempt {
         let id = self.id(call).expect("only a call with an id is cancelled");
-        let cancel = Operation::Cancel { id };
-        let answer = match &self.transport {
-            Transport::Routed(pool) => pool.call(entry, cancel, ATTEMPT_TIMEOUT).await,
-            Transport::Batched(workers) => workers[entry].call(cancel, ATTEMPT_TIMEOUT).await,
-            Transport::Http(http) => http.call(entry, cancel, ATTEMPT_TIMEOUT).await,
-        };
-        interpret(call, answer)
+        interpret(call, self.call(entry, Operation::Cancel { id }).await)
     }
 }
 
-fn ride_arguments(names: Names, id: Option<Uuid>, ride: &Ride) -> RideArguments {
-    RideArguments {
-        id,
-        riders: ride.riders.iter().map(|rider| names.name(*rider)).collect(),
-        driver: names.name(ride.driver),
-        city: names.name(ride.city),
-        fare: ride.fare,
-        promo: ride.promo.map(|promo| names.name(promo)),
-        tariff: ride.reads_tariff.then(|| names.tariff()),
+/// Written by hand, which takes a third of serde's time. Nothing in it needs an escape.
+pub(super) fn write_ride(out: &mut Vec<u8>, names: Names, id: &str, ride: &Ride) {
+    let mut put = |parts: &[&[u8]]| parts.iter().for_each(|part| out.extend_from_slice(part));
+    put(&[br#"{"id":""#, id.as_bytes(), br#"","riders":[""#, &names.digits(ride.riders[0])]);
+    ride.riders[1..].iter().for_each(|rider| put(&[br#"",""#, &names.digits(*rider)]));
+    put(&[br#""],"driver":""#, &names.digits(ride.driver)]);
+    put(&[br#"","city":""#, &names.digits(ride.city)]);
+    put(&[br#"","fare":"#, itoa::Buffer::new().format(ride.fare).as_bytes()]);
+    if let Some(promo) = ride.promo {
+        put(&[br#","promo":""#, &names.digits(promo), b"\""]);
     }
+    if ride.reads_tariff {
+        put(&[br#","tariff":""#, names.tariff().as_bytes(), b"\""]);
+    }
+    put(&[b"}"]);
 }
 
 fn interpret(call: &Call, answer: Answer) -> Attempt {
