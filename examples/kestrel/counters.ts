@@ -7,7 +7,7 @@ import { driverKey, feesKey, promoKey, receiptKey, tariffKey, walletKey } from "
 import * as plain from "./index";
 import { feeOf, split, type Ride } from "./settle";
 
-export { publishTariff, transfer } from "./index";
+export { order, publishTariff, transfer } from "./index";
 
 const DISCOUNT_CENTS = 300;
 

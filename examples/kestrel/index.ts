@@ -14,6 +14,15 @@ export const transfer = workflow({
   },
 });
 
+/** Pays each of several accounts the same, out of one. */
+export const order = workflow({
+  keys: ({ from, to }: { from: string; to: string[]; cents: number }) => [from, ...to],
+  run(tx, { from, to, cents }) {
+    charge(tx, from, cents * to.length);
+    to.forEach((key) => credit(tx, key, cents));
+  },
+});
+
 /** Several balances, and the tariff in force, as of one instant. */
 export const statement = workflow({
   keys: ({ accounts, tariff }: { accounts: string[]; tariff?: string }) =>

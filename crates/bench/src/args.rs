@@ -85,10 +85,19 @@ pub(crate) struct LoadArgs {
     /// Set the cluster's id window to this, which cannot be undone [default: leave it alone]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
     pub(crate) id_window: Option<u32>,
-    /// Extra rides a second in `hot-promo` and `paused-owner`
+    /// Extra rides a second in `hot-promo` and `paused-owner`, or orders in each of `spikes`
     #[arg(long, value_name = "RATE", default_value_t = for_this_machine(5_000))]
     #[arg(value_parser = value_parser!(u32).range(1..=10_000_000))]
     pub(crate) hot_rate: u32,
+    /// How many times what it can take `overload` offers the cluster, or `hot-key` the key [default: 2, or 3]
+    #[arg(long, value_name = "TIMES", value_parser = within(1.0, 20.0))]
+    pub(crate) multiple: Option<f64>,
+    /// What the key can take a second in `hot-key` [default: found by a search]
+    #[arg(long, value_name = "RATE", value_parser = value_parser!(u32).range(1..=10_000_000))]
+    pub(crate) key_rate: Option<u32>,
+    /// Pad the key's value in `hot-key` to about this size, such as 60000
+    #[arg(long, value_name = "BYTES", default_value_t = 0, value_parser = value_parser!(u32).range(..=65_000))]
+    pub(crate) value_bytes: u32,
     /// Keys a second that each worker wants from others in `storm-flood`
     #[arg(long, value_name = "RATE", default_value_t = for_this_machine(5_600))]
     #[arg(value_parser = value_parser!(u32).range(1..=100_000))]

@@ -60,6 +60,7 @@ impl Page {
             }
             (Request::Settle(ride), _, Reply::Short) => self.short.push(ride.clone()),
             (Request::Transfer(transfer), _, Reply::Done) => self.transfers.push(*transfer),
+            (Request::Order(order), _, Reply::Done) => self.transfers.extend(order.transfers()),
             _ => {}
         }
     }

@@ -81,7 +81,7 @@ impl Referee {
                 let mut pairs = accounts.iter().zip(balances);
                 pairs.try_for_each(|(account, cents)| self.balance(*account, bounds, *cents))
             }
-            (Request::Transfer(_), Reply::Done) => Ok(()),
+            (Request::Transfer(_) | Request::Order(_), Reply::Done) => Ok(()),
             (Request::PublishTariff { version }, Reply::Done) => {
                 self.tariff_seen.fetch_max(*version, SeqCst);
                 Ok(())

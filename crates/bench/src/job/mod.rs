@@ -10,5 +10,6 @@ mod request;
 pub(crate) use self::names::{Names, Ticket};
 pub(crate) use self::population::{Account, CITY_COUNT, Kind, Population, zipf_weights};
 pub(crate) use self::request::{
-    Call, DISCOUNT_CENTS, Receipt, Reply, Request, Ride, Settled, Statement, Transfer, fee_percent,
+    Call, DISCOUNT_CENTS, Order, Receipt, Reply, Request, Ride, Settled, Statement, Transfer,
+    fee_percent,
 };

@@ -60,6 +60,7 @@ pub(crate) struct Population {
     savings_count: u32,
     global_promo_cents: i64,
     has_counters: bool,
+    padding_bytes: u32,
 }
 
 impl Population {
@@ -71,6 +72,7 @@ impl Population {
             savings_count: 0,
             global_promo_cents: AMPLE_CENTS,
             has_counters: false,
+            padding_bytes: 0,
         }
     }
 
@@ -89,6 +91,15 @@ impl Population {
 
     pub(crate) fn with_counters(self, has_counters: bool) -> Self {
         Self { has_counters, ..self }
+    }
+
+    /// Makes the first savings account that much larger.
+    pub(crate) fn with_padding(self, padding_bytes: u32) -> Self {
+        Self { padding_bytes, ..self }
+    }
+
+    pub(crate) fn padding_bytes(&self, account: Account) -> u32 {
+        if account == Kind::Savings.account(0) { self.padding_bytes } else { 0 }
     }
 
     /// Whether such accounts are bare numbers, which a ride changes without learning them.

@@ -31,6 +31,7 @@ pub(crate) enum Request {
         reads_tariff: bool,
     },
     Transfer(Transfer),
+    Order(Order),
     PublishTariff {
         version: u64,
     },
@@ -82,12 +83,26 @@ impl Transfer {
     }
 }
 
+/// One savings account pays the same to each of several others.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Order {
+    pub(crate) buyer: u32,
+    pub(crate) sellers: ArrayVec<u32, 4>,
+    pub(crate) cents: u32,
+}
+
+impl Order {
+    pub(crate) fn transfers(&self) -> impl Iterator<Item = Transfer> {
+        self.sellers.iter().map(|&to| Transfer { from: self.buyer, to, cents: self.cents })
+    }
+}
+
 /// A final outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Reply {
     Settled(Settled),
     Statement(Statement),
-    /// A transfer or a new tariff was committed.
+    /// A transfer, an order or a new tariff was committed.
     Done,
     /// A wallet could not pay.
     Short,

@@ -42,7 +42,9 @@ struct Sent {
 
 impl<'a> Sender<'a> {
     pub(super) fn new(load: &'a Load, page: Page) -> Self {
-        Self { load, page, timeline: Timeline::default(), given_up: Vec::new() }
+        let has_event = !load.traffic.plan.event_s.is_empty();
+        let timeline = if has_event { Timeline::with_tenths() } else { Timeline::default() };
+        Self { load, page, timeline, given_up: Vec::new() }
     }
 
     pub(super) async fn run(
@@ -69,6 +71,7 @@ impl<'a> Sender<'a> {
                             let sent = self.prepare(arrival);
                             waiting.push(send(self.load, gateway, sent, copy_entry));
                         } else {
+                            self.timeline.unsent += 1;
                             self.timeline.record(Ending { class, due, answered: None, resent: 0 });
                         }
                     }

@@ -91,12 +91,25 @@ pub(crate) struct Timeline {
     hot_commits: Vec<Duration>,
     /// How late requests were sent, which is the generator's part in their waits.
     pub(crate) send_lags: Waits,
+    /// Requests that were never sent, because their sender had too many waiting.
+    pub(crate) unsent: u64,
+    /// The waits of all classes in each tenth of a second, if they are kept.
+    tenths: Option<Vec<Waits>>,
 }
 
 impl Timeline {
+    /// One that can also say, to a tenth of a second, when waits were normal again.
+    pub(crate) fn with_tenths() -> Self {
+        Self { tenths: Some(Vec::new()), ..Self::default() }
+    }
+
     pub(crate) fn record(&mut self, Ending { class, due, answered, resent }: Ending) {
+        let wait = answered.map(|(at, _)| at.saturating_sub(due));
+        if let Some(tenths) = &mut self.tenths {
+            grown_to(tenths, due.as_millis() as usize / 100).record(wait);
+        }
         let second = self.second(class, due.as_secs() as usize);
-        second.waits.record(answered.map(|(at, _)| at.saturating_sub(due)));
+        second.waits.record(wait);
         second.resent += u64::from(resent);
         match answered {
             None => second.unanswered += 1,
@@ -124,7 +137,23 @@ impl Timeline {
         for (due_ms, at) in other.hot_commits.iter().enumerate() {
             self.note_hot_commit(due_ms, *at);
         }
+        for (index, theirs) in other.tenths.iter().flatten().enumerate() {
+            grown_to(self.tenths.get_or_insert_default(), index).merge(theirs);
+        }
         self.send_lags.merge(&other.send_lags);
+        self.unsent += other.unsent;
+    }
+
+    /// From the start of `seconds`, until a whole second begins whose p99 is within `limit_ms`.
+    pub(crate) fn seconds_until_p99_is_within(&self, limit_ms: f64, seconds: Range<usize>) -> f64 {
+        let tenths = self.tenths.as_deref().expect("a run with an event keeps tenths");
+        let is_within = |second: &[Waits]| {
+            let mut waits = Waits::default();
+            second.iter().for_each(|tenth| waits.merge(tenth));
+            waits.quantile_ms(0.99) <= limit_ms
+        };
+        let mut later = tenths.windows(10).take(10 * seconds.end - 9).skip(10 * seconds.start);
+        later.position(is_within).map_or(f64::INFINITY, |tenths| tenths as f64 / 10.0)
     }
 
     pub(crate) fn summary(&self, classes: &[Class], seconds: Range<usize>) -> Summary {
@@ -170,12 +199,15 @@ impl Timeline {
     }
 
     fn second(&mut self, class: Class, index: usize) -> &mut Second {
-        let seconds = &mut self.by_class[class as usize];
-        if seconds.len() <= index {
-            seconds.resize_with(index + 1, Second::default);
-        }
-        &mut seconds[index]
+        grown_to(&mut self.by_class[class as usize], index)
     }
+}
+
+fn grown_to<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
+    if items.len() <= index {
+        items.resize_with(index + 1, T::default);
+    }
+    &mut items[index]
 }
 
 #[cfg(test)]
@@ -206,6 +238,18 @@ mod tests {
         let summary = timeline.summary(&Class::ALL, 0..1);
         assert_eq!((summary.due, summary.committed), (1, 0));
         assert!(summary.p50_ms >= 2000.0);
+    }
+
+    #[test]
+    fn recovery_takes_a_whole_good_second() {
+        let (mut sender, mut timeline) = (Timeline::with_tenths(), Timeline::default());
+        for due_ms in 0..5000 {
+            let is_slow = (1000..1300).contains(&due_ms) || (1600..1700).contains(&due_ms);
+            sender.record(ride(Class::Rides, due_ms, Some(due_ms + if is_slow { 50 } else { 1 })));
+        }
+        timeline.merge(&sender);
+        assert_eq!(timeline.seconds_until_p99_is_within(10.0, 1..5), 0.7);
+        assert_eq!(timeline.seconds_until_p99_is_within(10.0, 1..2), f64::INFINITY);
     }
 
     #[test]

@@ -71,6 +71,8 @@ pub(crate) struct Figures {
     /// Commits for each second of CPU that workers and store nodes used.
     committed_per_core_second: f64,
     send_lag_p99_ms: f64,
+    /// Requests that the generator had no room to send. They count as unanswered.
+    unsent: u64,
     local_share: f64,
     lease_moves_per_second: f64,
     findings: Vec<Finding>,
@@ -133,6 +135,7 @@ impl Figures {
             cpu_us,
             threads: stretch.threads.summary(all.committed, plan.length_s),
             send_lag_p99_ms: timeline.send_lags.quantile_ms(0.99),
+            unsent: timeline.unsent,
             local_share: change.local_share(),
             lease_moves_per_second: change[Metric::LeaseMoves] / f64::from(plan.length_s),
             findings,

@@ -116,6 +116,13 @@ impl Figures {
             note(out, "leases", &format!("{local}% of workflows local, {moves} moves a second"))?;
         }
 
+        if self.unsent > 0 {
+            let text = format!(
+                "{} requests, for which the generator had no room",
+                HumanCount(self.unsent)
+            );
+            note(out, "NOT SENT", &text)?;
+        }
         let [cpu, lag] = [self.cpu_us.generator, self.send_lag_p99_ms].map(number);
         note(
             out,
@@ -143,6 +150,7 @@ fn label(class: Class) -> &'static str {
         Class::HotRides => "hot rides",
         Class::Reads => "reads",
         Class::Transfers => "transfers",
+        Class::Orders => "orders",
         Class::Tariffs => "new tariffs",
     }
 }

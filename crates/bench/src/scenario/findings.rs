@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::P99_MS_MAX;
+use super::faults::worst_seconds_ms;
 use crate::report::Finding;
 use crate::report::Goal::{AtLeast, AtMost};
 use crate::testbed::Metric;
@@ -14,14 +15,13 @@ const STORM_P99_MS_MAX: f64 = 25.0;
 const P99_RATIO_MAX: f64 = 2.0;
 /// How much of its locality a cluster must regain after a storm.
 const LOCALITY_REGAINED_MIN: f64 = 0.9;
-const GOODPUT_PERCENT_MIN: f64 = 80.0;
+pub(super) const GOODPUT_PERCENT_MIN: f64 = 80.0;
 const RECOVERY_S_MAX: f64 = 5.0;
 
 pub(super) fn storm(stretch: &Stretch) -> Vec<Finding> {
-    let Stretch { plan, timeline, .. } = stretch;
+    let plan = &stretch.plan;
     let Range { start, end } = plan.event_s;
-    let [calm_ms, worst_ms] = [0..start, start..plan.length_s]
-        .map(|seconds| timeline.summary(&Class::ALL, plan.window(seconds)).worst_second_p99_ms);
+    let [calm_ms, worst_ms] = worst_seconds_ms(stretch);
 
     // In a run of full length, the five seconds up to 30 s after the shift's end.
     let settled_s = (end - start) / 2;
@@ -52,21 +52,16 @@ pub(super) fn flood(stretch: &Stretch, worker_count: usize) -> [Finding; 2] {
     ]
 }
 
-pub(super) fn overload(stretch: &Stretch, sustainable_per_second: f64) -> Vec<Finding> {
+pub(super) fn overload(
+    stretch: &Stretch,
+    sustainable_per_second: f64,
+    multiple: f64,
+) -> Vec<Finding> {
     let Stretch { plan, timeline, readings, .. } = stretch;
     let Range { start, end } = plan.event_s;
     let summary = |seconds| timeline.summary(&Class::ALL, plan.window(seconds));
     let goodput = summary(start..end).committed_per_second;
     let goodput_percent = 100.0 * goodput / sustainable_per_second;
-
-    let normal_ms = P99_MS_MAX.max(P99_RATIO_MAX * summary(0..start).p99_ms);
-    let is_slow = |second: &u32| summary(*second..second + 1).p99_ms > normal_ms;
-    let recovery_s = match (end..plan.length_s).rfind(is_slow) {
-        None => 0.0,
-        Some(last) if last + 1 == plan.length_s => f64::INFINITY,
-        Some(last) => f64::from(last + 1 - end),
-    };
-    let recovery = format!("p99 stays within {normal_ms:.0} ms again after");
 
     let peak_mib = |seconds| {
         let bytes = readings[plan.window(seconds)].iter().map(|at| at[Metric::ResidentBytes]);
@@ -75,12 +70,33 @@ pub(super) fn overload(stretch: &Stretch, sustainable_per_second: f64) -> Vec<Fi
     let middle = start.midpoint(end);
     vec![
         Finding::plain("sustainable rate", sustainable_per_second, "a second"),
-        Finding::plain("goodput at twice that", goodput, "a second"),
+        Finding::plain(format!("goodput at {multiple} times that"), goodput, "a second"),
         Finding::new("  against it", goodput_percent, "%", AtLeast(GOODPUT_PERCENT_MIN)),
-        Finding::new(recovery, recovery_s, "s", AtMost(RECOVERY_S_MAX)),
+        recovery(stretch),
         Finding::plain("all nodes' peak memory before the overload", peak_mib(0..start), "MiB"),
         Finding::plain("  in its first half", peak_mib(start..middle), "MiB"),
         Finding::plain("  in its second half", peak_mib(middle..end), "MiB"),
         Finding::plain("  after it", peak_mib(end..plan.length_s), "MiB"),
     ]
+}
+
+/// The longest p99 that counts as normal after an event.
+pub(super) fn normal_p99_ms(Stretch { plan, timeline, .. }: &Stretch) -> f64 {
+    let calm = timeline.summary(&Class::ALL, plan.window(0..plan.event_s.start));
+    P99_MS_MAX.max(P99_RATIO_MAX * calm.p99_ms)
+}
+
+/// How long after an overload the last slow second ended.
+pub(super) fn recovery(stretch: &Stretch) -> Finding {
+    let Stretch { plan, timeline, .. } = stretch;
+    let (normal_ms, end) = (normal_p99_ms(stretch), plan.event_s.end);
+    let p99_ms =
+        |second: u32| timeline.summary(&Class::ALL, plan.window(second..second + 1)).p99_ms;
+    let recovery_s = match (end..plan.length_s).rfind(|second| p99_ms(*second) > normal_ms) {
+        None => 0.0,
+        Some(last) if last + 1 == plan.length_s => f64::INFINITY,
+        Some(last) => f64::from(last + 1 - end),
+    };
+    let name = format!("p99 stays within {normal_ms:.0} ms again after");
+    Finding::new(name, recovery_s, "s", AtMost(RECOVERY_S_MAX))
 }

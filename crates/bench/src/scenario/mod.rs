@@ -1,6 +1,8 @@
 //! The scenarios, and the course that every run of one takes.
 
+mod faults;
 mod findings;
+mod hot_key;
 mod plans;
 mod promo;
 mod search;
@@ -15,7 +17,7 @@ use serde::Serialize;
 use self::plans::Plans;
 pub(crate) use self::search::P99_MS_MAX;
 use self::search::Search;
-use crate::args::{Args, LoadArgs};
+use crate::args::{Args, ClusterArgs, LoadArgs};
 use crate::report::{Figures, Measured, Report};
 use crate::system::{Subject, System};
 use crate::testbed::Testbed;
@@ -45,8 +47,20 @@ pub(crate) enum Scenario {
     StormReroute,
     /// Each worker wants thousands of other workers' keys a second
     StormFlood,
-    /// Twice the sustainable rate, then half of it
+    /// A multiple of the sustainable rate, then half of it
     Overload,
+    /// One key is offered a multiple of what it can take
+    HotKey,
+    /// Short spikes of orders that each touch several hot keys
+    Spikes,
+    /// The store node that leads most groups is killed
+    KilledLeader,
+    /// That node and a worker are killed together
+    KilledLeaderAndWorker,
+    /// That node is stopped cleanly, and started again
+    RestartedStore,
+    /// Two store nodes are frozen for 330 ms, ten times, while each id goes to two workers
+    StalledStores,
     /// Transfers between random accounts at random workers, with no locality at all
     Uniform,
     /// The cost of a lease move, beside a local hit and a store read
@@ -70,7 +84,9 @@ impl Scenario {
 
     /// Fails if the command line cannot serve this scenario.
     pub(crate) fn check_fit(self, args: &Args) -> Result<()> {
-        let has_event = self.is_storm() || matches!(self, Self::PausedOwner | Self::Overload);
+        let has_event = self.is_storm()
+            || self.hurts_the_store()
+            || matches!(self, Self::PausedOwner | Self::Overload | Self::HotKey);
         ensure!(
             !has_event || args.load.seconds.is_none_or(|seconds| seconds >= EVENTFUL_SECONDS_MIN),
             "{self} does not fit in under {EVENTFUL_SECONDS_MIN} s; pass more --seconds"
@@ -79,7 +95,15 @@ impl Scenario {
             self != Self::PausedOwner || args.cluster.url.is_none(),
             "{self} stops a worker's process, so it must start its own cluster; leave out --url"
         );
-        let has_transfers = matches!(self, Self::StormFlood | Self::Uniform | Self::Transfer);
+        let ClusterArgs { url, postgres, stores, .. } = &args.cluster;
+        ensure!(
+            !self.hurts_the_store() || url.is_none() && postgres.is_none() && *stores >= 3,
+            "{self} must start three store nodes or more; leave out --url and --postgres"
+        );
+        let has_transfers = matches!(
+            self,
+            Self::StormFlood | Self::Uniform | Self::Transfer | Self::HotKey | Self::Spikes
+        );
         ensure!(
             !has_transfers || args.load.books.is_none(),
             "{self} leaves no receipts for a later run to check; leave out --books"
@@ -101,7 +125,13 @@ impl Scenario {
     }
 
     pub(crate) async fn run(self, args: &LoadArgs, testbed: &Testbed) -> Result<Report> {
-        let needs_two = [Self::PausedOwner, Self::StormReroute, Self::StormFlood, Self::Transfer];
+        let needs_two = [
+            Self::PausedOwner,
+            Self::StormReroute,
+            Self::StormFlood,
+            Self::Transfer,
+            Self::KilledLeaderAndWorker,
+        ];
         ensure!(
             testbed.workers() > 1 || !needs_two.contains(&self),
             "{self} moves leases between workers; run it on at least two"
@@ -143,6 +173,11 @@ impl Scenario {
         matches!(self, Self::StormWake | Self::StormReroute | Self::StormFlood)
     }
 
+    fn hurts_the_store(self) -> bool {
+        use Scenario::{KilledLeader, KilledLeaderAndWorker, RestartedStore, StalledStores};
+        matches!(self, KilledLeader | KilledLeaderAndWorker | RestartedStore | StalledStores)
+    }
+
     async fn measure(
         self,
         workload: &mut Workload<'_>,
@@ -157,7 +192,7 @@ impl Scenario {
             Self::Overload => {
                 let sustainable = search.given_or_share_of_highest(rate, 1.0, workload).await?;
                 let stretch = workload.run(plans.full(sustainable)).await?;
-                let findings = findings::overload(&stretch, sustainable);
+                let findings = findings::overload(&stretch, sustainable, plans.multiple());
                 (stretch, findings)
             }
             _ => {
@@ -165,6 +200,17 @@ impl Scenario {
                 match self {
                     Self::HotPromo => promo::hot(workload, plan).await?,
                     Self::PausedOwner => promo::paused(workload, plan).await?,
+                    Self::HotKey => hot_key::overload(workload, plans, plan).await?,
+                    Self::KilledLeader | Self::KilledLeaderAndWorker => {
+                        faults::kill(workload, plan).await?
+                    }
+                    Self::RestartedStore => faults::restart(workload, plan).await?,
+                    Self::StalledStores => faults::stall(workload, plan).await?,
+                    Self::Spikes => {
+                        let stretch = workload.run(plan).await?;
+                        let findings = hot_key::spikes(&stretch);
+                        (stretch, findings)
+                    }
                     _ => {
                         let stretch = workload.run(plan).await?;
                         let mut findings = findings::storm(&stretch);

@@ -2,12 +2,13 @@
 //!
 //! An event takes a fixed part of its run, so a shorter run has the same shape.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::{Scenario, promo, transfer};
 use crate::args::LoadArgs;
 use crate::job::{DISCOUNT_CENTS, Kind, Population};
-use crate::traffic::{Plan, Shape, Source, Storm, Stream};
+use crate::traffic::{Plan, SELLER_COUNT, Shape, Source, Storm, Stream};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Where the rate is meant to be too high. Clients that never gave up would still
@@ -20,10 +21,12 @@ const READ_ONLY_SHARE: f64 = 0.3;
 const PROMO_LIFE_SHARE: f64 = 0.8;
 /// Reads of the promo for each hot ride, in `paused-owner`.
 const HOT_READS_PER_RIDE: f64 = 0.1;
+/// Of those who pay a hot key: enough that none is hot itself, at any but the smallest scales.
+const BUYERS: RangeInclusive<u32> = 2 * SELLER_COUNT..=2_000_000;
 
 pub(super) struct Plans<'a> {
     scenario: Scenario,
-    args: &'a LoadArgs,
+    pub(super) args: &'a LoadArgs,
     worker_count: usize,
     length_s: u32,
 }
@@ -50,6 +53,15 @@ impl<'a> Plans<'a> {
                 // Not a whole number of discounts, so that the last ride gets part of one.
                 population.with_global_promo(rides * i64::from(DISCOUNT_CENTS) + 1)
             }
+            Scenario::HotKey | Scenario::Spikes => {
+                let count = population.count(Kind::Wallet).clamp(*BUYERS.start(), *BUYERS.end());
+                let is_padded = self.scenario == Scenario::HotKey;
+                population.with_savings(count).with_padding(if is_padded {
+                    self.args.value_bytes
+                } else {
+                    0
+                })
+            }
             _ => population,
         }
     }
@@ -57,6 +69,11 @@ impl<'a> Plans<'a> {
     /// How long a storm's shift, or an overload, lasts.
     fn shift_s(&self) -> u32 {
         self.length_s / 2
+    }
+
+    /// How many times what it can take the cluster, or the key, is offered.
+    pub(super) fn multiple(&self) -> f64 {
+        self.args.multiple.unwrap_or(if self.scenario == Scenario::HotKey { 3.0 } else { 2.0 })
     }
 
     /// What a search holds the p99 within.
@@ -83,8 +100,12 @@ impl<'a> Plans<'a> {
         let hot_rate = f64::from(self.args.hot_rate);
         let hot_rides = Stream::constant(Source::HotRides, hot_rate);
         let event_start_s = self.length_s / 6;
-        if self.scenario == Scenario::Overload || self.scenario.is_storm() {
+        if matches!(self.scenario, Scenario::Overload | Scenario::HotKey)
+            || self.scenario.is_storm()
+        {
             plan.event_s = event_start_s..event_start_s + self.shift_s();
+        } else if self.scenario.hurts_the_store() {
+            plan.event_s = event_start_s..event_start_s + 1;
         }
         match self.scenario {
             Scenario::HotPromo => plan.streams.push(hot_rides),
@@ -95,9 +116,16 @@ impl<'a> Plans<'a> {
             }
             Scenario::Overload => {
                 let half = Stream::constant(Source::Cities, 0.5 * rate);
-                plan.streams =
-                    vec![half, Stream { per_second: 1.5 * rate, event_only: true, ..half }];
+                let per_second = (self.multiple() - 0.5) * rate;
+                plan.streams = vec![half, Stream { per_second, event_only: true, ..half }];
                 plan.patience = OVERLOAD_PATIENCE;
+            }
+            Scenario::HotKey => plan.patience = OVERLOAD_PATIENCE,
+            Scenario::Spikes => plan.streams.push(Stream::constant(Source::Orders, hot_rate)),
+            Scenario::KilledLeaderAndWorker => plan.shape.dead_entry = Some(self.worker_count - 1),
+            Scenario::StalledStores => {
+                plan.event_s.end = self.length_s - event_start_s;
+                plan.shape.copies_all = true;
             }
             Scenario::StormFlood => {
                 let keys_per_second = f64::from(self.args.flood_rate) * self.worker_count as f64;

@@ -54,7 +54,7 @@ pub(super) async fn paused(
         sleep_until_second(start, pause_at_s).await;
         let holder = testbed.lease(&key).await?.holder;
         let holder = holder.context("nobody holds the promo; pass a longer --warm-up")?;
-        let node = testbed.node(&holder)?;
+        let node = testbed.cluster()?.node(&holder)?;
         node.pause()?;
         let paused_at = start.elapsed();
         sleep(Duration::from_secs(PAUSE_S.into())).await;

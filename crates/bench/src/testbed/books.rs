@@ -24,6 +24,8 @@ use crate::job::{Account, DISCOUNT_CENTS, Kind, Names, Population, Receipt, Tick
 
 const IMPORT_ACCOUNTS_MAX: usize = 1000;
 const IMPORTS_AT_ONCE_PER_WORKER: usize = 8;
+/// Of each string that pads a value, with its quotes and its comma.
+const NOTE_BYTES: u32 = 64;
 /// An export is parsed in pieces of about this size, on this many threads.
 const PIECE_BYTES: usize = 256 << 10;
 const PARSERS_MAX: usize = 8;
@@ -106,6 +108,14 @@ fn opening_value(population: &Population, account: Account) -> Value {
     match account.kind {
         kind if population.is_counter(kind) => cents.to_string().into(),
         Kind::Promo => format!(r#"{{"cents":{cents},"centsPerRide":{DISCOUNT_CENTS}}}"#).into(),
+        _ if population.padding_bytes(account) > 0 => {
+            // Many short strings that hardly compress, as a long history would be.
+            let note =
+                |_| format!("{:032x}{:029x}", rand::random::<u128>(), rand::random::<u128>() >> 12);
+            let notes: Vec<_> =
+                (0..population.padding_bytes(account) / NOTE_BYTES).map(note).collect();
+            serde_json::json!({ "cents": cents, "notes": notes }).to_string().into()
+        }
         _ => format!(r#"{{"cents":{cents}}}"#).into(),
     }
 }

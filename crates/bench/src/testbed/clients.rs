@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::http::Http;
-use crate::job::{Call, Names, Reply, Request, Ride, fee_percent};
+use crate::job::{Call, Kind, Names, Order, Reply, Request, Ride, fee_percent};
 use crate::load::{Attempt, Gateway};
 
 /// After this long a client tries another worker.
@@ -112,6 +112,12 @@ impl Clients {
                 let arguments = TransferArguments { from, to, cents: transfer.cents };
                 ("transfer", serde_json::to_writer(&mut text, &arguments))
             }
+            Request::Order(Order { buyer, sellers, cents }) => {
+                let key = |index: &u32| names.key(Kind::Savings.account(*index));
+                let to: Vec<_> = sellers.iter().map(key).collect();
+                let arguments = json!({ "from": key(buyer), "to": to, "cents": cents });
+                ("order", serde_json::to_writer(&mut text, &arguments))
+            }
             Request::PublishTariff { version } => {
                 let (name, percent) = (names.tariff(), fee_percent(Some(*version)));
                 let arguments = json!({ "name": name, "version": version, "feePercent": percent });
@@ -188,7 +194,7 @@ fn reply(request: &Request, outcome: &Outcome) -> Option<Reply> {
         Outcome::Committed { result } => match request {
             Request::Settle(_) => serde_json::from_slice(result).ok().map(Reply::Settled),
             Request::Statement { .. } => serde_json::from_slice(result).ok().map(Reply::Statement),
-            Request::Transfer(_) | Request::PublishTariff { .. } => {
+            Request::Transfer(_) | Request::Order(_) | Request::PublishTariff { .. } => {
                 (**result == *b"null").then_some(Reply::Done)
             }
         },

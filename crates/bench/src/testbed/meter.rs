@@ -119,6 +119,8 @@ struct Watched {
     url: String,
     role: Role,
     last: Reading,
+    /// The CPU that its earlier processes used, if it is a store node that was restarted.
+    earlier_cpu_seconds: f64,
 }
 
 impl Meter {
@@ -129,8 +131,14 @@ impl Meter {
         others: Option<UsageWatch>,
     ) -> Result<Self> {
         let http = http.timeout(SCRAPE_TIMEOUT).build()?;
-        let watch =
-            |role| move |url| Watched { url: format!("{url}/metrics"), role, last: Reading::NONE };
+        let watch = |role| {
+            move |url| Watched {
+                url: format!("{url}/metrics"),
+                role,
+                last: Reading::NONE,
+                earlier_cpu_seconds: 0.0,
+            }
+        };
         let workers = worker_urls.iter().map(watch(Role::Worker));
         let nodes = workers.chain(store_urls.iter().map(watch(Role::Store))).collect();
         Ok(Self { http, nodes, others })
@@ -157,9 +165,15 @@ impl Meter {
             let scrape =
                 async { http.get(&node.url).send().await?.error_for_status()?.text().await };
             if let Ok(text) = scrape.await {
+                let (before, cpu) = (node.last, Metric::StoreCpuSeconds);
                 node.last = Reading::parse(&text, node.role);
+                if node.last[cpu] < before[cpu] {
+                    node.earlier_cpu_seconds += before[cpu];
+                }
             }
-            node.last
+            let mut reading = node.last;
+            reading.0[Metric::StoreCpuSeconds as usize] += node.earlier_cpu_seconds;
+            reading
         });
         join_all(scrapes).await.into_iter().fold(own, Reading::add)
     }

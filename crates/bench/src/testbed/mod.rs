@@ -110,8 +110,25 @@ impl Testbed {
         Ok(self.clients[0].lease(key).await?)
     }
 
-    pub(crate) fn node(&self, name: &str) -> Result<&Node> {
-        self.own.as_ref().context("only a cluster started here has nodes to signal")?.0.node(name)
+    pub(crate) fn cluster(&self) -> Result<&Cluster> {
+        Ok(&self.own.as_ref().context("only a cluster started here has nodes to signal")?.0)
+    }
+
+    /// The store node that leads the most groups.
+    pub(crate) async fn chief_leader(&self) -> Result<&Node> {
+        let (http, mut leaders) = (self.http()?.timeout(ADMIN_TIMEOUT).build()?, Vec::new());
+        for node in self.cluster()?.with_role(Role::Store) {
+            let metrics = http.get(format!("{}/metrics", node.url)).send().await?.text().await?;
+            let is_led =
+                |line: &&str| line.starts_with("leaseflow_store_leader{") && line.ends_with(" 1");
+            leaders.push((metrics.lines().filter(is_led).count(), node));
+        }
+        let chief = leaders.into_iter().filter(|(led, _)| *led > 0).max_by_key(|(led, _)| *led);
+        Ok(chief.context("no store node says that it leads a group")?.1)
+    }
+
+    pub(crate) async fn live_tenures(&self) -> Result<Vec<u32>> {
+        Ok(self.clients[0].status().await?.view.live().map(|member| member.tenure.0).collect())
     }
 
     /// Stops the cluster, and adds to `error` where its logs have been left.

@@ -115,6 +115,7 @@ impl Vault {
                 return Reply::Statement(Statement { balances, tariff_version });
             }
             Request::Transfer(transfer) => self.post(transfer.postings()),
+            Request::Order(order) => self.post(order.transfers().flat_map(|it| it.postings())),
             Request::PublishTariff { .. } if self.vice == Vice::ReadsStaleTariff => {}
             Request::PublishTariff { version } => {
                 self.tariff_version = self.tariff_version.max(*version);

@@ -11,7 +11,7 @@ use rand_distr::weighted::WeightedAliasIndex;
 
 use super::cities::Cities;
 use super::{Class, Plan, Source};
-use crate::job::{Kind, Population, Request, Ride, Transfer, zipf_weights};
+use crate::job::{Kind, Order, Population, Request, Ride, Transfer, zipf_weights};
 
 const PROMO_SHARE: f64 = 0.5;
 const SPLIT_SHARE: f64 = 0.1;
@@ -22,6 +22,13 @@ const FREQUENT_SHARE: f64 = 0.8;
 const FARE_CENTS: Range<u32> = 500..4_000;
 /// How many workers the global promo's requests enter at.
 const HOT_ENTRY_COUNT: usize = 40;
+/// How long a load balancer goes on sending to a worker that has died.
+const HEALTH_CHECK_S: f64 = 0.1;
+/// A spike is the last second of each such period.
+const SPIKE_PERIOD_S: u32 = 5;
+const SELLERS_PER_SPIKE: u32 = 10;
+/// The first savings accounts, which are paid and never pay.
+pub(crate) const SELLER_COUNT: u32 = 100 * SELLERS_PER_SPIKE;
 
 /// A [`Plan`], made ready to draw from.
 pub(crate) struct Traffic {
@@ -39,6 +46,7 @@ pub(super) struct Origin {
     city: usize,
     /// How far the event has got, from 0 to 1.
     shifted: f64,
+    due_s: f64,
 }
 
 impl Traffic {
@@ -67,12 +75,23 @@ impl Traffic {
                 }
                 _ => random.random_range(0..self.worker_count),
             };
-            return Origin { entry, city, shifted };
+            let entry = match self.plan.shape.dead_entry {
+                Some(dead) if dead == entry && due_s > event.start as f64 + HEALTH_CHECK_S => {
+                    (dead + 1 + city % (self.worker_count - 1)) % self.worker_count
+                }
+                _ => entry,
+            };
+            return Origin { entry, city, shifted, due_s };
         }
     }
 
+    /// Whether `source` sends anything at that moment.
+    pub(super) fn is_flowing(source: Source, due_s: f64) -> bool {
+        source != Source::Orders || due_s as u32 % SPIKE_PERIOD_S == SPIKE_PERIOD_S - 1
+    }
+
     pub(super) fn copy_entry(&self, entry: usize, random: &mut impl Rng) -> Option<usize> {
-        let copied = random.random_bool(COPIED_SHARE);
+        let copied = self.plan.shape.copies_all || random.random_bool(COPIED_SHARE);
         copied
             .then(|| (entry + random.random_range(1..self.worker_count.max(2))) % self.worker_count)
     }
@@ -105,7 +124,22 @@ impl Traffic {
             Source::Tariffs => (Class::Tariffs, Request::PublishTariff { version: 0 }),
             Source::FloodTransfers => transfer(self.flood_pair(origin, turn), random),
             Source::UniformTransfers => transfer(self.any_pair(random), random),
+            Source::HotTransfers => transfer([self.buyer(random), 0], random),
+            Source::Orders => (Class::Orders, Request::Order(self.order(origin, random))),
         }
+    }
+
+    fn buyer(&self, random: &mut impl Rng) -> u32 {
+        random.random_range(SELLER_COUNT..self.population.count(Kind::Savings))
+    }
+
+    /// From two to four of its spike's sellers.
+    fn order(&self, origin: Origin, random: &mut impl Rng) -> Order {
+        let first = origin.due_s as u32 / SPIKE_PERIOD_S * SELLERS_PER_SPIKE % SELLER_COUNT;
+        let count = random.random_range(2..=4);
+        let places = rand::seq::index::sample(random, SELLERS_PER_SPIKE as usize, count);
+        let sellers = places.iter().map(|place| first + place as u32).collect();
+        Order { buyer: self.buyer(random), sellers, cents: random.random_range(FARE_CENTS) }
     }
 
     fn ride(&self, origin: Origin, random: &mut impl Rng) -> Ride {

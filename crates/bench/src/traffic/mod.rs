@@ -12,7 +12,7 @@ mod tests;
 use std::ops::Range;
 use std::time::Duration;
 
-pub(crate) use self::draw::Traffic;
+pub(crate) use self::draw::{SELLER_COUNT, Traffic};
 pub(crate) use self::schedule::{Schedule, Share};
 
 use crate::job::Request;
@@ -82,6 +82,10 @@ pub(crate) enum Source {
     /// Each worker goes round accounts of its own, in turn. When the event starts, every
     /// account is dealt to another worker.
     FloodTransfers,
+    /// Transfers from any savings account to the first, at any worker.
+    HotTransfers,
+    /// For one second in five, orders at any worker. Each spike is on a few new sellers.
+    Orders,
 }
 
 /// How the cities' requests differ from steady ones.
@@ -92,6 +96,10 @@ pub(crate) struct Shape {
     pub(crate) reads_tariff: bool,
     pub(crate) global_promo_share: f64,
     pub(crate) storm: Option<Storm>,
+    /// Every request is sent twice.
+    pub(crate) copies_all: bool,
+    /// A worker that dies when the event starts. A moment later, its cities send to the others.
+    pub(crate) dead_entry: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,12 +118,13 @@ pub(crate) enum Class {
     HotRides,
     Reads,
     Transfers,
+    Orders,
     Tariffs,
 }
 
 impl Class {
-    pub(crate) const ALL: [Self; 5] =
-        [Self::Rides, Self::HotRides, Self::Reads, Self::Transfers, Self::Tariffs];
+    pub(crate) const ALL: [Self; 6] =
+        [Self::Rides, Self::HotRides, Self::Reads, Self::Transfers, Self::Orders, Self::Tariffs];
     pub(crate) const SETTLES: [Self; 2] = [Self::Rides, Self::HotRides];
 }
 

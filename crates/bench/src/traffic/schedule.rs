@@ -82,7 +82,7 @@ impl Iterator for Schedule {
             let (source, due_s) = (flow.stream.source, flow.due_s);
             flow.advance(random);
             let origin = traffic.origin(source, due_s, random);
-            if origin.entry % share.count == share.index {
+            if origin.entry % share.count == share.index && Traffic::is_flowing(source, due_s) {
                 let turn = &mut flow.turns[origin.entry];
                 let (class, request) = traffic.request(source, origin, *turn, random);
                 *turn += 1;

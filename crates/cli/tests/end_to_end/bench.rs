@@ -79,6 +79,26 @@ async fn nothing_is_stale_when_the_promos_holder_is_paused() {
     assert!(place.path(&format!("plots/paused-owner-{}.svg", report["seed"])).exists());
 }
 
+#[tokio::test]
+async fn the_books_balance_through_faults_of_the_store() {
+    let place = Place::new().await;
+    let scenarios = "killed-leader-and-worker restarted-store stalled-stores";
+    let reports = bench(&place, &format!("{scenarios} --seconds 6 --workers 2 --books kept"));
+    assert!(reports[0]["load"]["all"]["resent"].as_u64() > Some(0));
+    assert!(reports[1]["load"]["findings"][3]["value"].as_f64() > Some(0.0));
+    assert!(reports[2]["load"]["all"]["longest_ms"].as_f64().is_none_or(|ms| ms > 250.0));
+}
+
+#[tokio::test]
+async fn the_books_balance_with_a_large_hot_key_and_with_spikes() {
+    let place = Place::new().await;
+    let flags = "hot-key spikes --key-rate 20 --value-bytes 60000 --seconds 6 --workers 2";
+    for (report, class) in bench(&place, flags).iter().zip(["transfers", "orders"]) {
+        let hot = &report["load"]["classes"][1];
+        assert!(hot["class"] == class && hot["committed"].as_u64() > Some(0), "{hot}");
+    }
+}
+
 /// The global promo makes PostgreSQL's transactions conflict, and so be retried.
 #[tokio::test]
 async fn postgres_and_redis_do_the_same_job_and_are_compared() {

@@ -1,0 +1,135 @@
+//! Scenarios that kill, restart or stall nodes under load, and measure what clients feel.
+//!
+//! Each leaves the cluster whole again, so that its books can be read and another run can follow.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use leaseflow_cluster::{Node, Role};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, sleep_until};
+
+use super::findings::normal_p99_ms;
+use crate::report::Finding;
+use crate::report::Goal::AtMost;
+use crate::traffic::{Class, Plan};
+use crate::workload::{Stretch, Workload, sleep_until_second};
+
+const LEADER_RECOVERY_S_MAX: f64 = 1.0;
+const LEADER_AND_WORKER_RECOVERY_S_MAX: f64 = 1.5;
+const RESTART_P99_MS_MAX: f64 = 50.0;
+const STALL: Duration = Duration::from_millis(330);
+const STALL_COUNT: u32 = 10;
+
+/// Kills the store node that leads most groups, and the plan's dead worker if it has one.
+pub(super) async fn kill(
+    workload: &mut Workload<'_>,
+    plan: Plan,
+) -> Result<(Stretch, Vec<Finding>)> {
+    let (testbed, at_s) = (workload.testbed, plan.window(plan.event_s.clone()).start);
+    let cluster = testbed.cluster()?;
+    let worker = plan.shape.dead_entry.and_then(|dead| cluster.with_role(Role::Worker).nth(dead));
+    let kill = async |start| {
+        sleep_until_second(start, at_s - 1).await;
+        let victims: Vec<_> = [testbed.chief_leader().await?].into_iter().chain(worker).collect();
+        sleep_until_second(start, at_s).await;
+        try_join_all(victims.iter().map(|victim| blocking(victim, Node::kill))).await?;
+        Ok(victims)
+    };
+    let (stretch, victims) = workload.run_beside(plan, kill).await?;
+    try_join_all(victims.iter().map(|victim| victim.start())).await?;
+    cluster.wait_until_ready().await?;
+
+    let Stretch { plan, timeline, .. } = &stretch;
+    let (normal_ms, rest) = (normal_p99_ms(&stretch), at_s..plan.measured().end);
+    let recovery_s = timeline.seconds_until_p99_is_within(normal_ms, rest.clone());
+    let goal = worker.map_or(LEADER_RECOVERY_S_MAX, |_| LEADER_AND_WORKER_RECOVERY_S_MAX);
+    let recovered = rest.end.min(at_s.saturating_add(recovery_s.ceil() as usize))..rest.end;
+    let [worst_ms, later_ms] =
+        [rest, recovered].map(|seconds| timeline.summary(&Class::ALL, seconds).worst_second_p99_ms);
+    let findings = vec![
+        Finding::new(
+            format!("p99 is within {normal_ms:.0} ms again after"),
+            recovery_s,
+            "s",
+            AtMost(goal),
+        ),
+        Finding::plain("worst one-second p99 from the kill on", worst_ms, "ms"),
+        Finding::plain("  once it had recovered", later_ms, "ms"),
+    ];
+    Ok((stretch, findings))
+}
+
+/// Stops the store node that leads most groups as a service manager would, and starts it again.
+pub(super) async fn restart(
+    workload: &mut Workload<'_>,
+    plan: Plan,
+) -> Result<(Stretch, Vec<Finding>)> {
+    let (testbed, at_s) = (workload.testbed, plan.window(plan.event_s.clone()).start);
+    let restart = async |start| {
+        sleep_until_second(start, at_s).await;
+        let (node, began) = (testbed.chief_leader().await?, Instant::now());
+        blocking(node, Node::stop).await?;
+        let stopped_s = began.elapsed().as_secs_f64();
+        node.start().await?;
+        testbed.cluster()?.wait_until_ready().await?;
+        Ok([stopped_s, began.elapsed().as_secs_f64()])
+    };
+    let (stretch, [stopped_s, ready_s]) = workload.run_beside(plan, restart).await?;
+    let [calm_ms, worst_ms] = worst_seconds_ms(&stretch);
+    let findings = vec![
+        Finding::plain("worst one-second p99 before the restart", calm_ms, "ms"),
+        Finding::new("  from then on", worst_ms, "ms", AtMost(RESTART_P99_MS_MAX)),
+        Finding::plain("the node had stopped after", stopped_s, "s"),
+        Finding::plain("  and was ready again after", ready_s, "s"),
+    ];
+    Ok((stretch, findings))
+}
+
+/// Freezes two store nodes at a time, each pair in turn, so that groups lose their quorum.
+pub(super) async fn stall(
+    workload: &mut Workload<'_>,
+    plan: Plan,
+) -> Result<(Stretch, Vec<Finding>)> {
+    let (testbed, event) = (workload.testbed, plan.window(plan.event_s.clone()));
+    let stores: Vec<_> = testbed.cluster()?.with_role(Role::Store).collect();
+    let stall = async |start: Instant| {
+        sleep_until_second(start, event.start - 1).await;
+        let before = testbed.live_tenures().await?;
+        let [first, span] = [event.start, event.len()].map(|it| Duration::from_secs(it as u64));
+        for turn in 0..STALL_COUNT {
+            sleep_until((start + first + span * turn / STALL_COUNT).into()).await;
+            let pair = || stores.iter().cycle().skip(turn as usize).take(2);
+            pair().try_for_each(|node| node.pause())?;
+            sleep(STALL).await;
+            pair().try_for_each(|node| node.resume())?;
+        }
+        Ok(before)
+    };
+    let (stretch, before) = workload.run_beside(plan, stall).await?;
+    testbed.cluster()?.wait_until_ready().await?;
+    let after = testbed.live_tenures().await?;
+    // Tenures are numbered as they begin, so this counts those that came and went too.
+    let [last_before, last] = [&before, &after].map(|live| live.iter().max().copied().unwrap_or(0));
+    let begun = last.saturating_sub(last_before) as usize;
+    let ended = (before.len() + begun).saturating_sub(after.len());
+    let [calm_ms, worst_ms] = worst_seconds_ms(&stretch);
+    let findings = vec![
+        Finding::new("tenures ended", ended as f64, "", AtMost(0.0)),
+        Finding::plain("worst one-second p99 before the stalls", calm_ms, "ms"),
+        Finding::plain("  from then on", worst_ms, "ms"),
+    ];
+    Ok((stretch, findings))
+}
+
+/// The worst second's p99 before the event, and from its start on.
+pub(super) fn worst_seconds_ms(Stretch { plan, timeline, .. }: &Stretch) -> [f64; 2] {
+    [0..plan.event_s.start, plan.event_s.start..plan.length_s]
+        .map(|seconds| timeline.summary(&Class::ALL, plan.window(seconds)).worst_second_p99_ms)
+}
+
+async fn blocking(node: &Node, action: fn(&Node) -> Result<()>) -> Result<()> {
+    let node = node.clone();
+    spawn_blocking(move || action(&node)).await?
+}
