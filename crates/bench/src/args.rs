@@ -67,6 +67,9 @@ pub(crate) struct LoadArgs {
     /// 1 is 40 million riders and 2 million drivers [default: 0.001 for each core]
     #[arg(long, value_parser = within(1e-6, 50.0))]
     scale: Option<f64>,
+    /// Load this many old rides' receipts beforehand, and their ids' outcomes
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub(crate) old_receipts: u32,
     /// Repeats an earlier run's traffic [default: a new one for each run]
     #[arg(long)]
     pub(crate) seed: Option<u64>,

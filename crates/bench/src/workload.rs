@@ -57,12 +57,20 @@ impl<'a, S: Subject> Workload<'a, S> {
         let names = args.books.as_ref().map_or_else(Names::fresh, |books| {
             // The seed is all that the parts of a run have in common.
             let run = if args.part.count > 1 { seed } else { rand::random() };
-            let books = format!("{books} {} {}", args.scale(), args.counters);
+            let books = format!("{books} {} {} {}", args.scale(), args.counters, args.old_receipts);
             Names::shared(&books, run)
         });
-        let population = population.with_counters(args.counters);
-        testbed.set_up(names, &population, args, &progress("opening accounts", count)).await?;
-        eprintln!("opened {} accounts in {:.1?}", HumanCount(count), started.elapsed());
+        let population = population.with_counters(args.counters).with_old_rides(args.old_receipts);
+        testbed
+            .set_up(
+                names,
+                &population,
+                args,
+                &progress("loading keys", count + 2 * u64::from(args.old_receipts)),
+            )
+            .await?;
+        let [count, old] = [count, args.old_receipts.into()].map(HumanCount);
+        eprintln!("opened {count} accounts, with {old} old receipts, in {:.1?}", started.elapsed());
         let referee = Arc::new(Referee::new(population.clone()));
         Ok(Self { testbed, names, population, ledger: Vec::new(), args, seed, referee })
     }
@@ -103,8 +111,9 @@ impl<'a, S: Subject> Workload<'a, S> {
         }
         let audit = async |ledger: Vec<Page>| {
             let (mut audit, started) = (Audit::new(&population, &ledger), Instant::now());
-            let expected =
-                population.account_count() + ledger.iter().map(Page::receipt_count).sum::<u64>();
+            let expected = population.account_count()
+                + u64::from(args.old_receipts)
+                + ledger.iter().map(Page::receipt_count).sum::<u64>();
             testbed
                 .read_books(names, &mut audit, &progress("checking the books", expected))
                 .await?;

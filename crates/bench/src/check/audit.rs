@@ -16,6 +16,8 @@ pub(crate) struct Books {
     pub(crate) were_read: bool,
     pub(crate) accounts: u64,
     pub(crate) receipts: u64,
+    /// Those that were loaded beforehand.
+    pub(crate) old_receipts: u64,
     /// Wrong answers during the run, and then faults in the books.
     pub(crate) violations: Violations,
 }
@@ -30,13 +32,14 @@ impl Books {
 }
 
 pub(crate) struct Audit<'a> {
-    population: &'a Population,
+    pub(crate) population: &'a Population,
     ledger: &'a [Page],
     /// By kind and index: how much of each account's change no receipt explains yet.
     unexplained_cents: [Vec<i64>; Kind::ALL.len()],
     has_balance: [Vec<bool>; Kind::ALL.len()],
     /// By page and line.
     has_receipt: Vec<Vec<bool>>,
+    has_old_receipt: Vec<bool>,
     /// The last balances of the riders whose rides aborted.
     short_wallets: HashMap<u32, i64, foldhash::fast::RandomState>,
     /// The promos that have something left, and those that gave less than a full discount.
@@ -57,6 +60,7 @@ impl<'a> Audit<'a> {
             unexplained_cents: Kind::ALL.map(|kind| vec![0; count(kind)]),
             has_balance: Kind::ALL.map(|kind| vec![false; count(kind)]),
             has_receipt: ledger.iter().map(|page| vec![false; page.lines.len()]).collect(),
+            has_old_receipt: vec![false; population.old_ride_count() as usize],
             short_wallets: short_riders.map(|rider| (*rider, 0)).collect(),
             unspent_promos: BTreeSet::new(),
             short_promos: BTreeSet::new(),
@@ -117,6 +121,16 @@ impl<'a> Audit<'a> {
         self.object(format!("{ticket:?} {fault}: {receipt:?}"));
     }
 
+    /// Notes that an old ride's receipt is there, just as it was loaded.
+    pub(crate) fn old_receipt(&mut self, number: u32) {
+        match self.has_old_receipt.get_mut(number as usize) {
+            Some(seen @ false) => {
+                (*seen, self.books.old_receipts) = (true, self.books.old_receipts + 1)
+            }
+            _ => self.object(format!("old ride {number} has a receipt too many")),
+        }
+    }
+
     /// Takes on trust a receipt of an earlier run, whose global promo this run's has replaced.
     pub(crate) fn receipt_of_other_run(&mut self, mut receipt: Receipt) {
         if receipt.promo.take_if(|promo| *promo == self.population.global_promo()).is_some() {
@@ -129,6 +143,9 @@ impl<'a> Audit<'a> {
         let violations = &mut self.books.violations;
         if self.created_cents != 0 {
             violations.add(format!("money is not conserved: {:+} cents", self.created_cents));
+        }
+        for (number, _) in self.has_old_receipt.iter().enumerate().filter(|(_, seen)| !**seen) {
+            violations.add(format!("old ride {number} has lost its receipt"));
         }
         for promo in self.short_promos.intersection(&self.unspent_promos) {
             violations.add(format!("promo {promo} gave a short discount, yet is not empty"));

@@ -13,6 +13,8 @@ use super::Account;
 const FEISTEL_ROUNDS: u64 = 4;
 /// The part of a UUID's lower half that its variant leaves free.
 const UUID_LOW_MASK: u64 = u64::MAX >> 2;
+/// The page that old rides' ids are made from. No ledger is that long.
+const OLD_PAGE: u16 = u16::MAX;
 
 /// Where a request with an id is recorded in the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -125,6 +127,16 @@ impl Names {
         let number = (low ^ hash(high, self.run_salt)) & UUID_LOW_MASK;
         let ticket = Ticket { page: u16::try_from(number >> 32).ok()?, line: number as u32 };
         (self.id(ticket) == id).then_some(ticket)
+    }
+
+    /// The id of an old ride, which is the same for every run on the accounts.
+    pub(crate) fn old_id(self, number: u32) -> Uuid {
+        Self::salted(self.salt).id(Ticket { page: OLD_PAGE, line: number })
+    }
+
+    /// The inverse of [`Names::old_id`].
+    pub(crate) fn old_number(self, id: Uuid) -> Option<u32> {
+        Self::salted(self.salt).ticket(id).filter(|it| it.page == OLD_PAGE).map(|it| it.line)
     }
 
     fn mark(self) -> u32 {

@@ -6,6 +6,10 @@
 
 use std::ops::Range;
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{DISCOUNT_CENTS, Ride, Settled, fee_percent};
+
 pub(crate) const CITY_COUNT: usize = 600;
 const RIDERS_AT_SCALE_1: f64 = 40e6;
 const DRIVERS_AT_SCALE_1: f64 = 2e6;
@@ -61,6 +65,7 @@ pub(crate) struct Population {
     global_promo_cents: i64,
     has_counters: bool,
     padding_bytes: u32,
+    old_ride_count: u32,
 }
 
 impl Population {
@@ -73,6 +78,7 @@ impl Population {
             global_promo_cents: AMPLE_CENTS,
             has_counters: false,
             padding_bytes: 0,
+            old_ride_count: 0,
         }
     }
 
@@ -91,6 +97,30 @@ impl Population {
 
     pub(crate) fn with_counters(self, has_counters: bool) -> Self {
         Self { has_counters, ..self }
+    }
+
+    pub(crate) fn with_old_rides(self, old_ride_count: u32) -> Self {
+        Self { old_ride_count, ..self }
+    }
+
+    pub(crate) fn old_ride_count(&self) -> u32 {
+        self.old_ride_count
+    }
+
+    /// A ride from before the opening balances, and what came of it.
+    pub(crate) fn old_ride(&self, number: u32) -> (Ride, Settled) {
+        let draw = |seed, bound: u32| xxh3_64_with_seed(&number.to_le_bytes(), seed) as u32 % bound;
+        let any = |kind: Kind| draw(kind as u64, self.count(kind));
+        let (fare, promo) = (500 + draw(10, 3_500), (draw(11, 2) == 0).then(|| any(Kind::Promo)));
+        let settled = Settled {
+            discount: promo.map_or(0, |_| DISCOUNT_CENTS),
+            fee: fare * fee_percent(None) / 100,
+            promo_left: promo.map(|_| AMPLE_CENTS + i64::from(number)),
+            tariff_version: None,
+        };
+        let riders = [any(Kind::Wallet)].into_iter().collect();
+        let (driver, city) = (any(Kind::Driver), any(Kind::Fees));
+        (Ride { riders, driver, city, promo, fare, reads_tariff: false }, settled)
     }
 
     /// Makes the first savings account that much larger.

@@ -115,12 +115,14 @@ impl Reply {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct Settled {
     pub(crate) discount: u32,
     pub(crate) fee: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) promo_left: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) tariff_version: Option<u64>,
 }
 

@@ -231,7 +231,9 @@ fn write_books(out: &mut Formatter<'_>, books: &Books) -> Result {
         [books.accounts, books.receipts, books.violations.count].map(HumanCount);
     if books.violations.count == 0 {
         let state = if books.were_read {
-            format!("balanced: {accounts} accounts, {receipts} receipts")
+            let old = format!(" and {} old ones", HumanCount(books.old_receipts));
+            let old = if books.old_receipts > 0 { &old } else { "" };
+            format!("balanced: {accounts} accounts, {receipts} receipts{old}")
         } else {
             "NOT READ".to_owned()
         };

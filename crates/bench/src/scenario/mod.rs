@@ -118,7 +118,8 @@ impl Scenario {
             "PostgreSQL and Redis run only steady; for a hot key, add --global-promo 0.2"
         );
         ensure!(
-            !has_peers || !args.load.counters && args.load.books.is_none(),
+            !has_peers
+                || !args.load.counters && args.load.books.is_none() && args.load.old_receipts == 0,
             "PostgreSQL and Redis do only the plain job, on new books; run the rest apart"
         );
         Ok(())

@@ -4,25 +4,29 @@
 
 use std::borrow::Cow;
 use std::io;
+use std::ops::Range;
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use arrayvec::ArrayVec;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use leaseflow_client::Value;
+use leaseflow_client::{Client, Operation, Value, new_id};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio_util::io::StreamReader;
 use uuid::Uuid;
 
-use super::Testbed;
+use super::{Testbed, history};
 use crate::check::Audit;
 use crate::job::{Account, DISCOUNT_CENTS, Kind, Names, Population, Receipt, Ticket, fee_percent};
 
-const IMPORT_ACCOUNTS_MAX: usize = 1000;
+const BATCH_KEYS: u32 = 1000;
 const IMPORTS_AT_ONCE_PER_WORKER: usize = 8;
 /// Of each string that pads a value, with its quotes and its comma.
 const NOTE_BYTES: u32 = 64;
@@ -48,22 +52,58 @@ impl Testbed {
             return Ok(self.clients[0].import([pair]).await?);
         }
 
-        let pair = |account| (names.key(account), opening_value(population, account));
-        let batches = stream::iter(population.accounts().map(pair)).chunks(IMPORT_ACCOUNTS_MAX);
-        let imports = batches.zip(stream::iter(self.clients.iter().cycle())).map(Ok);
-        let import = |(batch, client): (Vec<_>, &leaseflow_client::Client)| {
-            let client = client.clone();
-            async move {
-                let count = batch.len() as u64;
-                client.import(batch).await.map(|()| progress.inc(count))
-            }
-        };
-        let at_once = IMPORTS_AT_ONCE_PER_WORKER * self.workers();
-        imports
-            .try_for_each_concurrent(at_once, import)
+        // Old rides go first, so that the accounts are as near the top of the tables as use
+        // would have left them.
+        let population = Arc::new(population.clone());
+        let shared = population.clone();
+        let old_rides = move |numbers| history::batches(names, &shared, numbers);
+        self.load(population.old_ride_count(), old_rides, progress)
             .await
-            .context("cannot open the accounts")?;
+            .context("cannot load the old receipts")?;
+        for kind in Kind::ALL {
+            let shared = population.clone();
+            let accounts = move |indexes: Range<u32>| {
+                let pair = |account| (names.key(account), opening_value(&shared, account));
+                let pairs = indexes.map(|index| pair(kind.account(index))).collect();
+                Ok([Operation::Import { id: new_id(), pairs }])
+            };
+            self.load(population.count(kind), accounts, progress)
+                .await
+                .context("cannot open the accounts")?;
+        }
         self.leave_note(&opened, &()).await
+    }
+
+    /// Loads `count` things, whose `batches` are made on every core. Each worker takes the next
+    /// when it has room.
+    async fn load<const N: usize>(
+        &self,
+        count: u32,
+        batches: impl Fn(Range<u32>) -> Result<[Operation; N]> + Clone + Send + 'static,
+        progress: &ProgressBar,
+    ) -> Result<()> {
+        let (next, mut loaders) = (Arc::new(AtomicU64::new(0)), JoinSet::new());
+        for client in self.clients.iter().cycle().take(IMPORTS_AT_ONCE_PER_WORKER * self.workers())
+        {
+            let (client, next) = (Client::clone(client), next.clone());
+            let (batches, progress) = (batches.clone(), progress.clone());
+            loaders.spawn(async move {
+                while let Ok(first) = u32::try_from(next.fetch_add(BATCH_KEYS.into(), Relaxed))
+                    && first < count
+                {
+                    let size = BATCH_KEYS.min(count - first);
+                    for batch in batches(first..first + size)? {
+                        client.load(batch).await?;
+                        progress.inc(size.into());
+                    }
+                }
+                anyhow::Ok(())
+            });
+        }
+        while let Some(loaded) = loaders.join_next().await {
+            loaded??;
+        }
+        Ok(())
     }
 
     pub(crate) async fn balance(&self, key: &str) -> Result<i64> {
@@ -79,8 +119,11 @@ impl Testbed {
     ) -> Result<()> {
         let export = self.clients[0].export().await.context("cannot export the books")?;
         let export = StreamReader::new(export.map_err(io::Error::other));
+        let population = Arc::new(audit.population.clone());
         let parse = async |text: String| {
-            let entries = move || text.lines().map(|line| Entry::of_line(line, names)).collect();
+            let population = population.clone();
+            let entries =
+                move || text.lines().map(|line| Entry::of_line(line, names, &population)).collect();
             io::Result::<Vec<Entry>>::Ok(spawn_blocking(entries).await?)
         };
         let mut parsed = pin!(whole_lines(export).map_ok(parse).try_buffered(PARSERS_MAX));
@@ -167,23 +210,30 @@ enum Entry {
     Balance(Account, i64),
     Receipt(Ticket, Box<Receipt>),
     ReceiptOfOtherRun(Box<Receipt>),
+    OldReceipt(u32),
     Unrelated,
     /// No workflow of this run could have written this line.
     Strange(String),
 }
 
 impl Entry {
-    fn of_line(line: &str, names: Names) -> Self {
-        Self::parse(line, names).unwrap_or_else(|| Self::Strange(line.to_owned()))
+    fn of_line(line: &str, names: Names, population: &Population) -> Self {
+        Self::parse(line, names, population).unwrap_or_else(|| Self::Strange(line.to_owned()))
     }
 
-    fn parse(line: &str, names: Names) -> Option<Self> {
+    fn parse(line: &str, names: Names, population: &Population) -> Option<Self> {
         let Line { key, value } = serde_json::from_str(line).ok()?;
         if let Some(account) = names.account(&key) {
             return Some(Self::Balance(account, cents_in(value.get()).ok()?));
         }
         let Some(id) = key.strip_prefix("receipt:") else { return Some(Self::Unrelated) };
-        let ticket = Uuid::try_parse(id).ok().and_then(|id| names.ticket(id));
+        let id = Uuid::try_parse(id).ok();
+        if let Some(number) = id.and_then(|id| names.old_number(id)) {
+            let is_unchanged =
+                value.get().as_bytes() == history::receipt(names, population, number);
+            return is_unchanged.then_some(Self::OldReceipt(number));
+        }
+        let ticket = id.and_then(|id| names.ticket(id));
         let stored = serde_json::from_str::<StoredReceipt<'_>>(value.get()).ok();
         match (ticket, stored.and_then(|stored| stored.resolve(names)).map(Box::new)) {
             (Some(ticket), Some(receipt)) => Some(Self::Receipt(ticket, receipt)),
@@ -198,6 +248,7 @@ impl Entry {
             Self::Balance(account, cents) => audit.balance(account, cents),
             Self::Receipt(ticket, receipt) => audit.receipt(ticket, &receipt),
             Self::ReceiptOfOtherRun(receipt) => audit.receipt_of_other_run(*receipt),
+            Self::OldReceipt(number) => audit.old_receipt(number),
             Self::Unrelated => {}
             Self::Strange(line) => {
                 audit.object(format!("the export has a line that should not be there: {line}"));
@@ -221,10 +272,28 @@ mod tests {
             });
             serde_json::json!({ "key": format!("receipt:{id}"), "value": receipt }).to_string()
         };
-        let entry = |ids, accounts| Entry::of_line(&line(ids, accounts), ours);
+        let entry =
+            |ids, accounts| Entry::of_line(&line(ids, accounts), ours, &Population::of_savings(0));
         assert!(matches!(entry(ours, ours), Entry::Receipt(..)));
         assert!(matches!(entry(theirs, theirs), Entry::Unrelated));
         assert!(matches!(entry(theirs, ours), Entry::Strange(_)));
         assert!(matches!(entry(ours, theirs), Entry::Strange(_)));
+    }
+
+    #[test]
+    fn an_old_receipt_must_be_there_once_and_unchanged() {
+        let (names, population) = (Names::fresh(), Population::of_savings(0).with_old_rides(4));
+        let mut audit = Audit::new(&population, &[]);
+        for (id, value) in [(0, 0), (1, 1), (1, 1), (2, 3), (3, 3)] {
+            let value = String::from_utf8(history::receipt(names, &population, value)).unwrap();
+            let line = format!(r#"{{"key":"receipt:{}","value":{value}}}"#, names.old_id(id));
+            Entry::of_line(&line, names, &population).enter(&mut audit);
+        }
+        let books = audit.finish();
+        let complaints = ["1 has a receipt too many", "should not be there", "2 has lost"];
+        assert!(
+            books.violations.examples.iter().zip(complaints).all(|(it, part)| it.contains(part))
+        );
+        assert_eq!(books.old_receipts, 3);
     }
 }

@@ -6,6 +6,7 @@
 mod books;
 mod clients;
 mod floors;
+mod history;
 mod http;
 mod meter;
 mod parts;

@@ -38,6 +38,25 @@ async fn the_books_balance_run_after_run_on_one_cluster() {
 }
 
 #[tokio::test]
+async fn old_rides_are_loaded_as_if_they_had_been_settled() {
+    let test = TestCluster::start().await;
+    let worker = test.worker(0);
+    let flags = format!("steady --old-receipts 2500 --seconds 1 --url {}", worker.url);
+    assert_eq!(bench(&test.place, &flags)[0]["books"]["old_receipts"], 2500);
+    let export = worker.command(&["export"]).succeeds();
+    // Most receipts are old ones, and each of these rides is answered from its id.
+    for line in export.lines().filter(|line| line.contains(r#""receipt:"#)).take(20) {
+        let Value::Object(mut pair) = serde_json::from_str(line).unwrap() else { panic!("{line}") };
+        let id = pair["key"].as_str().unwrap().replace("receipt:", "");
+        let ride = pair["value"].as_object_mut().unwrap();
+        let [fee, ..] = ["fee", "discount", "shares"].map(|name| ride.remove(name).unwrap());
+        ride.insert("id".into(), json!(id));
+        let reply = worker.run_as(&id, "settle", &pair["value"].to_string()).await;
+        assert!(reply.replayed && reply.result()["fee"] == fee, "{reply:?}");
+    }
+}
+
+#[tokio::test]
 async fn named_books_serve_later_runs_and_several_generators() {
     // Not a second `Place`: a small machine has only one turn to give.
     let (test, other) = (TestCluster::start().await, tempfile::tempdir().unwrap());
