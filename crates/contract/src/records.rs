@@ -75,9 +75,14 @@ async fn scan_shard(store: &dyn Store, shard: Shard, space: Space) -> Vec<Fact> 
 /// And all of them are told who did.
 pub async fn one_of_many_claimants_wins(store: &dyn Store) {
     let key = Key::user("contested");
-    let told = join_all((1..=20).map(|tenure| claim(store, tenure, &key, Vec::new()))).await;
-    assert!(told[0].holder.is_some());
-    assert!(told.iter().all(|record| *record == told[0]), "{told:?}");
+    let claim = |tenure| RecordRequest::claim(Tenure(tenure), vec![key.clone()], Vec::new());
+    let told = join_all((1..=20).map(|tenure| ask_about(store, &key, claim(tenure)))).await;
+    let won = read(store, &key).await;
+    let (holder, token) = (won.holder.expect("nobody won"), won.token);
+    let hint = Reply::Claimed(vec![Claimed::Hint { holder, token }]);
+    let record = Reply::Claimed(vec![Claimed::Record(won)]);
+    assert_eq!(told[holder.0 as usize - 1], record);
+    assert!(told.iter().all(|reply| [&record, &hint].contains(&reply)), "{told:?}");
 }
 
 /// It keeps its value and gets a higher token, and the retired tenure takes nothing more.

@@ -17,8 +17,10 @@ mod table;
 pub use journals::Journals;
 pub use memory::MemoryStore;
 pub use meta::Meta;
-pub use records::{Footprint, Records, Unapplied};
-pub use table::{MemoryTable, Table};
+pub use records::grants::{Claim, GrantLimits, Grants, SoftAnswer, SoftReply};
+pub use records::keeper::Keeper;
+pub use records::{Directive, Epoch, Records, Replay};
+pub use table::{MemoryTable, Sink, Table};
 
 /// A page of a journal or of a scan ends once it has this many bytes.
 pub const PAGE_BYTES: usize = 1 << 20;

@@ -1,10 +1,10 @@
-//! A whole store in memory, which answers at once. For tests and simulation.
+//! A whole store in memory, which answers at once, and whose grants are durable at once.
+//! For tests.
 
-use leaseflow_protocol::forecast::Forecast;
 use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request, Unavailable};
 use leaseflow_protocol::{Key, Record};
 
-use crate::{Journals, MemoryTable, Meta, Records, Unapplied};
+use crate::{Claim, Directive, GrantLimits, Grants, Journals, MemoryTable, Meta, Records};
 
 /// One meta shard, one journal shard and the record shards of a [`Layout`].
 #[derive(Clone, Debug)]
@@ -22,23 +22,6 @@ impl MemoryStore {
         Self { layout, meta: Meta::default(), journals: Journals::default(), shards }
     }
 
-    /// An empty store whose shards remember only this many removals one by one. With
-    /// none, every new record starts above all that its shard has removed.
-    pub fn remembering(layout: Layout, removals_max: usize) -> Self {
-        let shard = |_| (Records::remembering(removals_max), MemoryTable::new());
-        Self { shards: layout.shards().map(shard).collect(), ..Self::new(layout) }
-    }
-
-    /// A forecast for a claim, which is right if that is the next request to be applied.
-    pub fn forecast(&self, request: &Request) -> Option<Forecast> {
-        let Request::Records(shard, request) = request else { return None };
-        let (records, table) = self.shards.get(usize::from(shard.0))?;
-        let mut unapplied = Unapplied::default();
-        records.register(request, &mut unapplied);
-        let Ok(forecast) = records.forecast(table, request, &unapplied);
-        forecast
-    }
-
     /// Carries out a request. Fails only if it is sent to the wrong record shard.
     pub fn apply(&mut self, request: Request, wall_ms: u64) -> Result<Reply, Unavailable> {
         match request {
@@ -51,15 +34,7 @@ impl MemoryStore {
                 else {
                     return Err(Unavailable(format!("{shard:?} does not own these keys")));
                 };
-                let Ok(reply) = records.apply(table, &request);
-                if matches!(request, RecordRequest::ForgetIds { .. }) {
-                    // A table drops them when it likes, so half are left for next time.
-                    let mut lots = [true, false].into_iter().cycle();
-                    table.retain(|key, record| {
-                        !records.is_forgotten(key, record) || lots.next() == Some(false)
-                    });
-                }
-                Ok(reply)
+                Ok(serve(records, table, &request))
             }
         }
     }
@@ -88,4 +63,34 @@ impl MemoryStore {
     pub fn records(&self) -> impl Iterator<Item = (&Key, &Record)> {
         self.shards.iter().flat_map(|(_, table)| table)
     }
+}
+
+/// As a leader would that logs all that it can at once, over a table that drops all that it may.
+fn serve(records: &mut Records, table: &mut MemoryTable, request: &RecordRequest) -> Reply {
+    records.apply(table, request);
+    let limits = GrantLimits { floor_interval_ms: 0, ..GrantLimits::default() };
+    if let RecordRequest::Claim { tenure, keys, .. } = request {
+        let mut grants = Grants::new(records, limits);
+        let mut directive = Directive { register: vec![*tenure], ..Directive::default() };
+        records.apply_directive(table, &directive);
+        let claim = Claim { tenure: *tenure, keys: keys.clone(), known: Vec::new() };
+        grants.claim(records, &claim, keys.iter().map(|key| table.get(key).cloned()).collect(), 0);
+        directive.persist.extend(grants.iter().cloned());
+        records.apply_directive(table, &directive);
+    }
+    if let Some(directive) = Grants::new(records, limits).poll_upkeep(records, 0) {
+        records.apply_directive(table, &directive);
+    }
+    if let RecordRequest::Retire(_) | RecordRequest::ForgetIds { .. } = request {
+        // A table drops them when it likes, so half are left for next time.
+        let mut lots = [true, false].into_iter().cycle();
+        table.retain(|key, record| !records.is_obsolete(key, record) || lots.next() == Some(false));
+    }
+    for key in request.keys() {
+        if table.get(key).is_some_and(|record| records.is_obsolete(key, record)) {
+            table.remove(key);
+        }
+    }
+    let Ok(reply) = records.answer(table, request);
+    reply
 }

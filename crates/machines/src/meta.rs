@@ -60,6 +60,11 @@ impl Meta {
                 self.roster.give_up_on(tenure, Verdict::Resigned);
                 Reply::Done
             }
+            MetaRequest::Await { mut tenures, waited_ms } => {
+                self.roster.judge_awaited(&tenures, waited_ms);
+                tenures.retain(|tenure| self.roster.is_retired(*tenure));
+                Reply::Retired(tenures)
+            }
             MetaRequest::Retire(tenure) => {
                 self.roster.retire(tenure);
                 Reply::Done

@@ -6,26 +6,13 @@ use std::ops::Bound;
 
 use leaseflow_protocol::{Fact, Key, Record, Space};
 
-/// A map from keys to records. A read sees every earlier write.
-///
-/// Writes cannot fail: a table on disk gathers them, and saves them atomically
-/// together with the shard's [`Records`](crate::Records).
+/// The records of a group, as its applied entries have left them.
 pub trait Table {
     /// Why a read failed.
     type Error;
 
     /// The record of `key`, if it has one.
     fn get(&self, key: &Key) -> Result<Option<Record>, Self::Error>;
-
-    /// Replaces the record of `key`.
-    fn put(&mut self, key: &Key, record: &Record);
-
-    /// Replaces the record of `key` if it has one, with an older stamp. Nobody learns
-    /// which, so a table on disk can put off finding out.
-    fn offer(&mut self, key: &Key, record: &Record);
-
-    /// Removes the record of `key`.
-    fn delete(&mut self, key: &Key);
 
     /// The records in `space` that come after `after`, in any fixed order.
     /// `after` is in `space`, but need not have a record.
@@ -39,6 +26,16 @@ pub trait Table {
     fn sorted_from(&self, first: &Key) -> impl Iterator<Item = Result<Fact, Self::Error>>;
 }
 
+/// Where facts go, to show in a [`Table`] from then on.
+///
+/// Writes cannot fail: a table on disk gathers them, and saves them atomically together with
+/// the group's [`Records`](crate::Records).
+pub trait Sink {
+    /// Replaces the record of `key` if that has an older stamp, or if there is none and this
+    /// `may_create` one. Nobody learns which, so a table on disk can put off finding out.
+    fn offer(&mut self, key: &Key, record: &Record, may_create: bool);
+}
+
 /// A [`Table`] in memory.
 pub type MemoryTable = BTreeMap<Key, Record>;
 
@@ -47,20 +44,6 @@ impl Table for MemoryTable {
 
     fn get(&self, key: &Key) -> Result<Option<Record>, Infallible> {
         Ok(BTreeMap::get(self, key).cloned())
-    }
-
-    fn put(&mut self, key: &Key, record: &Record) {
-        self.insert(key.clone(), record.clone());
-    }
-
-    fn offer(&mut self, key: &Key, record: &Record) {
-        if let Some(stored) = self.get_mut(key).filter(|stored| stored.stamp() < record.stamp()) {
-            stored.clone_from(record);
-        }
-    }
-
-    fn delete(&mut self, key: &Key) {
-        self.remove(key);
     }
 
     fn scan(
@@ -81,5 +64,13 @@ impl Table for MemoryTable {
         let own = self.get_key_value(first);
         let own = own.map(|(key, record)| Ok(Fact { key: key.clone(), record: record.clone() }));
         own.into_iter().chain(self.scan(first.space(), Some(first)))
+    }
+}
+
+impl Sink for MemoryTable {
+    fn offer(&mut self, key: &Key, record: &Record, may_create: bool) {
+        if BTreeMap::get(self, key).map_or(may_create, |stored| stored.stamp() < record.stamp()) {
+            self.insert(key.clone(), record.clone());
+        }
     }
 }

@@ -76,7 +76,6 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
             let mut replies = Claims::new(tenure, keys, known).run(session).await?;
             replies.pop().ok_or_else(|| Error::malformed("a reply"))
         }
-        RecordRequest::Audit { .. } => Err(Error::malformed("an audit")),
         RecordRequest::WriteBack(facts) => {
             session.call("call leaseflow.write_back($1)", &[&newest_by_key(facts)?]).await?;
             Ok(Reply::Done)

@@ -10,7 +10,6 @@ pub mod advice;
 pub mod backup;
 pub mod batch;
 mod bytes;
-pub mod forecast;
 pub mod id;
 mod json;
 mod key;

@@ -57,6 +57,8 @@ pub enum Verdict {
     Replaced,
     /// It asked to leave.
     Resigned,
+    /// It kept a record group's new leader waiting for its grants.
+    Awaited,
 }
 
 /// A tenure that is not yet retired.

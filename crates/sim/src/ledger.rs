@@ -10,7 +10,7 @@ use leaseflow_engine::Entry;
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::id::forgettable_date_ms;
 use leaseflow_protocol::request::Outcome;
-use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Sequence};
+use leaseflow_protocol::store::{Claimed, JournalRequest, RecordRequest, Reply, Request, Sequence};
 use leaseflow_protocol::{Fact, Key, Record, Space, Tenure};
 
 use crate::Tally;
@@ -59,13 +59,14 @@ impl Ledger {
             }
             (
                 Request::Records(_, RecordRequest::Claim { tenure, keys, known, .. }),
-                Reply::Records(records),
+                Reply::Claimed(claimed),
             ) => {
                 known.iter().try_for_each(|fact| self.check_durable(fact))?;
-                for (key, record) in
-                    keys.iter().zip(records).filter(|(_, record)| record.holder == Some(*tenure))
-                {
-                    if !self.has_been(key, record) {
+                for (key, claimed) in keys.iter().zip(claimed) {
+                    if let Claimed::Record(record) = claimed
+                        && record.holder == Some(*tenure)
+                        && !self.has_been(key, record)
+                    {
                         self.claimed(key, record, tally)?;
                     }
                 }
@@ -135,7 +136,7 @@ impl Ledger {
             let is_free = latest.holder.is_none_or(|holder| self.sealed.contains(&holder));
             require!(is_free, Fencing, "{}", change());
             let is_forgotten = record.value.is_none()
-                && forgettable_date_ms(key, latest)
+                && forgettable_date_ms(key, &Record { holder: None, ..latest.clone() })
                     .is_some_and(|date_ms| date_ms < self.ids_forgotten_before_ms);
             tally.add("claims_of_forgotten_ids", is_forgotten.into());
             require!(record.value == latest.value || is_forgotten, Durability, "{}", change());

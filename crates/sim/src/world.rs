@@ -71,10 +71,7 @@ impl World {
             agenda,
             network: Network::draw(&mut dice),
             workers,
-            store: MemoryStore::remembering(
-                Layout::even(dice.within(1..=3) as u16),
-                dice.pick(&[0, 3, 1000]),
-            ),
+            store: MemoryStore::new(Layout::even(dice.within(1..=3) as u16)),
             store_clock_error_ms: 0,
             ledger: Ledger::default(),
             clients: Clients::draw(&mut dice),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 use std::{fmt, io};
 
+use leaseflow_machines::{Directive, Epoch};
 use leaseflow_protocol::Value;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::responder::Responder;
@@ -12,8 +13,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Handle, RuntimeFlavor};
 
-use crate::machine::{Found, Machine};
-use crate::net::FRAME_BYTES_MAX;
+use crate::machine::Machine;
+use crate::net::{FRAME_BYTES_MAX, MESSAGE_BYTES_MAX};
 use crate::shape::NodeIndex;
 
 /// What an entry or a request is taken to cost beyond its own bytes.
@@ -46,8 +47,9 @@ pub(crate) type Leadership = alias::LeaderIdOf<Types>;
 pub(crate) struct Proposal {
     /// The leader's clock, so that every replica applies them at the same time.
     pub wall_ms: u64,
-    pub requests: Vec<Value>,
-    pub found: Option<Found>,
+    /// From the leader of a record group. It is applied first.
+    pub directive: Option<Directive>,
+    pub orders: Vec<Value>,
 }
 
 /// A [`Proposal`] as it is sent and logged. The leader compresses it once, and from then
@@ -66,6 +68,11 @@ impl Proposal {
 }
 
 impl Packed {
+    /// Whether it fits in a frame, beside the page of entries that may come before it.
+    pub(crate) fn can_be_sent(&self) -> bool {
+        self.unpacked_bytes.max(self.bytes.len()) <= MESSAGE_BYTES_MAX.midpoint(FRAME_BYTES_MAX)
+    }
+
     /// One that was forged has no requests.
     pub(crate) fn unpack(&self) -> Proposal {
         let unpack = || {
@@ -80,6 +87,11 @@ impl fmt::Display for Packed {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} bytes of requests", self.unpacked_bytes)
     }
+}
+
+/// A leadership is never held twice, nor resumed after a restart, so it can name an epoch.
+pub(crate) fn epoch_of(Leadership { term, node_id }: Leadership) -> Epoch {
+    Epoch(term.saturating_mul(1 << NodeIndex::BITS) | u64::from(node_id))
 }
 
 pub(crate) fn request_bytes(request: &Value) -> usize {

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use leaseflow_machines::Records;
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
@@ -126,9 +127,12 @@ pub(crate) trait Table: Send + Sync + 'static {
 
     fn flush(&self) -> io::Result<()>;
 
-    /// Drops [forgotten rows](crate::machine::is_forgotten_row), sooner or later. The state
-    /// that forgot them must be flushed, or the entries before it could replay differently.
-    fn drop_ids(&self, before_ms: u64) -> io::Result<()>;
+    /// Drops [obsolete rows](crate::machine::is_obsolete_row), sooner or later, and without
+    /// waiting for other writes if `merges` has risen. `records` must have been flushed, or the
+    /// entries before it could replay differently.
+    fn drop_obsolete(&self, records: Records, merges: u64);
+
+    fn row_count_estimate(&self) -> u64;
 
     /// Drops every row in `ranges`, and gives their space back sooner or later. It costs
     /// little if they are gone already.

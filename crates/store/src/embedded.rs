@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
-use leaseflow_protocol::store::{
-    Layout, PendingForecast, PendingHealth, PendingReply, Request, Store,
-};
+use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, Store};
 use tokio::sync::mpsc;
 
 use crate::client::Client;
@@ -88,10 +86,6 @@ impl Store for Embedded {
 
     fn call(&self, request: Request) -> PendingReply {
         self.client.call(request)
-    }
-
-    fn call_with_forecast(&self, request: Request) -> (PendingReply, Option<PendingForecast>) {
-        self.client.call_with_forecast(request)
     }
 
     fn health(&self) -> PendingHealth<'_> {

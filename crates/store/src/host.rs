@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
@@ -19,13 +19,14 @@ use futures::{Stream, StreamExt};
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::{interval, sleep};
+use tokio::time::{Instant, interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::chart::Chart;
 use crate::consensus::blocking;
 use crate::directory::Directory;
 use crate::disk::{Disk, Header, Marker, Marks};
+use crate::epochs::Epochs;
 use crate::log::Log;
 use crate::log::commit::{Committer, Queue};
 use crate::metrics::Metrics;
@@ -49,6 +50,10 @@ pub(crate) struct Context {
     pub buffer_bytes_max: usize,
     /// Dealt out to the groups. All that a group does stays on one, so it wakes no other.
     pub runtimes: Vec<Handle>,
+    /// Dealt out to the connections for claims, which so never wait for an entry to be applied.
+    pub claim_runtimes: Vec<Handle>,
+    pub epochs: Epochs,
+    pub started: Instant,
     pub wall_ms: fn() -> u64,
     pub metrics: Metrics,
     pub saving_chart: Arc<Mutex<()>>,
@@ -57,6 +62,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// By a clock that never goes back.
+    pub(crate) fn now_ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
+    }
+
     /// For a replica that is opened now. It is less once the node has more record groups.
     pub(crate) fn buffer_share_bytes(&self) -> usize {
         let groups = self.directory.groups().into_iter();
@@ -83,6 +93,7 @@ pub(crate) struct Host {
     marks: Marks,
     /// One for each group in the chart.
     berths: RwLock<BTreeMap<Group, Arc<Berth>>>,
+    claim_connections: AtomicUsize,
 }
 
 /// Room for one group's replica.
@@ -115,7 +126,8 @@ impl Host {
             }
         }
         let marks = committer.marks().clone();
-        let host = Self { context, queue, marks, berths: RwLock::default() };
+        let host =
+            Self { context, queue, marks, berths: RwLock::default(), claim_connections: 0.into() };
         let berths = host.add_berths();
         let mut seated = berths.iter().filter(|berth| host.context.has_seat_in(berth.group));
         seated.try_for_each(|berth| host.open_replica(berth).map(drop))?;
@@ -164,6 +176,14 @@ impl Host {
             sleep(SEAT_CHECK_INTERVAL).await;
         }
         blocking(move || self.open_replica(&berth)).await?.run().await
+    }
+
+    pub(crate) fn context(&self) -> &Context {
+        &self.context
+    }
+
+    pub(crate) fn replica(&self, group: Group) -> Option<Arc<Replica>> {
+        self.berths().get(&group)?.replica.get().cloned()
     }
 
     fn replicas(&self) -> Vec<Arc<Replica>> {
@@ -218,8 +238,7 @@ impl Host {
             .groups()
             .into_iter()
             .filter(|group| self.context.has_seat_in(*group));
-        let replica = |group| self.berths().get(&group)?.replica.get().cloned();
-        let replicas: Vec<_> = seats.map(replica).collect();
+        let replicas: Vec<_> = seats.map(|group| self.replica(group)).collect();
         NodeStatus {
             knows_its_groups: is_in_touch && replicas.iter().all(Option::is_some),
             groups: replicas.into_iter().flatten().map(|replica| replica.status()).collect(),
@@ -240,6 +259,16 @@ impl Host {
             Purpose::GoOnWithout(node) => {
                 self.replicas().iter().for_each(|replica| replica.go_on_without(node));
                 caller.send(&()).await
+            }
+            Purpose::Claims => {
+                let (number, runtimes) = (
+                    self.claim_connections.fetch_add(1, Ordering::Relaxed),
+                    &self.context.claim_runtimes,
+                );
+                let (runtime, host) = (&runtimes[number % runtimes.len()], self.clone());
+                let serving =
+                    async move { crate::claims::serve(&host, caller.moved_here()?).await };
+                AbortOnDropHandle::new(runtime.spawn(serving)).await?
             }
             Purpose::Replica(group, service) => {
                 let missing = || io::Error::other(format!("this node has no replica of {group}"));

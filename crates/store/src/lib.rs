@@ -10,18 +10,21 @@
 //!
 //! A request travels through `client`, `net`, `host` and `replica` into the
 //! `log`, is copied by `peer`, and is answered by the `machine`. Reads take the
-//! same path, which is why they are linearizable. All of that reaches the world
+//! same path, which is why they are linearizable. Only `claims` are answered from a leader's
+//! memory. All of that reaches the world
 //! only through the traits in `disk` and `net`, so it can be simulated. `folder`
 //! and `node` are the real thing.
 
 mod changes;
 mod chart;
+mod claims;
 mod client;
 mod config;
 mod consensus;
 mod directory;
 mod disk;
 mod embedded;
+mod epochs;
 mod folder;
 mod gate;
 mod gossip;

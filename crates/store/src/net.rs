@@ -4,11 +4,13 @@
 //! queue behind entries, nor journals behind records, and whoever is at the other
 //! end has not restarted since the greeting.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use leaseflow_machines::Epoch;
 use leaseflow_protocol::Value;
 use leaseflow_tls::{Stream, Transport};
 use serde::de::DeserializeOwned;
@@ -20,6 +22,7 @@ use tokio_util::either::Either;
 
 use crate::FORMAT;
 use crate::chart::Chart;
+use crate::order::ClaimOutcome;
 use crate::shape::{Group, Identity, NodeIndex};
 
 /// The longest request or reply.
@@ -78,6 +81,8 @@ pub(crate) enum Purpose {
     Chart,
     /// Something for the node's replica of one group.
     Replica(Group, Service),
+    /// The caller sends [claims](crate::claims) for any group, and the node [`Notice`]s.
+    Claims,
 }
 
 impl Purpose {
@@ -101,17 +106,31 @@ pub(crate) enum Service {
     Move,
 }
 
-/// What a leader sends to a client. Each [`Value`] is an encoded answer.
+/// What a client sends to a leader, to be logged.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Call {
+    /// So that the leader need not decode it, to know that it can wait and depends on no grant.
+    pub is_write_back: bool,
+    pub order: Value,
+}
+
+/// What a leader sends back.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Response {
     /// It is at work, and has its quorum.
     Busy,
-    /// To the oldest request that has had none.
+    /// Encoded. To the oldest call that has had none.
     Answer(Value),
-    /// That request's answer is just what was forecast on this connection.
-    AsForecast,
-    /// For the request that had this many before it on this connection.
-    Forecast(u64, Value),
+}
+
+/// What a node sends on a connection for claims.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    /// Of the oldest claim that has had none.
+    Outcome(ClaimOutcome),
+    /// The record groups that it now leads.
+    Epochs(BTreeMap<Group, Epoch>),
+    Chart(Box<Chart>),
 }
 
 /// All that a client needs to know, from any one node.

@@ -14,6 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, executor};
+use itertools::Itertools;
 use leaseflow_tls::{Port, Transport};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{oneshot, watch};
@@ -175,8 +176,11 @@ impl Supervisor {
     /// Leaves no thread or open file behind.
     fn run_once(&mut self) -> io::Result<()> {
         let disk = self.folder.open()?;
-        let runtimes = (0..self.config.threads).map(|_| runtime_of_one_thread());
-        let runtimes = runtimes.collect::<io::Result<Vec<_>>>()?;
+        let start = |count, name| (0..count).map(move |_| runtime_of_one_thread(name));
+        let runtimes: Vec<_> = start(self.config.threads, "store-raft").try_collect()?;
+        let claim_runtimes: Vec<_> =
+            start(self.config.threads.div_ceil(3), "store-claims").try_collect()?;
+        let handles = |all: &[Runtime]| all.iter().map(|one| one.handle().clone()).collect();
         let context = Context {
             name: self.config.name.clone(),
             zone: self.config.zone.clone(),
@@ -185,7 +189,10 @@ impl Supervisor {
             disk: disk.clone(),
             log_retained_bytes: self.config.log_retained_bytes,
             buffer_bytes_max: self.config.buffer_bytes_max(),
-            runtimes: runtimes.iter().map(|runtime| runtime.handle().clone()).collect(),
+            runtimes: handles(&runtimes),
+            claim_runtimes: handles(&claim_runtimes),
+            epochs: Default::default(),
+            started: tokio::time::Instant::now(),
             wall_ms,
             metrics: self.watch.metrics.clone(),
             saving_chart: Arc::default(),
@@ -226,17 +233,16 @@ impl Supervisor {
         });
         note_progress();
         self.watch.show(Weak::new(), None);
-        drop((host, runtimes));
+        drop((host, runtimes, claim_runtimes));
         // If the log failed, that is the cause of whatever else did.
         log_thread.join().unwrap_or_else(|_| Err(io::Error::other("the log panicked"))).and(outcome)
     }
 }
 
 /// Several of these waste less than one with several threads, which keep waking each other.
-fn runtime_of_one_thread() -> io::Result<Runtime> {
+fn runtime_of_one_thread(name: &'static str) -> io::Result<Runtime> {
     let is_first = AtomicBool::new(true);
-    let name =
-        move || if is_first.swap(false, Ordering::Relaxed) { "store-raft" } else { "store-table" };
+    let name = move || if is_first.swap(false, Ordering::Relaxed) { name } else { "store-table" };
     runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .thread_name_fn(move || name().into())

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use leaseflow_machines::Records;
+use leaseflow_machines::{Records, Replay, SoftReply};
 use leaseflow_protocol::Fact;
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,8 @@ use crate::territory::{Place, Territory};
 pub(crate) enum Order {
     Serve(Request),
     Step(Step),
+    /// → [`Reply::Done`]
+    Replay(Replay),
 }
 
 impl Order {
@@ -45,7 +47,7 @@ pub(crate) enum Step {
 pub(crate) struct Parcel {
     pub places: Range<Place>,
     pub facts: Vec<Fact>,
-    /// Who is retired, what claims have given, and what has been removed or forgotten.
+    /// Who is retired, and what has been removed or forgotten.
     pub records: Records,
 }
 
@@ -60,6 +62,18 @@ pub(crate) enum Outcome {
     Parcel(Box<Parcel>),
 }
 
+/// What a node says to a claim, from memory.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ClaimOutcome {
+    Answered(SoftReply),
+    /// Not all of its keys are this group's.
+    Territory(Box<Territory>),
+    /// Not all of its keys are this shard's.
+    Misrouted,
+    /// The node does not lead the group, or some of the keys are about to leave.
+    NotNow,
+}
+
 /// What a client is sent for each order: an outcome, or why the order made no sense.
 pub(crate) type Answer = Result<Outcome, String>;
 
@@ -68,7 +82,6 @@ pub(crate) fn is_for_whole_shard(request: &RecordRequest) -> bool {
     match request {
         RecordRequest::Retire(_) | RecordRequest::List(_) | RecordRequest::ForgetIds { .. } => true,
         RecordRequest::Claim { .. }
-        | RecordRequest::Audit { .. }
         | RecordRequest::WriteBack(_)
         | RecordRequest::Read(_)
         | RecordRequest::Scan { .. } => false,

@@ -142,7 +142,7 @@ impl Shape {
     }
 
     /// Agrees with [`Self::layout`], without building it.
-    fn group_of_key(&self, key: &Key) -> Group {
+    pub(crate) fn group_of_key(&self, key: &Key) -> Group {
         Group::Records(Shard(key.slot() as u16 % self.record_groups))
     }
 

@@ -1,260 +1,235 @@
-//! The rules of one record shard: claims, write-backs and retirement.
+//! One group of records: what its replicas agree on, and what each entry of its log does.
 //!
-//! A key's stamp never falls, even across the removal of its record, because
-//! only a claim makes a record and it starts above the key's [`floor`].
+//! A free key is given out by the group's leader from memory, with no entry: see [`grants`].
+//! The taker remembers that *soft grant*, and replays it to any later leader: see [`keeper`].
+//! Lustre recovers its locks in the same way. The rules are numbered as in
+//! `docs/soft-claims.md`.
 //!
-//! Forgetting ids touches no row. From then on their records read as absent, so
-//! each replica can drop them whenever it likes, and all still give one answer.
+//! These always hold:
+//!
+//! - A key's stamp never falls. A record that says nothing is a *tombstone*, and may be dropped
+//!   only once its token is below the group's *floor*. No fact below the floor makes a record (S8).
+//! - A tenure is granted keys only while it is *registered* (S2). At each new *epoch*, which is
+//!   one leader's time in office, all the registered become *awaited*. Nothing is granted during
+//!   that *grace period*, until each has replayed its grants or has been retired (S5).
+//! - No change reads a row, so every replica applies an entry at the speed of memory.
+//!
+//! Forgetting ids touches no row either. From then on their records count as tombstones, so each
+//! replica can drop them when it likes, and all still give one answer.
 
-mod floor;
-mod forecast;
-mod takings;
+pub(crate) mod grants;
+pub(crate) mod keeper;
+mod reads;
 
-use leaseflow_protocol::admin::KeyPage;
-use leaseflow_protocol::forecast::{Premise, Serial};
-use leaseflow_protocol::id::forgettable_date_ms;
-use leaseflow_protocol::limits::LISTING_KEYS_MAX;
-use leaseflow_protocol::store::{Listing, RecordRequest, Reply};
-use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Token, Value};
+use std::collections::BTreeSet;
+
+use leaseflow_protocol::id::split_date;
+use leaseflow_protocol::store::RecordRequest;
+use leaseflow_protocol::{Extras, Fact, Key, Record, Space, Tenure, Token};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use self::floor::Floor;
-pub use self::forecast::{Footprint, Unapplied};
-use self::takings::Takings;
-use crate::{PAGE_BYTES, Table};
+use crate::Sink;
 
-/// Bounds the work of one page of a scan or a listing, which the shard's claims wait behind.
-const SCAN_RECORDS_MAX: usize = 2 << 10;
+/// Names one leader's time in office, and so one table of soft grants. Later is greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
 
-/// All of a record shard but its [`Table`]. Small, and saved atomically with it.
+/// What a leader logs of its own accord. It applies only in the epoch that proposed it (S1).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Directive {
+    /// The proposer's.
+    pub epoch: Epoch,
+    /// Soft grants to write to their records.
+    pub persist: Vec<Fact>,
+    /// Tenures that may be granted keys from now on.
+    pub register: Vec<Tenure>,
+    /// Tenures that the next leader need not wait for.
+    pub unregister: Vec<Tenure>,
+    /// The least that the floor is to be.
+    pub floor: Token,
+}
+
+/// Grants of earlier epochs, sent back by the client that kept them (S7).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Replay {
+    /// The latest that the client has heard of. It accepts no grant from before this.
+    pub epoch: Epoch,
+    /// To be written to their records.
+    pub grants: Vec<Fact>,
+    /// Tenures that have no more to replay.
+    pub concluded: Vec<Tenure>,
+}
+
+/// All that a group replicates but its [table](crate::Table). Small, and saved atomically with it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Records {
     retired: RoaringBitmap,
-    takings: Takings,
-    floor: Floor,
-    /// The highest token of any id that could be forgotten.
-    id_token_max: Token,
+    epoch: Epoch,
+    registered: BTreeSet<Tenure>,
+    /// Registered in an earlier epoch, and so not in `registered`.
+    awaited: BTreeSet<Tenure>,
+    floor: Token,
+    /// Above the token of any record that may become a tombstone without a further fact.
+    floor_wanted: Token,
+    /// A guess at how many tombstones have been made: now, and by the last two rises of the floor.
+    valueless_facts: [u64; 3],
     ids_forgotten_before_ms: u64,
 }
 
 impl Records {
-    /// An empty shard that remembers only this many removals one by one.
-    pub fn remembering(removals_max: usize) -> Self {
-        Self { floor: Floor::remembering(removals_max), ..Self::default() }
+    /// Call it before each entry, with the epoch of the leader that logged that.
+    pub fn enter(&mut self, epoch: Epoch) {
+        if epoch > self.epoch {
+            self.epoch = epoch;
+            self.awaited.append(&mut self.registered);
+        }
     }
 
-    /// Carries out a request. After an error, both `self` and the table's
-    /// unsaved writes must be thrown away.
-    pub fn apply<T: Table>(
-        &mut self,
-        table: &mut T,
-        request: &RecordRequest,
-    ) -> Result<Reply, T::Error> {
+    /// Makes whatever change a logged request makes. [`Self::answer`] then gives its reply.
+    ///
+    /// A logged claim takes nothing. It is for what a leader may not say from memory (S4).
+    pub fn apply(&mut self, sink: &mut impl Sink, request: &RecordRequest) {
         match request {
-            RecordRequest::Claim { tenure, keys, known, serial } => {
-                self.write_back(table, known)?;
-                self.claim(table, *tenure, keys, *serial).map(Reply::Records)
+            RecordRequest::Claim { known: facts, .. } | RecordRequest::WriteBack(facts) => {
+                facts.iter().for_each(|fact| self.write(sink, fact));
             }
-            RecordRequest::Audit { tenure, premises, .. } if self.is_retired(*tenure) => {
-                Ok(Reply::Unmet(self.takings.audit_retired(*tenure, premises)))
-            }
-            RecordRequest::Audit { tenure, premises, closes } => {
-                Ok(Reply::Unmet(self.takings.audit(*tenure, premises, *closes)))
-            }
-            RecordRequest::WriteBack(facts) => self.write_back(table, facts).map(|()| Reply::Done),
             RecordRequest::Retire(tenure) => {
                 self.retired.insert(tenure.0);
-                self.retired.optimize();
-                self.takings.retire(*tenure);
-                Ok(Reply::Done)
+                self.drop_retired();
             }
-            RecordRequest::Read(keys) => self.read(table, keys).map(Reply::Records),
-            RecordRequest::Scan { space, cursor } => self.scan(table, *space, cursor.as_ref()),
-            RecordRequest::List(listing) => list(table, listing),
             RecordRequest::ForgetIds { before_ms, .. } => {
                 self.ids_forgotten_before_ms = self.ids_forgotten_before_ms.max(*before_ms);
-                self.floor.raise(self.id_token_max);
-                Ok(Reply::Page { facts: Vec::new(), cursor: None })
             }
+            RecordRequest::Read(_) | RecordRequest::Scan { .. } | RecordRequest::List(_) => {}
+        }
+    }
+
+    /// Applies a leader's directive, unless that is of another epoch. Says whether it did.
+    pub fn apply_directive(&mut self, sink: &mut impl Sink, directive: &Directive) -> bool {
+        if directive.epoch != self.epoch {
+            return false;
+        }
+        self.write_grants(sink, &directive.persist);
+        for tenure in &directive.register {
+            if !self.is_retired(*tenure) && !self.awaited.contains(tenure) {
+                self.registered.insert(*tenure);
+            }
+        }
+        self.registered.retain(|tenure| !directive.unregister.contains(tenure));
+        if directive.floor > self.floor {
+            self.floor = directive.floor;
+            let [now, by_last_rise, _] = self.valueless_facts;
+            self.valueless_facts = [now, now, by_last_rise];
+        }
+        true
+    }
+
+    /// Applies a client's replay. Its conclusion counts only for the epoch that it names.
+    pub fn apply_replay(&mut self, sink: &mut impl Sink, replay: &Replay) {
+        self.write_grants(sink, &replay.grants);
+        if replay.epoch == self.epoch {
+            let concluded = replay.concluded.iter().filter(|tenure| self.awaited.remove(tenure));
+            self.registered.extend(concluded);
         }
     }
 
     /// Takes on what `former` knows, along with some of its keys. Both must be parts of one
     /// shard: a tenure is retired there only once all of its facts are written back there.
+    ///
+    /// The floor of `former` must stand still from the first such call to the last, or it
+    /// could pass a grant that was made here in between (S10).
     pub fn inherit(&mut self, former: &Self) {
         self.retired |= &former.retired;
-        self.retired.optimize();
+        self.drop_retired();
+        self.floor = self.floor.max(former.floor);
+        self.floor_wanted = self.floor_wanted.max(former.floor_wanted);
         self.ids_forgotten_before_ms =
             self.ids_forgotten_before_ms.max(former.ids_forgotten_before_ms);
-        self.id_token_max = self.id_token_max.max(former.id_token_max);
-        // Its ids may be ones that are forgotten here already.
-        self.floor.raise(former.floor.highest().max(self.id_token_max));
-        self.takings.inherit(&former.takings, |tenure| self.retired.contains(tenure.0));
     }
 
-    /// Once this state is saved, the table may drop [idle ids](forgettable_date_ms) dated
-    /// before this.
+    /// That of the last entry applied.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// The tenures that may be granted keys, and that the next leader would wait for.
+    pub fn registered(&self) -> &BTreeSet<Tenure> {
+        &self.registered
+    }
+
+    /// The tenures that have yet to replay. The grace period lasts while there are any.
+    pub fn awaited(&self) -> &BTreeSet<Tenure> {
+        &self.awaited
+    }
+
+    /// No fact with a lower token makes a record.
+    pub fn floor(&self) -> Token {
+        self.floor
+    }
+
+    /// About how many tombstones the floor has ever passed.
+    pub fn tombstones(&self) -> u64 {
+        self.valueless_facts[if self.floor >= self.floor_wanted { 0 } else { 2 }]
+    }
+
+    /// Ids that nobody holds or shares, and that are dated before this, count as tombstones.
     pub fn ids_forgotten_before_ms(&self) -> u64 {
         self.ids_forgotten_before_ms
     }
 
-    /// Whether a record counts as absent, though the table may still have it.
-    pub(crate) fn is_forgotten(&self, key: &Key, record: &Record) -> bool {
-        forgettable_date_ms(key, record)
-            .is_some_and(|date_ms| date_ms < self.ids_forgotten_before_ms)
-    }
-
-    fn get<T: Table>(&self, table: &T, key: &Key) -> Result<Option<Record>, T::Error> {
-        Ok(table.get(key)?.filter(|record| !self.is_forgotten(key, record)))
-    }
-
-    /// The keys that [`Self::apply`] reads in order to change the table for `request`.
-    pub fn keys_read(request: &RecordRequest) -> impl Iterator<Item = &Key> {
-        let (keys, facts): (&[Key], &[Fact]) = match request {
-            RecordRequest::Claim { keys, known, .. } => (keys, known),
-            RecordRequest::WriteBack(facts) => (&[], facts),
-            _ => (&[], &[]),
+    /// Whether a table may drop this row, once this state is saved with it. It must drop all
+    /// that it has of the key, or an older fact would show through.
+    pub fn is_obsolete(&self, key: &Key, record: &Record) -> bool {
+        let is_tombstone = || {
+            record.value.is_none()
+                && record.extras == Extras::default()
+                && record.holder.is_none_or(|holder| self.is_retired(holder))
         };
-        let read = facts.iter().filter(|fact| !is_blind(&fact.key, &fact.record));
-        read.map(|fact| &fact.key).chain(keys)
+        record.token < self.floor && (is_tombstone() || self.is_forgotten(key, record))
+    }
+
+    fn write(&mut self, sink: &mut impl Sink, Fact { key, record }: &Fact) {
+        self.valueless_facts[0] += u64::from(record.value.is_none());
+        if record.value.is_none() || key.space() == Space::Id {
+            self.floor_wanted = self.floor_wanted.max(Token(record.token.0.saturating_add(1)));
+        }
+        sink.offer(key, record, record.token >= self.floor);
+    }
+
+    /// A retired tenure's grant may have a token that has since been given again.
+    fn write_grants(&mut self, sink: &mut impl Sink, grants: &[Fact]) {
+        for grant in grants {
+            if grant.record.holder.is_some_and(|taker| !self.is_retired(taker)) {
+                self.write(sink, grant);
+            }
+        }
+    }
+
+    fn drop_retired(&mut self) {
+        self.retired.optimize();
+        self.registered.retain(|tenure| !self.retired.contains(tenure.0));
+        self.awaited.retain(|tenure| !self.retired.contains(tenure.0));
     }
 
     fn is_retired(&self, tenure: Tenure) -> bool {
         self.retired.contains(tenure.0)
     }
 
-    fn without_retired_holder(&self, record: Record) -> Record {
-        Record { holder: record.holder.filter(|holder| !self.is_retired(*holder)), ..record }
+    fn is_forgotten(&self, key: &Key, record: &Record) -> bool {
+        let is_idle_id = key.space() == Space::Id
+            && record.sharers().is_empty()
+            && record.holder.is_none_or(|holder| self.is_retired(holder));
+        let date = record.value.as_deref().filter(|_| is_idle_id).and_then(split_date);
+        date.is_some_and(|(date_ms, _)| date_ms < self.ids_forgotten_before_ms)
     }
 
-    fn is_removal(&self, key: &Key, record: &Record) -> bool {
-        record.is_vacant() || self.is_forgotten(key, record)
-    }
-
-    fn unborn(&self, key: &Key) -> Record {
-        Record { token: self.floor.of(key), ..Record::default() }
-    }
-
-    fn admits_claims(&self, tenure: Tenure) -> bool {
-        !self.is_retired(tenure) && self.takings.admits_claims(tenure)
-    }
-
-    /// A reply names the taker as a holder only if that would also meet a premise.
-    fn claim<T: Table>(
-        &mut self,
-        table: &mut T,
-        taker: Tenure,
-        keys: &[Key],
-        serial: Serial,
-    ) -> Result<Vec<Record>, T::Error> {
-        if !self.is_retired(taker) {
-            self.takings.account(taker).vouch(serial.vouched);
+    /// What `record` now means: a forgotten id has no value, and a retired holder is none.
+    fn in_effect(&self, key: &Key, mut record: Record) -> Record {
+        if self.is_forgotten(key, &record) {
+            record = Record { token: record.token, version: record.version, ..Record::default() };
         }
-        if !self.admits_claims(taker) {
-            let mut records = self.read(table, keys)?;
-            records
-                .iter_mut()
-                .for_each(|record| _ = record.holder.take_if(|holder| *holder == taker));
-            return Ok(records);
-        }
-        let records = keys.iter().map(|key| self.take(table, taker, key));
-        let records = records.collect::<Result<Vec<_>, _>>()?;
-        let taken = keys.iter().zip(&records).filter(|(_, record)| record.holder == Some(taker));
-        self.takings.account(taker).record(taken.map(|(key, record)| Premise {
-            claim: serial.number,
-            key: key.clone(),
-            stamp: record.stamp(),
-        }));
-        Ok(records)
+        record.holder.take_if(|holder| self.is_retired(*holder));
+        record
     }
-
-    fn take<T: Table>(&self, table: &mut T, taker: Tenure, key: &Key) -> Result<Record, T::Error> {
-        let stored = self.get(table, key)?.map(|record| self.without_retired_holder(record));
-        let mut record = stored.unwrap_or_else(|| self.unborn(key));
-        // Only a forged fact could have used up the tokens.
-        if record.holder.is_none() && record.token.0 < u64::MAX {
-            record.pass_to(Some(taker));
-        }
-        // Even if it has not changed, so that a key that is fought over stays in memory.
-        if record.holder.is_some() {
-            table.put(key, &record);
-        }
-        Ok(record)
-    }
-
-    fn write_back<T: Table>(&mut self, table: &mut T, facts: &[Fact]) -> Result<(), T::Error> {
-        for Fact { key, record } in facts {
-            if is_blind(key, record) {
-                table.offer(key, record);
-                continue;
-            }
-            if self.get(table, key)?.is_none_or(|stored| stored.stamp() >= record.stamp()) {
-                continue;
-            }
-            if self.is_removal(key, record) {
-                self.floor.record_removal(key, record.token);
-                table.delete(key);
-            } else {
-                if forgettable_date_ms(key, record).is_some() {
-                    self.id_token_max = self.id_token_max.max(record.token);
-                }
-                table.put(key, record);
-            }
-        }
-        Ok(())
-    }
-
-    fn read<T: Table>(&self, table: &T, keys: &[Key]) -> Result<Vec<Record>, T::Error> {
-        let read = |key| Ok(self.without_retired_holder(self.get(table, key)?.unwrap_or_default()));
-        keys.iter().map(read).collect()
-    }
-
-    /// The cursor is the last key looked at. Nothing follows one that no scan gave out.
-    fn scan<T: Table>(
-        &self,
-        table: &T,
-        space: Space,
-        cursor: Option<&Value>,
-    ) -> Result<Reply, T::Error> {
-        let mut facts = Vec::new();
-        let after = cursor.cloned().and_then(Key::decode).filter(|key| key.space() == space);
-        if cursor.is_some() && after.is_none() {
-            return Ok(Reply::Page { facts, cursor: None });
-        }
-        let mut bytes = 0;
-        for (index, fact) in table.scan(space, after.as_ref()).enumerate() {
-            let Fact { key, record } = fact?;
-            if record.has_any_value() && !self.is_forgotten(&key, &record) {
-                bytes += key.encoded().len() + record.value_bytes();
-                facts.push(Fact { key: key.clone(), record: self.without_retired_holder(record) });
-            }
-            if bytes >= PAGE_BYTES || index + 1 >= SCAN_RECORDS_MAX {
-                return Ok(Reply::Page { facts, cursor: Some(key.encoded().into()) });
-            }
-        }
-        Ok(Reply::Page { facts, cursor: None })
-    }
-}
-
-/// Whether a fact changes nothing but its own record, so that it can be applied unread.
-fn is_blind(key: &Key, record: &Record) -> bool {
-    key.space() != Space::Id && !record.is_vacant()
-}
-
-fn list<T: Table>(table: &T, listing: &Listing) -> Result<Reply, T::Error> {
-    let limit = usize::from(listing.limit.min(LISTING_KEYS_MAX));
-    let mut page = KeyPage::default();
-    for (index, fact) in table.sorted_from(&listing.first()).enumerate() {
-        let Fact { key, record } = fact?;
-        if !key.name().starts_with(&listing.prefix) {
-            break;
-        }
-        if page.keys.len() >= limit || index >= SCAN_RECORDS_MAX {
-            page.next = Some(key.name().to_owned());
-            break;
-        }
-        page.keys.extend(record.value.map(|_| key.name().to_owned()));
-    }
-    Ok(Reply::Keys(page))
 }

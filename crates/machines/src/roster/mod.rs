@@ -222,6 +222,10 @@ impl Roster {
         self.replace_accusations(tenure, Vec::new());
     }
 
+    pub(crate) fn is_retired(&self, tenure: Tenure) -> bool {
+        (1..=self.tenures_begun).contains(&tenure.0) && !self.seats.contains_key(&tenure)
+    }
+
     pub(crate) fn retire(&mut self, tenure: Tenure) {
         if self.seats.get(&tenure).is_some_and(|seat| !seat.is_live()) {
             self.seats.remove(&tenure);

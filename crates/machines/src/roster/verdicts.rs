@@ -15,6 +15,8 @@ use super::{RENEWAL_MISSED_MS, Roster, Seat};
 
 /// The least time between two `Unreachable` verdicts, in which reports can catch up with the first.
 const UNREACHABLE_GAP_MS: u64 = 1000;
+/// Two renewals missed.
+const AWAITED_QUIET_MS_MAX: u64 = 500;
 /// TCP doubles its pause at each loss, so this outlasts two more.
 const SLACK_PER_LATE_MS: u64 = 4;
 const SLACK_LEASES_MAX: u64 = 4;
@@ -75,6 +77,17 @@ impl Roster {
             self.give_up_on(tenure, Verdict::Unreachable);
             self.next_unreachable_ms = self.clock_ms + UNREACHABLE_GAP_MS;
         }
+    }
+
+    /// A record group grants nothing while it awaits these, so they are given less time.
+    pub(crate) fn judge_awaited(&mut self, awaited: &[Tenure], waited_ms: u64) {
+        let common_slack_ms = self.common_slack_ms();
+        self.give_up_on_all(Verdict::Awaited, |roster, seat| {
+            let slack_ms = seat.slack_ms.max(common_slack_ms);
+            awaited.contains(&seat.member.tenure)
+                && (roster.quiet_ms(seat) >= AWAITED_QUIET_MS_MAX + slack_ms
+                    || waited_ms >= seat.lease_ms() + slack_ms)
+        });
     }
 
     /// One worker that is late says nothing about the others. Several do.

@@ -1,7 +1,7 @@
 //! Claims, write-backs and retirement never let a key's stamp fall.
 
 use leaseflow_machines::{MemoryStore, PAGE_BYTES};
-use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request, Shard};
+use leaseflow_protocol::store::{Claimed, Layout, RecordRequest, Reply, Request, Shard};
 use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Value};
 
 const FIRST: Tenure = Tenure(1);
@@ -19,8 +19,13 @@ impl OneShard {
     }
 
     fn only_record(&mut self, request: RecordRequest) -> Record {
-        let Reply::Records(mut records) = self.apply(request) else { panic!("not records") };
-        records.remove(0)
+        match self.apply(request) {
+            Reply::Records(mut records) => records.remove(0),
+            Reply::Claimed(ref claimed) if let [Claimed::Record(record)] = &**claimed => {
+                record.clone()
+            }
+            other => panic!("{other:?} is not one record"),
+        }
     }
 
     fn claim(&mut self, tenure: Tenure, key: &Key) -> Record {

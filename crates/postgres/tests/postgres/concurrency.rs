@@ -3,7 +3,6 @@
 use futures::future::join_all;
 use leaseflow_contract::insist;
 use leaseflow_contract::records::put;
-use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::roster::Profile;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Store};
@@ -28,11 +27,63 @@ fn next_fact(key: &Key, mut record: Record, random: &mut StdRng) -> Fact {
     Fact { key: key.clone(), record }
 }
 
+/// Durable claims: only a claim makes a record, and it starts above all that were removed.
+#[derive(Default)]
+struct Reference {
+    records: std::collections::BTreeMap<Key, Record>,
+    retired: Vec<Tenure>,
+    floor: leaseflow_protocol::Token,
+}
+
+impl Reference {
+    fn apply(&mut self, request: &RecordRequest) -> Reply {
+        match request {
+            RecordRequest::Retire(tenure) => self.retired.push(*tenure),
+            RecordRequest::WriteBack(facts) => facts.iter().for_each(|fact| self.write_back(fact)),
+            RecordRequest::Claim { tenure, keys, known } => {
+                known.iter().for_each(|fact| self.write_back(fact));
+                keys.iter().for_each(|key| self.take(*tenure, key));
+                return self.apply(&RecordRequest::Read(keys.clone()));
+            }
+            _ => {
+                let read = |key| self.read(key).unwrap_or_default();
+                return Reply::Records(request.keys().map(read).collect());
+            }
+        }
+        Reply::Done
+    }
+
+    fn read(&self, key: &Key) -> Option<Record> {
+        let mut record = self.records.get(key)?.clone();
+        record.holder.take_if(|holder| self.retired.contains(holder));
+        Some(record)
+    }
+
+    fn take(&mut self, taker: Tenure, key: &Key) {
+        let mut record =
+            self.read(key).unwrap_or(Record { token: self.floor, ..Record::default() });
+        if record.holder.is_none() && !self.retired.contains(&taker) {
+            record.pass_to(Some(taker));
+            self.records.insert(key.clone(), record);
+        }
+    }
+
+    fn write_back(&mut self, Fact { key, record }: &Fact) {
+        if self.records.get(key).is_some_and(|stored| stored.stamp() < record.stamp()) {
+            self.records.insert(key.clone(), record.clone());
+            if record.is_vacant() {
+                self.floor = self.floor.max(record.token);
+                self.records.remove(key);
+            }
+        }
+    }
+}
+
 #[tokio::test]
-async fn records_behave_just_as_the_state_machine_does() {
+async fn records_behave_just_as_a_map_in_memory_does() {
     let servers = Servers::start().await;
     let store = servers.open().await;
-    let mut reference = MemoryStore::remembering(store.layout().clone(), 0);
+    let mut reference = Reference::default();
     let (all_keys, mut random) = (keys(12), StdRng::seed_from_u64(1));
     let mut facts: Vec<Fact> = Vec::new();
     for step in 0..600 {
@@ -42,14 +93,14 @@ async fn records_behave_just_as_the_state_machine_does() {
         let recent = &facts[facts.len().saturating_sub(12)..];
         let mut known: Vec<_> = recent.choose_multiple(&mut random, 4).cloned().collect();
         known.sort_by_key(|fact| std::cmp::Reverse(fact.record.stamp()));
-        let request = records(match random.random_range(0..40) {
+        let request = match random.random_range(0..40) {
             0 => RecordRequest::Retire(tenure),
             1..10 => RecordRequest::Read(keys.clone()),
             10..20 => RecordRequest::WriteBack(known),
             _ => RecordRequest::claim(tenure, keys.clone(), known),
-        });
-        let reply = insist(&store, request.clone()).await;
-        let expected = reference.apply(request.clone(), 0).unwrap();
+        };
+        let reply = insist(&store, records(request.clone())).await;
+        let expected = reference.apply(&request);
         if expected == Reply::Done {
             assert_eq!(reply, expected, "{request:?}");
             continue;

@@ -10,7 +10,8 @@
 //!   shard over several machines, so a request takes effect on each key at its own moment.
 //! - Any request may be repeated, or arrive late, without harm.
 //!
-//! A store may also give a [forecast](crate::forecast) of a claim's reply, ahead of it.
+//! A claim is the exception to the second. Its grants need not be durable yet, but they are never
+//! taken back, and what it says of other tenures may be out of date.
 
 mod requests;
 
@@ -21,7 +22,6 @@ use serde::{Deserialize, Serialize};
 pub use self::requests::{
     Claimed, JournalRequest, Listing, MetaRequest, RecordRequest, Reply, Request, Sequence,
 };
-use crate::forecast::Forecast;
 use crate::overview::StoreHealth;
 use crate::{Key, SLOT_COUNT};
 
@@ -35,12 +35,6 @@ pub trait Store: Send + Sync + 'static {
     /// order of these calls, which is what lets appends be pipelined.
     fn call(&self, request: Request) -> PendingReply;
 
-    /// The same, and a forecast of the reply to a claim, if this store ever gives them.
-    /// One that does must answer [`RecordRequest::Audit`].
-    fn call_with_forecast(&self, request: Request) -> (PendingReply, Option<PendingForecast>) {
-        (self.call(request), None)
-    }
-
     /// What its nodes say of themselves, if it can tell. Only people read this.
     fn health(&self) -> PendingHealth<'_> {
         Box::pin(async { Vec::new() })
@@ -49,9 +43,6 @@ pub trait Store: Send + Sync + 'static {
 
 /// The store's reply, once it comes.
 pub type PendingReply = Pin<Box<dyn Future<Output = Result<Reply, Unavailable>> + Send>>;
-
-/// Comes no later than the reply. `None` if there is no forecast this time.
-pub type PendingForecast = Pin<Box<dyn Future<Output = Option<Forecast>> + Send>>;
 
 /// Comes within a few seconds, even if no node answers.
 pub type PendingHealth<'a> = Pin<Box<dyn Future<Output = Vec<StoreHealth>> + Send + 'a>>;

@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 use super::Shard;
 use crate::access::TokenList;
 use crate::admin::KeyPage;
-use crate::forecast::{Premise, Serial};
 use crate::roster::{Changes, CutStanding, Deployment, DeploymentId, Profile, Renewal, View};
 use crate::{Fact, IdWindow, Key, Record, Space, Tenure, Token, Value};
 
@@ -79,6 +78,14 @@ pub enum MetaRequest {
     ReplaceTokens(TokenList),
     /// Asks whether every member has heard of the view with this revision. → [`Reply::Heard`]
     Heard(u64),
+    /// From a record group that can grant nothing until these tenures have replayed their
+    /// grants, or are retired. Gives up on those that are too slow. → [`Reply::Retired`]
+    Await {
+        /// Which.
+        tenures: Vec<Tenure>,
+        /// For how long. Zero if most of its clients are awaited, since the fault is then its own.
+        waited_ms: u64,
+    },
 }
 
 /// A position in a journal. The first entry is number 1.
@@ -121,14 +128,15 @@ pub enum JournalRequest {
 
 /// A request about records.
 ///
-/// A record that becomes [vacant](Record::is_vacant) is removed. Two rules keep
-/// a late fact from bringing it back: a fact never applies where there is no
-/// record, and a new record's token is above any that its key has had.
+/// A record that becomes [vacant](Record::is_vacant) is removed, sooner or later. A late fact
+/// never brings it back, and a new record's token is above any that its key has had.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecordRequest {
-    /// Applies `known` as a write-back. Then passes each key that has no
-    /// holder, or one retired at this shard, to `tenure`, unless that is
-    /// retired or closed itself. → [`Reply::Records`], taken or not
+    /// Passes each key that has no holder, or one retired at this shard, to `tenure`, unless
+    /// that is retired itself. → [`Reply::Claimed`], taken or not
+    ///
+    /// A tenure must make all its claims through one [`Store`](super::Store), which may have to
+    /// repeat them to a new leader.
     Claim {
         /// The taker.
         tenure: Tenure,
@@ -136,18 +144,6 @@ pub enum RecordRequest {
         keys: Vec<Key>,
         /// Durable facts that their journal's owner may not have written back yet.
         known: Vec<Fact>,
-        /// How premises name it.
-        serial: Serial,
-    },
-    /// Says which premises are not met. Never sent to a store that gives no
-    /// forecasts. → [`Reply::Unmet`]
-    Audit {
-        /// Whose journal has them.
-        tenure: Tenure,
-        /// If it closes, all that the sealed journal leaves in doubt at this shard.
-        premises: Vec<Premise>,
-        /// Whether the tenure's claims take nothing from now on, so that the answer is final.
-        closes: bool,
     },
     /// Applies each fact that has a newer stamp than its record. → [`Reply::Done`]
     WriteBack(Vec<Fact>),
@@ -177,24 +173,22 @@ pub enum RecordRequest {
 }
 
 impl RecordRequest {
-    /// A claim whose taker will wait for the reply.
+    /// A [`Self::Claim`].
     pub fn claim(tenure: Tenure, keys: Vec<Key>, known: Vec<Fact>) -> Self {
-        Self::Claim { tenure, keys, known, serial: Serial::default() }
+        Self::Claim { tenure, keys, known }
     }
 
     /// Every key that it names, all of which its shard must own.
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
-        let (keys, facts, premises): (&[Key], &[Fact], &[Premise]) = match self {
-            Self::Claim { keys, known, .. } => (keys, known, &[]),
-            Self::Audit { premises, .. } => (&[], &[], premises),
-            Self::WriteBack(facts) => (&[], facts, &[]),
-            Self::Read(keys) => (keys, &[], &[]),
+        let (keys, facts): (&[Key], &[Fact]) = match self {
+            Self::Claim { keys, known, .. } => (keys, known),
+            Self::WriteBack(facts) => (&[], facts),
+            Self::Read(keys) => (keys, &[]),
             Self::Retire(_) | Self::Scan { .. } | Self::List(_) | Self::ForgetIds { .. } => {
-                (&[], &[], &[])
+                (&[], &[])
             }
         };
-        let keys = keys.iter().chain(facts.iter().map(|fact| &fact.key));
-        keys.chain(premises.iter().map(|premise| &premise.key))
+        keys.iter().chain(facts.iter().map(|fact| &fact.key))
     }
 }
 
@@ -267,8 +261,6 @@ pub enum Reply {
     Claimed(Vec<Claimed>),
     /// One record for each key named, in the same order.
     Records(Vec<Record>),
-    /// Those of the premises asked about that are not met.
-    Unmet(Vec<Premise>),
     /// A page of a scan.
     Page {
         /// May be empty even when there is more.
@@ -284,4 +276,6 @@ pub enum Reply {
     Tokens(TokenList),
     /// Whether no member will run anything more on an older view.
     Heard(bool),
+    /// Those of the tenures named that are retired.
+    Retired(Vec<Tenure>),
 }

@@ -1,11 +1,13 @@
 //! Changes to a table's rows, gathered in memory.
 //!
-//! A row may be *offered*: it replaces the stored one only if there is one, and
-//! that has an older stamp. Offers can be settled in any order, any number of
-//! times, and as late as the row is next read. So making one reads nothing.
+//! A row is *offered*: it replaces the stored one if that has an older stamp, or if there is
+//! none and the offer may create one. RocksDB calls this a merge operand. Offers can be settled
+//! in any order, any number of times, and as late as the row is next read. So making one reads
+//! nothing.
 //!
-//! No row is empty. An empty one stands for none, since that is all that a table
-//! can make of an offer that had nothing to replace.
+//! A record's row is a byte that says whether it may create, then its stamp, then the record. No
+//! row is empty. An empty one stands for none, since that is all that a table can make of an
+//! offer that had nothing to replace.
 
 mod index;
 
@@ -15,14 +17,14 @@ use std::hint::black_box;
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use itertools::Itertools;
-use leaseflow_protocol::Stamp;
+use leaseflow_protocol::{Record, Stamp};
 
 use self::index::Index;
 
 /// What a change costs beyond its bytes: its place in an index that may be mostly empty.
 const OVERHEAD_BYTES: usize = 24;
-/// Before each key come its length, its row's, and whether that is an offer.
-const HEADER_BYTES: usize = 9;
+/// Before each key come its length and its offer's.
+const HEADER_BYTES: usize = 8;
 const CACHE_LINE_BYTES: usize = 64;
 /// A listing takes a few keys from every index. So the rest are sorted only if they are reached.
 const HEAD_KEYS: usize = 32;
@@ -37,16 +39,12 @@ type Stem = [u8; 3];
 pub(crate) enum Change<'a> {
     /// An empty one deletes.
     Put(&'a [u8]),
-    /// Begins with its [`Stamp`], as must the row that it is offered to.
+    /// Only for a record's row.
     Offer(&'a [u8]),
 }
 
+#[cfg(test)]
 impl<'a> Change<'a> {
-    fn row(self) -> &'a [u8] {
-        let (Self::Put(row) | Self::Offer(row)) = self;
-        row
-    }
-
     /// The row that is left once it has been made to `stored`.
     pub(crate) fn made_to(self, stored: &'a [u8]) -> &'a [u8] {
         match self {
@@ -56,17 +54,37 @@ impl<'a> Change<'a> {
     }
 }
 
+/// Replaces what is in `offer`.
+pub(crate) fn encode_offer(record: &Record, may_create: bool, offer: &mut Vec<u8>) {
+    offer.clear();
+    postcard::to_io(&(may_create, record.stamp(), record), offer).expect("a record can be encoded");
+}
+
 /// The row that is left once `offer` has been made to `stored`.
 pub(crate) fn settle<'a>(stored: &'a [u8], offer: &'a [u8]) -> &'a [u8] {
-    if is_newer(offer, stored) { offer } else { stored }
+    let applies = if stored.is_empty() { may_create(offer) } else { is_newer(offer, stored) };
+    if applies { offer } else { stored }
+}
+
+/// One offer that does what all of these would. One that may not create, and is made while there
+/// is no row, is below the floor, and so older than any that follows and may.
+pub(crate) fn combine<'a>(offers: impl Iterator<Item = &'a [u8]> + Clone) -> Option<Vec<u8>> {
+    let newest = offers.clone().reduce(|old, new| if is_newer(new, old) { new } else { old });
+    let mut combined = newest?.to_vec();
+    *combined.first_mut()? = offers.into_iter().any(may_create).into();
+    Some(combined)
+}
+
+fn may_create(offer: &[u8]) -> bool {
+    offer.first() == Some(&1)
 }
 
 fn is_newer(offer: &[u8], stored: &[u8]) -> bool {
-    let stamp = |row| postcard::from_bytes::<Stamp>(row).ok();
-    stamp(stored).is_some_and(|old| Some(old) < stamp(offer))
+    let stamp = |row| postcard::from_bytes::<(bool, Stamp)>(row).ok().map(|(_, stamp)| stamp);
+    stamp(offer) > stamp(stored)
 }
 
-/// At most one change for each key. None has an allocation of its own.
+/// At most one offer for each key. None has an allocation of its own.
 #[derive(Default)]
 pub(crate) struct Changes {
     bytes: Vec<u8>,
@@ -75,27 +93,23 @@ pub(crate) struct Changes {
     hasher: RandomState,
 }
 
-/// The key and the change that begin at `start`.
-fn read(bytes: &[u8], start: u32) -> (&[u8], Change<'_>) {
+/// The key and the offer that begin at `start`.
+fn read(bytes: &[u8], start: u32) -> (&[u8], &[u8]) {
     let (header, rest) = bytes[start as usize..].split_at(HEADER_BYTES);
     let length = |at: usize| u32::from_le_bytes(first_bytes(&header[at..])) as usize;
     let (key, rest) = rest.split_at(length(0));
-    let row = &rest[..length(4)];
-    (key, if header[8] == 0 { Change::Put(row) } else { Change::Offer(row) })
+    (key, &rest[..length(4)])
 }
 
-fn header(key: &[u8], change: Change<'_>) -> [u8; HEADER_BYTES] {
-    let mut header = [matches!(change, Change::Offer(_)).into(); HEADER_BYTES];
-    header[..4].copy_from_slice(&(key.len() as u32).to_le_bytes());
-    header[4..8].copy_from_slice(&(change.row().len() as u32).to_le_bytes());
-    header
+fn header(key: &[u8], offer: &[u8]) -> [u8; HEADER_BYTES] {
+    (key.len() as u64 | (offer.len() as u64) << 32).to_le_bytes()
 }
 
-fn append(bytes: &mut Vec<u8>, key: &[u8], change: Change<'_>) -> u32 {
+fn append(bytes: &mut Vec<u8>, key: &[u8], offer: &[u8]) -> u32 {
     let start = u32::try_from(bytes.len()).expect("a buffer is written out long before 4 GiB");
-    bytes.extend_from_slice(&header(key, change));
+    bytes.extend_from_slice(&header(key, offer));
     bytes.extend_from_slice(key);
-    bytes.extend_from_slice(change.row());
+    bytes.extend_from_slice(offer);
     start
 }
 
@@ -114,6 +128,10 @@ impl Changes {
         Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.len
+    }
+
     pub(crate) fn size_bytes(&self) -> usize {
         self.bytes.len() + self.len * OVERHEAD_BYTES
     }
@@ -122,7 +140,7 @@ impl Changes {
         self.hasher.hash_one(key) as u32
     }
 
-    pub(crate) fn get(&self, key: &[u8]) -> Option<Change<'_>> {
+    pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {
         let index = self.indexes.get(&first_bytes(key))?;
         let spot = index.find(self.hash(key), |start| read(&self.bytes, start).0 == key)?;
         Some(read(&self.bytes, index.start_at(spot)).1)
@@ -146,31 +164,30 @@ impl Changes {
         }
     }
 
-    /// Makes `change` on top of any earlier one to `key`.
-    pub(crate) fn add(&mut self, key: &[u8], change: Change<'_>) {
+    /// [Combines](combine) `offer` with any earlier one to `key`.
+    pub(crate) fn add(&mut self, key: &[u8], offer: &[u8]) {
         let (hash, bytes) = (self.hash(key), &mut self.bytes);
         let index = self.indexes.entry(first_bytes(key)).or_default();
         let Some(spot) = index.find(hash, |start| read(bytes, start).0 == key) else {
             self.len += 1;
-            return index.insert(hash, append(bytes, key, change));
+            return index.insert(hash, append(bytes, key, offer));
         };
-        let start = index.start_at(spot);
-        let earlier = read(bytes, start).1;
-        let change = match (earlier, change) {
-            (_, Change::Offer(offer)) if !is_newer(offer, earlier.row()) => return,
-            (Change::Put(_), Change::Offer(offer)) => Change::Put(offer),
-            _ => change,
-        };
-        if change.row().len() > earlier.row().len() {
-            return index.set_start_at(spot, append(bytes, key, change));
+        let earlier = read(bytes, index.start_at(spot)).1;
+        let creates = may_create(earlier) || may_create(offer);
+        if is_newer(offer, earlier) {
+            if offer.len() > earlier.len() {
+                index.set_start_at(spot, append(bytes, key, offer));
+            } else {
+                let place = &mut bytes[index.start_at(spot) as usize..];
+                place[..HEADER_BYTES].copy_from_slice(&header(key, offer));
+                place[HEADER_BYTES + key.len()..][..offer.len()].copy_from_slice(offer);
+            }
         }
-        let (old_header, rest) = bytes[start as usize..].split_at_mut(HEADER_BYTES);
-        old_header.copy_from_slice(&header(key, change));
-        rest[key.len()..][..change.row().len()].copy_from_slice(change.row());
+        bytes[index.start_at(spot) as usize + HEADER_BYTES + key.len()] = creates.into();
     }
 
     /// Those to keys from `first` on, in the order of their keys.
-    pub(crate) fn sorted_from(&self, first: Vec<u8>) -> impl Iterator<Item = (&[u8], Change<'_>)> {
+    pub(crate) fn sorted_from(&self, first: Vec<u8>) -> impl Iterator<Item = (&[u8], &[u8])> {
         let first_stem: Stem = first_bytes(&first);
         let indexes = self.indexes.iter().filter(|(stem, _)| **stem >= first_stem);
         let indexes = indexes.sorted_unstable_by_key(|(stem, _)| **stem);
@@ -236,23 +253,20 @@ mod tests {
         ) {
             let mut changes = Changes::default();
             for round in &rounds {
-                let mut expected = BTreeMap::new();
-                for (key, row, is_offer) in round {
-                    let change = if *is_offer { Change::Offer(row) } else { Change::Put(row) };
-                    changes.add(key, change);
-                    let both = match (expected.get(&**key), change) {
-                        (Some(Change::Put(old)), _) => Change::Put(change.made_to(old)),
-                        (Some(Change::Offer(old)), Change::Offer(new)) => {
-                            Change::Offer(settle(old, new))
-                        }
-                        _ => change,
-                    };
-                    expected.insert(&**key, both);
-                    prop_assert_eq!(changes.get(key), Some(both));
+                let mut expected = BTreeMap::<&[u8], Vec<u8>>::new();
+                for (key, row, creates) in round {
+                    let offer = [&[u8::from(*creates)], &**row].concat();
+                    changes.add(key, &offer);
+                    let earlier = expected.get(&**key).map(Vec::as_slice);
+                    let both = combine(earlier.into_iter().chain([&*offer])).unwrap();
+                    prop_assert_eq!(changes.get(key), Some(&*both));
+                    expected.insert(key, both);
                 }
                 changes.warm([&first].into_iter());
-                prop_assert_eq!(changes.get(&first), expected.get(&*first).copied());
-                prop_assert!(changes.sorted_from(first.clone()).eq(expected.split_off(&*first)));
+                prop_assert_eq!(changes.get(&first), expected.get(&*first).map(Vec::as_slice));
+                let later = expected.split_off(&*first);
+                let later = later.iter().map(|(key, offer)| (*key, &**offer));
+                prop_assert!(changes.sorted_from(first.clone()).eq(later));
                 changes.clear();
             }
         }

@@ -15,14 +15,14 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
 use leaseflow_protocol::Value;
-use leaseflow_protocol::store::{PendingForecast, Reply, Unavailable};
+use leaseflow_protocol::store::{RecordRequest, Unavailable};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, Interval, MissedTickBehavior, sleep};
 
 use super::search::{Leader, Search};
 use crate::consensus::{decode, encode, request_bytes};
 use crate::directory::Directory;
-use crate::net::{Connection, MESSAGE_BYTES_MAX, Response, Writer};
+use crate::net::{self, Connection, MESSAGE_BYTES_MAX, Response, Writer};
 use crate::order::{Answer, Order, Outcome};
 use crate::shape::Group;
 
@@ -40,9 +40,6 @@ const FLUSH_BYTES: usize = 256 << 10;
 
 pub(super) type Pending<T> = BoxFuture<'static, Result<T, Unavailable>>;
 
-/// Is given a call's first forecast.
-pub(super) type Listener = oneshot::Sender<Value>;
-
 pub(super) struct Lane {
     group: Group,
     calls: mpsc::UnboundedSender<Call>,
@@ -51,7 +48,7 @@ pub(super) struct Lane {
 
 /// An encoded request, which takes up room until it is neither awaited nor unsent.
 struct Queued {
-    bytes: Value,
+    call: net::Call,
     _room: OwnedSemaphorePermit,
 }
 
@@ -60,28 +57,6 @@ struct Call {
     deadline: Instant,
     /// Dropped if no answer comes in time.
     answer: oneshot::Sender<Value>,
-    listener: Option<Listener>,
-    /// The latest, which may be from a later leader.
-    forecast: Option<Value>,
-}
-
-impl Call {
-    fn hear_forecast(&mut self, forecast: Value) {
-        if let Some(listener) = self.listener.take() {
-            listener.send(forecast.clone()).ok();
-        }
-        self.forecast = Some(forecast);
-    }
-}
-
-pub(super) fn forecast_from(heard: oneshot::Receiver<Value>) -> PendingForecast {
-    Box::pin(async move {
-        let Ok(Ok(Outcome::Reply(Reply::Records(forecast)))) = decode::<Answer>(&heard.await.ok()?)
-        else {
-            return None;
-        };
-        Some(forecast)
-    })
 }
 
 impl Lane {
@@ -95,11 +70,7 @@ impl Lane {
         Self { group, calls, room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)) }
     }
 
-    pub(super) fn call(
-        &self,
-        order: &Order,
-        listener: Option<Listener>,
-    ) -> Result<Pending<Outcome>, Unavailable> {
+    pub(super) fn call(&self, order: &Order) -> Result<Pending<Outcome>, Unavailable> {
         let (group, request) = (self.group, Value::from(encode(order)));
         if request.len() > MESSAGE_BYTES_MAX {
             return Err(Unavailable(format!("a request is over {MESSAGE_BYTES_MAX} bytes")));
@@ -108,8 +79,10 @@ impl Lane {
         let room = room.map_err(|_| Unavailable(format!("too much is queued for {group}")))?;
         let (answer, answered) = oneshot::channel();
         let deadline = Instant::now() + CALL_TIMEOUT;
-        let request = Arc::new(Queued { bytes: request, _room: room });
-        self.calls.send(Call { request, deadline, answer, listener, forecast: None }).ok();
+        let is_write_back = matches!(order.about_records(), Some(RecordRequest::WriteBack(_)));
+        let call = net::Call { is_write_back, order: request };
+        let request = Arc::new(Queued { call, _room: room });
+        self.calls.send(Call { request, deadline, answer }).ok();
         Ok(Box::pin(async move {
             let silent = |_| Unavailable(format!("no leader of {group} answered in time"));
             let answer = decode::<Answer>(&answered.await.map_err(silent)?);
@@ -172,7 +145,7 @@ impl Driver {
         let mut sending = pin!(transmit(writer, unsent));
         self.waiting.iter().for_each(send);
 
-        let (mut answered, pace) = (0, self.directory.pace(leader.leadership.node_id));
+        let pace = self.directory.pace(leader.leadership.node_id);
         let mut rival: Option<BoxFuture<'static, Leader>> = None;
         let (mut heard_at, mut answered_at) = (Instant::now(), Instant::now());
         loop {
@@ -181,22 +154,15 @@ impl Driver {
                 biased;
                 response = reader.next::<Response>() => {
                     let answer = match response.ok()? {
-                        // A leader can give one without its quorum, so it is no sign of health.
-                        Response::Forecast(ordinal, forecast) => {
-                            let place = usize::try_from(ordinal.checked_sub(answered)?).ok()?;
-                            self.waiting.get_mut(place)?.hear_forecast(forecast);
-                            continue;
-                        }
                         Response::Busy => None,
                         Response::Answer(answer) => Some(answer),
-                        Response::AsForecast => Some(self.waiting.front_mut()?.forecast.take()?),
                     };
                     if rival.take().is_some() {
                         pace.record_silence(heard_at.elapsed());
                     }
                     heard_at = Instant::now();
                     if let Some(answer) = answer {
-                        (answered, answered_at) = (answered + 1, heard_at);
+                        answered_at = heard_at;
                         self.waiting.pop_front()?.answer.send(answer).ok();
                     }
                 }
@@ -236,11 +202,11 @@ async fn transmit(
     mut unsent: mpsc::UnboundedReceiver<Arc<Queued>>,
 ) -> Result<(), leaseflow_wire::Error> {
     while let Some(request) = unsent.recv().await {
-        writer.push(&request.bytes);
+        writer.push(&request.call);
         while writer.queued_bytes() < FLUSH_BYTES
             && let Ok(request) = unsent.try_recv()
         {
-            writer.push(&request.bytes);
+            writer.push(&request.call);
         }
         writer.flush().await?;
     }

@@ -1,9 +1,11 @@
 //! A worker's or an operator's way into the store.
 //!
-//! Each group has a [`lane`] of its own, so trouble in one delays no other. The
-//! [`router`] knows which group has what.
+//! Each group has a [`lane`] of its own, so trouble in one delays no other. Only
+//! [`claims`] go by [`links`], one to each node. The [`router`] knows which group has what.
 
+mod claims;
 mod lane;
+mod links;
 mod plan;
 mod rearrange;
 mod router;
@@ -18,9 +20,7 @@ use std::time::Duration;
 use futures::future::{self, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use leaseflow_protocol::store::{
-    Layout, PendingForecast, PendingHealth, PendingReply, Request, Store, Unavailable,
-};
+use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, Store, Unavailable};
 use leaseflow_tls::Transport;
 
 pub use self::rearrange::Progress;
@@ -150,10 +150,6 @@ impl Store for Client {
     }
 
     fn call(&self, request: Request) -> PendingReply {
-        self.router.send(request, 0).0
-    }
-
-    fn call_with_forecast(&self, request: Request) -> (PendingReply, Option<PendingForecast>) {
         self.router.send(request, 0)
     }
 

@@ -8,19 +8,17 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
 
-use futures::future::{self, join_all, try_join_all};
+use futures::future::{self, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
+use leaseflow_machines::Claim;
 use leaseflow_protocol::admin::KeyPage;
-use leaseflow_protocol::forecast::Forecast;
-use leaseflow_protocol::store::{
-    PendingForecast, PendingReply, RecordRequest, Reply, Request, Shard, Unavailable,
-};
+use leaseflow_protocol::store::{PendingReply, RecordRequest, Reply, Request, Shard, Unavailable};
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::lane::{Lane, Listener, Pending, forecast_from};
+use super::lane::{Lane, Pending};
+use super::links::Links;
 use super::search::Search;
 use crate::chart::Chart;
 use crate::directory::Directory;
@@ -29,17 +27,15 @@ use crate::shape::{Group, Shape};
 use crate::territory::{Place, Spot, Territory, spot_of};
 
 /// Each pause for a page that is on its way is a millisecond longer: a second in all.
-const DETOURS_MAX: u64 = 45;
+pub(super) const DETOURS_MAX: u64 = 45;
 
 /// The latest that each group has shown. One that is not here may have any of its share.
 type Territories = BTreeMap<Group, Territory>;
 
-/// Only a claim has a forecast.
-type Sent = (PendingReply, Option<PendingForecast>);
-
 pub(super) struct Router {
-    directory: Directory,
-    runtime: Handle,
+    pub directory: Directory,
+    pub runtime: Handle,
+    pub links: Links,
     search: Arc<Search>,
     lanes: RwLock<BTreeMap<Group, Lane>>,
     territories: Mutex<Arc<Territories>>,
@@ -47,27 +43,16 @@ pub(super) struct Router {
 
 impl Router {
     pub(super) fn new(directory: Directory) -> Self {
-        let (lanes, territories) = Default::default();
+        let (links, lanes, territories) = Default::default();
         let search = Arc::new(Search::new(directory.clone()));
-        Self { directory, runtime: Handle::current(), search, lanes, territories }
+        Self { directory, runtime: Handle::current(), links, search, lanes, territories }
     }
 
     /// Sends `order` now.
     pub(super) fn ask(&self, group: Group, order: &Order) -> Pending<Outcome> {
-        self.ask_and_listen(group, order, None)
-    }
-
-    fn ask_and_listen(
-        &self,
-        group: Group,
-        order: &Order,
-        listener: Option<Listener>,
-    ) -> Pending<Outcome> {
         let lanes = self.lanes.read().expect("nothing panics while it holds the lanes");
         if let Some(lane) = lanes.get(&group) {
-            return lane
-                .call(order, listener)
-                .unwrap_or_else(|refusal| future::err(refusal).boxed());
+            return lane.call(order).unwrap_or_else(|refusal| future::err(refusal).boxed());
         }
         drop(lanes);
         if !self.directory.groups().contains(&group) {
@@ -78,7 +63,7 @@ impl Router {
         let mut lanes = self.lanes.write().expect("nothing panics while it holds the lanes");
         lanes.entry(group).or_insert_with(open);
         drop(lanes);
-        self.ask_and_listen(group, order, listener)
+        self.ask(group, order)
     }
 
     /// Says whether it was news.
@@ -92,12 +77,12 @@ impl Router {
         is_news
     }
 
-    pub(super) fn send(self: &Arc<Self>, request: Request, detours: u64) -> Sent {
+    pub(super) fn send(self: &Arc<Self>, request: Request, detours: u64) -> PendingReply {
         let (shape, root) = (self.directory.shape, self.directory.shape.group_of(&request));
         let known = self.territories.lock().expect("nothing panics while it is held").clone();
         let group = match &request {
             Request::Records(_, whole) if is_for_whole_shard(whole) => {
-                return (self.send_to_all(root, request), None);
+                return self.send_to_all(root, request);
             }
             _ if !known.contains_key(&root) => root,
             Request::Meta(_) => root,
@@ -120,25 +105,38 @@ impl Router {
         self.send_to(group, request, detours)
     }
 
-    fn send_to(self: &Arc<Self>, group: Group, request: Request, detours: u64) -> Sent {
-        let is_claim = matches!(request, Request::Records(_, RecordRequest::Claim { .. }));
-        let (listener, forecast) = is_claim.then(oneshot::channel).unzip();
+    fn send_to(self: &Arc<Self>, group: Group, request: Request, detours: u64) -> PendingReply {
+        let request = match request {
+            Request::Records(shard, RecordRequest::Claim { tenure, keys, known }) => {
+                return self.claim((shard, group), Claim { tenure, keys, known }, detours);
+            }
+            other => other,
+        };
         let (router, order) = (self.clone(), Order::Serve(request));
-        let sent = self.ask_and_listen(group, &order, listener);
-        let reply = Box::pin(async move {
+        let sent = self.ask(group, &order);
+        Box::pin(async move {
             match (sent.await?, order) {
                 (Outcome::Reply(reply), _) => Ok(reply),
                 (Outcome::Territory(territory), Order::Serve(request)) => {
-                    let is_news = router.learn(group, &territory);
-                    if !is_news || detours >= DETOURS_MAX {
-                        await_page(group, detours).await?;
-                    }
-                    router.send(request, detours + 1).0.await
+                    router.redirect(group, &territory, request, detours).await
                 }
                 _ => Err(misfit(group)),
             }
-        });
-        (reply, forecast.map(forecast_from))
+        })
+    }
+
+    /// Sends on a request that `group` has turned down by showing its territory.
+    pub(super) async fn redirect(
+        self: &Arc<Self>,
+        group: Group,
+        territory: &Territory,
+        request: Request,
+        detours: u64,
+    ) -> Result<Reply, Unavailable> {
+        if !self.learn(group, territory) || detours >= DETOURS_MAX {
+            await_page(group, detours).await?;
+        }
+        self.send(request, detours + 1).await
     }
 
     /// `owners` has the group of each of the request's keys.
@@ -148,30 +146,19 @@ impl Router {
         request: &RecordRequest,
         owners: Vec<Group>,
         detours: u64,
-    ) -> Sent {
+    ) -> PendingReply {
         let groups: Vec<Group> = owners.iter().copied().sorted().dedup().collect();
         let send_part = |&group: &Group| {
             let part = part_of(request, owners.iter().map(|owner| *owner == group));
             self.send_to(group, Request::Records(shard, part), detours)
         };
-        let (replies, forecasts): (Vec<_>, Vec<_>) = groups.iter().map(send_part).unzip();
-        let (replies, first) = (try_join_all(replies), groups[0]);
-        let record_count = match request {
-            RecordRequest::Claim { keys, .. } | RecordRequest::Read(keys) => keys.len(),
-            RecordRequest::Audit { .. } => {
-                let joined =
-                    replies.map(move |replies| join_audits(replies?).ok_or_else(|| misfit(first)));
-                return (joined.boxed(), None);
-            }
-            _ => return (replies.map_ok(|_| Reply::Done).boxed(), None),
+        let (replies, first) = (try_join_all(groups.iter().map(send_part)), groups[0]);
+        let (RecordRequest::Claim { keys, .. } | RecordRequest::Read(keys)) = request else {
+            return replies.map_ok(|_| Reply::Done).boxed();
         };
         let part_of_key = |owner| groups.partition_point(|group| group < owner);
-        let parts: Arc<[usize]> = owners[..record_count].iter().map(part_of_key).collect();
-        let forecasts: Option<Vec<_>> = forecasts.into_iter().collect();
-        let forecast = forecasts.map(|forecasts| join_forecasts(forecasts, parts.clone()).boxed());
-        let joined =
-            replies.map(move |replies| join_records(replies?, &parts).ok_or_else(|| misfit(first)));
-        (joined.boxed(), forecast)
+        let parts: Vec<usize> = owners[..keys.len()].iter().map(part_of_key).collect();
+        replies.map(move |replies| join(replies?, &parts).ok_or_else(|| misfit(first))).boxed()
     }
 
     fn send_to_all(self: &Arc<Self>, root: Group, request: Request) -> PendingReply {
@@ -241,31 +228,28 @@ fn part_of(request: &RecordRequest, mut is_kept: impl Iterator<Item = bool>) -> 
     if let RecordRequest::Claim { known: facts, .. } | RecordRequest::WriteBack(facts) = &mut part {
         facts.retain(|_| is_kept());
     }
-    if let RecordRequest::Audit { premises, .. } = &mut part {
-        premises.retain(|_| is_kept());
-    }
     part
 }
 
-/// `parts` says which reply has each key's record.
-fn join_records(replies: Vec<Reply>, parts: &[usize]) -> Option<Reply> {
-    let records =
-        |reply| if let Reply::Records(records) = reply { Some(records.into_iter()) } else { None };
-    let mut records: Vec<_> = replies.into_iter().map(records).collect::<Option<_>>()?;
-    parts.iter().map(|part| records[*part].next()).collect::<Option<_>>().map(Reply::Records)
-}
-
-/// The keys of a part that has no forecast get records that say nothing.
-async fn join_forecasts(forecasts: Vec<PendingForecast>, parts: Arc<[usize]>) -> Option<Forecast> {
-    let forecasts = join_all(forecasts).await.into_iter();
-    let mut records: Vec<_> = forecasts.map(|forecast| forecast.into_iter().flatten()).collect();
-    Some(parts.iter().map(|part| records[*part].next().unwrap_or_default()).collect())
-}
-
-fn join_audits(replies: Vec<Reply>) -> Option<Reply> {
-    let unmet = |reply| if let Reply::Unmet(unmet) = reply { Some(unmet) } else { None };
-    let unmet: Vec<_> = replies.into_iter().map(unmet).collect::<Option<_>>()?;
-    Some(Reply::Unmet(unmet.concat()))
+/// `parts` says which reply has the answer for each key.
+fn join(replies: Vec<Reply>, parts: &[usize]) -> Option<Reply> {
+    fn deal<T>(lists: Vec<Vec<T>>, parts: &[usize]) -> Option<Vec<T>> {
+        let mut lists: Vec<_> = lists.into_iter().map(Vec::into_iter).collect();
+        parts.iter().map(|part| lists.get_mut(*part)?.next()).collect()
+    }
+    let (mut claimed, mut read) = (Vec::new(), Vec::new());
+    for reply in replies {
+        match reply {
+            Reply::Claimed(part) => claimed.push(part),
+            Reply::Records(part) => read.push(part),
+            _ => return None,
+        }
+    }
+    match (claimed.is_empty(), read.is_empty()) {
+        (false, true) => deal(claimed, parts).map(Reply::Claimed),
+        (true, false) => deal(read, parts).map(Reply::Records),
+        _ => None,
+    }
 }
 
 async fn await_page(group: Group, detours: u64) -> Result<(), Unavailable> {

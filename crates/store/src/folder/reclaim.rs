@@ -1,16 +1,17 @@
-//! Giving back the disk of ids that have been forgotten.
+//! Giving back the disk of tombstones, and of ids that have been forgotten.
 //!
-//! Such rows already read as absent, so replicas may drop them at different times.
-//! Every compaction drops those that it meets, which costs no write of its own.
-//! So that an idle table shrinks too, each forgetting also asks for a merge of the
-//! whole table. However short the id window, those take only a small share of the time.
+//! Such rows already read as absent, so replicas may drop them at different times. Every merge
+//! of a whole table drops some, which costs no write of its own. So that an idle table shrinks
+//! too, such merges are also asked for. However often, they take only a small share of the time.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use leaseflow_machines::Records;
 use rocksdb::properties::LIVE_SST_FILES_SIZE;
 use rocksdb::{CompactOptions, DB};
 
@@ -26,6 +27,7 @@ const FREE_BYTES: u64 = 32 << 20;
 pub(super) struct Reclaimer {
     database: Arc<DB>,
     merges: Merges,
+    merges_asked: AtomicU64,
     /// Holds one request, since a merge meets all that were made before it began.
     requests: SyncSender<()>,
     thread: Option<JoinHandle<()>>,
@@ -40,11 +42,12 @@ impl Reclaimer {
             move || merge_when_asked(&database, &requested, &merges)
         };
         let thread = Some(thread::Builder::new().name("reclaim".into()).spawn(work)?);
-        Ok(Self { database, merges, requests, thread })
+        Ok(Self { database, merges, merges_asked: 0.into(), requests, thread })
     }
 
-    pub(super) fn drop_ids(&self, before_ms: u64) {
-        if self.merges.drop_ids(before_ms) {
+    pub(super) fn drop_obsolete(&self, records: Records, merges: u64) {
+        self.merges.handle_saved(records);
+        if self.merges_asked.fetch_max(merges, Ordering::Relaxed) < merges {
             self.request_merge();
         }
     }
@@ -65,7 +68,8 @@ fn merge_when_asked(database: &DB, requested: &Receiver<()>, merges: &Merges) {
         if merges.is_closed() {
             return;
         }
-        database.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+        // The first settles every offer, and only the second can drop what that leaves.
+        (0..2).for_each(|_| database.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options));
         let bytes = database.property_int_value(LIVE_SST_FILES_SIZE).ok().flatten().unwrap_or(0);
         let rest_seconds = bytes.saturating_sub(FREE_BYTES) / BYTES_PER_SECOND_OF_REST;
         next_at = Instant::now() + Duration::from_secs(rest_seconds);

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, iter};
 
+use leaseflow_machines::Records;
+use rocksdb::properties::ESTIMATE_NUM_KEYS;
 use rocksdb::{
     DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, IngestExternalFileOptions, Options,
     ReadOptions, ReadTier, WriteBatch, WriteOptions,
@@ -162,9 +164,12 @@ impl Table for RocksTable {
         self.check(self.database.flush())
     }
 
-    fn drop_ids(&self, before_ms: u64) -> io::Result<()> {
-        self.reclaimer.drop_ids(before_ms);
-        Ok(())
+    fn drop_obsolete(&self, records: Records, merges: u64) {
+        self.reclaimer.drop_obsolete(records, merges);
+    }
+
+    fn row_count_estimate(&self) -> u64 {
+        self.database.property_int_value(ESTIMATE_NUM_KEYS).ok().flatten().unwrap_or(0)
     }
 
     fn drop_ranges(&self, ranges: &[Range<Vec<u8>>]) -> io::Result<()> {

@@ -51,7 +51,7 @@ fn a_table_is_merged_whole_only_in_its_turn_and_can_be_closed_while_it_waits() {
         }
         // Whoever waits for the turn has a reference to it.
         let references = Arc::strong_count(&tables.turn);
-        table.drop_ids(1).unwrap();
+        table.drop_obsolete(Default::default(), 1);
         until(|| Arc::strong_count(&tables.turn) > references);
         table
     };
@@ -71,7 +71,10 @@ fn rows_read_together_are_right_though_they_lie_in_many_runs_and_none_is_cached(
     let table = open(scratch.path()).current(GROUP).unwrap();
     for _ in 0..15 {
         let mut change = || {
-            let row = encode(&Stamp(Token(random.random_range(1..99)), Version(0)));
+            let row = encode(&(
+                random.random::<bool>(),
+                Stamp(Token(random.random_range(1..99)), Version(0)),
+            ));
             (random.random_range(0..KEYS).to_be_bytes(), (random.random_range(0..4), row))
         };
         let rows: BTreeMap<_, _> = (0..KEYS / 10).map(|_| change()).collect();

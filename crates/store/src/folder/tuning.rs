@@ -8,7 +8,7 @@ use rocksdb::{
     DBCompressionType, Env, MergeOperands, Options, WriteBufferManager,
 };
 
-use crate::changes::settle;
+use crate::changes::{combine, settle};
 use crate::config::NodeConfig;
 
 /// The most that a sync of the log should find ahead of it, from any one file.
@@ -123,5 +123,5 @@ fn settle_offers(_: &[u8], stored: Option<&[u8]>, offers: &MergeOperands) -> Opt
 }
 
 fn best_offer(_: &[u8], _: Option<&[u8]>, offers: &MergeOperands) -> Option<Vec<u8>> {
-    offers.iter().reduce(settle).map(<[u8]>::to_vec)
+    combine(Vec::from_iter(offers).into_iter())
 }

@@ -1,74 +1,53 @@
-//! A group's state as of one entry of its log, and the step to the next.
+//! A group's state as of one entry of its log, and the steps to the next.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use leaseflow_protocol::Key;
+use leaseflow_machines::{Directive, Epoch, Grants, Records};
 use leaseflow_protocol::store::RecordRequest;
-use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
 
 use super::buffer::Buffer;
-use super::lookup::{Found, keys_read};
-use super::records::{Bases, Rows};
+use super::leader::Leader;
+use super::records::Rows;
 use super::saved::{self, Applied, Saved};
-use super::state::{Setting, Shard, State, reads_to_answer};
-use crate::changes::Changes;
-use crate::consensus::{Proposal, decode, encode};
+use super::state::{Effect, Query, Setting, Shard, State};
+use crate::changes::{Change, Changes};
+use crate::consensus::{decode, encode};
 use crate::disk::Table;
-use crate::order::{Answer, Order};
+use crate::order::{Order, Outcome};
 use crate::shape::{Group, Shape};
 
-/// Bounds how many keys a handover holds up at once, and how long claims wait behind its reads.
+/// Bounds how many keys a handover holds up at once, and how long entries wait behind its reads.
 const PAGE_BYTES_MAX: usize = 512 << 10;
+/// A table is merged whole for the sake of its tombstones once one row in this many is one.
+const ROWS_PER_TOMBSTONE_MIN: u64 = 16;
 
 pub(super) struct Applier {
     pub table: Arc<dyn Table>,
     pub buffer: Buffer,
     pub applied: Applied,
-    group: Group,
-    shape: Shape,
-    page_bytes: usize,
     pub state: State,
-    /// Whether it stopped in the middle of an entry, and so must never be saved.
-    is_torn: bool,
-    /// What was [obsolete](Self::obsolete) at the last checkpoint.
-    pub dropped: Obsolete,
+    /// Set while this replica leads a record group in the epoch of `state`. Never saved.
+    pub leader: Mutex<Option<Leader>>,
+    pub group: Group,
+    pub shape: Shape,
+    page_bytes: usize,
+    /// About how many the table had at the last checkpoint.
+    pub table_rows: AtomicU64,
+    /// What it last had the table give back the room of.
+    reclaimed: Obsolete,
 }
 
-/// The rows that no answer depends on any more.
+/// A measure of the rows that no answer depends on any more.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Obsolete {
-    pub ids_before_ms: u64,
+    ids_before_ms: u64,
+    tombstones: u64,
     pub slots_before: u16,
-}
-
-/// A proposal, as far as this replica has to carry it out.
-pub(super) struct Work {
-    wall_ms: u64,
-    /// `None` where a request makes no sense.
-    requests: Vec<Option<Order>>,
-    found: Option<Found>,
-    /// Whether anyone waits for the answers. If not, reads are skipped.
-    is_awaited: bool,
-}
-
-impl Work {
-    /// Whether it can be done without the table, and so without waiting for a disk.
-    pub(super) fn is_in_memory(&self) -> bool {
-        let requests = || self.requests.iter().flatten();
-        let has_bases = self.found.is_some() || requests().flat_map(keys_read).next().is_none();
-        has_bases && !(self.is_awaited && requests().any(reads_to_answer))
-    }
-
-    fn bases(&self) -> Bases<'_> {
-        let Some(Found { next_index, rows }) = &self.found else { return Bases::default() };
-        let rows: Vec<&[u8]> = postcard::from_bytes(rows).unwrap_or_default();
-        let mut bases = Bases { next_index: *next_index, ..Bases::default() };
-        bases.rows.reserve(rows.len());
-        bases.rows.extend(self.requests.iter().flatten().flat_map(keys_read).zip(rows));
-        bases
-    }
+    /// Rises whenever enough ids or tombstones have gathered to be worth a merge.
+    pub merges: u64,
 }
 
 /// All that a table lacks of one entry's state.
@@ -89,73 +68,103 @@ impl Applier {
         let Saved { applied, state } = Saved::read(table.clone())?;
         let state = if state.is_empty() { State::first(shape, group) } else { decode(&state)? };
         let half_bytes = if matches!(group, Group::Records(_)) { buffer_bytes_max } else { 0 };
-        let buffer = Buffer::new(applied.last_log_id.next_index(), half_bytes);
-        let (page_bytes, dropped) = (PAGE_BYTES_MAX.min(buffer_bytes_max / 2), Obsolete::default());
         let mut applier = Self {
+            table_rows: table.row_count_estimate().into(),
             table,
-            buffer,
+            buffer: Buffer::new(half_bytes),
             applied,
+            state,
+            leader: Mutex::default(),
             group,
             shape,
-            page_bytes,
-            state,
-            is_torn: false,
-            dropped,
+            page_bytes: PAGE_BYTES_MAX.min(buffer_bytes_max / 2),
+            reclaimed: Obsolete::default(),
         };
-        applier.dropped = applier.obsolete();
+        // The last run may have ended before its merge did. The first checkpoint will ask again.
+        applier.reclaimed = applier.obsolete();
         Ok(applier)
     }
 
-    pub(super) fn obsolete(&self) -> Obsolete {
-        let Shard::Records(records) = &self.state.shard else { return Obsolete::default() };
+    pub(super) fn records(&self) -> Option<&Records> {
+        if let Shard::Records(records) = &self.state.shard { Some(records) } else { None }
+    }
+
+    fn obsolete(&self) -> Obsolete {
+        let Some(records) = self.records() else { return Obsolete::default() };
         let slots_before = self.state.territory.first_slot_kept(self.shape);
-        Obsolete { ids_before_ms: records.ids_forgotten_before_ms(), slots_before }
+        let (ids_before_ms, tombstones) = (records.ids_forgotten_before_ms(), records.tombstones());
+        let rows = self.table_rows.load(Ordering::Relaxed) + self.buffer.fresh_rows() as u64;
+        let Obsolete { merges, .. } = self.reclaimed;
+        if ids_before_ms > self.reclaimed.ids_before_ms
+            || tombstones.saturating_sub(self.reclaimed.tombstones) > rows / ROWS_PER_TOMBSTONE_MIN
+        {
+            Obsolete { ids_before_ms, tombstones, slots_before, merges: merges + 1 }
+        } else {
+            Obsolete { slots_before, ..self.reclaimed }
+        }
     }
 
-    pub(super) fn prepare(&self, proposal: Proposal, is_awaited: bool) -> Work {
-        let requests = proposal.requests.iter().map(|bytes| decode(bytes).ok()).collect();
-        let found = proposal.found.filter(|found| self.buffer.covers(found.next_index));
-        Work { wall_ms: proposal.wall_ms, requests, found, is_awaited }
+    /// Whether a checkpoint would let enough rows be dropped to be worth making.
+    pub(super) fn has_room_to_give_back(&self) -> bool {
+        self.obsolete() != self.reclaimed
     }
 
-    /// Returns an answer for each request.
-    pub(super) fn apply(&mut self, work: &Work) -> io::Result<Vec<Answer>> {
-        let Self { shape, group, page_bytes, .. } = *self;
-        let Work { wall_ms, is_awaited, .. } = *work;
-        let setting = Setting { shape, group, wall_ms, page_bytes, is_awaited };
-        let (table, buffer, places) = (&self.table, &mut self.buffer, Range::default());
-        buffer.warm_fresh(work.requests.iter().flatten().flat_map(keys_named));
-        let mut rows = Rows { table, buffer, bases: work.bases(), places, scratch: Vec::new() };
-        self.is_torn = true;
-        let apply = |order: &Option<Order>| self.state.apply(&mut rows, order.as_ref(), setting);
-        let answers = work.requests.iter().map(apply).collect::<io::Result<_>>()?;
-        self.is_torn = false;
-        Ok(answers)
+    /// What the table may drop, once it has been brought up to date and flushed.
+    pub(super) fn take_obsolete(&mut self) -> (Obsolete, Option<Records>) {
+        self.reclaimed = self.obsolete();
+        (self.reclaimed, self.records().cloned())
+    }
+
+    /// Begins an entry that was logged in `epoch`. An earlier epoch's soft grants end here.
+    pub(super) fn enter(&mut self, epoch: Epoch) {
+        if let Shard::Records(records) = &mut self.state.shard {
+            records.enter(epoch);
+            self.leader.get_mut().take_if(|leader| leader.grants.epoch() != epoch);
+        }
+    }
+
+    /// Says whether it was of this epoch, and so whether this leader prepared the entry's orders.
+    pub(super) fn apply_directive(&mut self, mut directive: Directive) -> bool {
+        let State { territory, shard: Shard::Records(records) } = &mut self.state else {
+            return false;
+        };
+        if territory.unsettled_child().is_some() {
+            directive.floor = records.floor();
+        }
+        let grants = self.leader.get_mut().as_mut().map(|leader| &mut leader.grants);
+        records.apply_directive(&mut Grants::watch(grants, &mut self.buffer), &directive)
+    }
+
+    pub(super) fn apply(&mut self, order: &Order, wall_ms: u64, is_prepared: bool) -> Effect {
+        let setting = Setting { shape: self.shape, group: self.group, wall_ms, is_prepared };
+        self.buffer.warm_fresh(order.about_records().into_iter().flat_map(RecordRequest::keys));
+        let grants = self.leader.get_mut().as_mut().map(|leader| &mut leader.grants);
+        self.state.apply(&mut Grants::watch(grants, &mut self.buffer), order, setting)
+    }
+
+    /// May wait for the disk.
+    pub(super) fn read(&self, query: Query) -> io::Result<Outcome> {
+        let places = self.state.territory.places.clone();
+        let rows = Rows { table: &self.table, buffer: &self.buffer, places };
+        self.state.read(rows, query, self.page_bytes)
     }
 
     /// What it returns must be written before this is called again.
-    pub(super) fn freeze(&mut self, spare: Changes) -> io::Result<Frozen> {
-        if self.is_torn {
-            return Err(io::Error::other("an entry could not be applied"));
-        }
-        Ok(Frozen {
+    pub(super) fn freeze(&mut self, spare: Changes) -> Frozen {
+        Frozen {
             table: self.table.clone(),
             applied: self.applied.clone(),
             state: self.state.clone(),
-            changes: self.buffer.freeze(self.applied.last_log_id.next_index(), spare),
-        })
+            changes: self.buffer.freeze(spare),
+        }
     }
 }
 
 impl Frozen {
     pub(super) fn write(&self) -> io::Result<()> {
-        let saved = saved::changes(self.table.as_ref(), &self.applied, &encode(&self.state))?;
-        let (saved, records) =
-            (saved.sorted_from(Vec::new()), self.changes.sorted_from(Vec::new()));
-        self.table.write(&mut saved.chain(records))
+        let saved = saved::rows(self.table.as_ref(), &self.applied, &encode(&self.state))?;
+        let saved = saved.iter().map(|(key, row)| (&**key, Change::Put(row)));
+        let records = self.changes.sorted_from(Vec::new());
+        self.table.write(&mut saved.chain(records.map(|(key, row)| (key, Change::Offer(row)))))
     }
-}
-
-fn keys_named(order: &Order) -> impl Iterator<Item = &Key> {
-    order.about_records().into_iter().flat_map(RecordRequest::keys)
 }

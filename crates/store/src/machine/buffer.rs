@@ -4,68 +4,55 @@
 //! to the table as one sorted run, so a row that changed many times is written once.
 //! The frozen half stays until the next checkpoint, whether or not it is written.
 //!
-//! Together the halves have every change since some entry of the log. So a row as
-//! it was at that entry, or at any later one, is as good a base as the table's.
+//! Every change is an offer, which may be made twice. So the halves bring up to date any row
+//! that was read from the table since a frozen half was last dropped.
 
 use std::cmp::Ordering;
 use std::io;
 use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
-use leaseflow_protocol::Key;
+use leaseflow_machines::Sink;
+use leaseflow_protocol::{Key, Record};
 
 use super::records::{RowKey, row_key};
-use crate::changes::{Change, Changes, settle};
+use crate::changes::{Changes, encode_offer, settle};
 
 type Row = io::Result<(Vec<u8>, Vec<u8>)>;
 
 pub(super) struct Buffer {
     fresh: Changes,
     frozen: Arc<Changes>,
-    /// The index of the first entry whose changes are in each half.
-    fresh_since: u64,
-    frozen_since: u64,
-}
-
-/// What a buffer knows of one row.
-pub(super) enum Buffered<'a> {
-    Whole(&'a [u8]),
-    /// It has not been put. These offers, the older first, are empty if they were not made.
-    Offers([&'a [u8]; 2]),
+    /// How many frozen halves it has dropped.
+    generation: u64,
+    scratch: Vec<u8>,
 }
 
 impl Buffer {
-    /// For a table that has applied the entries before `next_index`.
-    pub(super) fn new(next_index: u64, half_bytes: usize) -> Self {
+    pub(super) fn new(half_bytes: usize) -> Self {
         let half = || Changes::with_capacity(half_bytes);
-        let (fresh, frozen) = (half(), Arc::new(half()));
-        Self { fresh, frozen, fresh_since: next_index, frozen_since: next_index }
+        Self { fresh: half(), frozen: Arc::new(half()), generation: 0, scratch: Vec::new() }
     }
 
     pub(super) fn fresh_bytes(&self) -> usize {
         self.fresh.size_bytes()
     }
 
-    /// Whether it has the changes of every entry from `index` on.
-    pub(super) fn covers(&self, index: u64) -> bool {
-        self.frozen_since <= index
+    pub(super) fn fresh_rows(&self) -> usize {
+        self.fresh.len()
     }
 
-    /// Enough to bring up to date a base that shows the entries before `next_index`.
-    pub(super) fn get(&self, key: &[u8], next_index: u64) -> Buffered<'_> {
-        let newer = match self.fresh.get(key) {
-            Some(Change::Put(row)) => return Buffered::Whole(row),
-            Some(Change::Offer(offer)) => offer,
-            None => &[],
-        };
-        match (next_index < self.fresh_since).then(|| self.frozen.get(key)).flatten() {
-            Some(Change::Put(row)) => Buffered::Whole(settle(row, newer)),
-            Some(Change::Offer(older)) => Buffered::Offers([older, newer]),
-            None => Buffered::Offers([&[], newer]),
-        }
+    /// While this stays the same, a row that was read from the table can be brought up to date.
+    pub(super) fn generation(&self) -> u64 {
+        self.generation
     }
 
-    /// Makes it quicker to change `keys`, or to read them over a recent base.
+    /// The row of `key` as it is now, given what the table had. Empty if there is none.
+    pub(super) fn row_over<'a>(&'a self, key: &[u8], stored: &'a [u8]) -> &'a [u8] {
+        self.frozen.get(key).into_iter().chain(self.fresh.get(key)).fold(stored, settle)
+    }
+
+    /// Makes it quicker to change `keys`.
     pub(super) fn warm_fresh<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
         self.fresh.warm(keys.map(row_key));
     }
@@ -86,38 +73,41 @@ impl Buffer {
         changed(older, self.fresh.sorted_from(first))
     }
 
-    pub(super) fn add(&mut self, key: &[u8], change: Change<'_>) {
-        self.fresh.add(key, change);
-    }
-
     /// Gives up the frozen half, which the table must have by now.
     pub(super) fn take_frozen(&mut self) -> Changes {
-        self.frozen_since = self.fresh_since;
+        self.generation += 1;
         Arc::into_inner(std::mem::take(&mut self.frozen)).unwrap_or_default()
     }
 
-    /// Returns the changes of the entries before `next_index` that the table lacks, and goes
-    /// on in `spare`, which is empty. They must be written before this is called again.
-    pub(super) fn freeze(&mut self, next_index: u64, spare: Changes) -> Arc<Changes> {
+    /// Returns the changes that the table lacks, and goes on in `spare`, which is empty.
+    /// The last frozen half must have been [taken](Self::take_frozen).
+    pub(super) fn freeze(&mut self, spare: Changes) -> Arc<Changes> {
+        assert_eq!(self.frozen.size_bytes(), 0, "a frozen half would be lost");
         self.frozen = Arc::new(std::mem::replace(&mut self.fresh, spare));
-        self.frozen_since = std::mem::replace(&mut self.fresh_since, next_index);
         self.frozen.clone()
+    }
+}
+
+impl Sink for Buffer {
+    fn offer(&mut self, key: &Key, record: &Record, may_create: bool) {
+        encode_offer(record, may_create, &mut self.scratch);
+        self.fresh.add(&row_key(key), &self.scratch);
     }
 }
 
 fn changed<'a>(
     rows: impl Iterator<Item = Row>,
-    changes: impl Iterator<Item = (&'a [u8], Change<'a>)>,
+    offers: impl Iterator<Item = (&'a [u8], &'a [u8])>,
 ) -> impl Iterator<Item = Row> {
     // An error comes first, or the rows behind it would silently be left out.
-    let pairs = rows.merge_join_by(changes, |row, (changed, _)| {
+    let pairs = rows.merge_join_by(offers, |row, (changed, _)| {
         row.as_ref().map_or(Ordering::Less, |(key, _)| key.as_slice().cmp(changed))
     });
     let rows = pairs.map(|pair| match pair {
         EitherOrBoth::Left(row) => row,
-        EitherOrBoth::Right((key, change)) => Ok((key.to_vec(), change.made_to(&[]).to_vec())),
-        EitherOrBoth::Both(row, (_, change)) => {
-            row.map(|(key, stored)| (key, change.made_to(&stored).to_vec()))
+        EitherOrBoth::Right((key, offer)) => Ok((key.to_vec(), settle(&[], offer).to_vec())),
+        EitherOrBoth::Both(row, (_, offer)) => {
+            row.map(|(key, stored)| (key, settle(&stored, offer).to_vec()))
         }
     });
     rows.filter_ok(|(_, row)| !row.is_empty())

@@ -7,8 +7,7 @@
 
 mod applier;
 mod buffer;
-mod forecast;
-mod lookup;
+mod leader;
 mod records;
 mod saved;
 mod state;
@@ -17,23 +16,24 @@ mod tests;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::{Stream, TryStreamExt};
 use leaseflow_protocol::Value;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
+use parking_lot::RwLock;
 use tokio::sync::Mutex;
 
 use self::applier::Applier;
-use self::forecast::Outstanding;
-pub(crate) use self::lookup::{Found, Lookup, Reading};
-pub(crate) use self::records::is_forgotten_row;
+pub(crate) use self::records::is_obsolete_row;
 pub(crate) use self::saved::{Applied, Saved};
-use crate::consensus::{Entry, LogId, Types, blocking, encode};
+use self::state::Effect;
+use crate::consensus::{Entry, LogId, Proposal, Types, blocking, decode, encode, epoch_of};
 use crate::disk::{Cursor, Table};
 use crate::net::MESSAGE_BYTES_MAX;
-use crate::order::Answer;
+use crate::order::{Answer, Order};
 use crate::shape::{Group, Shape};
 use crate::territory::Territory;
 
@@ -56,8 +56,10 @@ pub(crate) struct Machine {
     group: Group,
     shape: Shape,
     buffer_bytes_max: usize,
-    applier: Arc<Mutex<Applier>>,
-    outstanding: Outstanding,
+    /// Claims read it from other threads. So it is written to for one order at a time, in memory.
+    applier: Arc<RwLock<Applier>>,
+    /// Held while an entry is applied, so that no checkpoint has part of one.
+    entry_turn: Arc<Mutex<()>>,
     /// Whether the table has all that was frozen. Held from a freeze until it has.
     is_written: Arc<Mutex<bool>>,
 }
@@ -76,8 +78,8 @@ impl Machine {
             group,
             shape,
             buffer_bytes_max,
-            applier: Arc::new(Mutex::new(applier)),
-            outstanding: Outstanding::default(),
+            applier: Arc::new(RwLock::new(applier)),
+            entry_turn: Arc::default(),
             is_written: Arc::new(Mutex::new(true)),
         };
         Ok((machine, applied))
@@ -86,39 +88,61 @@ impl Machine {
     /// How full the buffer is, where at 1 a checkpoint should begin so that entries need not
     /// wait for one. And whether a checkpoint would let obsolete rows be dropped.
     pub(crate) async fn reasons_to_checkpoint(&self) -> (f64, bool) {
-        let applier = self.applier.lock().await;
+        let applier = self.applier.read();
         let fill = applier.buffer.fresh_bytes() as f64 / self.buffer_bytes_max as f64;
-        (fill / CHECKPOINT_FILL, applier.obsolete() != applier.dropped)
+        (fill / CHECKPOINT_FILL, applier.has_room_to_give_back())
     }
 
     pub(crate) async fn territory(&self) -> Territory {
-        self.applier.lock().await.state.territory.clone()
+        self.applier.read().state.territory.clone()
     }
 
+    /// Gives an answer for each order, if anyone waits for them.
     async fn apply_entry(&self, entry: Entry, is_awaited: bool) -> io::Result<Vec<Answer>> {
-        let mut applier = self.applier.clone().lock_owned().await;
-        applier.applied.last_log_id = Some(entry.log_id);
-        let work = match entry.payload {
-            EntryPayload::Normal(packed) => applier.prepare(packed.unpack(), is_awaited),
-            EntryPayload::Blank => return Ok(Vec::new()),
-            EntryPayload::Membership(membership) => {
-                applier.applied.last_membership =
-                    alias::StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
-                return Ok(Vec::new());
+        let turn = self.entry_turn.lock().await;
+        self.applier.write().enter(epoch_of(entry.log_id.leader_id));
+        let mut answers = Vec::new();
+        match entry.payload {
+            EntryPayload::Normal(packed) => {
+                let Proposal { wall_ms, directive, orders } = packed.unpack();
+                let is_prepared = directive
+                    .is_some_and(|directive| self.applier.write().apply_directive(directive));
+                for order in orders {
+                    let effect = match decode::<Order>(&order) {
+                        Ok(order) => self.applier.write().apply(&order, wall_ms, is_prepared),
+                        Err(_) => Effect::Answer(Err("this is not a request".into())),
+                    };
+                    if is_awaited {
+                        answers.push(self.answer(effect).await);
+                    }
+                }
             }
+            EntryPayload::Blank => {}
+            EntryPayload::Membership(membership) => {
+                self.applier.write().applied.last_membership =
+                    alias::StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
+            }
+        }
+        let is_full = {
+            let mut applier = self.applier.write();
+            applier.applied.last_log_id = Some(entry.log_id);
+            applier.buffer.fresh_bytes() >= self.buffer_bytes_max
         };
-        let is_in_memory = work.is_in_memory();
-        let apply = move || {
-            let answers = applier.apply(&work)?;
-            let fresh_bytes = applier.buffer.fresh_bytes();
-            drop(applier);
-            Ok((answers, fresh_bytes))
-        };
-        let (answers, fresh_bytes) = if is_in_memory { apply()? } else { blocking(apply).await? };
-        if fresh_bytes >= self.buffer_bytes_max {
+        drop(turn);
+        if is_full {
             self.write_buffer().await?;
         }
-        Ok(answers)
+        answers.into_iter().collect()
+    }
+
+    async fn answer(&self, effect: Effect) -> io::Result<Answer> {
+        match effect {
+            Effect::Answer(answer) => Ok(answer),
+            Effect::Unread(query) => {
+                let applier = self.applier.clone();
+                blocking(move || applier.read().read(query).map(Ok)).await
+            }
+        }
     }
 
     /// Brings the table up to date, and returns it. Entries can be applied meanwhile.
@@ -127,17 +151,22 @@ impl Machine {
         if !std::mem::take(&mut *is_written) {
             return Err(io::Error::other("an earlier write to the table has failed"));
         }
-        let mut spare = self.applier.lock().await.buffer.take_frozen();
+        let mut spare = self.between_entries(|applier| applier.buffer.take_frozen()).await;
         // Emptying a large half takes milliseconds, which entries should not wait for.
         let spare = blocking(move || {
             spare.clear();
             Ok(spare)
         })
         .await?;
-        let frozen = self.applier.lock().await.freeze(spare)?;
+        let frozen = self.between_entries(|applier| applier.freeze(spare)).await;
         let table = blocking(move || frozen.write().map(|()| frozen.table)).await?;
         *is_written = true;
         Ok(table)
+    }
+
+    async fn between_entries<T>(&self, work: impl FnOnce(&mut Applier) -> T) -> T {
+        let _turn = self.entry_turn.lock().await;
+        work(&mut self.applier.write())
     }
 }
 
@@ -158,18 +187,19 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = Contents;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let obsolete = {
-            let mut applier = self.applier.lock().await;
-            applier.dropped = applier.obsolete();
-            applier.dropped
-        };
-        let table = self.write_buffer().await?;
+        // Taken first, so that the table is told to drop no more than it has saved the reason for.
+        let (obsolete, records) = self.between_entries(Applier::take_obsolete).await;
+        let (table, applier) = (self.write_buffer().await?, self.applier.clone());
         blocking(move || {
             // Taken first, so that it claims no more than the flush makes durable.
             let snapshot = snapshot_of(table.clone())?;
             table.flush()?;
-            records::drop_slots(table.as_ref(), obsolete.slots_before)?;
-            table.drop_ids(obsolete.ids_before_ms).map(|()| snapshot)
+            if let Some(records) = records {
+                records::drop_slots(table.as_ref(), obsolete.slots_before)?;
+                table.drop_obsolete(records, obsolete.merges);
+            }
+            applier.read().table_rows.store(table.row_count_estimate(), Ordering::Relaxed);
+            Ok(snapshot)
         })
         .await
     }
@@ -182,7 +212,7 @@ impl RaftStateMachine<Types> for Machine {
     async fn applied_state(
         &mut self,
     ) -> io::Result<(Option<LogId>, alias::StoredMembershipOf<Types>)> {
-        let applied = self.applier.lock().await.applied.clone();
+        let applied = self.applier.read().applied.clone();
         Ok((applied.last_log_id, applied.last_membership))
     }
 
@@ -208,17 +238,19 @@ impl RaftStateMachine<Types> for Machine {
             return Err(io::Error::other("a table is never behind its own snapshot"));
         };
         let Self { group, shape, buffer_bytes_max, .. } = *self;
-        let mut applier = self.applier.clone().lock_owned().await;
+        let (_turn, applier) = (self.entry_turn.lock().await, self.applier.clone());
         // Dropping the old table deletes its files, so that too may block.
         blocking(move || {
             let installed = Applier::load(group, shape, table, buffer_bytes_max)?;
-            installed.table.adopt().map(|()| *applier = installed)
+            installed.table.adopt()?;
+            let _old = std::mem::replace(&mut *applier.write(), installed);
+            Ok(())
         })
         .await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let table = self.applier.lock().await.table.clone();
+        let table = self.applier.read().table.clone();
         let snapshot = blocking(move || snapshot_of(table)).await?;
         Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
     }

@@ -9,14 +9,12 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use itertools::Itertools;
-use leaseflow_protocol::id::forgettable_date_ms;
+use leaseflow_machines::Records;
 use leaseflow_protocol::{Fact, Key, Record, SLOT_COUNT, Space, Stamp};
 use smallvec::SmallVec;
 
-use super::buffer::{Buffer, Buffered};
-use crate::changes::{Change, settle};
+use super::buffer::Buffer;
 use crate::consensus::decode;
 use crate::disk::Table;
 use crate::territory::{Place, spot_of};
@@ -24,32 +22,15 @@ use crate::territory::{Place, spot_of};
 /// Made several times for each fact, so a usual one needs no allocation.
 pub(super) type RowKey = SmallVec<[u8; 64]>;
 
-/// Rows as they were once the entries before `next_index` were applied, or later.
-#[derive(Default)]
-pub(super) struct Bases<'a> {
-    pub next_index: u64,
-    pub rows: HashMap<&'a Key, &'a [u8]>,
-}
-
 /// A table as it is now: seen through its buffer.
 pub(super) struct Rows<'a> {
     pub table: &'a Arc<dyn Table>,
-    pub buffer: &'a mut Buffer,
-    /// Rows that need not be read from the table.
-    pub bases: Bases<'a>,
-    /// Scans and listings see only these. Set it before each.
+    pub buffer: &'a Buffer,
+    /// Scans and listings see only these.
     pub places: Range<Place>,
-    pub scratch: Vec<u8>,
 }
 
 impl Rows<'_> {
-    fn add(&mut self, key: &Key, record: &Record, change: fn(&[u8]) -> Change<'_>) {
-        self.scratch.clear();
-        postcard::to_io(&(record.stamp(), record), &mut self.scratch)
-            .expect("a record can be encoded");
-        self.buffer.add(&row_key(key), change(&self.scratch));
-    }
-
     /// The records in `space`, from the row at or after `from` on.
     fn rows(&self, space: Space, from: Vec<u8>) -> impl Iterator<Item = io::Result<Fact>> {
         let from = from.max(first_row_key(space, &self.places.start));
@@ -72,29 +53,10 @@ impl leaseflow_machines::Table for Rows<'_> {
     type Error = io::Error;
 
     fn get(&self, key: &Key) -> io::Result<Option<Record>> {
-        let (row_key, base, mut stored) = (row_key(key), self.bases.rows.get(key), Vec::new());
-        let row = match self.buffer.get(&row_key, base.map_or(0, |_| self.bases.next_index)) {
-            Buffered::Whole(row) => row,
-            Buffered::Offers(offers) => {
-                if base.is_none() {
-                    stored = self.table.get(&row_key)?.unwrap_or_default();
-                }
-                offers.into_iter().fold(base.map_or(&*stored, |base| base), settle)
-            }
-        };
+        let row_key = row_key(key);
+        let stored = self.table.get(&row_key)?.unwrap_or_default();
+        let row = self.buffer.row_over(&row_key, &stored);
         (!row.is_empty()).then(|| record_of(row)).transpose()
-    }
-
-    fn put(&mut self, key: &Key, record: &Record) {
-        self.add(key, record, |row| Change::Put(row));
-    }
-
-    fn offer(&mut self, key: &Key, record: &Record) {
-        self.add(key, record, |row| Change::Offer(row));
-    }
-
-    fn delete(&mut self, key: &Key) {
-        self.buffer.add(&row_key(key), Change::Put(&[]));
     }
 
     fn scan(&self, space: Space, after: Option<&Key>) -> impl Iterator<Item = io::Result<Fact>> {
@@ -144,15 +106,17 @@ pub(super) fn drop_slots(table: &dyn Table, end: u16) -> io::Result<()> {
     table.drop_ranges(&ranges)
 }
 
-/// Whether a row is an idle id that is dated before `before_ms`. A damaged one is not.
-pub(crate) fn is_forgotten_row(row_key: &[u8], row: &[u8], before_ms: u64) -> bool {
-    let date_ms = || {
-        let Fact { key, record } = fact_of(row_key, row).ok()?;
-        forgettable_date_ms(&key, &record)
+/// Whether a row says nothing, now that `records` is saved. A damaged one is kept.
+pub(crate) fn is_obsolete_row(row_key: &[u8], row: &[u8], records: &Records) -> bool {
+    // Most rows are passed over without being copied.
+    let may_be = match postcard::from_bytes::<(bool, Stamp, Option<&[u8]>)>(row) {
+        Ok((_, _, Some(_))) if records.ids_forgotten_before_ms() == 0 => false,
+        Ok((_, _, Some(_))) => row_key.starts_with(&[Space::Id as u8]),
+        Ok((_, _, None)) => true,
+        Err(_) => false,
     };
-    before_ms > 0
-        && row_key.starts_with(&[Space::Id as u8])
-        && date_ms().is_some_and(|date_ms| date_ms < before_ms)
+    let is_obsolete = |Fact { key, record }| records.is_obsolete(&key, &record);
+    row.is_empty() || may_be && fact_of(row_key, row).is_ok_and(is_obsolete)
 }
 
 pub(super) fn row_key(key: &Key) -> RowKey {
@@ -178,8 +142,8 @@ fn first_row_key(space: Space, place: &Place) -> Vec<u8> {
     [&[space as u8][..], &slot.to_be_bytes(), name].concat()
 }
 
-fn record_of(row: &[u8]) -> io::Result<Record> {
-    decode::<(Stamp, Record)>(row).map(|(_, record)| record)
+pub(super) fn record_of(row: &[u8]) -> io::Result<Record> {
+    decode::<(bool, Stamp, Record)>(row).map(|(_, _, record)| record)
 }
 
 fn fact_of(row_key: &[u8], row: &[u8]) -> io::Result<Fact> {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use openraft::type_config::alias;
 
-use crate::changes::{Change, Changes};
 use crate::consensus::{Types, decode, encode};
 use crate::disk::{Cursor, Table};
 
@@ -35,19 +34,22 @@ impl Saved {
     }
 }
 
-/// What saves `applied` and `state` in `table`.
-pub(super) fn changes(table: &dyn Table, applied: &Applied, state: &[u8]) -> io::Result<Changes> {
-    let mut changes = Changes::default();
-    changes.add(APPLIED_KEY, Change::Put(&encode(applied)));
+/// What saves `applied` and `state` in `table`, in order. An empty row deletes.
+pub(super) fn rows(
+    table: &dyn Table,
+    applied: &Applied,
+    state: &[u8],
+) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
+    let mut rows = vec![(APPLIED_KEY.to_vec(), encode(applied))];
     let mut parts = state.chunks(PART_BYTES);
     for key in (0..).map(part_key) {
         let part = parts.next();
         if part.is_none() && table.get(&key)?.is_none() {
             break;
         }
-        changes.add(&key, Change::Put(part.unwrap_or_default()));
+        rows.push((key, part.unwrap_or_default().to_vec()));
     }
-    Ok(changes)
+    Ok(rows)
 }
 
 /// Every row of a table at one moment, and how far it had applied the log by then.

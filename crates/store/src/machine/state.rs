@@ -2,11 +2,14 @@
 //!
 //! The shard's own rules are in [`leaseflow_machines`]. This confines them to the
 //! group's [territory](crate::territory), and takes the steps that change that.
+//!
+//! An order is first applied, in memory and on every replica. If its answer must then be read
+//! from the table, only the replica that was asked does so.
 
 use std::io;
 use std::ops::Range;
 
-use leaseflow_machines::{Journals, Meta, Records, Table};
+use leaseflow_machines::{Journals, Meta, Records, Replay, Sink};
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
 use leaseflow_protocol::{Fact, Key, Space, Value};
 use serde::{Deserialize, Serialize};
@@ -38,13 +41,24 @@ pub(super) struct Setting {
     pub shape: Shape,
     pub group: Group,
     pub wall_ms: u64,
-    /// How much is handed over at a time. Only answers depend on it, so replicas may differ.
-    pub page_bytes: usize,
-    /// Whether anyone waits for the answer. If not, reads are skipped.
-    pub is_awaited: bool,
+    /// Whether the leader of this epoch has put the grants that it depends on ahead of it.
+    pub is_prepared: bool,
 }
 
-const UNHEARD: Outcome = Outcome::Reply(Reply::Done);
+/// What comes of applying an order.
+pub(super) enum Effect {
+    Answer(Answer),
+    Unread(Query),
+}
+
+/// An answer that has yet to be read from the table, before any other order is applied.
+pub(super) enum Query {
+    Serve(RecordRequest),
+    /// Where the first page of these places ends.
+    Measure(Range<Place>),
+    /// The first records of these places, which have been released.
+    Parcel(Range<Place>),
+}
 
 impl State {
     pub(super) fn first(shape: Shape, group: Group) -> Self {
@@ -58,59 +72,70 @@ impl State {
 
     pub(super) fn apply(
         &mut self,
-        rows: &mut Rows<'_>,
-        order: Option<&Order>,
+        sink: &mut impl Sink,
+        order: &Order,
         setting: Setting,
-    ) -> io::Result<Answer> {
-        let Setting { shape, group, wall_ms, is_awaited, .. } = setting;
-        let request = match order {
-            Some(Order::Step(step)) => return self.take(rows, step, setting).map(Ok),
-            Some(Order::Serve(request)) => Some(request),
-            None => None,
-        };
+    ) -> Effect {
+        let Setting { shape, group, wall_ms, .. } = setting;
         let territory = &self.territory;
-        let request = request.filter(|request| shape.owns(shape.root_of(group), request));
-        Ok(Ok(match (&mut self.shard, request) {
-            (Shard::Meta(meta), Some(Request::Meta(request))) => {
+        let misfit = || Effect::Answer(Err(format!("this is not a request for {group}")));
+        let outcome = match (order, &mut self.shard) {
+            (Order::Step(step), _) => return self.take(sink, step, setting),
+            (Order::Replay(replay), Shard::Records(records)) => {
+                // A key left only once its grants were in its row, and took that row along.
+                let mut replay = Replay::clone(replay);
+                replay.grants.retain(|grant| territory.contains(spot_of(&grant.key)));
+                records.apply_replay(sink, &replay);
+                Outcome::Reply(Reply::Done)
+            }
+            (Order::Serve(request), _) if !shape.owns(shape.root_of(group), request) => {
+                return misfit();
+            }
+            (Order::Serve(Request::Meta(request)), Shard::Meta(meta)) => {
                 Outcome::Reply(meta.apply(request.clone(), wall_ms))
             }
-            (Shard::Journals(journals), Some(Request::Journal(tenure, request))) => {
+            (Order::Serve(Request::Journal(tenure, request)), Shard::Journals(journals)) => {
                 match territory.heir_of_tenure(shape, *tenure) {
                     Some(_) => shown(territory),
                     None => Outcome::Reply(journals.apply(*tenure, request.clone())),
                 }
             }
-            (_, Some(Request::Records(_, request))) if is_read(request) && !is_awaited => UNHEARD,
-            (Shard::Records(records), Some(Request::Records(_, request))) => {
-                serve(territory, records, rows, request)?
+            (Order::Serve(Request::Records(_, request)), Shard::Records(records)) => {
+                if !request.keys().all(|key| territory.contains(spot_of(key))) {
+                    return Effect::Answer(Ok(shown(territory)));
+                }
+                records.apply(sink, request);
+                match request {
+                    RecordRequest::WriteBack(_) => Outcome::Reply(Reply::Done),
+                    _ => return Effect::Unread(Query::Serve(request.clone())),
+                }
             }
-            _ => return Ok(Err(format!("this is not a request for {group}"))),
-        }))
+            _ => return misfit(),
+        };
+        Effect::Answer(Ok(outcome))
     }
 
-    fn take(&mut self, rows: &mut Rows<'_>, step: &Step, setting: Setting) -> io::Result<Outcome> {
-        let Setting { shape, group, page_bytes, is_awaited, .. } = setting;
+    fn take(&mut self, sink: &mut impl Sink, step: &Step, setting: Setting) -> Effect {
+        let Setting { shape, group, is_prepared, .. } = setting;
         let territory = &mut self.territory;
         match (step, &mut self.shard) {
             (Step::Beget(child, founders), _) => territory.beget(shape, group, *child, founders),
-            (Step::Measure(start), Shard::Records(_)) if is_awaited => {
+            (Step::Measure(start), Shard::Records(_)) => {
                 if let Some(child) = territory.unsettled_child() {
-                    let due = start.clone()..Place::of_slot(shape.slots_of(child.group).end);
-                    return Ok(Outcome::Measured(read_page(rows, due, page_bytes)?.1));
+                    let end = Place::of_slot(shape.slots_of(child.group).end);
+                    return Effect::Unread(Query::Measure(start.clone()..end));
                 }
             }
             (Step::Release(places), Shard::Records(records)) => {
-                if territory.release(shape, places) && is_awaited {
-                    // With room for whatever was written there since the page was measured.
-                    let (facts, end) = read_page(rows, places.clone(), 2 * page_bytes)?;
-                    let (places, records) = (places.start.clone()..end, records.clone());
-                    return Ok(Outcome::Parcel(Box::new(Parcel { places, facts, records })));
+                // No grant may be left behind, in this leader's table or with a client (S10).
+                if is_prepared && records.awaited().is_empty() && territory.release(shape, places) {
+                    return Effect::Unread(Query::Parcel(places.clone()));
                 }
             }
             (Step::Adopt(parcel), Shard::Records(records)) => {
                 if territory.extend(&parcel.places) {
                     records.inherit(&parcel.records);
-                    parcel.facts.iter().for_each(|fact| rows.put(&fact.key, &fact.record));
+                    parcel.facts.iter().for_each(|fact| sink.offer(&fact.key, &fact.record, true));
                 }
             }
             (Step::Settle(child), Shard::Journals(journals)) => {
@@ -120,7 +145,38 @@ impl State {
             (Step::Settle(child), _) => territory.settle(shape, *child, 0),
             (Step::Show | Step::Measure(_) | Step::Release(_) | Step::Adopt(_), _) => {}
         }
-        Ok(shown(territory))
+        Effect::Answer(Ok(shown(territory)))
+    }
+
+    /// `page_bytes` is how much is handed over at a time. Replicas may differ in it.
+    pub(super) fn read(
+        &self,
+        rows: Rows<'_>,
+        query: Query,
+        page_bytes: usize,
+    ) -> io::Result<Outcome> {
+        let (territory, Shard::Records(records)) = (&self.territory, &self.shard) else {
+            unreachable!("only a record group has rows");
+        };
+        Ok(match query {
+            Query::Serve(RecordRequest::Scan { space, cursor }) => {
+                scan(territory, records, rows, space, cursor.as_ref())?
+            }
+            Query::Serve(request) if is_for_whole_shard(&request) => {
+                Outcome::Partial(records.answer(&rows, &request)?, Box::new(territory.clone()))
+            }
+            Query::Serve(request) => Outcome::Reply(records.answer(&rows, &request)?),
+            Query::Measure(places) => {
+                Outcome::Measured(read_page(Rows { places, ..rows }, page_bytes)?.1)
+            }
+            Query::Parcel(places) => {
+                // With room for whatever was written there since the page was measured.
+                let start = places.start.clone();
+                let (facts, end) = read_page(Rows { places, ..rows }, 2 * page_bytes)?;
+                let records = records.clone();
+                Outcome::Parcel(Box::new(Parcel { places: start..end, facts, records }))
+            }
+        })
     }
 }
 
@@ -128,29 +184,11 @@ fn shown(territory: &Territory) -> Outcome {
     Outcome::Territory(Box::new(territory.clone()))
 }
 
-fn serve(
-    territory: &Territory,
-    records: &mut Records,
-    rows: &mut Rows<'_>,
-    request: &RecordRequest,
-) -> io::Result<Outcome> {
-    if let RecordRequest::Scan { space, cursor } = request {
-        scan(territory, records, rows, *space, cursor.as_ref())
-    } else if is_for_whole_shard(request) {
-        rows.places = territory.places.clone();
-        Ok(Outcome::Partial(records.apply(rows, request)?, Box::new(territory.clone())))
-    } else if request.keys().all(|key| territory.contains(spot_of(key))) {
-        records.apply(rows, request).map(Outcome::Reply)
-    } else {
-        Ok(shown(territory))
-    }
-}
-
 /// The cursor is a place, so the next page can come from whichever group has that by then.
 fn scan(
     territory: &Territory,
-    records: &mut Records,
-    rows: &mut Rows<'_>,
+    records: &Records,
+    mut rows: Rows<'_>,
     space: Space,
     cursor: Option<&Value>,
 ) -> io::Result<Outcome> {
@@ -161,7 +199,7 @@ fn scan(
         return Ok(shown(territory));
     }
     rows.places = start..territory.places.end.clone();
-    let mut reply = records.apply(rows, &RecordRequest::Scan { space, cursor: None })?;
+    let mut reply = records.answer(&rows, &RecordRequest::Scan { space, cursor: None })?;
     if let Reply::Page { cursor, .. } = &mut reply {
         let after_last = cursor.take().and_then(Key::decode).map(|last| Place::after(&last));
         *cursor = after_last.as_ref().unwrap_or(&territory.places.end).to_cursor();
@@ -169,13 +207,8 @@ fn scan(
     Ok(Outcome::Reply(reply))
 }
 
-/// The first records of `places`, just as they are stored, and the place that they reach.
-fn read_page(
-    rows: &mut Rows<'_>,
-    places: Range<Place>,
-    bytes_max: usize,
-) -> io::Result<(Vec<Fact>, Place)> {
-    rows.places = places;
+/// The first records of `rows`, just as they are stored, and the place that they reach.
+fn read_page(rows: Rows<'_>, bytes_max: usize) -> io::Result<(Vec<Fact>, Place)> {
     let (mut facts, mut bytes) = (Vec::new(), 0);
     for fact in rows.in_order_of_places() {
         let fact = fact?;
@@ -187,14 +220,4 @@ fn read_page(
         }
     }
     Ok((facts, rows.places.end.clone()))
-}
-
-fn is_read(request: &RecordRequest) -> bool {
-    matches!(request, RecordRequest::Read(_) | RecordRequest::Scan { .. } | RecordRequest::List(_))
-}
-
-/// Whether its answer is read from the table.
-pub(super) fn reads_to_answer(order: &Order) -> bool {
-    matches!(order, Order::Step(Step::Measure(_) | Step::Release(_)))
-        || order.about_records().is_some_and(is_read)
 }

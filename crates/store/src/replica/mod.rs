@@ -4,6 +4,7 @@
 //! make it a voter or a leader passes the gate here.
 
 mod children;
+mod leading;
 mod moves;
 mod proposer;
 mod requests;
@@ -17,19 +18,21 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use leaseflow_machines::Claim;
 use openraft::StorageHelper;
 use openraft::raft::VoteRequest;
-use tokio::sync::{OnceCell, Semaphore, mpsc, watch};
+use tokio::sync::{Notify, OnceCell, Semaphore, mpsc, watch};
 
 pub(crate) use self::moves::Stepped;
 use self::proposer::{SUBMITTED_BYTES_MAX, Submission};
 use crate::chart::{Chart, Nodes, Seating};
-use crate::consensus::{Leadership, Raft, Types, Vote, blocking};
+use crate::consensus::{Leadership, Raft, Types, Vote, blocking, epoch_of};
 use crate::gate::{Gate, Obstacle, Report, Standing};
 use crate::host::Context;
 use crate::log::Log;
 use crate::machine::Machine;
 use crate::net::{Connection, Service};
+use crate::order::ClaimOutcome;
 use crate::peer::vetting::Vetting;
 use crate::peer::{Peers, append, snapshot};
 use crate::shape::{Group, NodeIndex};
@@ -56,6 +59,7 @@ pub(crate) struct Replica {
     room: Arc<Semaphore>,
     submissions: mpsc::UnboundedSender<Submission>,
     submitted: tokio::sync::Mutex<mpsc::UnboundedReceiver<Submission>>,
+    upkeep_wanted: Notify,
     receiving_snapshot: tokio::sync::Mutex<()>,
     seeking_leader: tokio::sync::Mutex<()>,
 }
@@ -97,6 +101,7 @@ impl Replica {
             room: Arc::new(Semaphore::new(SUBMITTED_BYTES_MAX)),
             submissions,
             submitted: submitted.into(),
+            upkeep_wanted: Notify::new(),
             receiving_snapshot: tokio::sync::Mutex::default(),
             seeking_leader: tokio::sync::Mutex::default(),
         })
@@ -104,6 +109,7 @@ impl Replica {
 
     /// Runs until the disk or Raft fails.
     pub(crate) async fn run(&self) -> io::Result<Infallible> {
+        let led_before = self.log.header().vote.map(|vote| epoch_of(vote.leader_id));
         let raft = self.start().await?;
         let living = async {
             self.catch_up(raft).await?;
@@ -112,6 +118,7 @@ impl Replica {
         tokio::select! {
             biased;
             failure = self.propose(raft) => failure,
+            failure = self.lead(raft, led_before.unwrap_or_default()) => failure,
             failure = living => failure,
             failure = self.chart_moves(raft) => failure,
             failure = self.chart_children() => failure,
@@ -160,6 +167,10 @@ impl Replica {
                 caller.send(&response.map_err(io::Error::other)?).await
             }
         }
+    }
+
+    pub(crate) async fn claim(&self, claim: &Claim) -> io::Result<ClaimOutcome> {
+        self.machine.claim(claim, self.context.now_ms()).await
     }
 
     /// Stops waiting for `node`, for this start only.

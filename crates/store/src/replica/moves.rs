@@ -115,13 +115,7 @@ impl Replica {
         });
         let heirs = join_all(asking).await.into_iter().flatten();
         let Some(heir) = heirs.max_by_key(|node| matched(raft, *node)) else { return false };
-        raft.trigger().transfer_leader(heir).await.ok();
-        let followed = async {
-            while leader_in_touch(raft, SILENCE_MAX).is_none_or(|node| node == *raft.node_id()) {
-                sleep(POLL_INTERVAL).await;
-            }
-        };
-        timeout(TRANSFER_TIMEOUT, followed).await.ok();
+        self.transfer_to(heir, raft).await;
         true
     }
 

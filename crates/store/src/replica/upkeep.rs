@@ -133,7 +133,7 @@ impl Replica {
             steady_checks =
                 if keeps_up && self.can_lead_at(preferred).await { steady_checks + 1 } else { 0 };
             if steady_checks == STEADY_CHECKS {
-                raft.trigger().transfer_leader(preferred).await.map_err(io::Error::other)?;
+                self.transfer_to(preferred, raft).await;
                 steady_checks = 0;
             }
         }

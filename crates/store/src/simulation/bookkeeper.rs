@@ -9,10 +9,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use leaseflow_protocol::forecast::{ClaimNumber, Premise, Serial};
 use leaseflow_protocol::id::{encode_date, forgettable_date_ms};
 use leaseflow_protocol::store::{
-    JournalRequest, Listing, RecordRequest, Reply, Request, Sequence, Shard, Store,
+    Claimed, JournalRequest, Listing, RecordRequest, Reply, Request, Sequence, Shard, Store,
 };
 use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Value};
 use rand::rngs::SmallRng;
@@ -28,8 +27,6 @@ const KEYS: usize = 120;
 const FIRST_TENURE: u32 = 2;
 /// An id is dated by its tenure, and forgotten this many later.
 const ID_WINDOW: u64 = 30;
-const CLAIM: ClaimNumber = ClaimNumber(1);
-const LOST_CLAIM: ClaimNumber = ClaimNumber(2);
 
 pub(super) struct Bookkeeper {
     client: Client,
@@ -40,7 +37,6 @@ pub(super) struct Bookkeeper {
     books: BTreeMap<Key, Record>,
     history: Vec<Fact>,
     tenures: Vec<Tenure>,
-    audits: Vec<(Shard, RecordRequest)>,
     /// Only the first bookkeeper has ids, since they are forgotten for everyone.
     forgotten_before_ms: Option<u64>,
 }
@@ -55,19 +51,10 @@ impl Bookkeeper {
             Key::new(space, &format!("{prefix}{index}"))
         };
         let (keys, random) = ((0..KEYS).map(key).collect(), SmallRng::seed_from_u64(seed));
-        let (books, history, tenures, audits) = Default::default();
+        let (books, history, tenures) = Default::default();
         let forgotten_before_ms = (number == 0).then_some(0);
-        let mut keeper = Self {
-            client,
-            random,
-            prefix,
-            keys,
-            books,
-            history,
-            tenures,
-            audits,
-            forgotten_before_ms,
-        };
+        let mut keeper =
+            Self { client, random, prefix, keys, books, history, tenures, forgotten_before_ms };
         for tenure in (FIRST_TENURE + number..).step_by(BOOKKEEPERS as usize).map(Tenure) {
             let is_last = is_over.get();
             keeper.live(tenure, if is_last { KEYS } else { KEYS / 6 }).await;
@@ -112,10 +99,14 @@ impl Bookkeeper {
     async fn use_keys(&mut self, shard: Shard, tenure: Tenure, keys: Vec<Key>) {
         let late = self.history.choose_multiple(&mut self.random, 20).cloned();
         let known = late.filter(|fact| self.client.layout().shard_of(&fact.key) == shard).collect();
-        let serial = Serial { number: CLAIM, ..Serial::default() };
-        let claim = RecordRequest::Claim { tenure, keys: keys.clone(), known, serial };
-        let Reply::Records(claimed) = self.ask(shard, claim.clone()).await else { panic!() };
-        let audit = self.close(shard, tenure, &keys, &claimed).await;
+        let claim = RecordRequest::claim(tenure, keys.clone(), known);
+        let mut claimed = self.claim(shard, &claim).await;
+        // A key may be delayed, and its tenure must then ask again.
+        while claimed.iter().any(|record| record.holder.is_none()) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            claimed = self.claim(shard, &claim).await;
+        }
+
         let mut facts = Vec::new();
         for (key, mut record) in keys.into_iter().zip_eq(claimed) {
             let last_token = self.books.get(&key).map(|last| last.token);
@@ -132,48 +123,29 @@ impl Bookkeeper {
             }
             facts.push(Fact { key, record });
         }
-        // Before the write-back, or a late copy of the claim could rightly take a key again.
-        self.ask(shard, RecordRequest::Retire(tenure)).await;
         self.ask(shard, RecordRequest::WriteBack(facts.clone())).await;
+        self.ask(shard, RecordRequest::Retire(tenure)).await;
         self.books.extend(facts.iter().map(|fact| (fact.key.clone(), fact.record.clone())));
         self.history.extend(facts);
-        let Reply::Records(late) = self.ask(shard, claim).await else { panic!() };
+        let late = self.claim(shard, &claim).await;
         assert!(late.iter().all(|record| record.holder.is_none()), "{tenure} is not retired");
-        self.audits.push(audit);
-        let (shard, audit) = self.audits.choose(&mut self.random).unwrap().clone();
-        self.check_audit(shard, audit).await;
     }
 
-    /// Audits what the claim gave, beside premises that name a claim which was never made.
-    async fn close(
-        &self,
-        shard: Shard,
-        tenure: Tenure,
-        keys: &[Key],
-        claimed: &[Record],
-    ) -> (Shard, RecordRequest) {
-        let premises = keys.iter().zip(claimed).flat_map(|(key, record)| {
-            [CLAIM, LOST_CLAIM].map(|claim| Premise {
-                claim,
-                key: key.clone(),
-                stamp: record.stamp(),
-            })
-        });
-        let audit = RecordRequest::Audit { tenure, premises: premises.collect(), closes: true };
-        self.check_audit(shard, audit.clone()).await;
-        (shard, audit)
-    }
-
-    async fn check_audit(&self, shard: Shard, audit: RecordRequest) {
-        let Reply::Unmet(unmet) = self.ask(shard, audit.clone()).await else { panic!() };
-        let RecordRequest::Audit { tenure, premises, .. } = audit else { panic!() };
-        let lost = premises.into_iter().filter(|premise| premise.claim == LOST_CLAIM);
-        assert!(unmet.into_iter().sorted().eq(lost.sorted()), "{tenure} was misjudged");
+    /// Asks until it gets no hint, which only a deposed leader can give of this client's keys.
+    async fn claim(&self, shard: Shard, claim: &RecordRequest) -> Vec<Record> {
+        loop {
+            let Reply::Claimed(claimed) = self.ask(shard, claim.clone()).await else { panic!() };
+            let record = |one| if let Claimed::Record(record) = one { Some(record) } else { None };
+            if let Some(records) = claimed.into_iter().map(record).collect() {
+                return records;
+            }
+        }
     }
 
     fn value_of(&self, key: &Key) -> Option<&Value> {
         let record = self.books.get(key)?;
-        let date_ms = forgettable_date_ms(key, record);
+        // Every holder in the books is retired.
+        let date_ms = forgettable_date_ms(key, &Record { holder: None, ..record.clone() });
         record.value.as_ref().filter(|_| date_ms.is_none() || date_ms >= self.forgotten_before_ms)
     }
 

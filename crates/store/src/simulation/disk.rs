@@ -16,7 +16,7 @@ use crate::chart::Chart;
 use crate::consensus::Entry;
 use crate::disk::{Cursor, Disk, Header, LogWrite, Marker, Marks, Sorted, Table};
 use crate::log::index::Index;
-use crate::machine::is_forgotten_row;
+use crate::machine::is_obsolete_row;
 use crate::shape::Group;
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -236,9 +236,12 @@ impl Table for SimulatedTable {
         Ok(())
     }
 
-    fn drop_ids(&self, before_ms: u64) -> io::Result<()> {
-        self.rows.lock().unwrap().retain(|key, row| !is_forgotten_row(key, row, before_ms));
-        Ok(())
+    fn drop_obsolete(&self, records: leaseflow_machines::Records, _: u64) {
+        self.rows.lock().unwrap().retain(|key, row| !is_obsolete_row(key, row, &records));
+    }
+
+    fn row_count_estimate(&self) -> u64 {
+        self.rows.lock().unwrap().len() as u64
     }
 
     fn drop_ranges(&self, ranges: &[Range<Vec<u8>>]) -> io::Result<()> {

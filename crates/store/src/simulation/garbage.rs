@@ -7,19 +7,21 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use leaseflow_machines::Claim;
 use leaseflow_protocol::store::{RecordRequest, Request, Shard};
-use leaseflow_protocol::{Fact, Key, Record, Tenure, Value};
+use leaseflow_protocol::{Fact, Key, Record, Tenure};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use tokio::io::AsyncWriteExt;
 
 use super::world::{PORT, World, directory};
+use crate::claims::ClaimCall;
 use crate::consensus::{Entry, decode, encode};
 use crate::disk::{Header, LogWrite};
 use crate::gate::Report;
 use crate::machine::Applied;
-use crate::net::{Introduction, Purpose, Response, Service, within};
+use crate::net::{Call, Introduction, Notice, Purpose, Response, Service, within};
 use crate::order::{Answer, Order, Step};
 use crate::shape::{ClusterId, Group, Identity, Shape};
 use crate::status::NodeStatus;
@@ -61,6 +63,13 @@ fn request() -> impl Strategy<Value = Vec<u8>> {
     prop_oneof![noise(), select(orders.map(|order| encode(&order)).to_vec()).prop_flat_map(mangled)]
 }
 
+fn soft_claim() -> impl Strategy<Value = Vec<u8>> {
+    let key = Key::user("key");
+    let known = vec![Fact { key: key.clone(), record: Record::default() }];
+    let claim = Claim { tenure: Tenure(1), keys: vec![key], known };
+    prop_oneof![noise(), mangled(encode(&Some((Group::Records(Shard(0)), claim))))]
+}
+
 fn group() -> impl Strategy<Value = Group> {
     select(SHAPE.groups().collect::<Vec<_>>())
 }
@@ -86,14 +95,11 @@ proptest! {
             let mut node = directory(SHAPE).dial(0, purpose).await.unwrap();
             node.receive::<()>().await.unwrap();
             for request in requests {
-                node.send(&Value::from(request)).await.unwrap();
-                loop {
-                    match node.receive().await.unwrap() {
-                        Response::Answer(answer) => break drop(decode::<Answer>(&answer).unwrap()),
-                        Response::AsForecast => break,
-                        Response::Forecast(_, answer) => drop(decode::<Answer>(&answer).unwrap()),
-                        Response::Busy => panic!("a node that is alone was slow to answer"),
-                    }
+                let is_write_back = request.len() % 8 == 0;
+                node.send(&Call { is_write_back, order: request.into() }).await.unwrap();
+                match node.receive().await.unwrap() {
+                    Response::Answer(answer) => drop(decode::<Answer>(&answer).unwrap()),
+                    Response::Busy => panic!("a node that is alone was slow to answer"),
                 }
             }
         });
@@ -113,6 +119,17 @@ proptest! {
     }
 
     #[test]
+    fn no_claim_stops_a_node(claims in vec(soft_claim(), 1..40)) {
+        survives(async move {
+            let mut node = directory(SHAPE).dial(0, Purpose::Claims).await.unwrap();
+            for claim in claims.iter().filter_map(|bytes| decode::<ClaimCall>(bytes).ok()) {
+                node.send(&claim).await.unwrap();
+                while !matches!(node.receive().await.unwrap(), Notice::Outcome(_)) {}
+            }
+        });
+    }
+
+    #[test]
     fn no_greeting_stops_a_node(bytes in noise()) {
         survives(async move {
             let mut stream = turmoil::net::TcpStream::connect(("store-0", PORT)).await.unwrap();
@@ -126,6 +143,7 @@ proptest! {
     ) {
         decode::<Answer>(&bytes).ok();
         decode::<Response>(&bytes).ok();
+        decode::<Notice>(&bytes).ok();
         decode::<Introduction>(&bytes).ok();
         decode::<NodeStatus>(&bytes).ok();
         decode::<Report>(&bytes).ok();

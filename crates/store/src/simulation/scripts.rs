@@ -64,7 +64,8 @@ fn append(sequence: u64) -> Request {
 fn rule_11_a_deposed_leader_answers_nothing_even_if_it_changes_nothing() {
     let mut world = settled();
     let harmless = [
-        claim(2),
+        // Of a key that it holds. What a claim says of other tenures' keys may be stale.
+        claim(1),
         Request::Records(Shard(0), RecordRequest::Read(vec![Key::user("key")])),
         Request::Journal(Tenure(1), JournalRequest::Read { after: Sequence(0) }),
         append(9),
@@ -79,28 +80,6 @@ fn rule_11_a_deposed_leader_answers_nothing_even_if_it_changes_nothing() {
     }
     let term = |node| world.status(node).unwrap().groups[1].term;
     assert!(term(0) < term(1), "node 0 was meant not to know");
-}
-
-#[test]
-fn a_leader_stops_giving_forecasts_before_it_can_have_been_replaced() {
-    let is_forecast = |world: &mut World, name: &'static str| {
-        let heard = Rc::new(RefCell::new(None));
-        let slot = heard.clone();
-        let client = world.add_client(async move |client| {
-            let claim = RecordRequest::claim(Tenure(1), vec![Key::user(name)], Vec::new());
-            let (_reply, forecast) = client.call_with_forecast(Request::Records(Shard(0), claim));
-            slot.replace(Some(forecast.unwrap().await.is_some()));
-        });
-        [1, 2].into_iter().for_each(|node| world.cut(client, node));
-        world.run_until("heard or gave up", |_| heard.borrow().is_some());
-        heard.take().unwrap()
-    };
-    let mut world = settled();
-    call(&mut world, &[0], claim(1)).unwrap();
-    assert!(is_forecast(&mut world, "before"));
-    isolate(&mut world, 0);
-    world.run_for(200);
-    assert!(!is_forecast(&mut world, "after"));
 }
 
 #[test]

@@ -8,10 +8,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use leaseflow_protocol::forecast::{ClaimNumber, Premise, Serial};
 use leaseflow_protocol::roster::DeploymentId;
 use leaseflow_protocol::store::{
-    JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence, Store,
+    Claimed, JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence, Store,
 };
 use leaseflow_protocol::{Key, Record, Tenure, Value};
 use rand::rngs::SmallRng;
@@ -21,8 +20,8 @@ use crate::client::Client;
 use crate::shape::Group;
 
 const JOURNAL: Tenure = Tenure(1);
-/// Each claim is by a tenure of its own.
-const CLAIM: ClaimNumber = ClaimNumber(1);
+/// How many of a client's tenures claim at a time.
+const TENURES: usize = 3;
 
 /// All that any client has been told.
 #[derive(Debug, Default, PartialEq)]
@@ -39,11 +38,14 @@ pub(super) struct Workload {
     client: Client,
     knowledge: Rc<RefCell<Knowledge>>,
     random: RefCell<SmallRng>,
+    tenures: RefCell<[Tenure; TENURES]>,
 }
 
 impl Workload {
     pub(super) fn new(client: Client, knowledge: Rc<RefCell<Knowledge>>, seed: u64) -> Self {
-        Self { client, knowledge, random: SmallRng::seed_from_u64(seed).into() }
+        let mut random = SmallRng::seed_from_u64(seed);
+        let tenures = [(); TENURES].map(|()| Tenure(random.random())).into();
+        Self { client, knowledge, random: random.into(), tenures }
     }
 
     pub(super) async fn run(self) {
@@ -131,30 +133,29 @@ impl Workload {
         knowledge.journal_end = knowledge.journal_end.max(end);
     }
 
+    /// Mostly one that is registered, and so can be granted a key by a leader that is deposed.
+    fn any_tenure(&self) -> Tenure {
+        let (mut random, mut tenures) = (self.random.borrow_mut(), self.tenures.borrow_mut());
+        let tenure = &mut tenures[random.random_range(0..TENURES)];
+        if random.random_ratio(1, 10) {
+            *tenure = Tenure(random.random());
+        }
+        *tenure
+    }
+
+    /// Succeeds once it is told who has the key for good.
     async fn claim(&self, number: u32) -> Option<()> {
-        let (key, tenure) = (Key::user(&number.to_string()), self.random.borrow_mut().random());
+        let key = Key::user(&number.to_string());
         let shard = self.client.layout().shard_of(&key);
-        let (tenure, serial) = (Tenure(tenure), Serial { number: CLAIM, ..Serial::default() });
-        let claim = RecordRequest::Claim { tenure, keys: vec![key.clone()], known: vec![], serial };
-        let (reply, forecast) = self.client.call_with_forecast(Request::Records(shard, claim));
-        let forecast = forecast.expect("it is a claim").await.map(|mut records| records.remove(0));
-        let reply = reply.await.ok()?;
-        self.count_reply(Group::Records(shard));
-        let Reply::Records(records) = reply else { panic!("{reply:?}") };
-        let record = &records[0];
+        let claim = RecordRequest::claim(self.any_tenure(), vec![key], vec![]);
+        let reply = self.call(Request::Records(shard, claim)).await?;
+        let Reply::Claimed(claimed) = reply else { panic!("{reply:?}") };
+        let [Claimed::Record(record @ Record { holder: Some(_), .. })] = &*claimed else {
+            return None;
+        };
         let first_seen =
             self.knowledge.borrow_mut().claimed.entry(number).or_insert(record.clone()).clone();
         assert_eq!(first_seen, *record, "key {number} was given to two tenures");
-
-        let Some(forecast) = forecast else { return Some(()) };
-        if forecast.holder != Some(tenure) {
-            assert_eq!(forecast, *record, "the lead for key {number} was never durable");
-            return Some(());
-        }
-        let premises = vec![Premise { claim: CLAIM, key, stamp: forecast.stamp() }];
-        let unmet = if forecast == *record { Vec::new() } else { premises.clone() };
-        let audit = RecordRequest::Audit { tenure, premises, closes: false };
-        assert_eq!(self.call(Request::Records(shard, audit)).await?, Reply::Unmet(unmet));
         Some(())
     }
 

@@ -135,6 +135,9 @@ impl World {
                 log_retained_bytes,
                 buffer_bytes_max: log_retained_bytes as usize / 2,
                 runtimes: Vec::new(),
+                claim_runtimes: Vec::new(),
+                epochs: Default::default(),
+                started: tokio::time::Instant::now(),
                 wall_ms: || turmoil::elapsed().as_millis() as u64,
                 metrics: metrics.clone(),
                 saving_chart: Arc::default(),
@@ -274,7 +277,9 @@ impl SimulatedNode {
             Some((Connection::over(listener.accept().await.ok()?.0), listener))
         });
         let marker = Arc::new(self.disk.clone());
-        let context = Context { runtimes: vec![Handle::current()], ..context };
+        let (runtimes, claim_runtimes) = (vec![Handle::current()], vec![Handle::current()]);
+        let started = tokio::time::Instant::now();
+        let context = Context { runtimes, claim_runtimes, started, ..context };
         let Opened { host, committer } = Host::open(context, Some(marker))?;
         let reporting = async {
             loop {

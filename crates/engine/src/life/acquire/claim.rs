@@ -58,7 +58,6 @@ impl Life {
     ) {
         let answers = match reply {
             Ok(Reply::Claimed(answers)) => answers,
-            Ok(Reply::Records(records)) => records.into_iter().map(Claimed::Record).collect(),
             _ => Vec::new(),
         };
         let answers = answers.into_iter().map(Some).chain(iter::repeat(None));

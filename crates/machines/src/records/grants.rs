@@ -1,0 +1,389 @@
+//! A leader's table of soft grants: the keys that it has given out from memory.
+//!
+//! Suppose that A claims `k`, whose record is free at token 4. The table gets (`k`, A, 5), and A
+//! is told at once. If B claims `k` now, it gets a hint to ask A. A's write-back at token 5 then
+//! takes the grant out of the table. If none comes in time, the leader *persists* the grant: it
+//! logs that record itself.
+//!
+//! These always hold:
+//!
+//! - A grant leaves the table only once the group has *applied* a fact with its token or a
+//!   higher one, or has retired its taker (S3).
+//! - Whoever has a grant here is registered, and stays so until it has none (S2).
+//! - No grant here is below the floor (S9), so each can still make its record.
+//!
+//! A deposed leader may go on granting. Either the next still awaits the taker, who will replay
+//! the grant, or the taker has heard of the later epoch, and ignores it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hashbrown::HashTable;
+use leaseflow_protocol::store::{Claimed, RecordRequest};
+use leaseflow_protocol::{Fact, Key, Record, Tenure, Token};
+use serde::{Deserialize, Serialize};
+
+use super::{Directive, Epoch, Records};
+use crate::Sink;
+
+/// None of these affects what is correct.
+#[derive(Clone, Copy, Debug)]
+pub struct GrantLimits {
+    /// Most grants are written back well within this. It bounds what a failover replays.
+    pub persist_after_ms: u64,
+    /// A tenure that has claimed nothing for this long is unregistered.
+    pub idle_ms: u64,
+    /// Between rises of the floor.
+    pub floor_interval_ms: u64,
+    /// A table this full grants nothing. From half of it, grants are persisted early.
+    pub bytes_max: usize,
+}
+
+impl Default for GrantLimits {
+    fn default() -> Self {
+        Self { persist_after_ms: 500, idle_ms: 2000, floor_interval_ms: 1000, bytes_max: 64 << 20 }
+    }
+}
+
+/// A [`RecordRequest::Claim`], to be answered from memory.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The taker.
+    pub tenure: Tenure,
+    /// What it wants.
+    pub keys: Vec<Key>,
+    /// Its leads: durable facts that may not have been written back yet.
+    pub known: Vec<Fact>,
+}
+
+/// What a leader says, from memory, of one key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SoftAnswer {
+    /// The taker has the key, once its client has kept this.
+    Granted(Record),
+    /// The taker does not get it.
+    Denied(Claimed),
+    /// The claim must be logged: the taker is not registered, or the key is its own already.
+    NeedsLog,
+    /// The key is free, but nothing is being granted just now.
+    NotYet,
+}
+
+/// A leader's reply to a claim.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SoftReply {
+    /// The leader's.
+    pub epoch: Epoch,
+    /// One for each key, in order.
+    pub answers: Vec<SoftAnswer>,
+    /// An epoch's grants are numbered from 0. All before this one have left the table.
+    pub oldest: u64,
+    /// Every grant in this reply has a lower number.
+    pub next: u64,
+}
+
+/// The soft state of one epoch. It must never be made twice for the same one (S1).
+#[derive(Clone, Debug)]
+pub struct Grants {
+    epoch: Epoch,
+    limits: GrantLimits,
+    /// From number `oldest` on. `None` where a grant has left.
+    queue: VecDeque<Option<Grant>>,
+    oldest: u64,
+    /// The numbers of those in `queue`, by their keys' hashes. A key may have several.
+    by_key: HashTable<u64>,
+    /// Of the keys and values in `queue`.
+    contents_bytes: usize,
+    clients: BTreeMap<Tenure, Client>,
+    /// Those whose unregistration has been proposed.
+    leaving: Vec<Tenure>,
+    mark: Mark,
+    is_draining: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Grant {
+    fact: Fact,
+    granted_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Client {
+    claimed_ms: u64,
+    /// All its grants have lower numbers.
+    grants_end: u64,
+}
+
+/// What the floor is to become. No grant from number `since` on has a lower token.
+#[derive(Clone, Copy, Debug, Default)]
+struct Mark {
+    token: Token,
+    since: u64,
+    raised_ms: u64,
+}
+
+impl Grants {
+    /// For a leader that has applied an entry of its own epoch to `records`.
+    pub fn new(records: &Records, limits: GrantLimits) -> Self {
+        Self {
+            epoch: records.epoch,
+            limits,
+            queue: VecDeque::new(),
+            oldest: 0,
+            by_key: HashTable::new(),
+            contents_bytes: 0,
+            clients: BTreeMap::new(),
+            leaving: Vec::new(),
+            mark: Mark::default(),
+            is_draining: false,
+        }
+    }
+
+    /// The only one in which it may be used.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Answers a claim, given the row of each key. Those and `records` must show just the entries
+    /// that have been [applied](Self::watch): a row read earlier must be brought up to date.
+    pub fn claim(
+        &mut self,
+        records: &Records,
+        Claim { tenure: taker, keys, known }: &Claim,
+        rows: Vec<Option<Record>>,
+        now_ms: u64,
+    ) -> SoftReply {
+        let taker = *taker;
+        assert_eq!(keys.len(), rows.len(), "every key has a row");
+        assert_eq!(records.epoch, self.epoch, "a table outlived its epoch");
+        let leads: BTreeMap<_, _> = known.iter().map(|fact| (&fact.key, &fact.record)).collect();
+        let refusal = self.refusal(records, taker);
+        let mut answers = Vec::with_capacity(keys.len());
+        for (key, row) in keys.iter().zip(rows) {
+            let stored = row.filter(|record| !records.is_obsolete(key, record));
+            let (newest, is_soft) = self.newest(records, key, stored, leads.get(key).copied());
+            answers.push(match (newest.holder, &refusal) {
+                (Some(holder), _) if holder == taker => SoftAnswer::NeedsLog,
+                (Some(holder), _) if is_soft => {
+                    SoftAnswer::Denied(Claimed::Hint { holder, token: newest.token })
+                }
+                (Some(_), _) => SoftAnswer::Denied(Claimed::Record(newest)),
+                (None, Some(refusal)) => refusal.clone(),
+                (None, None) => self.grant(records, taker, key, newest, now_ms),
+            });
+        }
+        if refusal.is_none() {
+            self.clients.insert(taker, Client { claimed_ms: now_ms, grants_end: self.next() });
+        }
+        SoftReply { epoch: self.epoch, answers, oldest: self.oldest, next: self.next() }
+    }
+
+    /// What `taker` is told of a free key, unless it may have it.
+    fn refusal(&self, records: &Records, taker: Tenure) -> Option<SoftAnswer> {
+        if records.is_retired(taker) {
+            Some(SoftAnswer::Denied(Claimed::Record(Record::default())))
+        } else if self.is_draining || self.leaving.contains(&taker) {
+            Some(SoftAnswer::NotYet)
+        } else if !records.registered.contains(&taker) && !records.awaited.contains(&taker) {
+            Some(SoftAnswer::NeedsLog)
+        } else if !records.awaited.is_empty() {
+            Some(SoftAnswer::NotYet)
+        } else {
+            None
+        }
+    }
+
+    /// The latest state of `key` that is known here, and whether that is a soft grant.
+    fn newest(
+        &self,
+        records: &Records,
+        key: &Key,
+        stored: Option<Record>,
+        lead: Option<&Record>,
+    ) -> (Record, bool) {
+        let lead = lead.filter(|lead| stored.is_some() || lead.token >= records.floor);
+        let (mut newest, mut is_soft) = (stored.unwrap_or_default(), false);
+        if let Some(lead) = lead.filter(|lead| lead.stamp() > newest.stamp()) {
+            newest = lead.clone();
+        }
+        for Fact { record, .. } in self.of(key) {
+            if record.stamp() > newest.stamp() {
+                (newest, is_soft) = (record.clone(), true);
+            }
+        }
+        (records.in_effect(key, newest), is_soft)
+    }
+
+    fn grant(
+        &mut self,
+        records: &Records,
+        taker: Tenure,
+        key: &Key,
+        mut record: Record,
+        now_ms: u64,
+    ) -> SoftAnswer {
+        // Only a forged fact could have used up the tokens.
+        if self.bytes() >= self.limits.bytes_max || record.token.0 == u64::MAX {
+            return SoftAnswer::NotYet;
+        }
+        record.pass_to(Some(taker));
+        record.token = record.token.max(self.mark.token).max(records.floor);
+        let fact = Fact { key: key.clone(), record: record.clone() };
+        self.contents_bytes += contents_bytes(&fact);
+        let number = self.next();
+        self.queue.push_back(Some(Grant { fact, granted_ms: now_ms }));
+        let (queue, oldest) = (&self.queue, self.oldest);
+        let rehash = |number: &u64| numbered(queue, oldest, *number).key.stable_hash();
+        self.by_key.insert_unique(key.stable_hash(), number, rehash);
+        SoftAnswer::Granted(record)
+    }
+
+    /// Every entry of this epoch must be applied through this, so that grants can leave.
+    pub fn watch<'a>(grants: Option<&'a mut Self>, sink: &'a mut impl Sink) -> impl Sink + 'a {
+        Watched { grants, sink }
+    }
+
+    /// Adds what must be logged ahead of `request`, for its reply to show this table.
+    pub fn prepare(&self, request: &RecordRequest, directive: &mut Directive) {
+        if let RecordRequest::Claim { keys, .. } | RecordRequest::Read(keys) = request {
+            directive.persist.extend(keys.iter().flat_map(|key| self.of(key)).cloned());
+        }
+        if let RecordRequest::Claim { tenure, .. } = request
+            && !self.is_draining
+        {
+            directive.register.push(*tenure);
+        }
+    }
+
+    /// Every grant in the table, the oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = &Fact> {
+        self.queue.iter().flatten().map(|grant| &grant.fact)
+    }
+
+    /// While it drains, it grants nothing, and its upkeep persists every grant and unregisters
+    /// every tenure. A successor then has no grace period (S10).
+    pub fn set_draining(&mut self, is_draining: bool) {
+        self.is_draining = is_draining;
+    }
+
+    /// What the leader should log now, if anything. Each directive must be applied at most once,
+    /// and this may not be called again before [`Self::finish_upkeep`].
+    pub fn poll_upkeep(&mut self, records: &Records, now_ms: u64) -> Option<Directive> {
+        assert_eq!(records.epoch, self.epoch, "a table outlived its epoch");
+        assert!(self.leaving.is_empty(), "the last upkeep is unfinished");
+        while let Some(Some(Grant { fact, .. })) = self.queue.front()
+            && fact.record.holder.is_some_and(|taker| records.is_retired(taker))
+        {
+            self.remove(self.oldest);
+        }
+        self.clients.retain(|tenure, _| records.registered.contains(tenure));
+        for &tenure in &records.registered {
+            let unheard = Client { claimed_ms: now_ms, grants_end: 0 };
+            let Client { claimed_ms, grants_end } = *self.clients.entry(tenure).or_insert(unheard);
+            let is_idle = self.is_draining || now_ms >= claimed_ms + self.limits.idle_ms;
+            if is_idle && grants_end <= self.oldest {
+                self.leaving.push(tenure);
+            }
+        }
+        let idle = Directive { epoch: self.epoch, ..Directive::default() };
+        let directive = Directive {
+            persist: self.overdue(now_ms),
+            unregister: self.leaving.clone(),
+            floor: self.next_floor(records, now_ms).unwrap_or_default(),
+            ..idle.clone()
+        };
+        (directive != idle).then_some(directive)
+    }
+
+    /// The last upkeep has been applied, or never will be.
+    pub fn finish_upkeep(&mut self) {
+        self.leaving.clear();
+    }
+
+    /// Whether upkeep should follow upkeep with no pause.
+    pub fn is_pressed(&self) -> bool {
+        self.is_draining || self.bytes() >= self.limits.bytes_max / 2
+    }
+
+    fn overdue(&self, now_ms: u64) -> Vec<Fact> {
+        let is_due = |grant: &Grant| now_ms >= grant.granted_ms + self.limits.persist_after_ms;
+        let mut room_bytes = self.limits.bytes_max / 16 + 1;
+        let due = self.queue.iter().flatten().take_while(|grant| {
+            let has_room = room_bytes > 0;
+            room_bytes = room_bytes.saturating_sub(SLOT_BYTES + contents_bytes(&grant.fact));
+            has_room && (self.is_pressed() || is_due(grant))
+        });
+        due.map(|grant| grant.fact.clone()).collect()
+    }
+
+    /// An awaited tenure may have a grant below any mark of this epoch, so the floor waits.
+    fn next_floor(&mut self, records: &Records, now_ms: u64) -> Option<Token> {
+        if self.mark.token <= records.floor
+            && records.floor < records.floor_wanted
+            && now_ms >= self.mark.raised_ms + self.limits.floor_interval_ms
+        {
+            self.mark = Mark { token: records.floor_wanted, since: self.next(), raised_ms: now_ms };
+        }
+        let is_clear = self.oldest >= self.mark.since && records.awaited.is_empty();
+        (is_clear && self.mark.token > records.floor).then_some(self.mark.token)
+    }
+
+    fn next(&self) -> u64 {
+        self.oldest + self.queue.len() as u64
+    }
+
+    fn bytes(&self) -> usize {
+        self.queue.len() * SLOT_BYTES + self.contents_bytes
+    }
+
+    fn numbers_of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = (u64, &'a Fact)> {
+        let numbers = self.by_key.iter_hash(key.stable_hash());
+        let grants = numbers.map(|number| (*number, numbered(&self.queue, self.oldest, *number)));
+        grants.filter(move |(_, fact)| fact.key == *key)
+    }
+
+    fn of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = &'a Fact> {
+        self.numbers_of(key).map(|(_, fact)| fact)
+    }
+
+    fn covered_by(&self, key: &Key, token: Token) -> Option<u64> {
+        let mut grants = self.numbers_of(key);
+        grants.find(|(_, fact)| fact.record.token <= token).map(|(number, _)| number)
+    }
+
+    fn remove(&mut self, number: u64) {
+        let grant = self.queue[(number - self.oldest) as usize].take().expect("it is in the table");
+        self.contents_bytes -= contents_bytes(&grant.fact);
+        let entry = self.by_key.find_entry(grant.fact.key.stable_hash(), |other| *other == number);
+        entry.expect("every grant is indexed").remove();
+        while self.queue.pop_front_if(|grant| grant.is_none()).is_some() {
+            self.oldest += 1;
+        }
+    }
+}
+
+const SLOT_BYTES: usize = size_of::<Option<Grant>>();
+
+fn contents_bytes(fact: &Fact) -> usize {
+    fact.key.allocated_bytes() + fact.record.value_bytes()
+}
+
+fn numbered(queue: &VecDeque<Option<Grant>>, oldest: u64, number: u64) -> &Fact {
+    &queue[(number - oldest) as usize].as_ref().expect("only a grant in the table is indexed").fact
+}
+
+struct Watched<'a, S> {
+    grants: Option<&'a mut Grants>,
+    sink: &'a mut S,
+}
+
+impl<S: Sink> Sink for Watched<'_, S> {
+    fn offer(&mut self, key: &Key, record: &Record, may_create: bool) {
+        self.sink.offer(key, record, may_create);
+        while let Some(grants) = &mut self.grants
+            && let Some(number) = grants.covered_by(key, record.token)
+        {
+            assert!(may_create, "the floor has passed a grant");
+            grants.remove(number);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! A client's side of soft grants, for one group: keeping them, and replaying them.
+//!
+//! These always hold:
+//!
+//! - A grant is kept before its taker sees it, whatever then becomes of the key. It is dropped
+//!   only once its own epoch says that it has left the table, or its replay is applied (S6).
+//! - Once a later epoch is heard of, no grant of an earlier one is accepted. So when all that
+//!   was kept has been replayed, the client can *conclude* that there will be no more (S7).
+//!
+//! Each tenure must claim through one keeper only, since that concludes for it.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use leaseflow_protocol::{Fact, Key, Tenure};
+
+use super::grants::{SoftAnswer, SoftReply};
+use super::{Epoch, Replay};
+
+/// What a grant is taken to add to a replay, beyond its key and value.
+const GRANT_OVERHEAD_BYTES: usize = 32;
+
+/// The grants that one client may have to replay to one group.
+#[derive(Clone, Debug, Default)]
+pub struct Keeper {
+    /// The latest that it has heard of.
+    epoch: Epoch,
+    /// All that it has claimed for, since one that has ended is awaited until it is retired.
+    tenures: BTreeSet<Tenure>,
+    /// The grants of `epoch`, reply by reply, each with a number above all of theirs.
+    kept: VecDeque<(u64, Vec<Fact>)>,
+    /// Those of earlier epochs.
+    unreplayed: VecDeque<Fact>,
+    owes_conclusion: bool,
+}
+
+impl Keeper {
+    /// The latest that it has heard of.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Call it before a claim is sent.
+    pub fn handle_claim(&mut self, tenure: Tenure) {
+        self.tenures.insert(tenure);
+    }
+
+    /// Takes word of an epoch that has begun. Says whether that is news.
+    pub fn handle_epoch(&mut self, epoch: Epoch) -> bool {
+        let is_news = epoch > self.epoch;
+        if is_news {
+            self.epoch = epoch;
+            self.unreplayed.extend(self.kept.drain(..).flat_map(|(_, grants)| grants));
+            self.owes_conclusion = !self.tenures.is_empty();
+        }
+        is_news
+    }
+
+    /// Keeps the grants in the reply to a claim of `keys`. `None` if it is of an earlier epoch.
+    pub fn handle_reply(&mut self, keys: &[Key], reply: SoftReply) -> Option<Vec<SoftAnswer>> {
+        self.handle_epoch(reply.epoch);
+        if reply.epoch < self.epoch || reply.answers.len() != keys.len() {
+            return None;
+        }
+        while self.kept.pop_front_if(|(end, _)| *end <= reply.oldest).is_some() {}
+        let mut grants = Vec::with_capacity(keys.len());
+        for (key, answer) in keys.iter().zip(&reply.answers) {
+            if let SoftAnswer::Granted(record) = answer {
+                grants.push(Fact { key: key.clone(), record: record.clone() });
+            }
+        }
+        if !grants.is_empty() {
+            self.kept.push_back((reply.next, grants));
+        }
+        Some(reply.answers)
+    }
+
+    /// The next call to make, of about `bytes_max` at most. Make one at a time, until it succeeds.
+    pub fn poll_replay(&self, bytes_max: usize) -> Option<Replay> {
+        if !self.owes_conclusion {
+            return None;
+        }
+        let mut bytes = 0;
+        let grants = self.unreplayed.iter().take_while(|Fact { key, record }| {
+            let has_room = bytes <= bytes_max;
+            bytes += GRANT_OVERHEAD_BYTES + key.encoded().len() + record.value_bytes();
+            has_room
+        });
+        let grants: Vec<_> = grants.cloned().collect();
+        let is_last = grants.len() == self.unreplayed.len();
+        let concluded = if is_last { self.tenures.iter().copied().collect() } else { Vec::new() };
+        Some(Replay { epoch: self.epoch, grants, concluded })
+    }
+
+    /// The last call that [`Self::poll_replay`] gave has been applied.
+    pub fn handle_replayed(&mut self, replay: &Replay) {
+        self.unreplayed.drain(..replay.grants.len());
+        if replay.epoch == self.epoch && !replay.concluded.is_empty() {
+            assert!(self.unreplayed.is_empty(), "it concluded with grants still to replay");
+            (self.owes_conclusion, self.unreplayed) = (false, VecDeque::new());
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The replies to logged requests, which are read from the table once those are applied.
+
+use leaseflow_protocol::admin::KeyPage;
+use leaseflow_protocol::limits::LISTING_KEYS_MAX;
+use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply};
+use leaseflow_protocol::{Fact, Key, Record, Space, Value};
+
+use super::Records;
+use crate::{PAGE_BYTES, Table};
+
+/// Bounds the work of one page of a scan or a listing, which the group's entries wait behind.
+const SCAN_RECORDS_MAX: usize = 2 << 10;
+
+impl Records {
+    /// The reply to a request that has just been [applied](Self::apply).
+    pub fn answer<T: Table>(&self, table: &T, request: &RecordRequest) -> Result<Reply, T::Error> {
+        Ok(match request {
+            RecordRequest::Claim { keys, .. } => {
+                Reply::Claimed(self.read(table, keys)?.into_iter().map(Claimed::Record).collect())
+            }
+            RecordRequest::Read(keys) => Reply::Records(self.read(table, keys)?),
+            RecordRequest::Scan { space, cursor } => self.scan(table, *space, cursor.as_ref())?,
+            RecordRequest::List(listing) => list(table, listing)?,
+            RecordRequest::WriteBack(_) | RecordRequest::Retire(_) => Reply::Done,
+            RecordRequest::ForgetIds { .. } => Reply::Page { facts: Vec::new(), cursor: None },
+        })
+    }
+
+    fn read<T: Table>(&self, table: &T, keys: &[Key]) -> Result<Vec<Record>, T::Error> {
+        let read = |key| {
+            // The same on every replica, whichever rows it has dropped.
+            let stored = table.get(key)?.filter(|record| !self.is_obsolete(key, record));
+            Ok(self.in_effect(key, stored.unwrap_or_default()))
+        };
+        keys.iter().map(read).collect()
+    }
+
+    /// The cursor is the last key looked at. Nothing follows one that no scan gave out.
+    fn scan<T: Table>(
+        &self,
+        table: &T,
+        space: Space,
+        cursor: Option<&Value>,
+    ) -> Result<Reply, T::Error> {
+        let mut facts = Vec::new();
+        let after = cursor.cloned().and_then(Key::decode).filter(|key| key.space() == space);
+        if cursor.is_some() && after.is_none() {
+            return Ok(Reply::Page { facts, cursor: None });
+        }
+        let mut bytes = 0;
+        for (index, fact) in table.scan(space, after.as_ref()).enumerate() {
+            let Fact { key, record } = fact?;
+            let record = self.in_effect(&key, record);
+            if record.has_any_value() {
+                bytes += key.encoded().len() + record.value_bytes();
+                facts.push(Fact { key: key.clone(), record });
+            }
+            if bytes >= PAGE_BYTES || index + 1 >= SCAN_RECORDS_MAX {
+                return Ok(Reply::Page { facts, cursor: Some(key.encoded().into()) });
+            }
+        }
+        Ok(Reply::Page { facts, cursor: None })
+    }
+}
+
+fn list<T: Table>(table: &T, listing: &Listing) -> Result<Reply, T::Error> {
+    let limit = usize::from(listing.limit.min(LISTING_KEYS_MAX));
+    let mut page = KeyPage::default();
+    for (index, fact) in table.sorted_from(&listing.first()).enumerate() {
+        let Fact { key, record } = fact?;
+        if !key.name().starts_with(&listing.prefix) {
+            break;
+        }
+        if page.keys.len() >= limit || index >= SCAN_RECORDS_MAX {
+            page.next = Some(key.name().to_owned());
+            break;
+        }
+        page.keys.extend(record.value.map(|_| key.name().to_owned()));
+    }
+    Ok(Reply::Keys(page))
+}

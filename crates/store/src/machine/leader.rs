@@ -1,0 +1,161 @@
+//! What only the leader of a record group does: answering claims from memory, and making
+//! its soft grants show in the log wherever an entry depends on them.
+//!
+//! The rules are those of [`Grants`]. This finds it the rows, with no lock held while the table
+//! is read, and keeps it to the group's territory.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use itertools::Itertools;
+use leaseflow_machines::{Claim, Directive, Epoch, GrantLimits, Grants, Records};
+use leaseflow_protocol::Value;
+
+use super::Machine;
+use super::applier::Applier;
+use super::records::{RowKey, record_of, row_key};
+use crate::consensus::{blocking, decode};
+use crate::disk::Table;
+use crate::order::{ClaimOutcome, Order, Step};
+use crate::territory::{Territory, spot_of};
+
+/// As many as RocksDB reads together.
+const BATCH_KEYS: usize = 32;
+/// A thread takes at least this many rows that need a file, which may be a wait for the disk each.
+const READER_KEYS_MIN: usize = 8;
+const READERS_MAX: usize = 8;
+
+pub(super) struct Leader {
+    pub grants: Grants,
+    /// As it will be once every release that was proposed is applied.
+    granting: Option<Territory>,
+}
+
+impl Machine {
+    /// Starts a table of soft grants, if the last entry applied is of `epoch`. Says whether it is.
+    /// Call it only as that epoch's leader, and never again once it has succeeded (S1).
+    pub(crate) fn begin_leading(&self, epoch: Epoch, limits: GrantLimits) -> bool {
+        let applier = self.applier.read();
+        let Some(records) = applier.records().filter(|records| records.epoch() == epoch) else {
+            return false;
+        };
+        let leader = Leader { grants: Grants::new(records, limits), granting: None };
+        assert!(applier.leader.lock().replace(leader).is_none(), "an epoch has one table");
+        true
+    }
+
+    pub(crate) fn end_leading(&self) {
+        self.applier.read().leader.lock().take();
+    }
+
+    /// `None` unless this replica leads a record group.
+    pub(crate) fn with_grants<T>(
+        &self,
+        work: impl FnOnce(&mut Grants, &Records) -> T,
+    ) -> Option<T> {
+        let applier = self.applier.read();
+        Some(work(&mut applier.leader.lock().as_mut()?.grants, applier.records()?))
+    }
+
+    /// What must be applied just before `orders`, which the leader is about to propose.
+    pub(crate) fn prepare<'a>(&self, orders: impl Iterator<Item = &'a Value>) -> Option<Directive> {
+        let applier = self.applier.read();
+        let mut leader = applier.leader.lock();
+        let Leader { grants, granting } = leader.as_mut()?;
+        let mut directive = Directive { epoch: grants.epoch(), ..Directive::default() };
+        for order in orders.filter_map(|bytes| decode::<Order>(bytes).ok()) {
+            if let Some(request) = order.about_records() {
+                grants.prepare(request, &mut directive);
+            } else if let Order::Step(Step::Release(places)) = &order {
+                // A page leaves with all its grants in its rows, and gets no more (S10).
+                let mut territory = applier.state.territory.clone();
+                territory.release(self.shape, places);
+                let leaving = grants.iter().filter(|fact| !territory.contains(spot_of(&fact.key)));
+                directive.persist.extend(leaving.cloned());
+                if granting.as_ref().is_none_or(|old| old.places.start < territory.places.start) {
+                    *granting = Some(territory);
+                }
+            }
+        }
+        Some(directive)
+    }
+
+    pub(crate) async fn claim(&self, claim: &Claim, now_ms: u64) -> io::Result<ClaimOutcome> {
+        let keys: Vec<_> = claim.keys.iter().map(row_key).collect();
+        loop {
+            let (table, generation) = {
+                let applier = self.applier.read();
+                (applier.table.clone(), applier.buffer.generation())
+            };
+            let stored = read_rows(&table, &keys).await?;
+            let applier = self.applier.read();
+            if Arc::ptr_eq(&table, &applier.table) && generation == applier.buffer.generation() {
+                return applier.claim(claim, &keys, &stored, now_ms);
+            }
+        }
+    }
+}
+
+impl Applier {
+    fn claim(
+        &self,
+        claim: &Claim,
+        keys: &[RowKey],
+        stored: &[Vec<u8>],
+        now_ms: u64,
+    ) -> io::Result<ClaimOutcome> {
+        let (territory, root) = (&self.state.territory, self.shape.root_of(self.group));
+        if !claim.keys.iter().all(|key| self.shape.group_of_key(key) == root) {
+            return Ok(ClaimOutcome::Misrouted);
+        }
+        self.buffer.warm(keys);
+        let rows = keys.iter().zip(stored).map(|(key, stored)| self.buffer.row_over(key, stored));
+        let rows = rows.map(|row| (!row.is_empty()).then(|| record_of(row)).transpose());
+        let rows = rows.try_collect()?;
+
+        let mut leader = self.leader.lock();
+        let (Some(Leader { grants, granting }), Some(records)) = (&mut *leader, self.records())
+        else {
+            return Ok(ClaimOutcome::NotNow);
+        };
+        let spots = || claim.keys.iter().map(spot_of);
+        Ok(if !spots().all(|spot| territory.contains(spot)) {
+            ClaimOutcome::Territory(Box::new(territory.clone()))
+        } else if granting
+            .as_ref()
+            .is_some_and(|t| spots().any(|spot| spot < t.places.start.spot()))
+        {
+            ClaimOutcome::NotNow
+        } else {
+            ClaimOutcome::Answered(grants.claim(records, claim, rows, now_ms))
+        })
+    }
+}
+
+/// Empty where there is none. Only what is not in the table's cache is read on other threads.
+async fn read_rows(table: &Arc<dyn Table>, keys: &[RowKey]) -> io::Result<Vec<Vec<u8>>> {
+    let (mut rows, mut unread) = (Vec::with_capacity(keys.len()), Vec::new());
+    for (place, key) in keys.iter().enumerate() {
+        let cached = table.get_cached(key)?;
+        unread.extend(cached.is_none().then(|| (place, key.clone())));
+        rows.push(cached.flatten().unwrap_or_default());
+    }
+    let share = unread.len().div_ceil(READERS_MAX).max(READER_KEYS_MIN);
+    let readers = unread.chunks(share).map(|share| {
+        let (table, share) = (table.clone(), share.to_vec());
+        blocking(move || {
+            let mut found = Vec::new();
+            for batch in share.chunks(BATCH_KEYS) {
+                let (places, keys): (Vec<_>, Vec<_>) =
+                    batch.iter().map(|(place, key)| (*place, &**key)).unzip();
+                found.extend(places.into_iter().zip(table.get_many(&keys)?));
+            }
+            Ok(found)
+        })
+    });
+    for (place, row) in try_join_all(readers).await?.into_iter().flatten() {
+        rows[place] = row.unwrap_or_default();
+    }
+    Ok(rows)
+}
