@@ -108,6 +108,6 @@ impl World {
         };
         self.tally.add("splits_read", 1);
         let portions = split.portions(key.name()).into_iter();
-        split.total(portions.map(|portion| self.store.record(&portion)?.value_at(cut).cloned()))
+        split.total(portions.map(|portion| self.record(&portion)?.value_at(cut).cloned()))
     }
 }

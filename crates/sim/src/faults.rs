@@ -1,12 +1,15 @@
 //! What goes wrong. Each seed has its own few kinds of fault, and each fault ends by itself.
 
 use leaseflow_engine::Engine;
-use leaseflow_protocol::store::{JournalRequest, RecordRequest, Request};
+use leaseflow_machines::Claim;
+use leaseflow_protocol::store::{JournalRequest, RecordRequest, Request, Shard};
 use tracing::debug;
 
 use crate::agenda::MS;
 use crate::dice::Dice;
 use crate::network::{Cut, Node};
+use crate::store_client::Order;
+use crate::violation::Checked;
 use crate::world::{Event, World};
 
 #[derive(Clone, Copy, Debug)]
@@ -29,9 +32,15 @@ pub(crate) enum Fault {
     Partition,
     ShardOutage,
     StoreOutage,
+    /// A record group's leader is deposed, and goes on granting.
+    Failover,
+    /// A worker loses its power, or is paused, just as a leader is deposed.
+    FailoverWithWorker,
+    Transfer,
+    RestartStore,
 }
 
-pub(crate) const FAULTS: [(Fault, &str); 14] = [
+pub(crate) const FAULTS: [(Fault, &str); 18] = [
     (Fault::Kill, "fault_kill"),
     (Fault::PowerLoss, "fault_power_loss"),
     (Fault::RestartAll, "fault_restart_all"),
@@ -46,13 +55,21 @@ pub(crate) const FAULTS: [(Fault, &str); 14] = [
     (Fault::Partition, "fault_partition"),
     (Fault::ShardOutage, "fault_shard_outage"),
     (Fault::StoreOutage, "fault_store_outage"),
+    (Fault::Failover, "fault_failover"),
+    (Fault::FailoverWithWorker, "fault_failover_with_worker"),
+    (Fault::Transfer, "fault_transfer"),
+    (Fault::RestartStore, "fault_restart_store"),
 ];
 
 #[derive(Debug)]
 pub(crate) struct Faults {
     mix: Vec<(Fault, &'static str)>,
-    /// The chance that a worker is struck just as it recovers another.
-    ambush_chance: f64,
+    /// The chance that a worker is struck just as it recovers another, or replays its grants.
+    pub(crate) ambush_chance: f64,
+    /// The chance that a leader is deposed just after it grants a key.
+    pub(crate) failover_chance: f64,
+    /// How many more may be.
+    pub(crate) failover_budget: u64,
     /// The longest that a seal is held up, while its tenure runs on past its verdict.
     seal_delay_us: u64,
     /// The chance that a claim loses its leads, which would hide a stale record.
@@ -69,6 +86,8 @@ impl Faults {
         Self {
             mix: dice.swarm(&FAULTS),
             ambush_chance: dice.pick(&[0.0, 0.1, 0.4]),
+            failover_chance: dice.pick(&[0.0, 0.01, 0.05, 0.3]),
+            failover_budget: 0,
             seal_delay_us: dice.pick(&[0, 3000 * MS]),
             lead_loss_chance: dice.pick(&[0.0, 0.0, 0.9]),
             are_on: false,
@@ -78,17 +97,20 @@ impl Faults {
     }
 
     /// Widens the races that a request to the store is part of. Returns how long it is held up.
-    pub(crate) fn meddle(&self, dice: &mut Dice, request: &mut Request) -> u64 {
-        match request {
+    pub(crate) fn meddle(&self, dice: &mut Dice, order: &mut Order) -> u64 {
+        match order {
             _ if !self.are_on => {}
-            Request::Journal(_, JournalRequest::Seal) => {
+            Order::Serve(Request::Journal(_, JournalRequest::Seal)) => {
                 return dice.within(self.seal_delay_us / 2..=self.seal_delay_us);
             }
-            // So that one recovery overtakes another.
-            Request::Journal(_, JournalRequest::Read { .. }) if dice.chance(0.1) => {
+            // So that one recovery overtakes another, or an epoch a replay.
+            Order::Serve(Request::Journal(_, JournalRequest::Read { .. })) | Order::Replay(..)
+                if dice.chance(0.1) =>
+            {
                 return dice.magnitude(MS..=1000 * MS);
             }
-            Request::Records(_, RecordRequest::Claim { known, .. }) => {
+            Order::Claim(_, Claim { known, .. })
+            | Order::Serve(Request::Records(_, RecordRequest::Claim { known, .. })) => {
                 known.retain(|_| !dice.chance(self.lead_loss_chance));
             }
             _ => {}
@@ -99,21 +121,22 @@ impl Faults {
 
 impl World {
     /// Faults at random times seldom land within the few milliseconds of a recovery.
-    pub(crate) fn consider_ambush(&mut self, worker: usize, request: &Request) {
-        let is_recovering = matches!(
-            request,
-            Request::Journal(_, JournalRequest::Seal)
-                | Request::Records(_, RecordRequest::Retire(_))
-        );
+    pub(crate) fn consider_ambush(&mut self, worker: usize, order: &Order) {
+        let is_recovering = match order {
+            Order::Serve(Request::Journal(_, JournalRequest::Seal)) => true,
+            Order::Serve(Request::Records(_, RecordRequest::Retire(_))) => true,
+            Order::Replay(_, replay) => !replay.grants.is_empty() && self.dice.chance(0.2),
+            _ => false,
+        };
         if is_recovering && self.faults.are_on && self.dice.chance(self.faults.ambush_chance) {
             self.tally.add("ambushes", 1);
             self.agenda.after(self.dice.magnitude(1..=20 * MS), Event::Fault(Some(worker)));
         }
     }
 
-    pub(crate) fn strike(&mut self, victim: Option<usize>) {
+    pub(crate) fn strike(&mut self, victim: Option<usize>) -> Checked {
         let Some(budget) = self.faults.budget.checked_sub(1).filter(|_| self.faults.are_on) else {
-            return;
+            return Ok(());
         };
         self.faults.budget = budget;
         let (fault, name) = self.dice.pick(&self.faults.mix);
@@ -127,16 +150,17 @@ impl World {
         debug!("{} fault: {fault:?} on worker {victim} until {until_us}", self.now_us());
         self.tally.add(name, 1);
         self.faults.over_us = self.faults.over_us.max(until_us);
-        self.inflict(fault, victim, until_us);
+        self.inflict(fault, victim, until_us)
     }
 
-    fn inflict(&mut self, fault: Fault, victim: usize, until_us: u64) {
+    fn inflict(&mut self, fault: Fault, victim: usize, until_us: u64) -> Checked {
         let one = vec![Node::Worker(victim)];
         let workers: Vec<_> = (0..self.workers.len()).map(Node::Worker).collect();
         let journals = (0..Node::JOURNAL_SHARDS).map(Node::Journals);
         let records = self.store.layout().shards().map(Node::Records);
         let store: Vec<_> = journals.chain(records).chain([Node::Meta]).collect();
         let shard = vec![self.dice.pick(&store)];
+        let group = Shard(self.dice.below(self.groups.len()) as u16);
         match fault {
             Fault::Kill => self.crash(victim, true, until_us),
             Fault::PowerLoss => self.crash(victim, false, until_us),
@@ -144,6 +168,9 @@ impl World {
                 for worker in 0..workers.len() {
                     let restart_us = self.dice.within(self.now_us()..=until_us);
                     self.crash(worker, false, restart_us);
+                }
+                if self.dice.chance(0.5) {
+                    self.restart_store()?;
                 }
             }
             Fault::Pause => self.workers[victim].paused_until_us = until_us,
@@ -163,7 +190,16 @@ impl World {
             }
             Fault::ShardOutage => self.cut(workers, shard, until_us),
             Fault::StoreOutage => self.cut(workers, store, until_us),
+            Fault::Failover => self.depose(group, until_us)?,
+            Fault::FailoverWithWorker => {
+                self.depose(group, until_us)?;
+                let fault = self.dice.pick(&[Fault::PowerLoss, Fault::Pause]);
+                self.inflict(fault, victim, until_us)?;
+            }
+            Fault::Transfer => self.begin_transfer(group),
+            Fault::RestartStore => self.restart_store()?,
         }
+        Ok(())
     }
 
     fn crash(&mut self, victim: usize, refuses: bool, restart_us: u64) {

@@ -32,7 +32,7 @@ impl World {
 
         self.store_clock_error_ms = 0;
         self.wait_until(|world| {
-            let mut dates = (world.store.records())
+            let mut dates = (world.groups.iter().flat_map(|group| group.rows(0)))
                 .filter_map(|(key, record)| id::forgettable_date_ms(key, record));
             let is_forgotten = !dates.any(|date_ms| date_ms < horizon_ms);
             require!(is_forgotten, Progress, "ids from before {horizon_ms} are still kept");

@@ -1,33 +1,107 @@
 //! Watching the store, to catch a broken rule at the moment that it is broken.
 //!
-//! The ledger knows each key's true state: the last that a claim or a journal
-//! made durable, wherever write-back has got to. Clients might take seconds
+//! The ledger knows each key's true state: the last that a grant or a journal
+//! gave it, wherever write-back has got to. Clients might take seconds
 //! to notice what it sees at once, or might never notice.
+//!
+//! A soft grant counts from when its group applies it, or from when the client of a tenure that
+//! could still commit accepts it. In the second case it is void if that tenure is retired before
+//! anything has come of it, and its token may then be given again.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use leaseflow_engine::Entry;
-use leaseflow_machines::MemoryStore;
+use leaseflow_machines::SoftAnswer;
 use leaseflow_protocol::id::forgettable_date_ms;
 use leaseflow_protocol::request::Outcome;
-use leaseflow_protocol::store::{Claimed, JournalRequest, RecordRequest, Reply, Request, Sequence};
+use leaseflow_protocol::store::{
+    Claimed, JournalRequest, Layout, RecordRequest, Reply, Request, Sequence, Shard,
+};
 use leaseflow_protocol::{Fact, Key, Record, Space, Tenure};
 
 use crate::Tally;
+use crate::group::Group;
 use crate::history::{Cell, History, Receipt, Writer};
 use crate::violation::{Checked, require, violated};
 use crate::worker::Worker;
 
-#[derive(Default)]
 pub(crate) struct Ledger {
-    /// Every durable state of each key, oldest first. Never iterated, so seeds replay.
+    layout: Layout,
+    /// Every state of each key, oldest first. Iterated only to pass judgement, so seeds replay.
     states: HashMap<Key, Vec<Record>>,
+    /// Every grant that any leader has made.
+    granted: HashMap<Key, Vec<Record>>,
+    /// The keys whose latest state is a grant that is in no log, with its taker.
+    unlogged: BTreeMap<Key, Tenure>,
     ends: BTreeMap<Tenure, Sequence>,
     sealed: BTreeSet<Tenure>,
+    retired: BTreeSet<(Tenure, Shard)>,
     ids_forgotten_before_ms: u64,
 }
 
 impl Ledger {
+    pub(crate) fn new(layout: Layout) -> Self {
+        let (states, granted, unlogged, ends, sealed, retired) = Default::default();
+        Self {
+            layout,
+            states,
+            granted,
+            unlogged,
+            ends,
+            sealed,
+            retired,
+            ids_forgotten_before_ms: 0,
+        }
+    }
+
+    /// A leader, who may have been deposed, says this of a key from memory.
+    pub(crate) fn observe_answer(
+        &mut self,
+        key: &Key,
+        answer: &SoftAnswer,
+        tally: &mut Tally,
+    ) -> Checked {
+        match answer {
+            SoftAnswer::Granted(record) => {
+                self.granted.entry(key.clone()).or_default().push(record.clone())
+            }
+            SoftAnswer::Denied(Claimed::Record(record)) if record.holder.is_some() => {
+                self.check_durable(&Fact { key: key.clone(), record: record.clone() })?;
+            }
+            SoftAnswer::Denied(Claimed::Hint { .. }) => tally.add("hints", 1),
+            SoftAnswer::NotYet => tally.add("claims_put_off", 1),
+            SoftAnswer::Denied(Claimed::Record(_)) | SoftAnswer::NeedsLog => {}
+        }
+        Ok(())
+    }
+
+    /// A client has kept a grant, and shown it to its engine.
+    pub(crate) fn observe_acceptance(&mut self, grant: Fact, tally: &mut Tally) -> Checked {
+        let taker = grant.record.holder.expect("a grant names its taker");
+        if !self.sealed.contains(&taker) && !self.has_been(&grant.key, &grant.record) {
+            self.claimed(&grant.key, &grant.record, tally)?;
+            self.unlogged.insert(grant.key, taker);
+        }
+        Ok(())
+    }
+
+    /// A group offers this to its table, be it a write-back, a lead, or a grant.
+    pub(crate) fn observe_write(
+        &mut self,
+        Fact { key, record }: Fact,
+        tally: &mut Tally,
+    ) -> Checked {
+        if !self.has_been(&key, &record) {
+            let is_grant = self.granted.get(&key).is_some_and(|grants| grants.contains(&record));
+            require!(is_grant, Invariant, "{key:?} is offered {record:?}, which nobody made");
+            self.claimed(&key, &record, tally)?;
+        }
+        if self.latest(&key) == Some(&record) {
+            self.unlogged.remove(&key);
+        }
+        Ok(())
+    }
+
     pub(crate) fn observe(
         &mut self,
         request: &Request,
@@ -54,25 +128,21 @@ impl Ledger {
                     }
                 }
             }
-            (Request::Records(_, RecordRequest::WriteBack(facts)), _) => {
-                facts.iter().try_for_each(|fact| self.check_durable(fact))?;
-            }
-            (
-                Request::Records(_, RecordRequest::Claim { tenure, keys, known, .. }),
-                Reply::Claimed(claimed),
-            ) => {
-                known.iter().try_for_each(|fact| self.check_durable(fact))?;
+            (Request::Records(_, RecordRequest::Claim { keys, .. }), Reply::Claimed(claimed)) => {
                 for (key, claimed) in keys.iter().zip(claimed) {
-                    if let Claimed::Record(record) = claimed
-                        && record.holder == Some(*tenure)
-                        && !self.has_been(key, record)
-                    {
-                        self.claimed(key, record, tally)?;
-                    }
+                    self.observe_answer(key, &SoftAnswer::Denied(claimed.clone()), tally)?;
                 }
             }
-            (Request::Records(_, RecordRequest::Retire(tenure)), _) => {
+            (Request::Records(shard, RecordRequest::Retire(tenure)), _) => {
                 require!(self.sealed.contains(tenure), Fencing, "{tenure} was retired unsealed");
+                self.retired.insert((*tenure, *shard));
+                let is_void = |key: &Key, taker: &mut Tenure| {
+                    taker == tenure && self.layout.shard_of(key) == *shard
+                };
+                for (key, _) in self.unlogged.extract_if(.., is_void) {
+                    self.states.get_mut(&key).and_then(Vec::pop);
+                    tally.add("grants_void", 1);
+                }
             }
             (Request::Records(_, RecordRequest::ForgetIds { before_ms, .. }), _) => {
                 self.ids_forgotten_before_ms = self.ids_forgotten_before_ms.max(*before_ms);
@@ -94,9 +164,10 @@ impl Ledger {
         self.states.get(key).is_some_and(|states| states.iter().any(|state| state.value.is_some()))
     }
 
-    fn check_durable(&self, fact: &Fact) -> Checked {
-        let is_durable = self.has_been(&fact.key, &fact.record);
-        require!(is_durable, Invariant, "{fact:?} was written back, but is in no journal");
+    pub(crate) fn check_durable(&self, fact @ Fact { key, record }: &Fact) -> Checked {
+        let is_soft = self.unlogged.contains_key(key) && self.latest(key) == Some(record);
+        let is_durable = self.has_been(key, record) && !is_soft;
+        require!(is_durable, Invariant, "{fact:?} was passed on, but is in no journal or log");
         Ok(())
     }
 
@@ -126,6 +197,7 @@ impl Ledger {
             ExactlyOnce,
             "{key:?} was decided again"
         );
+        self.unlogged.remove(&key);
         self.states.entry(key).or_default().push(record);
         Ok(())
     }
@@ -133,8 +205,9 @@ impl Ledger {
     fn claimed(&mut self, key: &Key, record: &Record, tally: &mut Tally) -> Checked {
         if let Some(latest) = self.latest(key) {
             let change = || format!("a claim took {key:?} from {latest:?} to {record:?}");
-            let is_free = latest.holder.is_none_or(|holder| self.sealed.contains(&holder));
-            require!(is_free, Fencing, "{}", change());
+            let is_retired =
+                |tenure: &Tenure| self.retired.contains(&(*tenure, self.layout.shard_of(key)));
+            require!(latest.holder.as_ref().is_none_or(is_retired), Fencing, "{}", change());
             let is_forgotten = record.value.is_none()
                 && forgettable_date_ms(key, &Record { holder: None, ..latest.clone() })
                     .is_some_and(|date_ms| date_ms < self.ids_forgotten_before_ms);
@@ -173,11 +246,21 @@ impl Ledger {
         Ok(())
     }
 
-    /// Once the cluster is quiet, every record must have caught up.
-    pub(crate) fn check_written_back(&self, store: &MemoryStore) -> Checked {
-        for (key, record) in store.records() {
+    /// Once the cluster is quiet, every replica must have caught up with every key.
+    pub(crate) fn check_written_back(&self, groups: &[Group]) -> Checked {
+        let keys = groups.iter().flat_map(|group| group.tables.iter().flat_map(BTreeMap::keys));
+        for key in keys.chain(self.states.keys()).collect::<BTreeSet<_>>() {
+            let Group { records, tables, .. } = &groups[usize::from(self.layout.shard_of(key).0)];
             let latest = self.latest(key);
-            require!(latest == Some(record), Progress, "{key:?} is {record:?}, not {latest:?}");
+            for stored in tables.iter().map(|table| table.get(key)) {
+                let is_dropped =
+                    stored.is_none() && latest.is_some_and(|it| records.is_obsolete(key, it));
+                require!(
+                    stored == latest || is_dropped,
+                    Progress,
+                    "{key:?} is {stored:?}, not {latest:?}"
+                );
+            }
         }
         Ok(())
     }

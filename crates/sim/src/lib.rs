@@ -8,13 +8,14 @@
 //! |---|---|
 //! | `phases` | A simulation from start to end: faults, healing, a full restart |
 //! | `world`, `worker`, `network`, `faults` | The cluster, and all that goes wrong with it |
+//! | `group`, `failovers`, `store_client` | Soft claims: leaders that grant from memory, and clients that replay |
 //! | `clients`, `workload`, `workflows`, `counting` | Who asks for what |
 //! | `backups`, `id_window` | What operators do meanwhile |
 //! | `history`, `check` | What clients saw, judged against the five promises |
 //! | `ledger` | What the store saw, judged as it happens |
 //!
-//! Replication is left out. Each shard of the store is taken to be linearizable
-//! and durable, though it may be slow, unreachable or repetitive.
+//! Raft is left out. Each shard's log is taken to be linearizable and durable, though it may be
+//! slow, unreachable or repetitive, and a record group's leader may be deposed without knowing it.
 
 mod agenda;
 mod backups;
@@ -22,12 +23,15 @@ mod check;
 mod clients;
 mod counting;
 mod dice;
+mod failovers;
 mod faults;
+mod group;
 mod history;
 mod id_window;
 mod ledger;
 mod network;
 mod phases;
+mod store_client;
 #[cfg(test)]
 mod tests;
 mod violation;

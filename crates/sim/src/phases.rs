@@ -4,7 +4,7 @@
 //! 2. The faults end, and every id must reach an outcome.
 //! 3. The healed cluster must serve a burst with no excuse but overload, and
 //!    then come to rest with nothing left over.
-//! 4. Every worker dies in the middle of a last burst. Once they are back,
+//! 4. Every worker and every leader dies in the middle of a last burst. Once they are back,
 //!    every key is read and every id is sent again.
 //! 5. Some seeds go on to set an id window, and suffer again.
 
@@ -54,7 +54,7 @@ impl World {
         self.clients.expect_service = false;
         let burst_us = self.plan_burst(0);
         self.run_for(burst_us)?;
-        self.restart_everything();
+        self.restart_everything()?;
         self.await_clients()?;
         self.read_everything()?;
         self.await_rest()?;
@@ -77,6 +77,7 @@ impl World {
             self.network.add_noise(&mut self.dice);
             self.faults.are_on = true;
             self.faults.budget = self.dice.within(2..=24);
+            self.faults.failover_budget = self.dice.within(1..=24);
         }
         // Faults do most harm when there is work in flight.
         for _ in 0..self.dice.within(4..=30) {
@@ -116,11 +117,12 @@ impl World {
         burst_us
     }
 
-    fn restart_everything(&mut self) {
+    fn restart_everything(&mut self) -> Checked {
         for worker in 0..self.workers.len() {
             self.stop(worker);
             self.agenda.after(self.dice.magnitude(MS..=500 * MS), Event::Start(worker));
         }
+        self.restart_store()
     }
 
     fn read_everything(&mut self) -> Checked {
@@ -182,9 +184,11 @@ impl World {
             world.check_workers_at_rest()?;
             let bytes = world.store.journals().untrimmed_bytes();
             require!(bytes == 0, Progress, "{bytes} bytes of journal were never trimmed");
-            Ok(())
+            let view = world.store.meta().view();
+            let is_live = |tenure| !view.has_ended(tenure);
+            world.groups.iter().try_for_each(|group| group.check_at_rest(is_live))
         })?;
-        self.ledger.check_written_back(&self.store)
+        self.ledger.check_written_back(&self.groups)
     }
 
     /// Every worker has a live tenure, and every other tenure has been retired.

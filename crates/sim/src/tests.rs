@@ -17,16 +17,29 @@ const SEEDS: u64 = 400;
 const THREADS: u64 = 4;
 
 /// What the simulator counts for itself, besides faults and answers.
-const RARE_EVENTS: [&str; 9] = [
+const RARE_EVENTS: [&str; 22] = [
     "ambushes",
     "appends_after_seal",
     "claims_after_removal",
     "claims_from_the_retired",
     "claims_of_forgotten_ids",
+    "claims_put_off",
+    "clients_unregistered",
     "cuts_read",
+    "directives_of_another_epoch",
+    "failovers_during_grace",
+    "floors_raised",
+    "grants_by_the_deposed",
+    "grants_persisted",
+    "grants_replayed",
+    "grants_void",
+    "hints",
     "ids_expired",
     "pasts_read",
+    "replies_of_earlier_epochs",
     "splits_read",
+    "tombstones_dropped",
+    "transfers_with_no_grace",
 ];
 
 #[test]

@@ -3,20 +3,19 @@
 //! Inputs wait in an inbox until the worker is next polled, as they would in
 //! its sockets. A pause is just a poll that comes very late.
 
-use std::collections::BTreeMap;
 use std::mem;
 
-use leaseflow_engine::{
-    Action, Call, Config, Counter, Engine, Envelope, Executed, Submission, Ticket,
-};
+use leaseflow_engine::{Action, Config, Counter, Engine, Envelope, Executed, Submission, Ticket};
+use leaseflow_machines::Epoch;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::roster::Profile;
-use leaseflow_protocol::store::{Reply, Unavailable};
+use leaseflow_protocol::store::{Shard, Unavailable};
 use tracing::debug;
 
 use crate::agenda::MS;
 use crate::dice::Dice;
 use crate::network::Node;
+use crate::store_client::{Response, StoreClient};
 use crate::violation::Checked;
 use crate::workflows::passed_a_limit;
 use crate::world::{EPOCH_UNIX_MS, Event, World};
@@ -30,7 +29,8 @@ pub(crate) enum Input {
     Request { call: usize, timeout_ms: u32 },
     Peer(Envelope),
     PeerGone(Tenure),
-    Store(u64, Result<Reply, Unavailable>),
+    Store(u64, Result<Response, Unavailable>),
+    Epoch(Shard, Epoch),
     Executed(Executed),
 }
 
@@ -53,7 +53,7 @@ pub(crate) struct Worker {
 struct Process {
     engine: Engine,
     inbox: Vec<Input>,
-    store_calls: BTreeMap<u64, Call>,
+    store: StoreClient,
     poll_us: u64,
 }
 
@@ -89,8 +89,8 @@ impl Worker {
         self.process.as_ref().map(|process| &process.engine)
     }
 
-    pub(crate) fn await_store(&mut self, number: u64, call: Call) {
-        self.process.as_mut().expect("it has just called").store_calls.insert(number, call);
+    pub(crate) fn store_client(&mut self) -> &mut StoreClient {
+        &mut self.process.as_mut().expect("it has just been polled").store
     }
 }
 
@@ -138,8 +138,9 @@ impl World {
             debug!("{now_us} worker {index} starts with {:?}", worker.config);
             let (config, layout) = (worker.config.clone(), self.store.layout().clone());
             let engine = Engine::new(config, layout, self.dice.seed());
-            let (inbox, store_calls) = Default::default();
-            worker.process = Some(Process { engine, inbox, store_calls, poll_us: u64::MAX });
+            let (inbox, mut store) = <(_, StoreClient)>::default();
+            store.replay_bytes_max = self.dice.pick(&[0, 200, 1 << 20]);
+            worker.process = Some(Process { engine, inbox, store, poll_us: u64::MAX });
             worker.paused_until_us = 0;
             self.poll_by(index, now_us);
         }
@@ -158,7 +159,7 @@ impl World {
         let worker = &mut self.workers[index];
         match (&mut worker.process, input) {
             (Some(process), Input::Store(number, _))
-                if !process.store_calls.contains_key(&number) => {}
+                if !process.store.awaited.contains_key(&number) => {}
             (Some(process), input) => {
                 process.inbox.push(input);
                 let poll_us = self.agenda.now_us() + self.dice.within(0..=worker.poll_delay_us);
@@ -226,17 +227,19 @@ impl World {
                 Input::Peer(envelope) => engine.handle_peer(now_ms, envelope),
                 Input::PeerGone(tenure) => engine.handle_peer_gone(now_ms, tenure),
                 Input::Store(number, reply) => {
-                    if let Some(call) = process.store_calls.remove(&number) {
+                    if let Some((call, reply)) = process.store.handle_response(number, reply) {
                         engine.handle_store(now_ms, call, reply);
                     }
                 }
+                Input::Epoch(shard, epoch) => process.store.handle_epoch(shard, epoch),
                 Input::Executed(executed) => engine.handle_executed(now_ms, executed),
             }
         }
         let actions: Vec<Action> = engine.poll_actions(now_ms).collect();
         let timeout_us = now_us + engine.poll_timeout().saturating_sub(now_ms).max(1) * MS;
         self.poll_by(index, timeout_us);
-        actions.into_iter().try_for_each(|action| self.perform(index, action))
+        actions.into_iter().try_for_each(|action| self.perform(index, action))?;
+        self.call_store(index)
     }
 
     fn perform(&mut self, index: usize, action: Action) -> Checked {
@@ -244,7 +247,9 @@ impl World {
         debug!("{now_us} worker {index} gives {action:?}");
         match action {
             Action::Answer(Ticket(call), answer) => return self.answer(call as usize, answer),
-            Action::Store(call, request) => self.call_store(index, call, request),
+            Action::Store(call, request) => {
+                self.workers[index].store_client().handle_call(call, request)
+            }
             Action::Send(envelope) => {
                 let view = worker.engine().expect("it has just been polled").view();
                 let Some(member) = view.member(envelope.to) else {

@@ -4,3 +4,4 @@ mod inheritance;
 mod journals;
 mod meta;
 mod records;
+mod soft_claims;

@@ -1,0 +1,374 @@
+//! The rules of soft claims, S1 to S10, and the races that each is there for.
+
+use leaseflow_machines::{
+    Claim, Directive, Epoch, GrantLimits, Grants, Keeper, MemoryTable, Records, Replay, SoftAnswer,
+    SoftReply,
+};
+use leaseflow_protocol::id::encode_date;
+use leaseflow_protocol::store::{Claimed, RecordRequest};
+use leaseflow_protocol::{Fact, Key, Record, Tenure, Token};
+
+const ANN: Tenure = Tenure(1);
+const BOB: Tenure = Tenure(2);
+/// Long enough for all upkeep to be due.
+const A_WHILE_MS: u64 = 10_000;
+
+/// One leader of a group. Whatever it logs is applied at once, and a clone is a deposed leader.
+#[derive(Clone)]
+struct Leader {
+    records: Records,
+    table: MemoryTable,
+    grants: Grants,
+    now_ms: u64,
+}
+
+impl Leader {
+    /// With Ann and Bob registered.
+    fn first() -> Self {
+        let records = Records::default();
+        let grants = Grants::new(&records, GrantLimits::default());
+        let mut leader = Self { records, table: MemoryTable::new(), grants, now_ms: 0 };
+        leader.log(&Directive { register: vec![ANN, BOB], ..Directive::default() });
+        leader
+    }
+
+    fn successor(&self) -> Self {
+        let mut records = self.records.clone();
+        records.enter(Epoch(records.epoch().0 + 1));
+        Self { grants: Grants::new(&records, GrantLimits::default()), records, ..self.clone() }
+    }
+
+    fn reply(&mut self, tenure: Tenure, key: &Key, leads: &[Record]) -> SoftReply {
+        let known = leads.iter().map(|lead| fact(key, lead)).collect();
+        let claim = Claim { tenure, keys: vec![key.clone()], known };
+        self.grants.claim(&self.records, &claim, vec![self.table.get(key).cloned()], self.now_ms)
+    }
+
+    fn claim(&mut self, tenure: Tenure, key: &Key, leads: &[Record]) -> SoftAnswer {
+        self.reply(tenure, key, leads).answers.remove(0)
+    }
+
+    #[track_caller]
+    fn grant(&mut self, tenure: Tenure, key: &Key, leads: &[Record]) -> Record {
+        match self.claim(tenure, key, leads) {
+            SoftAnswer::Granted(record) => record,
+            other => panic!("{tenure} got {other:?}"),
+        }
+    }
+
+    /// Claims through a client, and says whether that accepts the reply.
+    fn claim_through(&mut self, keeper: &mut Keeper, tenure: Tenure, key: &Key) -> bool {
+        keeper.handle_claim(tenure);
+        keeper.handle_reply(std::slice::from_ref(key), self.reply(tenure, key, &[])).is_some()
+    }
+
+    fn apply(&mut self, request: RecordRequest) {
+        self.records.apply(&mut Grants::watch(Some(&mut self.grants), &mut self.table), &request);
+    }
+
+    fn write_back(&mut self, key: &Key, record: &Record) {
+        self.apply(RecordRequest::WriteBack(vec![fact(key, record)]));
+    }
+
+    fn log(&mut self, directive: &Directive) {
+        let mut sink = Grants::watch(Some(&mut self.grants), &mut self.table);
+        self.records.apply_directive(&mut sink, directive);
+    }
+
+    fn replay(&mut self, replay: &Replay) {
+        let mut sink = Grants::watch(Some(&mut self.grants), &mut self.table);
+        self.records.apply_replay(&mut sink, replay);
+    }
+
+    fn conclude(&mut self, tenures: &[Tenure]) {
+        let (epoch, concluded) = (self.records.epoch(), tenures.to_vec());
+        self.replay(&Replay { epoch, grants: Vec::new(), concluded });
+    }
+
+    /// The upkeep that is due after a while.
+    fn propose(&mut self) -> Directive {
+        self.now_ms += A_WHILE_MS;
+        self.grants.poll_upkeep(&self.records, self.now_ms).unwrap_or_default()
+    }
+
+    /// Logs the upkeep's floor and nothing else, and then drops every row that it may.
+    fn raise_floor(&mut self) {
+        let Directive { epoch, floor, .. } = self.propose();
+        self.log(&Directive { epoch, floor, ..Directive::default() });
+        self.grants.finish_upkeep();
+        self.table.retain(|key, record| !self.records.is_obsolete(key, record));
+    }
+}
+
+fn key() -> Key {
+    Key::user("key")
+}
+
+fn fact(key: &Key, record: &Record) -> Fact {
+    Fact { key: key.clone(), record: record.clone() }
+}
+
+/// The holder writes `value`, or deletes, and hands the key to nobody.
+fn freed(mut record: Record, value: Option<&str>) -> Record {
+    record.value = value.map(|value| value.as_bytes().to_vec().into());
+    record.version.0 += 1;
+    record.pass_to(None);
+    record
+}
+
+/// A tombstone with a high token, on a key of its own, which the floor will want to pass.
+fn delete_another_key(leader: &mut Leader) {
+    leader.write_back(&Key::user("another"), &Record { token: Token(50), ..Record::default() });
+}
+
+fn hint(holder: Tenure, token: Token) -> SoftAnswer {
+    SoftAnswer::Denied(Claimed::Hint { holder, token })
+}
+
+#[test]
+fn s01_a_proposal_dies_with_its_epoch() {
+    let mut deposed = Leader::first();
+    let mut leader = deposed.successor();
+    deposed.grant(ANN, &key(), &[]);
+    let late = deposed.propose();
+    leader.conclude(&[ANN, BOB]);
+    let granted = leader.grant(BOB, &key(), &[]);
+
+    leader.log(&late);
+    assert_eq!(leader.claim(ANN, &key(), &[]), hint(BOB, granted.token));
+}
+
+#[test]
+fn s02_only_a_registered_tenure_is_granted_a_key() {
+    assert_eq!(Leader::first().claim(Tenure(3), &key(), &[]), SoftAnswer::NeedsLog);
+}
+
+#[test]
+fn s02_a_tenure_stays_registered_while_it_has_a_grant() {
+    let mut leader = Leader::first();
+    leader.grant(ANN, &key(), &[]);
+    let upkeep = leader.propose();
+    assert_eq!((upkeep.persist.len(), &upkeep.unregister), (1, &vec![]));
+    leader.log(&upkeep);
+    leader.grants.finish_upkeep();
+    assert_eq!(leader.propose().unregister, [ANN, BOB]);
+}
+
+#[test]
+fn s02_grants_stop_once_unregistering_is_proposed() {
+    let mut leader = Leader::first();
+    leader.raise_floor();
+    assert_eq!(leader.propose().unregister, [ANN, BOB]);
+    assert_eq!(leader.claim(ANN, &key(), &[]), SoftAnswer::NotYet);
+}
+
+#[test]
+fn s03_a_grant_stays_until_a_fact_with_its_token_is_applied() {
+    let mut leader = Leader::first();
+    let old = freed(leader.grant(BOB, &key(), &[]), Some("old"));
+    let granted = leader.grant(ANN, &key(), std::slice::from_ref(&old));
+    leader.write_back(&key(), &old);
+    leader.propose();
+    assert_eq!(leader.claim(BOB, &key(), &[]), hint(ANN, granted.token));
+
+    leader.write_back(&key(), &granted);
+    assert_eq!(leader.grants.iter().count(), 0);
+}
+
+#[test]
+fn s03_a_grant_outlives_a_later_one_whose_taker_is_retired() {
+    let mut leader = Leader::first();
+    let first = leader.grant(ANN, &key(), &[]);
+    leader.grant(BOB, &key(), &[freed(first.clone(), Some("not yet written back"))]);
+    leader.apply(RecordRequest::Retire(BOB));
+    assert_eq!(leader.grants.iter().next(), Some(&fact(&key(), &first)));
+    leader.propose();
+    assert_eq!(leader.grants.iter().next(), Some(&fact(&key(), &first)));
+}
+
+#[test]
+fn s03_a_full_table_grants_nothing_until_it_is_persisted() {
+    let mut leader = Leader::first();
+    let limits = GrantLimits { bytes_max: 1, persist_after_ms: u32::MAX.into(), ..<_>::default() };
+    leader.grants = Grants::new(&leader.records, limits);
+    leader.grant(ANN, &key(), &[]);
+    assert_eq!(leader.claim(ANN, &Key::user("next"), &[]), SoftAnswer::NotYet);
+    let upkeep = leader.propose();
+    leader.log(&upkeep);
+    leader.grant(ANN, &Key::user("next"), &[]);
+}
+
+#[test]
+fn s04_others_get_only_a_hint_and_the_taker_hears_through_the_log() {
+    let mut leader = Leader::first();
+    let granted = leader.grant(ANN, &key(), &[]);
+    assert_eq!(leader.claim(BOB, &key(), &[]), hint(ANN, granted.token));
+    assert_eq!(leader.claim(ANN, &key(), &[]), SoftAnswer::NeedsLog);
+
+    let mut directive = Directive::default();
+    leader.grants.prepare(&RecordRequest::claim(ANN, vec![key()], Vec::new()), &mut directive);
+    leader.log(&directive);
+    assert_eq!(leader.claim(BOB, &key(), &[]), SoftAnswer::Denied(Claimed::Record(granted)));
+}
+
+#[test]
+fn s05_nothing_is_granted_until_every_client_has_concluded_or_is_retired() {
+    let mut leader = Leader::first().successor();
+    leader.conclude(&[BOB]);
+    let epoch = leader.records.epoch();
+    leader.log(&Directive { epoch, register: vec![ANN], ..Directive::default() });
+    assert!(!leader.records.registered().contains(&ANN), "a claim is no conclusion");
+    assert_eq!(leader.claim(BOB, &key(), &[]), SoftAnswer::NotYet);
+
+    leader.apply(RecordRequest::Retire(ANN));
+    leader.grant(BOB, &key(), &[]);
+}
+
+#[test]
+fn s05_a_second_failover_awaits_those_that_the_first_did() {
+    let mut first = Leader::first().successor();
+    first.conclude(&[BOB]);
+    assert_eq!(first.successor().records.awaited().len(), 2);
+}
+
+#[test]
+fn s06_a_grant_is_kept_until_its_own_epoch_says_that_it_has_left() {
+    let (mut leader, mut keeper) = (Leader::first(), Keeper::default());
+    let keys = ["written back", "only read", "last"].map(Key::user);
+    leader.claim_through(&mut keeper, ANN, &keys[0]);
+    leader.claim_through(&mut keeper, ANN, &keys[1]);
+    leader.write_back(&keys[0], &Record { token: Token(2), ..Record::default() });
+    leader.claim_through(&mut keeper, ANN, &keys[2]);
+
+    keeper.handle_epoch(Epoch(1));
+    let replayed = keeper.poll_replay(usize::MAX).unwrap().grants;
+    assert!(replayed.iter().map(|grant| &grant.key).eq(&keys[1..]), "{replayed:?}");
+}
+
+#[test]
+fn s07_a_deposed_leaders_grant_is_either_replayed_or_ignored() {
+    let (mut deposed, mut keeper) = (Leader::first(), Keeper::default());
+    let mut leader = deposed.successor();
+    assert!(deposed.claim_through(&mut keeper, ANN, &key()));
+    keeper.handle_epoch(leader.records.epoch());
+    assert!(!deposed.claim_through(&mut keeper, ANN, &Key::user("too late")));
+
+    leader.replay(&keeper.poll_replay(usize::MAX).unwrap());
+    assert_eq!(leader.table.keys().collect::<Vec<_>>(), [&key()]);
+    assert!(!leader.records.awaited().contains(&ANN));
+}
+
+#[test]
+fn s07_a_client_concludes_only_with_its_last_grant() {
+    let (mut leader, mut keeper) = (Leader::first(), Keeper::default());
+    leader.claim_through(&mut keeper, ANN, &Key::user("first"));
+    leader.claim_through(&mut keeper, BOB, &Key::user("second"));
+    keeper.handle_epoch(Epoch(1));
+    let first = keeper.poll_replay(0).unwrap();
+    assert_eq!((first.grants.len(), &first.concluded), (1, &vec![]));
+    keeper.handle_replayed(&first);
+    assert_eq!(keeper.poll_replay(0).unwrap().concluded, [ANN, BOB]);
+}
+
+#[test]
+fn s07_a_conclusion_counts_only_for_the_epoch_that_it_names() {
+    let mut keeper = Keeper::default();
+    keeper.handle_claim(ANN);
+    keeper.handle_epoch(Epoch(1));
+    let late = keeper.poll_replay(0).unwrap();
+    let mut leader = Leader::first().successor().successor();
+    leader.replay(&late);
+    assert!(leader.records.awaited().contains(&ANN));
+
+    keeper.handle_epoch(Epoch(2));
+    keeper.handle_replayed(&late);
+    assert_eq!(keeper.poll_replay(0).map(|replay| replay.epoch), Some(Epoch(2)));
+}
+
+#[test]
+fn s07_a_retired_tenures_replay_does_not_displace_the_next_grant() {
+    let (mut deposed, mut keeper) = (Leader::first(), Keeper::default());
+    deposed.claim_through(&mut keeper, ANN, &key());
+    let mut leader = deposed.successor();
+    leader.apply(RecordRequest::Retire(ANN));
+    leader.conclude(&[BOB]);
+    let granted = leader.grant(BOB, &key(), &[]);
+
+    keeper.handle_epoch(leader.records.epoch());
+    leader.replay(&keeper.poll_replay(0).unwrap());
+    assert_eq!(leader.grants.iter().next(), Some(&fact(&key(), &granted)));
+}
+
+#[test]
+fn s08_a_deleted_value_comes_back_neither_as_a_write_back_nor_as_a_lead() {
+    let mut leader = Leader::first();
+    let old = freed(leader.grant(ANN, &key(), &[]), Some("old"));
+    let tombstone = freed(leader.grant(ANN, &key(), std::slice::from_ref(&old)), None);
+    leader.write_back(&key(), &tombstone);
+    assert!(!leader.records.is_obsolete(&key(), &tombstone), "the floor has not passed it");
+    leader.raise_floor();
+
+    leader.write_back(&key(), &old);
+    assert_eq!(leader.table.get(&key()), None);
+    let granted = leader.grant(BOB, &key(), &[old]);
+    assert!(granted.value.is_none() && granted.token > tombstone.token, "{granted:?}");
+}
+
+#[test]
+fn s09_the_floor_passes_no_grant() {
+    let mut leader = Leader::first();
+    let granted = leader.grant(ANN, &key(), &[]);
+    delete_another_key(&mut leader);
+    leader.raise_floor();
+    leader.write_back(&key(), &granted);
+    assert_eq!(leader.table.get(&key()), Some(&granted));
+}
+
+#[test]
+fn s09_a_grant_made_while_the_floor_is_on_its_way_is_above_it() {
+    let (mut leader, id) = (Leader::first(), Key::id("old"));
+    let value = Some(encode_date(5).to_vec().into());
+    leader.write_back(&id, &Record { value, token: Token(2), ..Record::default() });
+    delete_another_key(&mut leader);
+    let floor = leader.propose().floor;
+    assert!(floor > Token(50));
+    // The id has a record, but is about to be forgotten.
+    for key in [key(), id] {
+        assert!(leader.grant(ANN, &key, &[]).token >= floor);
+    }
+}
+
+#[test]
+fn s09_the_floor_stands_still_during_grace() {
+    let mut deposed = Leader::first();
+    let granted = deposed.grant(ANN, &key(), &[]);
+    let mut leader = deposed.successor();
+    delete_another_key(&mut leader);
+    leader.raise_floor();
+    leader.write_back(&key(), &granted);
+    assert_eq!(leader.table.get(&key()), Some(&granted));
+}
+
+#[test]
+fn s10_a_drained_leader_leaves_its_successor_no_grace() {
+    let mut leader = Leader::first();
+    let granted = leader.grant(ANN, &key(), &[]);
+    leader.grants.set_draining(true);
+    assert_eq!(leader.claim(ANN, &Key::user("next"), &[]), SoftAnswer::NotYet);
+    while let Some(upkeep) = leader.grants.poll_upkeep(&leader.records, 0) {
+        leader.log(&upkeep);
+        leader.grants.finish_upkeep();
+    }
+    let mut successor = leader.successor();
+    assert!(successor.records.awaited().is_empty());
+    assert_eq!(successor.claim(BOB, &key(), &[]), SoftAnswer::Denied(Claimed::Record(granted)));
+}
+
+#[test]
+fn s10_a_child_starts_with_its_parents_floor() {
+    let (mut parent, mut child) = (Leader::first(), Records::default());
+    delete_another_key(&mut parent);
+    parent.raise_floor();
+    child.inherit(&parent.records);
+    assert_eq!(child.floor(), Token(51));
+}
