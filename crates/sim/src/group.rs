@@ -138,7 +138,7 @@ impl World {
         for (key, answer) in claim.keys.iter().zip(reply.iter().flat_map(|reply| &reply.answers)) {
             self.ledger.observe_answer(key, answer, &mut self.tally)?;
         }
-        if self.group(shard).leader.as_ref().is_some_and(|leader| leader.grants.is_pressed()) {
+        if reply.as_ref().is_some_and(|reply| reply.answers.contains(&SoftAnswer::NotYet)) {
             self.keep_up(shard);
         }
         let is_grant = |answer: &SoftAnswer| matches!(answer, SoftAnswer::Granted(_));

@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use leaseflow_machines::Claim;
+use leaseflow_machines::{Claim, SoftAnswer};
 use openraft::StorageHelper;
 use openraft::raft::VoteRequest;
 use tokio::sync::{Notify, OnceCell, Semaphore, mpsc, watch};
@@ -170,7 +170,14 @@ impl Replica {
     }
 
     pub(crate) async fn claim(&self, claim: &Claim) -> io::Result<ClaimOutcome> {
-        self.machine.claim(claim, self.context.now_ms()).await
+        let outcome = self.machine.claim(claim, self.context.now_ms()).await?;
+        if let ClaimOutcome::Answered(reply) = &outcome
+            && reply.answers.contains(&SoftAnswer::NotYet)
+        {
+            // The table may be full.
+            self.upkeep_wanted.notify_one();
+        }
+        Ok(outcome)
     }
 
     /// Stops waiting for `node`, for this start only.
