@@ -5,15 +5,15 @@
 
 use std::cell::{Cell, RefCell};
 use std::mem::{self, ManuallyDrop};
-use std::ops::Deref;
 use std::ptr;
 
+use leaseflow_protocol::Value;
 use leaseflow_protocol::workflow::Transaction;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Console;
 use super::load::Program;
-use super::quickjs::{Context, Handle, Thrown, quickjs};
+use super::quickjs::{Context, Handle, Items, Thrown, quickjs};
 use crate::bundle::Bundle;
 use crate::limits::{Limit, Limits};
 use crate::machine::{allow_tick, halt};
@@ -50,6 +50,7 @@ pub(super) struct Buffers {
     pub text: Vec<u8>,
     /// JSON being written. A getter that calls `tx.put` writes after its caller's part.
     pub json: Vec<u8>,
+    pub items: Items,
     /// The names of the steps in progress, end to end.
     pub steps: Vec<u8>,
     /// The step that an exception last left.
@@ -63,8 +64,9 @@ pub(super) struct Buffers {
 
 impl Buffers {
     pub(super) fn clear(&mut self) {
-        let Self { text, json, steps, failed_step, code, message, stack, keys } = self;
+        let Self { text, json, items, steps, failed_step, code, message, stack, keys } = self;
         [text, json, steps, failed_step, code, message, stack].into_iter().for_each(Vec::clear);
+        items.clear();
         keys.clear();
     }
 }
@@ -92,6 +94,8 @@ pub(super) struct Progress {
     pub failed_step_error: Slot,
     pub unhandled_rejections: Cell<u32>,
     pub latest_rejection: Slot,
+    /// The value that is being read, which would leak if the guest's stack owned it.
+    pub value_read: RefCell<Value>,
     pub lines_logged: Cell<u32>,
     blocks_converted: Cell<usize>,
     random_draws: Cell<u64>,
@@ -156,23 +160,6 @@ impl Call<'_> {
             Ok(()) => Failure::Threw,
             Err(Thrown) => Failure::Misused("threw a value that cannot be shown; throw an Error"),
         })
-    }
-
-    /// Copies `json` into the guest as a value.
-    pub(super) fn parse(
-        &self,
-        context: Context,
-        json: impl Deref<Target = [u8]>,
-    ) -> Result<Handle, Thrown> {
-        let mut buffers = self.buffers.borrow_mut();
-        buffers.text.clear();
-        buffers.text.extend_from_slice(&json);
-        // It may own memory, and the guest may be abandoned from here on.
-        drop(json);
-        let source = context.source(&buffers.text);
-        // A syntax error runs JavaScript, which may call the host again.
-        drop(buffers);
-        source.parse_json()
     }
 
     /// Allows CPU time for converting a value of this size to or from JSON.

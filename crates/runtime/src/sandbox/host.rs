@@ -8,7 +8,6 @@ use std::{array, ptr, str};
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::limits::KEY_BYTES_MAX;
-use leaseflow_protocol::number::check_numbers;
 use leaseflow_protocol::workflow::{NotACounter, Stop, Transaction};
 use rquickjs_sys as sys;
 
@@ -44,13 +43,13 @@ const FUNCTIONS: [(&CStr, Function); 12] = [
 
 /// An object with all these functions, for the prelude to hand out.
 pub(super) fn functions(context: Context) -> Result<Handle, Thrown> {
-    let host = context.object()?;
+    let host = context.object();
     let entry = sys::JSCFunctionType { generic_magic: Some(dispatch) };
     // SAFETY: QuickJS takes every kind of function as this one, and is told the real kind.
     let (entry, kind) = (unsafe { entry.generic }, sys::JSCFunctionEnum_JS_CFUNC_generic_magic);
     for (index, (name, _)) in (0..).zip(FUNCTIONS) {
         let function = quickjs!(JS_NewCFunction2(context.0, entry, name.as_ptr(), 0, kind, index));
-        host.set(name, context.adopt(function)?)?;
+        host.define(&context.atom(name.to_bytes()), context.adopt(function)?);
     }
     Ok(host)
 }
@@ -103,17 +102,13 @@ unsafe extern "C" fn on_rejection(
 
 fn get(call: &Call<'_>, context: Context, [key, _]: Arguments<'_>) -> Result<Handle, Thrown> {
     match access(call, context, key, |transaction, key, _| transaction.get(key))? {
-        Some(json) if check_numbers(&json).is_err() => {
-            // It may own memory, and the guest may be abandoned from here on.
-            drop(json);
-            Err(context.throw_type_error(
-                c"the key's value has a number that would be rounded, such as an integer beyond \
-                  2^53; read it from outside a workflow",
-            ))
-        }
         Some(json) => {
             call.allow_for(json.len());
-            call.parse(context, json)
+            let mut held = call.progress.value_read.borrow_mut();
+            *held = json;
+            let value = json::read(call, context, &held);
+            drop(held);
+            value.map_err(|refusal| refusal.throw(context))
         }
         None => Ok(context.undefined()),
     }

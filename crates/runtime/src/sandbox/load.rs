@@ -31,7 +31,7 @@ pub(super) struct Program {
     pub tx: Permanent,
     pub describe_error: Permanent,
     pub reject_value: Permanent,
-    pub to_json: Atom,
+    pub to_json: ManuallyDrop<Atom>,
     /// The class of `{}` and of instances of user classes.
     pub plain_class: sys::JSClassID,
 }
@@ -81,18 +81,18 @@ pub(super) fn load(
 
 fn run_prelude(call: &Call<'_>, context: Context) -> Result<(Program, Handle), Thrown> {
     let host = host::functions(context)?;
-    context.global()?.set(c"host", host.clone())?;
+    context.global()?.define(&context.atom(b"host"), host.clone());
     evaluate(call, context, BUILT_IN_MODULE, PRELUDE)?;
-    let take = |name| host.get(context.atom(name));
+    let take = |name: &str| host.get(&context.atom(name.as_bytes()));
     let program = Program {
         context,
-        tx: Permanent::new(take(c"tx")?),
-        describe_error: Permanent::new(take(c"describeError")?),
-        reject_value: Permanent::new(take(c"rejectValue")?),
-        to_json: context.atom(c"toJSON"),
+        tx: Permanent::new(take("tx")?),
+        describe_error: Permanent::new(take("describeError")?),
+        reject_value: Permanent::new(take("rejectValue")?),
+        to_json: ManuallyDrop::new(context.atom(b"toJSON")),
         plain_class: host.class(),
     };
-    Ok((program, take(c"listWorkflows")?))
+    Ok((program, take("listWorkflows")?))
 }
 
 fn parse(context: Context, name: &str, code: &str) -> Result<Permanent, Thrown> {

@@ -136,10 +136,10 @@ impl Sandbox {
         };
         let passed = self.machine.call(self.limits.cpu_ms, || {
             call.attach(program.context);
-            let arguments = take_input(|| call.parse(program.context, invocation.arguments));
+            let arguments = take_input(|| json::read(&call, program.context, invocation.arguments));
             call.allow_for(invocation.arguments.len());
             // The rollback frees them, and much faster.
-            let arguments = arguments.map(ManuallyDrop::new);
+            let arguments = arguments.map(ManuallyDrop::new).map_err(|refusal| refusal.throw(program.context));
             if let Err(thrown) =
                 arguments.and_then(|parsed| body(&call, program, workflow, &parsed))
             {

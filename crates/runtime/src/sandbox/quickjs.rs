@@ -31,8 +31,14 @@ pub(super) struct Handle {
 pub(super) type Permanent = ManuallyDrop<Handle>;
 
 /// An interned property name.
-#[derive(Clone, Copy)]
-pub(super) struct Atom(sys::JSAtom);
+pub(super) struct Atom {
+    context: Context,
+    raw: sys::JSAtom,
+}
+
+/// References on their way into arrays. The list is the host's, and means nothing after a rollback.
+#[derive(Default)]
+pub(super) struct Items(Vec<sys::JSValue>);
 
 /// What a value is, as far as JSON cares.
 #[derive(Clone, Copy, PartialEq)]
@@ -88,16 +94,35 @@ impl Context {
         Handle { context: self, raw: sys::JS_NewFloat64(number) }
     }
 
-    pub(super) fn object(self) -> Result<Handle, Thrown> {
-        self.adopt(quickjs!(JS_NewObject(self.0)))
+    pub(super) fn null(self) -> Handle {
+        Handle { context: self, raw: sys::JS_NULL }
+    }
+
+    pub(super) fn boolean(self, boolean: bool) -> Handle {
+        Handle { context: self, raw: if boolean { sys::JS_TRUE } else { sys::JS_FALSE } }
+    }
+
+    /// Takes over a new value, whose making runs no JavaScript.
+    fn made(self, raw: sys::JSValue) -> Handle {
+        self.adopt(raw).unwrap_or_else(|Thrown| unreachable!("the allocator halts, never fails"))
+    }
+
+    pub(super) fn object(self) -> Handle {
+        self.made(quickjs!(JS_NewObject(self.0)))
+    }
+
+    pub(super) fn string(self, utf8: &[u8]) -> Handle {
+        self.made(quickjs!(JS_NewStringLen(self.0, utf8.as_ptr().cast(), utf8.len() as _)))
     }
 
     pub(super) fn global(self) -> Result<Handle, Thrown> {
         self.adopt(quickjs!(JS_GetGlobalObject(self.0)))
     }
 
-    pub(super) fn atom(self, name: &CStr) -> Atom {
-        Atom(quickjs!(JS_NewAtom(self.0, name.as_ptr())))
+    /// QuickJS would look for any other name as if it were Latin-1. Use [`Handle::to_atom`] for those.
+    pub(super) fn atom(self, ascii: &[u8]) -> Atom {
+        let raw = quickjs!(JS_NewAtomLen(self.0, ascii.as_ptr().cast(), ascii.len() as _));
+        Atom { context: self, raw }
     }
 
     /// Copies text into the guest's heap.
@@ -186,17 +211,21 @@ impl Handle {
         quickjs!(JS_IsPromise(self.raw))
     }
 
-    pub(super) fn get(&self, name: Atom) -> Result<Handle, Thrown> {
-        self.context.adopt(quickjs!(JS_GetProperty(self.context.0, self.raw, name.0)))
+    /// For a string.
+    pub(super) fn to_atom(&self) -> Atom {
+        Atom { context: self.context, raw: quickjs!(JS_ValueToAtom(self.context.0, self.raw)) }
     }
 
-    pub(super) fn set(&self, name: &CStr, value: Handle) -> Result<(), Thrown> {
-        check(quickjs!(JS_SetPropertyStr(
-            self.context.0,
-            self.raw,
-            name.as_ptr(),
-            value.into_raw()
-        )))
+    pub(super) fn get(&self, name: &Atom) -> Result<Handle, Thrown> {
+        self.context.adopt(quickjs!(JS_GetProperty(self.context.0, self.raw, name.raw)))
+    }
+
+    /// Gives an ordinary object a property, whatever setters its prototypes have.
+    pub(super) fn define(&self, name: &Atom, value: Handle) {
+        let (value, flags) = (value.into_raw(), sys::JS_PROP_C_W_E as c_int);
+        let status =
+            quickjs!(JS_DefinePropertyValue(self.context.0, self.raw, name.raw, value, flags));
+        assert_eq!(status, 1, "an ordinary object takes any property");
     }
 
     pub(super) fn item(&self, index: u32) -> Result<Handle, Thrown> {
@@ -212,7 +241,7 @@ impl Handle {
     /// Visits the name and value of each own enumerable property named by a string.
     pub(super) fn for_each_property(
         &self,
-        mut visit: impl FnMut(&Handle, &Handle) -> Result<(), Thrown>,
+        mut visit: impl FnMut(&Atom, &Handle) -> Result<(), Thrown>,
     ) -> Result<(), Thrown> {
         let (context, mut names, mut count) = (self.context, ptr::null_mut(), 0);
         let which = (sys::JS_GPN_STRING_MASK | sys::JS_GPN_ENUM_ONLY) as c_int;
@@ -221,9 +250,9 @@ impl Handle {
         )))?;
         let visited = (0..count as usize).try_for_each(|index| {
             // SAFETY: there are `count` names. The read may fault, so it must stay where it is.
-            let atom = unsafe { (&raw const (*names.add(index)).atom).read_volatile() };
-            let name = context.adopt(quickjs!(JS_AtomToString(context.0, atom)))?;
-            visit(&name, &self.get(Atom(atom))?)
+            let raw = unsafe { (&raw const (*names.add(index)).atom).read_volatile() };
+            let name = ManuallyDrop::new(Atom { context, raw });
+            visit(&name, &self.get(&name)?)
         });
         quickjs!(JS_FreePropertyEnum(context.0, names, count));
         visited
@@ -243,10 +272,7 @@ impl Handle {
     pub(super) fn text(&self) -> Result<Text, Thrown> {
         let mut bytes = 0;
         let start = quickjs!(JS_ToCStringLen2(self.context.0, &mut bytes, self.raw, false));
-        if start.is_null() {
-            return Err(Thrown);
-        }
-        Ok(Text { context: self.context, start: start.cast(), bytes: bytes as usize })
+        Text::adopt(self.context, start, bytes)
     }
 }
 
@@ -264,6 +290,47 @@ impl Drop for Handle {
     }
 }
 
+impl Atom {
+    pub(super) fn text(&self) -> Result<Text, Thrown> {
+        let mut bytes = 0;
+        let start = quickjs!(JS_AtomToCStringLen(self.context.0, &mut bytes, self.raw));
+        Text::adopt(self.context, start, bytes)
+    }
+}
+
+impl Drop for Atom {
+    fn drop(&mut self) {
+        quickjs!(JS_FreeAtom(self.context.0, self.raw));
+    }
+}
+
+impl Items {
+    /// As many as the largest value has. Only arguments may have more.
+    const KEPT_MAX: usize = 32 << 10;
+
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(super) fn push(&mut self, item: Handle) {
+        self.0.push(item.into_raw());
+    }
+
+    /// Moves those from `start` on into a new array.
+    pub(super) fn take_array(&mut self, context: Context, start: usize) -> Handle {
+        let items = &self.0[start..];
+        let array = quickjs!(JS_NewArrayFrom(context.0, items.len() as _, items.as_ptr()));
+        self.0.truncate(start);
+        context.made(array)
+    }
+
+    /// Forgets any that an abandoned guest left.
+    pub(super) fn clear(&mut self) {
+        self.0.clear();
+        self.0.shrink_to(Self::KEPT_MAX);
+    }
+}
+
 /// A string in the guest's heap. It is UTF-8 unless it has a lone surrogate.
 pub(super) struct Text {
     context: Context,
@@ -272,6 +339,13 @@ pub(super) struct Text {
 }
 
 impl Text {
+    fn adopt(context: Context, start: *const c_char, bytes: sys::size_t) -> Result<Self, Thrown> {
+        if start.is_null() {
+            return Err(Thrown);
+        }
+        Ok(Self { context, start: start.cast(), bytes: bytes as usize })
+    }
+
     /// Appends the first `bytes_max` bytes. If the guest is abandoned meanwhile, appends none.
     pub(super) fn append_to(&self, buffer: &mut Vec<u8>, bytes_max: usize) {
         let bytes = self.bytes.min(bytes_max);
@@ -301,11 +375,6 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub(super) fn parse_json(&self) -> Result<Handle, Thrown> {
-        let Self { context, start, bytes } = *self;
-        context.adopt(quickjs!(JS_ParseJSON(context.0, start, bytes as _, c"JSON".as_ptr())))
-    }
-
     /// Parses a module and those that it imports, and runs none of them.
     pub(super) fn parse_module(&self, name: &Source) -> Result<Permanent, Thrown> {
         let Self { context, start, bytes } = *self;

@@ -9,23 +9,24 @@ use std::{iter, str};
 use leaseflow_protocol::limits::{RESULT_BYTES_MAX, VALUE_BYTES_MAX};
 use leaseflow_protocol::number::{EXACT_INTEGER_MAX, is_inexact_integer};
 
-use super::call::{Call, Failure};
-use super::load::Program;
-use super::quickjs::{Handle, Kind, Thrown};
+use super::plain_prefix;
 use crate::limits::Limit;
 use crate::machine::halt;
+use crate::sandbox::call::{Buffers, Call, Failure};
+use crate::sandbox::load::Program;
+use crate::sandbox::quickjs::{Handle, Kind, Text, Thrown};
 
 /// serde_json, and so many a client, reads no deeper.
 const DEPTH_MAX: usize = 127;
 
 #[derive(Clone, Copy)]
-pub(super) enum Purpose {
+pub(in crate::sandbox) enum Purpose {
     Value,
     Result,
 }
 
 /// Appends `value` to the call's `json` buffer.
-pub(super) fn write(call: &Call<'_>, value: &Handle, purpose: Purpose) -> Result<(), Thrown> {
+pub(in crate::sandbox) fn write(call: &Call<'_>, value: &Handle, purpose: Purpose) -> Result<(), Thrown> {
     let program =
         call.program.unwrap_or_else(|| call.fail(Failure::Misused("tx was used on load")));
     let (bytes_max, limit) = match purpose {
@@ -55,20 +56,17 @@ struct Nesting<'a> {
 }
 
 impl Writer<'_, '_> {
-    fn append(&self, write: impl FnOnce(&mut Vec<u8>)) {
-        let json = &mut self.call.buffers.borrow_mut().json;
-        write(json);
-        self.check_size(json);
-    }
-
     fn check_size(&self, json: &[u8]) {
         if json.len() > self.bytes_max {
             halt(Some(self.limit));
         }
     }
 
+    #[inline]
     fn push(&self, bytes: &[u8]) {
-        self.append(|json| json.extend_from_slice(bytes));
+        let json = &mut self.call.buffers.borrow_mut().json;
+        json.extend_from_slice(bytes);
+        self.check_size(json);
     }
 
     fn value(&self, value: &Handle, outer: Option<&Nesting<'_>>) -> Result<(), Thrown> {
@@ -76,38 +74,49 @@ impl Writer<'_, '_> {
             Kind::Null => self.push(b"null"),
             Kind::Boolean(true) => self.push(b"true"),
             Kind::Boolean(false) => self.push(b"false"),
-            Kind::Number(number) if number.is_finite() => self.number(value, number)?,
-            Kind::String => self.string(value)?,
+            Kind::Number(number) if number.is_finite() => self.number(number)?,
+            Kind::String => self.string(&value.text()?)?,
             Kind::Object => self.container(value, outer)?,
             _ => self.reject(value, false)?,
         }
         Ok(())
     }
 
-    fn number(&self, value: &Handle, number: f64) -> Result<(), Thrown> {
+    fn number(&self, number: f64) -> Result<(), Thrown> {
         if number.abs() <= EXACT_INTEGER_MAX && number as i64 as f64 == number {
             self.push(itoa::Buffer::new().format(number as i64).as_bytes());
         } else if is_inexact_integer(number) {
             let message = c"an integer beyond 2^53 may have been rounded; use a string";
             return Err(self.program.context.throw_type_error(message));
         } else {
-            let text = value.text()?;
-            self.append(|json| text.append_to(json, self.bytes_max));
+            self.push(dragonbox_ecma::Buffer::new().format_finite(number).as_bytes());
         }
         Ok(())
     }
 
-    fn string(&self, string: &Handle) -> Result<(), Thrown> {
-        self.call.copy_text(string, self.bytes_max, self.limit)?;
-        let mut borrowed = self.call.buffers.borrow_mut();
-        let buffers = &mut **borrowed;
-        let Ok(text) = str::from_utf8(&buffers.text) else {
-            drop(borrowed);
-            let message = c"JSON cannot carry a lone surrogate; use toWellFormed()";
-            return Err(self.program.context.throw_type_error(message));
-        };
-        serde_json::to_writer(&mut buffers.json, text).expect("a vector takes any string");
-        self.check_size(&buffers.json);
+    fn string(&self, string: &Text) -> Result<(), Thrown> {
+        if string.bytes > self.bytes_max {
+            halt(Some(self.limit));
+        }
+        let mut buffers = self.call.buffers.borrow_mut();
+        let Buffers { json, text, .. } = &mut **buffers;
+        let start = json.len();
+        json.push(b'"');
+        string.append_to(json, self.bytes_max);
+        if plain_prefix(&json[start + 1..]) == string.bytes {
+            json.push(b'"');
+        } else {
+            text.clear();
+            text.extend_from_slice(&json[start + 1..]);
+            json.truncate(start);
+            let Ok(text) = str::from_utf8(text) else {
+                drop(buffers);
+                let message = c"JSON cannot carry a lone surrogate; use toWellFormed()";
+                return Err(self.program.context.throw_type_error(message));
+            };
+            serde_json::to_writer(&mut *json, text).expect("a vector takes any string");
+        }
+        self.check_size(json);
         Ok(())
     }
 
@@ -126,7 +135,7 @@ impl Writer<'_, '_> {
         if object.class() != self.program.plain_class {
             return self.reject(object, false);
         }
-        let to_json = object.get(self.program.to_json)?;
+        let to_json = object.get(&self.program.to_json)?;
         if to_json.is_function() {
             return self.value(&to_json.call(object, [])?, Some(&nesting));
         }
@@ -155,7 +164,7 @@ impl Writer<'_, '_> {
             if !std::mem::take(&mut is_first) {
                 self.push(b",");
             }
-            self.string(name)?;
+            self.string(&name.text()?)?;
             self.push(b":");
             self.value(value, Some(nesting))
         })?;
