@@ -4,7 +4,7 @@
 
 use std::error::Error;
 use std::hint::black_box;
-use std::path::Path;
+use std::path::PathBuf;
 use std::{env, fs};
 
 use foldhash::HashMap;
@@ -68,21 +68,22 @@ enum Entry {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let (header, settle) = SETTLE.split_at(SETTLE.find("export").ok_or("no workflow")?);
-    let bundle_of = |source: &str| -> Result<Bundle, Box<dyn Error>> {
-        let folder = tempfile::tempdir()?;
-        fs::write(folder.path().join("main.ts"), format!("{header}{source}"))?;
-        Ok(compile(&folder.path().join("main.ts"))?)
-    };
     let names: Vec<String> = (0..500).map(|copy| format!("settle{copy}")).collect();
     let names: Vec<&str> = names.iter().map(String::as_str).collect();
     let copies: String = names.iter().map(|name| settle.replace("settle", name)).collect();
     let table = "export const table = Array.from({ length: 100000 }, (_, id) => ({ id }));";
-    let (kestrel, small) = (compile(Path::new(KESTREL))?, bundle_of(SMALL)?);
-    let (many, with_table) = (bundle_of(&copies)?, bundle_of(&format!("{settle}{table}"))?);
+    let folder = tempfile::tempdir()?;
+    let module = |name: &str, source: &str| {
+        let path = folder.path().join(name);
+        fs::write(&path, format!("{header}{source}")).map(|()| path)
+    };
+    let (kestrel, small) = (PathBuf::from(KESTREL), module("small.ts", SMALL)?);
+    let many = module("many.ts", &copies)?;
+    let with_table = module("table.ts", &format!("{settle}{table}"))?;
 
     println!("{:<44} {:>9} {:>10}", "call", "best µs", "median µs");
     let wanted = env::args().nth(1).unwrap_or_default();
-    for (label, bundle, workflows, arguments, entry) in [
+    for (label, path, workflows, arguments, entry) in [
         ("an empty workflow", &small, &["empty"][..], "null", Entry::Run),
         ("Kestrel's run", &kestrel, &["settle"], KESTREL_RIDE, Entry::Run),
         ("Kestrel's keys", &kestrel, &["settle"], KESTREL_RIDE, Entry::Keys),
@@ -98,7 +99,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("rewriting 55 KB of text", &small, &["rewrite"], r#""text""#, Entry::Run),
     ] {
         if label.contains(&wanted) {
-            let rounds_us = measure(bundle, workflows, arguments.as_bytes(), entry);
+            let rounds_us = measure(&compile(path)?, workflows, arguments.as_bytes(), entry);
             println!("{label:<44} {:>9.2} {:>10.2}", rounds_us[0], rounds_us[ROUNDS / 2]);
         }
     }

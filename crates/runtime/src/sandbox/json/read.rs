@@ -92,6 +92,7 @@ impl<'a> Reader<'a> {
         if self.accept(byte) { Ok(()) } else { Err(Refusal::Malformed) }
     }
 
+    #[inline(always)]
     fn value(&mut self, depth: usize) -> Result<Handle, Refusal> {
         let context = self.context;
         match self.peek().ok_or(Refusal::Malformed)? {
@@ -102,7 +103,7 @@ impl<'a> Reader<'a> {
             b't' => self.word(b"true", context.boolean(true)),
             b'f' => self.word(b"false", context.boolean(false)),
             b'n' => self.word(b"null", context.null()),
-            _ => self.number().map(|number| context.number(number)),
+            _ => self.number(),
         }
     }
 
@@ -129,6 +130,7 @@ impl<'a> Reader<'a> {
         }
     }
 
+    #[inline(never)]
     fn array(&mut self, depth: usize) -> Result<Handle, Refusal> {
         let start = self.items.len();
         let read = self.list(*b"[]", |reader| {
@@ -141,6 +143,7 @@ impl<'a> Reader<'a> {
         read.map(|()| array)
     }
 
+    #[inline(never)]
     fn object(&mut self, depth: usize) -> Result<Handle, Refusal> {
         let (context, object) = (self.context, self.context.object());
         self.list(*b"{}", |reader| {
@@ -206,22 +209,32 @@ impl<'a> Reader<'a> {
         Some(())
     }
 
-    fn number(&mut self) -> Result<f64, Refusal> {
-        let sign = if self.skip(b'-') { -1.0 } else { 1.0 };
+    #[inline(always)]
+    fn number(&mut self) -> Result<Handle, Refusal> {
+        let is_negative = self.skip(b'-');
         let (start, mut mantissa) = (self.rest, 0);
         let whole = if self.skip(b'0') { 1 } else { self.digits(&mut mantissa)? };
         let fraction = if self.skip(b'.') { self.digits(&mut mantissa)? } else { 0 };
+        let has_exponent = matches!(self.rest, [b'e' | b'E', ..]);
+        let magnitude = if has_exponent || whole + fraction > FAST_DIGITS_MAX {
+            self.rest_of_long_number(start)?
+        } else if fraction > 0 {
+            mantissa as f64 / 10_i64.pow(fraction as u32) as f64
+        } else {
+            mantissa as f64
+        };
+        Ok(self.context.number(if is_negative { -magnitude } else { magnitude }))
+    }
+
+    fn rest_of_long_number(&mut self, start: &[u8]) -> Result<f64, Refusal> {
         if self.skip(b'e') || self.skip(b'E') {
             _ = self.skip(b'+') || self.skip(b'-');
             self.digits(&mut 0)?;
-        } else if whole + fraction <= FAST_DIGITS_MAX {
-            let divisor = 10_i64.pow(fraction as u32);
-            return Ok(sign * mantissa as f64 / divisor as f64);
         }
         let text = &start[..start.len() - self.rest.len()];
         check_numbers(text).map_err(|_| Refusal::Inexact)?;
-        let number = str::from_utf8(text).ok().and_then(|text| text.parse::<f64>().ok());
-        Ok(sign * number.expect("Rust reads any number that JSON allows"))
+        let number = str::from_utf8(text).ok().and_then(|text| text.parse().ok());
+        Ok(number.expect("Rust reads any number that JSON allows"))
     }
 
     /// Appends one or more digits to `mantissa`, which may wrap, and counts them.
