@@ -28,6 +28,9 @@ const SMALL: &str = "
 const ROUNDS: usize = 201;
 const ROUND_US: f64 = 5_000.0;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Always reads the same values, so that every run does the same work.
 struct Fixed(HashMap<&'static str, Value>);
 
