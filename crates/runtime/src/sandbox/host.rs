@@ -13,7 +13,7 @@ use rquickjs_sys as sys;
 
 use super::call::{Call, Failure, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
 use super::json::{self, Purpose};
-use super::quickjs::{Context, Handle, Kind, Thrown, quickjs};
+use super::quickjs::{Context, Handle, Kind, Text, Thrown, quickjs};
 use crate::limits::Limit;
 use crate::machine::halt;
 
@@ -213,8 +213,18 @@ fn abort(call: &Call<'_>, context: Context, parts: Arguments<'_>) -> Result<Hand
         Kind::Undefined => None,
         _ => part.text().map_err(|thrown| context.catch(thrown)).ok(),
     });
-    let Some(code) = code else {
-        call.fail(Failure::Misused("abort needs a code: abort(\"no_funds\", \"a message\")"))
+    let says_nothing = |text: &Text| text.is("[object Object]");
+    let Some(code) = code.filter(|code| !says_nothing(code)) else {
+        call.fail(Failure::Misused(
+            "abort needs a code, as a string: abort(\"no_funds\", \"a message\")",
+        ))
+    };
+    let message = match call.program {
+        Some(program) if message.as_ref().is_some_and(says_nothing) => {
+            let shown = program.show.call(&context.undefined(), [parts[1]]);
+            shown.and_then(|shown| shown.text()).ok()
+        }
+        _ => message,
     };
     let mut buffers = call.buffers.borrow_mut();
     code.append_to(&mut buffers.code, NAME_BYTES_MAX);

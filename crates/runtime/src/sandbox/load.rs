@@ -29,6 +29,7 @@ const BYTES_BEFORE_COLLECTING: i64 = 8 << 20;
 pub(super) struct Program {
     pub context: Context,
     pub tx: Permanent,
+    pub show: Permanent,
     pub describe_error: Permanent,
     pub reject_value: Permanent,
     pub to_json: ManuallyDrop<Atom>,
@@ -87,6 +88,7 @@ fn run_prelude(call: &Call<'_>, context: Context) -> Result<(Program, Handle), T
     let program = Program {
         context,
         tx: Permanent::new(take("tx")?),
+        show: Permanent::new(take("show")?),
         describe_error: Permanent::new(take("describeError")?),
         reject_value: Permanent::new(take("rejectValue")?),
         to_json: ManuallyDrop::new(context.atom(b"toJSON")),

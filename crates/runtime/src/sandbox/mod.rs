@@ -139,7 +139,8 @@ impl Sandbox {
             let arguments = take_input(|| json::read(&call, program.context, invocation.arguments));
             call.allow_for(invocation.arguments.len());
             // The rollback frees them, and much faster.
-            let arguments = arguments.map(ManuallyDrop::new).map_err(|refusal| refusal.throw(program.context));
+            let arguments =
+                arguments.map(ManuallyDrop::new).map_err(|refusal| refusal.throw(program.context));
             if let Err(thrown) =
                 arguments.and_then(|parsed| body(&call, program, workflow, &parsed))
             {

@@ -43,6 +43,8 @@ function show(value) {
   }
 }
 
+host.show = show;
+
 const STRING_TOO_LONG = ["invalid string length", "string too long"];
 
 // A thrown value that is not an Error has nowhere to keep its stack.

@@ -346,6 +346,12 @@ impl Text {
         Ok(Self { context, start: start.cast(), bytes: bytes as usize })
     }
 
+    pub(super) fn is(&self, other: &str) -> bool {
+        // SAFETY: the text has this many bytes. The reads may fault, so they must stay where they are.
+        let byte = |index| unsafe { self.start.add(index).read_volatile() };
+        (0..self.bytes).map(byte).eq(other.bytes())
+    }
+
     /// Appends the first `bytes_max` bytes. If the guest is abandoned meanwhile, appends none.
     pub(super) fn append_to(&self, buffer: &mut Vec<u8>, bytes_max: usize) {
         let bytes = self.bytes.min(bytes_max);

@@ -4,6 +4,7 @@
 
 use std::cell::RefCell;
 
+use leaseflow_protocol::number::{check_numbers, is_inexact_integer};
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner};
 use leaseflow_runtime::{Bundle, Limits, Sandbox};
@@ -72,6 +73,51 @@ fn damaged_json_is_an_exception_or_gives_json() {
             }
             ending => prop_assert!(aborted_saying(&ending, "exception", ""), "{ending:?}"),
         }
+    });
+}
+
+/// JSON in unusual spellings, and text that is nearly JSON.
+fn any_spelling() -> impl Strategy<Value = String> {
+    let string = r#""([a1é😀/]|\\["\\/bfnrt]|\\u(00[0e]9|d83d|DE00|2028)|plain ascii){0,4}""#;
+    let number = r"-?(0|[1-9][0-9]{0,17})(\.[0-9]{1,16})?([eE][+-]?[0-9]{1,3})?";
+    let rubbish = r#"[-+.01eE"\\u,:\]}\x00\x0c\n]{0,4}|tru"#;
+    let leaf = prop_oneof![6 => string, 6 => number, 1 => "true|false|null", 1 => rubbish];
+    leaf.prop_recursive(3, 16, 4, move |inner| {
+        let member = (string, inner.clone()).prop_map(|(name, value)| format!("{name} :\t{value}"));
+        prop_oneof![
+            vec(inner, 0..4).prop_map(|items| format!("[{}\r\n]", items.join(" ,"))),
+            vec(member, 0..4).prop_map(|members| format!(" {{ {}}} ", members.join(","))),
+        ]
+    })
+}
+
+#[test]
+fn a_value_is_read_as_json_parse_would_unless_it_would_be_rounded() {
+    let sandbox = RefCell::new(load(&main_with(
+        "const signed = (_, value) => (Object.is(value, -0) ? 'minus zero' : value);
+        const attempt = (read) => { try { return JSON.stringify(read(), signed) } catch {} };
+        return [attempt(() => tx.get('k')) ?? null, attempt(() => JSON.parse(a)) ?? null]",
+    )));
+    proptest!(|(text in any_spelling())| {
+        let mut keys = Keys([("k".into(), text.as_str().into())].into());
+        let arguments = serde_json::to_string(&text).unwrap();
+        let ending = sandbox.borrow_mut().run(invocation("main", &arguments), &mut keys);
+        let Ending::Finished(Outcome::Committed { result }) = ending else { panic!("{ending:?}") };
+        let [read, parsed]: [Option<String>; 2] = serde_json::from_slice(&result).unwrap();
+        prop_assert_eq!(read, parsed.filter(|_| check_numbers(text.as_bytes()).is_ok()));
+    });
+}
+
+#[test]
+fn a_number_is_written_as_json_stringify_would() {
+    let sandbox = RefCell::new(load(&main_with("tx.put('k', a); return JSON.stringify(a)")));
+    let near_a_change_of_notation =
+        (1.0..10.0, -9..24).prop_map(|(digits, power): (f64, i32)| digits * 10_f64.powi(power));
+    let numbers = prop_oneof![any::<f64>(), near_a_change_of_notation];
+    proptest!(|(number in numbers.prop_filter("exact", |number| !is_inexact_integer(*number)))| {
+        let (arguments, mut keys) = (format!("{number:e}"), Keys::default());
+        let ending = sandbox.borrow_mut().run(invocation("main", &arguments), &mut keys);
+        prop_assert_eq!(ending, committed(&format!("\"{}\"", keys.0["k"].escape_ascii())));
     });
 }
 

@@ -1,6 +1,7 @@
 //! What crosses between JavaScript and JSON.
 
 use leaseflow_protocol::workflow::Runner;
+use leaseflow_runtime::{Limits, Sandbox};
 
 use crate::support::*;
 
@@ -54,6 +55,33 @@ fn the_rest_is_written_as_javascript_would() {
         (r#"JSON.parse('{"__proto__":1}')"#, r#"{"__proto__":1}"#),
     ] {
         assert_eq!(run_body(&format!("return {value}")), committed(json), "{value}");
+    }
+}
+
+#[test]
+fn reading_a_value_runs_no_setter_and_confuses_no_names() {
+    let mut sandbox = load(&main_with(
+        r"for (const name of ['cents', 0]) {
+            Object.defineProperty(Object.prototype, name, { set() { abort('setter') } });
+        }
+        const value = tx.get('k');
+        return [value, value.é, value['\xc3\xa9'], Object.is(value.cents[0], -0)]",
+    ));
+    let stored = r#"{"cents":[-0],"é":1,"Ã©":2,"__proto__":3}"#;
+    let ending =
+        sandbox.run(invocation("main", "0"), &mut Keys([("k".into(), stored.into())].into()));
+    assert_eq!(ending, committed(&format!("[{},1,2,true]", stored.replace("-0", "0"))));
+}
+
+#[test]
+fn values_that_were_read_or_refused_do_not_count_as_memory() {
+    let main = main_with("for (let i = 0; i < 300; i++) try { tx.get('k') } catch {}");
+    let limits = Limits { cpu_ms: 10_000, memory_bytes: 4 << 20, ..Limits::default() };
+    let mut sandbox = Sandbox::load(&bundle(&main), limits).unwrap();
+    for last in ["0", "9007199254740993"] {
+        let stored = format!("[{}{last}]", r#"{"a":["b"]},"#.repeat(1000));
+        let mut keys = Keys([("k".into(), stored.into())].into());
+        assert_eq!(sandbox.run(invocation("main", "0"), &mut keys), committed("null"), "{last}");
     }
 }
 

@@ -79,6 +79,14 @@ fn a_hint_that_fails_is_empty() {
 }
 
 #[test]
+fn an_object_given_to_abort_is_shown_or_explained() {
+    assert_eq!(run_body("abort('no', { short: 5 })"), aborted("no", r#"{"short":5}"#));
+    assert_eq!(run_body("abort('no', new Error('why'))"), aborted("no", "Error: why"));
+    let ending = run_body("try { abort({ code: 'no' }) } catch {}");
+    assert!(aborted_saying(&ending, "exception", "abort needs a code, as a string"), "{ending:?}");
+}
+
+#[test]
 fn neither_catch_nor_finally_runs_after_a_stop_or_an_abort() {
     for (action, expected) in [
         ("tx.get('not held')", Ending::Stopped),

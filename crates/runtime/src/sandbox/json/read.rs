@@ -204,7 +204,9 @@ impl<'a> Reader<'a> {
         };
         match char::from_u32(unit) {
             Some(whole) => self.text.extend(whole.encode_utf8(&mut [0; 4]).bytes()),
-            None => self.text.extend([0xed, 0x80 | (unit >> 6 & 0x3f) as u8, 0x80 | unit as u8 & 0x3f]),
+            None => {
+                self.text.extend([0xed, 0x80 | (unit >> 6 & 0x3f) as u8, 0x80 | unit as u8 & 0x3f])
+            }
         }
         Some(())
     }

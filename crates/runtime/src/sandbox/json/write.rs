@@ -26,7 +26,11 @@ pub(in crate::sandbox) enum Purpose {
 }
 
 /// Appends `value` to the call's `json` buffer.
-pub(in crate::sandbox) fn write(call: &Call<'_>, value: &Handle, purpose: Purpose) -> Result<(), Thrown> {
+pub(in crate::sandbox) fn write(
+    call: &Call<'_>,
+    value: &Handle,
+    purpose: Purpose,
+) -> Result<(), Thrown> {
     let program =
         call.program.unwrap_or_else(|| call.fail(Failure::Misused("tx was used on load")));
     let (bytes_max, limit) = match purpose {
