@@ -75,10 +75,16 @@ fn is_exact(text: &str, has_exponent: bool) -> bool {
     if is_too_large || is_inexact_integer(number) || number.is_infinite() {
         return false;
     }
+    let mut buffer = dragonbox_ecma::Buffer::new();
+    let as_javascript = buffer.format_finite(number);
     // Both spell the same double, so with the same digits they have the same exponent.
-    let is_spelled = |spelling: String| significant_digits(&spelling) == significant_digits(text);
-    // C's `%.17g` is the other usual way to write a double, as in `0.10000000000000001`.
-    is_spelled(format!("{number:e}")) || is_spelled(format!("{number:.16e}"))
+    let is_spelled = |spelling: &str| significant_digits(spelling) == significant_digits(text);
+    // Of two shortest spellings that are equally near, Rust may choose the other one. C's
+    // `%.17g` is the third usual way to write a double, as in `0.10000000000000001`.
+    text == as_javascript
+        || is_spelled(as_javascript)
+        || is_spelled(&format!("{number:e}"))
+        || is_spelled(&format!("{number:.16e}"))
 }
 
 fn significant_digits(number: &str) -> String {
@@ -96,7 +102,7 @@ mod tests {
     fn numbers_that_keep_their_value_pass() {
         let numbers = "0 -0.0 0e999 9007199254740992 -9007199254740992 9007199254740992.000 1E3 \
             0.30000000000000004 0.10000000000000001 1.50000000000000000000 1e21 6.02e+23 5e-324 \
-            1.7976931348623157e308";
+            1.7976931348623157e308 562949953421312.2 562949953421312.3";
         for number in numbers.split(' ') {
             assert_eq!(check_numbers(format!("[true,{number}]").as_bytes()), Ok(()));
         }

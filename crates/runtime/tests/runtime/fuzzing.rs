@@ -109,11 +109,13 @@ fn a_value_is_read_as_json_parse_would_unless_it_would_be_rounded() {
 }
 
 #[test]
-fn a_number_is_written_as_json_stringify_would() {
-    let sandbox = RefCell::new(load(&main_with("tx.put('k', a); return JSON.stringify(a)")));
+fn a_number_is_written_as_json_stringify_would_and_can_be_read_again() {
+    let main = main_with("tx.put('k', a); return JSON.stringify(tx.get('k'))");
+    let sandbox = RefCell::new(load(&main));
+    let between_two_spellings = (1_i64 << 51..1 << 52).prop_map(|quarters| quarters as f64 / 4.0);
     let near_a_change_of_notation =
         (1.0..10.0, -9..24).prop_map(|(digits, power): (f64, i32)| digits * 10_f64.powi(power));
-    let numbers = prop_oneof![any::<f64>(), near_a_change_of_notation];
+    let numbers = prop_oneof![any::<f64>(), between_two_spellings, near_a_change_of_notation];
     proptest!(|(number in numbers.prop_filter("exact", |number| !is_inexact_integer(*number)))| {
         let (arguments, mut keys) = (format!("{number:e}"), Keys::default());
         let ending = sandbox.borrow_mut().run(invocation("main", &arguments), &mut keys);
