@@ -23,6 +23,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [Starting a replica whose disk may be old](start-up-rule.md)
 - [Damage that a node could not get past](damaged-disks.md)
 - [A leader's death, and the length of a restart](restarts.md)
+- [A store node that is up, but slow or out of reach](gray-failures.md)
 - [Changing its nodes while it serves](membership.md)
 - [Moving slots to new groups](moving-slots.md)
 - [Making it fast](store-speed.md), and [where a quorum write's time goes](quorum-write.md)

@@ -43,3 +43,14 @@ leader's entries end would avoid the reads altogether, and needs a new format.
 
 **Also not fixed:** old entries are also dropped by the bytes appended since the start. A node that always restarts
 before a group has logged its whole allowance never shortens that log.
+
+## Two waits of 15 s
+
+After a worker's machine lost power, the longest wait was sometimes 15.2 to 15.3 s. We suspected the store client's own bound
+of 15 s. **It was the checker.** Its HTTP library sends a first TCP keepalive after 15 s. If a machine has acknowledged a request
+and then loses power, nothing else is ever sent on that connection, so that is when the call learns of it.
+
+On two virtual machines, we froze a worker for 200 ms so that it had such requests, and cut its power for 3 s. All 64 of the checker's
+HTTP sockets to it ended with no answer after 15.0 to 15.3 s. No other call took more than 3.5 s, and that worker
+answered again as soon as it was back. Without the freeze, in two tries, no call took more than 1.1 s.
+The checker waits so long on purpose, to hear what a stale holder says. A client should set a timeout, as the SDKs do.

@@ -111,6 +111,12 @@ async fn a_store_leader_cut_off() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_leader_with_a_bad_network() {
+    let faults = "store-from-workers,lossy-store-leader,slow-store-leader";
+    others_take_over_in(faults, "--reboots never").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leader_of_records_lost_with_a_worker_or_twice_in_a_row() {
     let faults = "kill-leader-and-worker,pause-leader-and-worker,depose-leader-beside-worker,\
         fail-over-twice,stall-two-stores";

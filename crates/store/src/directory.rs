@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::chart::{Chart, Nodes, Seating};
+use crate::detector::Detector;
 use crate::net::{Connection, DIAL_TIMEOUT, Network, Purpose, within};
 use crate::pace::Pace;
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
@@ -24,6 +25,7 @@ pub(crate) struct Directory {
     pub shape: Shape,
     /// By index, from 0. Nodes that joined later may be missing.
     pub given: Arc<[String]>,
+    pub detector: Arc<Detector>,
     chart: Arc<Mutex<Arc<Chart>>>,
     paces: Arc<Mutex<BTreeMap<NodeIndex, Arc<Pace>>>>,
 }
@@ -35,7 +37,8 @@ impl Directory {
         shape: Shape,
         given: Arc<[String]>,
     ) -> Self {
-        Self { network, cluster, shape, given, chart: Arc::default(), paces: Arc::default() }
+        let (detector, chart, paces) = Default::default();
+        Self { network, cluster, shape, given, detector, chart, paces }
     }
 
     /// One that learns apart from this, as a node's own client must: its news is not saved.
@@ -64,6 +67,11 @@ impl Directory {
     pub(crate) fn nodes(&self) -> Nodes {
         let given = (0..=NodeIndex::MAX).take(self.given.len());
         given.chain(self.chart().addresses.keys().copied()).collect()
+    }
+
+    /// Whether `node` has any replica.
+    pub(crate) fn is_in_use(&self, node: NodeIndex) -> bool {
+        self.groups().into_iter().any(|group| self.seating(group).nodes().contains(&node))
     }
 
     pub(crate) fn address(&self, node: NodeIndex) -> Option<String> {

@@ -63,6 +63,8 @@ pub(crate) struct Report {
     pub charted: Seating,
     /// Whether its node is about to stop, and so should not be made leader.
     pub stopping: bool,
+    /// Whether its node takes the leader of its vote for impaired.
+    pub wants_new_leader: bool,
 }
 
 pub(crate) type Reports = BTreeMap<NodeIndex, Report>;

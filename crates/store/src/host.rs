@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
@@ -206,6 +206,8 @@ impl Host {
         let mut checks = interval(SEAT_CHECK_INTERVAL);
         let context = self.context.clone();
         replicas.spawn(async move { context.gossip().await });
+        let Context { directory, identity, .. } = self.context.as_ref();
+        replicas.spawn(directory.clone().probe_nodes(Some(identity.index)).map(Ok));
         loop {
             for berth in unrun.drain(..) {
                 replicas.spawn_on(self.clone().run_replica(berth.clone()), &berth.runtime);
@@ -242,6 +244,7 @@ impl Host {
         NodeStatus {
             knows_its_groups: is_in_touch && replicas.iter().all(Option::is_some),
             groups: replicas.into_iter().flatten().map(|replica| replica.status()).collect(),
+            suspicions: self.context.directory.detector.suspicions(),
             ..NodeStatus::new(name, zone.clone(), *identity)
         }
     }
@@ -255,6 +258,7 @@ impl Host {
                 caller.send(&Introduction { identity, peers, chart }).await
             }
             Purpose::Chart => self.context.serve_chart(caller).await,
+            Purpose::Probes => self.context.directory.detector.serve(caller).await,
             Purpose::Status => caller.send(&self.status()).await,
             Purpose::GoOnWithout(node) => {
                 self.replicas().iter().for_each(|replica| replica.go_on_without(node));

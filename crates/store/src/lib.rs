@@ -21,6 +21,7 @@ mod claims;
 mod client;
 mod config;
 mod consensus;
+mod detector;
 mod directory;
 mod disk;
 mod embedded;
@@ -48,11 +49,12 @@ mod territory;
 
 pub use client::{Client, GroupCounts, Progress};
 pub use config::{Error, NodeConfig};
+pub use detector::Suspicion;
 pub use embedded::Embedded;
 pub use folder::handles_panic;
 pub use node::Node;
 pub use shape::{ClusterId, NodeIndex, Shape};
-pub use status::{GroupStatus, Handover, NodeStatus, Phase};
+pub use status::{GroupStatus, Handover, NodeStatus, Phase, link_advice};
 
 /// The version of all that the store puts on a disk or on the wire.
 const FORMAT: u32 = 10;

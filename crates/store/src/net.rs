@@ -79,6 +79,8 @@ pub(crate) enum Purpose {
     GoOnWithout(NodeIndex),
     /// The caller sends its chart, and the node its own.
     Chart,
+    /// The caller sends probes, and the node answers each. See `detector`.
+    Probes,
     /// Something for the node's replica of one group.
     Replica(Group, Service),
     /// The caller sends [claims](crate::claims) for any group, and the node [`Notice`]s.

@@ -11,6 +11,7 @@ use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::{Raft, leader_in_touch};
+use crate::detector::Suspicion;
 use crate::directory::Directory;
 use crate::gate::{Gate, Obstacle};
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
@@ -38,6 +39,8 @@ pub struct NodeStatus {
     pub knows_its_groups: bool,
     /// Its replicas. Empty while it is not running.
     pub groups: Vec<GroupStatus>,
+    /// The other nodes that are slow or out of reach, for it or for any of its clients.
+    pub suspicions: Vec<Suspicion>,
 }
 
 /// One replica of one group.
@@ -116,8 +119,8 @@ pub enum Phase {
 impl NodeStatus {
     pub(crate) fn new(name: &str, zone: Option<String>, identity: Identity) -> Self {
         let Identity { cluster, shape, index } = identity;
-        let (name, groups) = (name.into(), Vec::new());
-        Self { name, zone, index, cluster, shape, fault: None, knows_its_groups: false, groups }
+        let (name, (fault, knows_its_groups, groups, suspicions)) = (name.into(), <_>::default());
+        Self { name, zone, index, cluster, shape, fault, knows_its_groups, groups, suspicions }
     }
 
     /// Whether each of its replicas votes, and is in touch with a leader.
@@ -201,19 +204,50 @@ pub(crate) fn health(
     statuses: &BTreeMap<NodeIndex, Result<NodeStatus, Unavailable>>,
 ) -> Vec<StoreHealth> {
     let awaited: BTreeSet<_> = statuses.values().flatten().flat_map(NodeStatus::awaiting).collect();
+    let links = link_advice(statuses.values().flatten());
     let describe = |(&index, status): (&NodeIndex, &Result<NodeStatus, Unavailable>)| {
         let status = status.as_ref().ok();
         let groups = status.iter().flat_map(|status| &status.groups);
+        let advice = groups.filter_map(|group| group.advice.clone()).unique();
         StoreHealth {
             name: status.map_or_else(|| format!("store-{index}"), |status| status.name.clone()),
             address: directory.address(index).unwrap_or_default(),
             is_ready: status.is_some_and(NodeStatus::is_ready),
             state: status.map(NodeStatus::state),
             is_awaited: awaited.contains(&index),
-            advice: groups.filter_map(|group| group.advice.clone()).unique().collect(),
+            advice: advice.chain(links.get(&index).cloned()).collect(),
         }
     };
     statuses.iter().map(describe).collect()
+}
+
+/// For people: each node that is slow or out of reach, and for whom.
+pub fn link_advice<'a>(
+    statuses: impl Iterator<Item = &'a NodeStatus>,
+) -> BTreeMap<NodeIndex, String> {
+    let evidence =
+        statuses.flat_map(|by| by.suspicions.iter().map(|it| (it.node, (by.index, *it))));
+    let evidence = evidence.into_group_map();
+    let is_at_fault = |node: &NodeIndex| {
+        let against = || evidence.get(node).into_iter().flatten().map(|(_, suspicion)| suspicion);
+        against().any(Suspicion::affects_most_clients)
+            || against().filter(|suspicion| suspicion.is_first_hand).count() > 1
+    };
+    let describe = |(node, evidence): (&NodeIndex, &Vec<(NodeIndex, Suspicion)>)| {
+        // A node with a bad network suspects others at random.
+        let evidence = || evidence.iter().filter(|(by, _)| is_at_fault(node) || !is_at_fault(by));
+        let worst = evidence().map(|(_, it)| (it.clients_affected, it.clients)).max()?;
+        let workers = (worst.0 > 0).then(|| format!("{} of {} workers", worst.0, worst.1));
+        let peers = evidence().filter(|(_, it)| it.is_first_hand);
+        let peers = peers.map(|(by, _)| format!("store node {by}"));
+        let whom = workers.into_iter().chain(peers).join(" and ");
+        let remedy = match is_at_fault(node) {
+            true => "Others lead its groups if they can. Check its network and its load",
+            false => "Check the network between them",
+        };
+        Some((*node, format!("store node {node} is slow or out of reach for {whom}. {remedy}")))
+    };
+    evidence.iter().filter_map(describe).collect()
 }
 
 fn advice(obstacle: &Obstacle) -> Option<String> {

@@ -6,7 +6,7 @@ use std::fmt::{self, Display, Formatter};
 use leaseflow_client::Status;
 use leaseflow_protocol::overview::HeldKey;
 use leaseflow_protocol::roster::Member;
-use leaseflow_store::{GroupStatus, NodeStatus};
+use leaseflow_store::{GroupStatus, NodeStatus, link_advice};
 
 use super::Report;
 
@@ -33,7 +33,7 @@ impl Display for Report {
         }
 
         let statuses = self.stores.iter().filter_map(|store| store.status.as_ref());
-        let groups = statuses.flat_map(|status| &status.groups);
+        let groups = statuses.clone().flat_map(|status| &status.groups);
         for moving in groups.clone().flat_map(moves).collect::<BTreeSet<_>>() {
             writeln!(out, "  {moving}")?;
         }
@@ -44,7 +44,7 @@ impl Display for Report {
             writeln!(out, "  {handover}")?;
         }
         let advice: BTreeSet<_> = groups.filter_map(|group| group.advice.as_ref()).collect();
-        for advice in advice {
+        for advice in advice.into_iter().chain(link_advice(statuses).values()) {
             writeln!(out, "\nThe store says: {advice}.")?;
         }
         if !self.awaiting.is_empty() {

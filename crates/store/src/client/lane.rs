@@ -145,7 +145,10 @@ impl Driver {
         let mut sending = pin!(transmit(writer, unsent));
         self.waiting.iter().for_each(send);
 
-        let pace = self.directory.pace(leader.leadership.node_id);
+        let node = leader.leadership.node_id;
+        let pace = self.directory.pace(node);
+        // One that is about to be replaced may keep answering, and never get to say so.
+        let mut is_suspect = false;
         let mut rival: Option<BoxFuture<'static, Leader>> = None;
         let (mut heard_at, mut answered_at) = (Instant::now(), Instant::now());
         loop {
@@ -157,7 +160,7 @@ impl Driver {
                         Response::Busy => None,
                         Response::Answer(answer) => Some(answer),
                     };
-                    if rival.take().is_some() {
+                    if !is_suspect && rival.take().is_some() {
                         pace.record_silence(heard_at.elapsed());
                     }
                     heard_at = Instant::now();
@@ -171,7 +174,9 @@ impl Driver {
                     if heard_at.elapsed() >= patience || answered_at.elapsed() >= BUSY_MAX {
                         return None;
                     }
-                    if heard_at.elapsed() >= pace.patience(QUIET_MAX) && rival.is_none() {
+                    is_suspect = self.directory.detector.suspects(node);
+                    let is_quiet = heard_at.elapsed() >= pace.patience(QUIET_MAX);
+                    if (is_quiet || is_suspect) && rival.is_none() {
                         rival = Some(self.search.clone().seek(self.group, Some(leader.leadership)));
                     }
                 }

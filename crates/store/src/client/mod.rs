@@ -13,6 +13,7 @@ mod search;
 mod spread;
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, Store, Unavailable};
 use leaseflow_tls::Transport;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use self::rearrange::Progress;
 use self::router::Router;
@@ -39,6 +41,7 @@ pub struct Client {
     directory: Directory,
     layout: Arc<Layout>,
     router: Arc<Router>,
+    _probes: Option<Arc<AbortOnDropHandle<Infallible>>>,
 }
 
 impl Client {
@@ -83,14 +86,20 @@ impl Client {
             let given = if is_complete { addresses.into() } else { peers.into() };
             let directory = Directory::new(network, cluster, shape, given);
             directory.learn(chart);
-            return Ok(Self::over(directory));
+            return Ok(Self::over(directory).probing());
         }
         Err(Unavailable(format!("no store node answered ({})", failures.join("; "))))
     }
 
     pub(crate) fn over(directory: Directory) -> Self {
         let router = Arc::new(Router::new(directory.clone()));
-        Self { layout: Arc::new(directory.shape.layout()), router, directory }
+        Self { layout: Arc::new(directory.shape.layout()), router, directory, _probes: None }
+    }
+
+    /// Gives this client a say in which nodes lead.
+    pub(crate) fn probing(self) -> Self {
+        let probes = tokio::spawn(self.directory.clone().probe_nodes(None));
+        Self { _probes: Some(Arc::new(AbortOnDropHandle::new(probes))), ..self }
     }
 
     /// The cluster that it is connected to. It never talks to another.
@@ -110,8 +119,7 @@ impl Client {
 
     /// Whether a node has any replica, as far as this client has heard.
     pub fn is_in_use(&self, node: NodeIndex) -> bool {
-        let mut groups = self.directory.groups().into_iter();
-        groups.any(|group| self.directory.seating(group).nodes().contains(&node))
+        self.directory.is_in_use(node)
     }
 
     /// What each node says of itself. One that is silent and has no replicas is left out.

@@ -11,6 +11,7 @@ use openraft::RaftMetrics;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendEntriesRequest;
 use openraft::type_config::alias::WatchReceiverOf;
+use tokio::sync::watch;
 
 use crate::chart::Nodes;
 use crate::consensus::{LogId, Types, Vote};
@@ -23,10 +24,15 @@ pub(crate) struct Vetting {
     pub others: Nodes,
     pub metrics: WatchReceiverOf<Types, RaftMetrics<Types>>,
     pub disk: Arc<dyn Disk>,
+    /// A leader that is being replaced, and is sent no acknowledgements meanwhile.
+    pub ignored: watch::Receiver<Option<Vote>>,
 }
 
 impl Vetting {
     pub(super) fn check_append(&self, request: &AppendEntriesRequest<Types>) -> io::Result<()> {
+        if *self.ignored.borrow() == Some(request.vote) {
+            return Err(io::Error::other("that leader is being replaced"));
+        }
         let mut last = request.prev_log_id;
         self.check(request.vote, last)?;
         for entry in &request.entries {

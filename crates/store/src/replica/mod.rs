@@ -62,6 +62,7 @@ pub(crate) struct Replica {
     upkeep_wanted: Notify,
     receiving_snapshot: tokio::sync::Mutex<()>,
     seeking_leader: tokio::sync::Mutex<()>,
+    ignored_leader: watch::Sender<Option<Vote>>,
 }
 
 impl Replica {
@@ -104,6 +105,7 @@ impl Replica {
             upkeep_wanted: Notify::new(),
             receiving_snapshot: tokio::sync::Mutex::default(),
             seeking_leader: tokio::sync::Mutex::default(),
+            ignored_leader: watch::Sender::default(),
         })
     }
 
@@ -120,6 +122,7 @@ impl Replica {
             failure = self.propose(raft) => failure,
             failure = self.lead(raft, led_before.unwrap_or_default()) => failure,
             failure = living => failure,
+            failure = self.replace_impaired_leaders(raft) => failure,
             failure = self.chart_moves(raft) => failure,
             failure = self.chart_children() => failure,
             failure = self.raise_children() => failure,
@@ -219,13 +222,18 @@ impl Replica {
         self.context.is_stopping.load(Ordering::Relaxed)
     }
 
+    fn is_impaired(&self, node: NodeIndex) -> bool {
+        node != self.context.identity.index && self.context.directory.detector.is_impaired(node)
+    }
+
     fn preferred_leader(&self) -> Option<NodeIndex> {
         self.context.directory.chart().preferred_leader(self.context.identity.shape, self.group)
     }
 
     fn vetting(&self, raft: &Raft) -> Vetting {
         let (others, disk) = (self.context.other_nodes(), self.context.disk.clone());
-        Vetting { group: self.group, others, metrics: raft.metrics(), disk }
+        let ignored = self.ignored_leader.subscribe();
+        Vetting { group: self.group, others, metrics: raft.metrics(), disk, ignored }
     }
 
     fn leading(&self) -> Option<Leadership> {
@@ -238,7 +246,9 @@ impl Replica {
         // In this order, so that the seating is at least as late as the standing.
         let (standing, seating) = (self.log.standing().await?, self.seating().await?);
         let (leading, charted) = (self.leading(), self.context.directory.seating(self.group));
-        Ok(Report { standing, lost, open, leading, seating, charted, stopping })
+        let wants_new_leader =
+            standing.vote.is_some_and(|vote| self.is_impaired(vote.leader_id.node_id));
+        Ok(Report { standing, lost, open, leading, seating, charted, stopping, wants_new_leader })
     }
 
     /// The last seating in its log.

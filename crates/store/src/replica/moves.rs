@@ -114,7 +114,8 @@ impl Replica {
             can_lead.unwrap_or(false).then_some(*node)
         });
         let heirs = join_all(asking).await.into_iter().flatten();
-        let Some(heir) = heirs.max_by_key(|node| matched(raft, *node)) else { return false };
+        let heir = heirs.max_by_key(|node| (!self.is_impaired(*node), matched(raft, *node)));
+        let Some(heir) = heir else { return false };
         self.transfer_to(heir, raft).await;
         true
     }

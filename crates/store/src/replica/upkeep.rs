@@ -128,6 +128,7 @@ impl Replica {
             let preferred = self.preferred_leader().unwrap_or(me);
             let matched = raft.metrics().borrow_watched().replication.clone();
             let keeps_up = preferred != me
+                && !self.is_impaired(preferred)
                 && matched.is_some_and(|matched| matched.get(&preferred) >= Some(&last_before));
             last_before = self.log.header().last;
             steady_checks =

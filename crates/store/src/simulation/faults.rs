@@ -256,7 +256,7 @@ impl Run {
         self.reached.insert(if all_vote { "a majority served" } else { "a majority waited" });
     }
 
-    fn heal_all(&mut self, seed: u64) {
+    pub(super) fn heal_all(&mut self, seed: u64) {
         let all = self.shuffled_nodes();
         self.mend(&all);
         self.world.run_until("became ready", World::is_ready);

@@ -7,10 +7,12 @@
 //! STORE_SEEDS=7..8 RUST_LOG=leaseflow_store=debug cargo test ... -- --nocapture
 //! ```
 
+mod bad_links;
 mod bookkeeper;
 mod disk;
 mod faults;
 mod garbage;
+mod gray_failures;
 mod laggards;
 mod moves;
 mod restarts;
@@ -29,6 +31,7 @@ use std::thread;
 const SEEDS: Range<u64> = 0..48;
 const MOVING_SEEDS: Range<u64> = 0..16;
 const SPREADING_SEEDS: Range<u64> = 0..12;
+const BAD_LINK_SEEDS: Range<u64> = 0..12;
 const UNREPLICATED_SEEDS: Range<u64> = 0..8;
 
 fn seeds(usual: Range<u64>) -> Range<u64> {
@@ -55,6 +58,11 @@ fn seeded_moves_of_a_single_replica_never_cost_a_right_answer() {
 #[test]
 fn seeded_spreading_never_costs_a_right_answer() {
     run_seeds(seeds(SPREADING_SEEDS), spreading::run, SPREADING_SEEDS, 7);
+}
+
+#[test]
+fn seeded_bad_links_never_cost_a_right_answer() {
+    run_seeds(seeds(BAD_LINK_SEEDS), gray_failures::run, BAD_LINK_SEEDS, 0);
 }
 
 /// As many seeds as `usual` must between them reach so many rare things.

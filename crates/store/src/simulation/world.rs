@@ -11,8 +11,9 @@ use futures::{StreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use turmoil::Sim;
-use turmoil::net::{TcpListener, TcpStream};
+use turmoil::net::TcpListener;
 
+use super::bad_links;
 use super::disk::SimulatedDisk;
 use super::runtime::NEXT_SEED;
 use crate::client::Client;
@@ -56,7 +57,8 @@ thread_local! {
     pub(super) static HANDSHAKE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-struct Turmoil;
+/// As the machine with this name has it.
+struct Turmoil(String);
 
 impl Network for Turmoil {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
@@ -64,19 +66,19 @@ impl Network for Turmoil {
             if !HANDSHAKE.get().is_zero() {
                 tokio::time::sleep(HANDSHAKE.get()).await;
             }
-            Ok(Connection::over(TcpStream::connect((address, PORT)).await?))
+            bad_links::connect(&self.0, address).await
         })
     }
 }
 
 pub(super) fn directory(shape: Shape) -> Directory {
-    directory_of(shape.nodes, shape)
+    directory_of("", shape.nodes, shape)
 }
 
 /// Has the addresses of only so many nodes.
-fn directory_of(count: NodeIndex, shape: Shape) -> Directory {
+fn directory_of(machine: &str, count: NodeIndex, shape: Shape) -> Directory {
     let addresses = (0..count).map(|index| format!("store-{index}")).collect();
-    Directory::new(Arc::new(Turmoil), CLUSTER, shape, addresses)
+    Directory::new(Arc::new(Turmoil(machine.into())), CLUSTER, shape, addresses)
 }
 
 impl World {
@@ -102,7 +104,7 @@ impl World {
             .ephemeral_ports(PORT + 1..=u16::MAX - 1)
             .tcp_capacity(1 << 12)
             .build();
-        let names = directory_of(shape.nodes + joiners, shape).given.to_vec();
+        let names = directory_of("", shape.nodes + joiners, shape).given.to_vec();
         let (nodes, metrics, cuts) = (Vec::new(), Metrics::new(), Vec::new());
         let mut world = Self { sim, shape, nodes, metrics, names, cuts };
         for index in 0..shape.nodes + joiners {
@@ -130,7 +132,7 @@ impl World {
                 name: name.clone(),
                 zone: None,
                 identity,
-                directory: directory_of(node.addresses_given.get(), identity.shape),
+                directory: directory_of(&name, node.addresses_given.get(), identity.shape),
                 disk: Arc::new(node.disk.clone()),
                 log_retained_bytes,
                 buffer_bytes_max: log_retained_bytes as usize / 2,
@@ -162,7 +164,7 @@ impl World {
     where
         F: Future<Output = ()> + 'static,
     {
-        self.add_client_with(directory(self.shape), work)
+        self.add_client_with(self.shape.nodes, work)
     }
 
     /// One that is given the address of every node.
@@ -170,12 +172,12 @@ impl World {
     where
         F: Future<Output = ()> + 'static,
     {
-        self.add_client_with(directory_of(self.nodes.len() as NodeIndex, self.shape), work);
+        self.add_client_with(self.nodes.len() as NodeIndex, work);
     }
 
     fn add_client_with<F>(
         &mut self,
-        directory: Directory,
+        addresses_given: NodeIndex,
         work: impl FnOnce(Client) -> F + 'static,
     ) -> usize
     where
@@ -183,8 +185,9 @@ impl World {
     {
         let place = self.names.len();
         self.names.push(format!("client-{place}"));
+        let directory = directory_of(&self.names[place], addresses_given, self.shape);
         self.sim.client(self.names[place].as_str(), async move {
-            work(Client::over(directory)).await;
+            work(Client::over(directory).probing()).await;
             Ok(())
         });
         place

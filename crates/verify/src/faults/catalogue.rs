@@ -5,6 +5,7 @@
 use anyhow::Result;
 use leaseflow_cluster::{Role, StoreKind};
 
+use super::network::Degradation;
 use super::{Injury, Nemesis};
 
 /// Something that goes wrong.
@@ -38,6 +39,12 @@ pub enum Fault {
     WorkerFromWorkers,
     /// Cut a leader off from the other store nodes only
     StoreFromStores,
+    /// Cut a leader off from the workers only
+    StoreFromWorkers,
+    /// Lose a quarter of the packets to and from a leader
+    LossyStoreLeader,
+    /// Delay the packets to and from a leader by 50 to 100 ms
+    SlowStoreLeader,
     /// Cut a holder and a leader off from the rest, but not from each other
     SplitCluster,
     /// Kill a leader of records and a holder together
@@ -123,6 +130,9 @@ impl<'a> Nemesis<'a> {
             Fault::WorkerFromStore => self.cut_off(&[Worker], &[Store]).await,
             Fault::WorkerFromWorkers => self.cut_off(&[Worker], &[Worker]).await,
             Fault::StoreFromStores => self.cut_off(&[Store], &[Store]).await,
+            Fault::StoreFromWorkers => self.cut_off(&[Store], &[Worker]).await,
+            Fault::LossyStoreLeader => self.degrade(Store, Degradation::Lossy).await,
+            Fault::SlowStoreLeader => self.degrade(Store, Degradation::Slow).await,
             Fault::SplitCluster => self.cut_off(&[Worker, Store], &[Worker, Store]).await,
             Fault::KillLeaderAndWorker => self.kill_leader_and_worker().await,
             Fault::PauseLeaderAndWorker => self.pause_leader_and_worker().await,

@@ -6,8 +6,10 @@
 //!
 //! A real network forgets a dial that is given up before it gets through. A proxy
 //! delivers the first few of those late, which is harsher, and forgets the rest.
+//!
+//! TCP hides loss, duplication and reordering, so a bad link is only ever a delay here.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::pin::pin;
@@ -15,11 +17,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use leaseflow_cluster::{Link, Router};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep, sleep_until};
 
 const CHUNK_BYTES: usize = 32 << 10;
 const HELLO_BYTES_MAX: u32 = 4 << 10;
@@ -28,9 +32,22 @@ const ABANDONED_DIALS_MAX: usize = 32;
 /// The same, for dials that have said so much that a hang-up behind it cannot be seen.
 const SILENCED_DIALS_MAX: usize = 256;
 const RELISTEN_PAUSE: Duration = Duration::from_millis(50);
+/// For each direction of a connection that is delayed.
+const DELAYED_CHUNKS_MAX: usize = 256;
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+const SYN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What is wrong with all of one node's links, both ways.
+#[derive(Clone, Copy)]
+pub(super) enum Degradation {
+    /// A quarter of all segments wait for a retransmission, and hold up those behind them.
+    Lossy,
+    Slow,
+}
 
 #[derive(Default)]
 struct State {
+    degraded: HashMap<String, Degradation>,
     /// Pairs of a sender, and a receiver that does not hear it.
     cuts: HashSet<(String, String)>,
     dead: HashSet<String>,
@@ -72,8 +89,12 @@ impl Network {
         self.0.send_modify(|state| _ = state.cuts.remove(&(sender.into(), receiver.into())));
     }
 
+    pub(super) fn degrade(&self, node: &str, how: Degradation) {
+        self.0.send_modify(|state| _ = state.degraded.insert(node.into(), how));
+    }
+
     pub(super) fn heal(&self) {
-        self.0.send_modify(|state| state.cuts.clear());
+        self.0.send_modify(|state| (state.cuts, state.degraded) = Default::default());
     }
 
     pub(super) fn mark_dead(&self, node: &str) {
@@ -104,7 +125,7 @@ impl Proxy {
     async fn serve(self, address: SocketAddr) {
         while self.until(|state| !state.dead.contains(&self.to)).await.is_ok() {
             tokio::select! {
-                _ = self.accept(address) => tokio::time::sleep(RELISTEN_PAUSE).await,
+                _ = self.accept(address) => sleep(RELISTEN_PAUSE).await,
                 _ = self.until(|state| state.dead.contains(&self.to)) => {}
             }
             if self.state.has_changed().is_err() {
@@ -145,6 +166,11 @@ impl Proxy {
         said: &mut Vec<u8>,
     ) -> io::Result<TcpStream> {
         let mut dial = pin!(async {
+            for delay in
+                [(); 2].into_iter().filter_map(|()| self.delay(from, &self.to, SYN_TIMEOUT))
+            {
+                sleep(delay).await;
+            }
             self.until_open(from, &self.to).await?;
             TcpStream::connect(self.target).await
         });
@@ -170,16 +196,45 @@ impl Proxy {
         sender: &str,
         receiver: &str,
     ) -> io::Result<()> {
-        let mut chunk = vec![0; CHUNK_BYTES];
+        let (mut chunk, mut delayed) = (vec![0; CHUNK_BYTES], VecDeque::new());
+        let mut has_ended = false;
         loop {
-            let read = source.read(&mut chunk).await;
+            let due = delayed.front().map(|(due, _)| *due);
+            let read = tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(due.map(sleep_until)) => {
+                    delayed.pop_front().expect("it was due").1
+                }
+                read = source.read(&mut chunk), if !has_ended && delayed.len() < DELAYED_CHUNKS_MAX => {
+                    has_ended = !matches!(read, Ok(1..));
+                    let read = read.map(|length| chunk[..length].to_vec());
+                    let delay = self.delay(sender, receiver, RETRANSMISSION_TIMEOUT);
+                    if delay.is_some() || due.is_some() {
+                        delayed.push_back((Instant::now() + delay.unwrap_or_default(), read));
+                        continue;
+                    }
+                    read
+                }
+            };
             self.until_open(sender, receiver).await?;
-            match read? {
-                0 => return Ok(()),
+            match &read?[..] {
+                [] => return Ok(()),
                 // If the receiver has gone, the other direction will say so when it may.
-                length => _ = sink.write_all(&chunk[..length]).await,
+                bytes => _ = sink.write_all(bytes).await,
             }
         }
+    }
+
+    /// For one segment, which is first sent again after `timeout`.
+    fn delay(&self, sender: &str, receiver: &str, timeout: Duration) -> Option<Duration> {
+        let degraded = &self.state.borrow().degraded;
+        Some(match degraded.get(sender).or(degraded.get(receiver))? {
+            Degradation::Lossy => {
+                let losses = (0..5).take_while(|_| rand::random_ratio(1, 4)).count();
+                timeout * ((1 << losses) - 1)
+            }
+            Degradation::Slow => Duration::from_millis(rand::random_range(50..=100)),
+        })
     }
 
     async fn until_open(&self, sender: &str, receiver: &str) -> io::Result<()> {
@@ -212,7 +267,7 @@ async fn read_hello(caller: &mut TcpStream) -> io::Result<(String, Vec<u8>)> {
 mod tests {
     use futures::stream::{FuturesUnordered, StreamExt};
     use leaseflow_cluster::Ports;
-    use tokio::time::{sleep, timeout};
+    use tokio::time::timeout;
 
     use super::*;
 
@@ -254,6 +309,26 @@ mod tests {
         assert!(TcpStream::connect(address).await.is_err());
         network.mark_running("worker-0");
         dial(address).await;
+    }
+
+    #[tokio::test]
+    async fn a_slow_link_delays_bytes_and_keeps_their_order_after_it_heals() {
+        let (network, ports) = (Network::default(), Ports::reserve(1).unwrap());
+        let node = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let link = Link { from: Some("near"), to: "far", address: node.local_addr().unwrap() };
+        let mut caller = dial(network.router(ports.base())(link)).await;
+        let mut callee = node.accept().await.unwrap().0;
+        network.degrade("far", Degradation::Slow);
+        let sent_at = Instant::now();
+        caller.write_u8(1).await.unwrap();
+        assert_eq!(callee.read_u8().await.unwrap(), 1);
+        assert!(sent_at.elapsed() >= Duration::from_millis(50));
+
+        caller.write_u8(2).await.unwrap();
+        sleep(A_WHILE / 10).await;
+        network.heal();
+        caller.write_u8(3).await.unwrap();
+        assert_eq!(callee.read_u16().await.unwrap(), 0x0203);
     }
 
     #[tokio::test]

@@ -8,6 +8,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
+use super::network::Degradation;
 use super::victims::names;
 use super::{CALM, Fault, Injury, Nemesis, TAKEOVER_TIMEOUT};
 
@@ -85,6 +86,16 @@ impl<'a> Nemesis<'a> {
         }
         let affliction = if is_deaf { "deaf" } else { "mute" };
         Ok(Injury::to(vec![victim], format!("make {} {affliction}", victim.name)))
+    }
+
+    pub(super) async fn degrade(&mut self, role: Role, how: Degradation) -> Result<Injury<'a>> {
+        let victim = self.aim(role).await?;
+        self.testbed.network.degrade(&victim.name, how);
+        let how = match how {
+            Degradation::Lossy => "lossy",
+            Degradation::Slow => "slow",
+        };
+        Ok(Injury::to(vec![victim], format!("make the links of {} {how}", victim.name)))
     }
 
     pub(super) async fn kill_all(&mut self) -> Result<Injury<'a>> {
