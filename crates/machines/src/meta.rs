@@ -38,7 +38,10 @@ impl Meta {
     /// Carries out a request. Every replica must be given the same `wall_ms`
     /// for it, but that clock may jump either way.
     pub fn apply(&mut self, request: MetaRequest, wall_ms: u64) -> Reply {
-        self.roster.advance_clock(wall_ms);
+        // That the store can reach itself does not show that any worker could have renewed.
+        if !matches!(request, MetaRequest::Await { .. }) {
+            self.roster.advance_clock(wall_ms);
+        }
         // A renewal is heard before anyone is judged, and told of the verdicts.
         if let MetaRequest::Renew(renewal) = &request {
             self.roster.renew(renewal.clone());

@@ -68,6 +68,11 @@ impl Cluster {
         }
     }
 
+    /// A record group says that it has awaited this tenure for so long.
+    fn await_replay(&mut self, tenure: u32, waited_ms: u64) -> Reply {
+        self.apply(MetaRequest::Await { tenures: vec![Tenure(tenure)], waited_ms })
+    }
+
     fn verdicts(&self) -> Vec<(u32, Verdict)> {
         let members = self.meta.view().members.into_iter();
         members.filter_map(|member| Some((member.tenure.0, member.verdict?))).collect()
@@ -94,6 +99,39 @@ fn outages_and_clock_jumps_expire_nobody() {
     assert_eq!(cluster.verdicts(), []);
     cluster.pass(2000, &[1], &[]);
     assert_eq!(cluster.verdicts(), [(2, Verdict::Expired)]);
+}
+
+#[test]
+fn an_awaited_tenure_may_miss_two_renewals_and_no_more() {
+    let mut cluster = Cluster::of(3);
+    cluster.pass(400, &[1], &[]);
+    cluster.await_replay(2, 0);
+    assert_eq!(cluster.verdicts(), []);
+    cluster.pass(100, &[1], &[]);
+    assert_eq!(cluster.await_replay(2, 0), Reply::Retired(vec![]));
+    assert_eq!(cluster.verdicts(), [(2, Verdict::Awaited)]);
+    cluster.apply(MetaRequest::Retire(Tenure(2)));
+    assert_eq!(cluster.await_replay(2, 0), Reply::Retired(vec![Tenure(2)]));
+}
+
+#[test]
+fn an_awaited_tenure_that_renews_has_one_lease_in_which_to_replay() {
+    let mut cluster = Cluster::of(2);
+    cluster.pass(2000, &[1, 2], &[]);
+    cluster.await_replay(2, 1999);
+    assert_eq!(cluster.verdicts(), []);
+    cluster.await_replay(2, 2000);
+    assert_eq!(cluster.verdicts(), [(2, Verdict::Awaited)]);
+}
+
+#[test]
+fn a_grace_period_that_no_worker_can_reach_expires_nobody() {
+    let mut cluster = Cluster::of(2);
+    for _ in 0..100 {
+        cluster.wall_ms += 100;
+        cluster.await_replay(2, 0);
+    }
+    assert_eq!(cluster.verdicts(), []);
 }
 
 #[test]

@@ -315,6 +315,19 @@ fn s08_a_deleted_value_comes_back_neither_as_a_write_back_nor_as_a_lead() {
 }
 
 #[test]
+fn s08_a_key_that_was_only_read_leaves_no_row_once_its_holder_is_retired() {
+    let mut leader = Leader::first();
+    let granted = leader.grant(ANN, &key(), &[]);
+    leader.write_back(&key(), &granted);
+    leader.raise_floor();
+    assert_eq!(leader.table.get(&key()), Some(&granted), "Ann may still write it");
+
+    leader.apply(RecordRequest::Retire(ANN));
+    leader.raise_floor();
+    assert_eq!(leader.table.get(&key()), None);
+}
+
+#[test]
 fn s09_the_floor_passes_no_grant() {
     let mut leader = Leader::first();
     let granted = leader.grant(ANN, &key(), &[]);
