@@ -22,6 +22,8 @@ use tokio_rustls::rustls::pki_types::ServerName;
 
 /// From one sender to one worker. Requests beyond it wait, and that is timed.
 const CONNECTIONS_MAX: usize = 512;
+/// Without a bound, slow handshakes make more requests wait, and those start more handshakes.
+const DIALS_MAX: usize = 4;
 const HEADERS_MAX: usize = 16;
 const READ_BYTES: usize = 1 << 10;
 
@@ -33,6 +35,7 @@ pub(super) struct Http {
     headers: String,
     tls: Option<(TlsConnector, ServerName<'static>)>,
     turns: Semaphore,
+    dials: Semaphore,
     idle: RefCell<Vec<Connection>>,
 }
 
@@ -72,8 +75,8 @@ impl Http {
             headers
                 .extend(token.iter().map(|it| format!("authorization: Bearer {}\r\n", it.trim())));
         }
-        let turns = Semaphore::new(CONNECTIONS_MAX);
-        Ok(Self { address, headers, tls, turns, idle: RefCell::default() })
+        let [turns, dials] = [CONNECTIONS_MAX, DIALS_MAX].map(Semaphore::new);
+        Ok(Self { address, headers, tls, turns, dials, idle: RefCell::default() })
     }
 
     pub(super) async fn call(&self, operation: Operation, timeout: Duration) -> Answer {
@@ -110,6 +113,10 @@ impl Http {
     }
 
     async fn connect(&self) -> io::Result<Connection> {
+        let _dial = self.dials.acquire().await;
+        if let Some(freed_meanwhile) = self.take_idle() {
+            return Ok(freed_meanwhile);
+        }
         let socket = TcpStream::connect(&self.address).await?;
         socket.set_nodelay(true)?;
         let stream: Box<dyn Stream> = match &self.tls {
