@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::{ValueEnum, value_parser};
 use tempfile::TempDir;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::scenario::{P99_MS_MAX, Scenario};
 use crate::system::System;
@@ -108,6 +109,9 @@ pub(crate) struct LoadArgs {
     /// Keep the accounts under this name, so that later runs need not open them again
     #[arg(long, value_name = "NAME")]
     pub(crate) books: Option<String>,
+    /// Save the store's data in this folder once it is loaded, and start later runs from a copy
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["url", "postgres", "tls"])]
+    pub(crate) images: Option<PathBuf>,
     /// Check each answer, but do not read the books, which takes long in a large cluster
     #[arg(long)]
     pub(crate) answers_only: bool,
@@ -160,11 +164,24 @@ impl Args {
     pub(crate) fn systems(&self) -> &[System] {
         if self.compare { System::value_variants() } else { &self.systems }
     }
+
+    /// Where the data that these flags load is saved, or will be.
+    pub(crate) fn image(&self) -> Option<PathBuf> {
+        let ClusterArgs { stores, store_flags, .. } = &self.cluster;
+        let contents = format!("{} {stores} {store_flags:?}", self.load.accounts_name()?);
+        Some(self.load.images.as_ref()?.join(format!("{:016x}", xxh3_64(contents.as_bytes()))))
+    }
 }
 
 impl LoadArgs {
     pub(crate) fn scale(&self) -> f64 {
         self.scale.unwrap_or(core_count() as f64 / 1000.0)
+    }
+
+    /// What the accounts are known by, if they outlast the run.
+    pub(crate) fn accounts_name(&self) -> Option<String> {
+        let books = self.books.as_deref().or(self.images.as_ref().map(|_| ""))?;
+        Some(format!("{books} {} {} {}", self.scale(), self.counters, self.old_receipts))
     }
 
     pub(crate) fn protocol(&self) -> Protocol {

@@ -85,7 +85,7 @@ async fn run_once(
         System::Leaseflow => {
             let testbed = match kept.take() {
                 Some(testbed) => testbed,
-                None => Testbed::open(cluster, load.part).await?,
+                None => Testbed::open(cluster, load.part, args.image()).await?,
             };
             let report = scenario.run(load, &testbed).await.and_then(|it| publish(it, args));
             if let Err(error) = report {

@@ -54,11 +54,10 @@ impl<'a, S: Subject> Workload<'a, S> {
         seed: u64,
     ) -> Result<Self> {
         let (count, started) = (population.account_count(), Instant::now());
-        let names = args.books.as_ref().map_or_else(Names::fresh, |books| {
+        let names = args.accounts_name().map_or_else(Names::fresh, |name| {
             // The seed is all that the parts of a run have in common.
             let run = if args.part.count > 1 { seed } else { rand::random() };
-            let books = format!("{books} {} {} {}", args.scale(), args.counters, args.old_receipts);
-            Names::shared(&books, run)
+            Names::lasting(&name, run, args.books.is_some())
         });
         let population = population.with_counters(args.counters).with_old_rides(args.old_receipts);
         testbed

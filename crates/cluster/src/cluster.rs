@@ -173,7 +173,10 @@ impl Cluster {
         }
         let founders = &cluster.nodes[..cluster.nodes.len() - spec.spare_stores];
         for node in founders.iter().filter(|node| !node.is_postgres()) {
-            node.create().await?;
+            match &spec.image {
+                Some(image) if node.role == Role::Store => crate::image::restore(image, node)?,
+                _ => node.create().await?,
+            }
         }
         for shard in cluster.postgres_shards() {
             shard.create().await?;

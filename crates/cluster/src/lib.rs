@@ -27,6 +27,7 @@
 
 mod cluster;
 mod grow;
+mod image;
 mod lock;
 mod node;
 mod ports;

@@ -58,6 +58,8 @@ pub struct Spec {
     pub router: Router,
     /// Whether nodes outlive the caller's terminal, and ignore its Ctrl-C.
     pub detached: bool,
+    /// The data to start with, from [`Cluster::save_image`](crate::Cluster::save_image).
+    pub image: Option<PathBuf>,
 }
 
 /// What all of a cluster's commands have in common.
@@ -66,6 +68,8 @@ struct Site {
     root: PathBuf,
     machine: Machine,
     cluster_id: String,
+    /// Its own, though clusters from one image share an id.
+    nonce: String,
 }
 
 impl Spec {
@@ -90,6 +94,7 @@ impl Spec {
             secured: false,
             router: Arc::new(|link| link.address),
             detached: false,
+            image: None,
         }
     }
 
@@ -120,11 +125,16 @@ impl Spec {
             "{port_count} ports do not fit from port {}; pass another --base-port",
             self.base_port
         );
+        let nonce = format!("{:016x}", rand::random::<u64>());
         let site = Site {
             binary: path::absolute(&self.binary)?,
             root: path::absolute(&self.dir)?,
             machine: Machine::detect(),
-            cluster_id: format!("{:016x}", rand::random::<u64>()),
+            cluster_id: self
+                .image
+                .as_deref()
+                .map_or(Ok(nonce.clone()), crate::image::cluster_id)?,
+            nonce,
         };
         let workers = (0..self.workers).map(|index| (Role::Worker, index));
         let stores = (0..self.stores).map(|index| (Role::Store, index));
@@ -154,7 +164,7 @@ impl Spec {
             node.url = postgres::url([peer_address]);
             node.command = self.postgres_command(&node, site)?;
         } else {
-            let marker_dir = format!("leaseflow-{}-{}", site.cluster_id, node.name);
+            let marker_dir = format!("leaseflow-{}-{}", site.nonce, node.name);
             node.marker_dir = (role == Role::Store && Path::new(SHARED_MEMORY).is_dir())
                 .then(|| Path::new(SHARED_MEMORY).join(marker_dir));
             node.command = self.leaseflow_command(&node, index, site);

@@ -40,10 +40,10 @@ impl Names {
         Self { salt, run_salt: salt, is_shared: false }
     }
 
-    /// For a `run` on the accounts that are called `books`.
-    pub(crate) fn shared(books: &str, run: u64) -> Self {
+    /// For a `run` on the accounts that are called `books`, which earlier runs may have shared.
+    pub(crate) fn lasting(books: &str, run: u64, is_shared: bool) -> Self {
         let salt = xxh3_64_with_seed(books.as_bytes(), 0);
-        Self { salt, run_salt: hash(run, salt), is_shared: true }
+        Self { salt, run_salt: hash(run, salt), is_shared }
     }
 
     /// Whether earlier runs may have used the accounts.

@@ -105,8 +105,8 @@ impl Scenario {
             Self::StormFlood | Self::Uniform | Self::Transfer | Self::HotKey | Self::Spikes
         );
         ensure!(
-            !has_transfers || args.load.books.is_none(),
-            "{self} leaves no receipts for a later run to check; leave out --books"
+            !has_transfers || args.load.accounts_name().is_none(),
+            "{self} has accounts of its own, and no receipts; leave out --books and --images"
         );
         ensure!(
             args.load.part.count == 1 || self != Self::Mixed && args.scenarios == [self],

@@ -49,20 +49,26 @@ pub(crate) struct Testbed {
     /// The workers that this generator sends to, and the nodes that it reads the metrics of.
     part: Share,
     pub(crate) credentials: Credentials,
+    /// Where its data is saved once the accounts are open, unless it started from there.
+    image: Option<PathBuf>,
     /// Before `folder`, so that the nodes are gone before their files are.
     own: Option<(Guard, Ports)>,
     folder: TempDir,
 }
 
 impl Testbed {
-    pub(crate) async fn open(args: &ClusterArgs, part: Share) -> Result<Self> {
+    pub(crate) async fn open(
+        args: &ClusterArgs,
+        part: Share,
+        image: Option<PathBuf>,
+    ) -> Result<Self> {
         let folder = args.new_folder()?;
         let (worker_urls, store_urls, own) = match &args.url {
             Some(url) => {
                 (discover_workers(url, &args.credentials).await?, args.store_urls.clone(), None)
             }
             None => {
-                let (cluster, ports) = start(args, folder.path()).await?;
+                let (cluster, ports) = start(args, folder.path(), image.as_deref()).await?;
                 let stores = cluster.with_role(Role::Store).map(|node| node.url.clone()).collect();
                 (cluster.worker_urls(), stores, Some((cluster, ports)))
             }
@@ -74,7 +80,7 @@ impl Testbed {
             clients
                 .push(Client::connect_with([url], &credentials).await?.with_timeout(ADMIN_TIMEOUT));
         }
-        Ok(Self { clients, worker_urls, store_urls, part, credentials, own, folder })
+        Ok(Self { clients, worker_urls, store_urls, part, credentials, image, own, folder })
     }
 
     pub(crate) fn workers(&self) -> usize {
@@ -143,7 +149,7 @@ impl Testbed {
     }
 }
 
-async fn start(args: &ClusterArgs, folder: &Path) -> Result<(Guard, Ports)> {
+async fn start(args: &ClusterArgs, folder: &Path, image: Option<&Path>) -> Result<(Guard, Ports)> {
     let spec = Spec::new(env::current_exe()?, folder, args.worker_count(), args.stores, 0);
     let spec @ Spec { workers, stores, .. } = spec.on_postgres(args.postgres);
     eprintln!("starting {workers} workers and {stores} store nodes in {}", folder.display());
@@ -156,9 +162,16 @@ async fn start(args: &ClusterArgs, folder: &Path) -> Result<(Guard, Ports)> {
         },
         base_port: ports.base(),
         secured: args.tls,
+        image: image.filter(|image| Cluster::has_image(image)).map(Path::to_owned),
         ..spec
     };
-    Ok((Cluster::up(&spec).await?.down_on_drop(), ports))
+    let cluster = Cluster::up(&spec).await.map_err(|error| match &spec.image {
+        Some(image) => {
+            error.context(format!("if the store has changed, remove {}", image.display()))
+        }
+        None => error,
+    });
+    Ok((cluster?.down_on_drop(), ports))
 }
 
 /// In an order that is the same for everyone who asks.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use leaseflow_cluster::{Node, Role, UsageWatch};
+use leaseflow_cluster::{Cluster, Node, Role, UsageWatch};
 
 use super::{Clients, Floors, Meter, Protocol, Testbed};
 use crate::args::{LoadArgs, core_count};
@@ -76,10 +76,13 @@ impl Subject for Testbed {
         self.check_run_is_new(names).await?;
         if self.part.index == 0 {
             self.deploy(args.counters).await?;
+            self.open_accounts(names, population, progress).await?;
+            if let Some(image) = self.image.as_ref().filter(|image| !Cluster::has_image(image)) {
+                self.cluster()?.save_image(image).await?;
+            }
             if let Some(seconds) = args.id_window {
                 self.set_id_window(u64::from(seconds) * 1000).await?;
             }
-            self.open_accounts(names, population, progress).await?;
         }
         if let Some((cluster, _)) = &self.own {
             postgres_tuning::come_to_rest(cluster).await?;

@@ -57,6 +57,15 @@ async fn old_rides_are_loaded_as_if_they_had_been_settled() {
 }
 
 #[tokio::test]
+async fn each_run_from_an_image_starts_with_the_opening_balances() {
+    let place = Place::new().await;
+    // A receipt that an earlier run had left would be a fault in these books.
+    let reports = bench(&place, "steady hot-promo steady --images images --seconds 1 --workers 2");
+    assert!(reports.iter().all(|report| report["books"]["receipts"].as_u64() > Some(0)));
+    assert_eq!(fs::read_dir(place.path("images")).unwrap().count(), 1);
+}
+
+#[tokio::test]
 async fn named_books_serve_later_runs_and_several_generators() {
     // Not a second `Place`: a small machine has only one turn to give.
     let (test, other) = (TestCluster::start().await, tempfile::tempdir().unwrap());
