@@ -11,7 +11,8 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [No locality, the flood, and slow seconds](storms.md): what placement costs where it cannot help
 - [Contended work](contention.md): ending a fight over keys by moving the work
 - [A backlog on a hot key](backlogs.md): lines, loans, and keys that are named after a number
-- [One quorum write for new and cold keys](new-keys.md): running on a forecast of the claim
+- [Soft claims](soft-claims.md): one durable write for each settle, and [the fast path](fast-path.md) step by step
+- [Forecasts](new-keys.md), which soft claims replaced
 - [Counters](counters.md): one key that outruns one thread
 - [Learned routes](learned-routes.md): skipping the hop
 - [A consistent cut](consistent-cut.md), without stopping commits
