@@ -58,6 +58,10 @@ pub(super) struct Frozen {
     changes: Arc<Changes>,
 }
 
+pub(super) fn half_bytes(group: Group, buffer_bytes_max: usize) -> usize {
+    if matches!(group, Group::Records(_)) { buffer_bytes_max } else { 0 }
+}
+
 impl Applier {
     pub(super) fn load(
         group: Group,
@@ -67,11 +71,10 @@ impl Applier {
     ) -> io::Result<Self> {
         let Saved { applied, state } = Saved::read(table.clone())?;
         let state = if state.is_empty() { State::first(shape, group) } else { decode(&state)? };
-        let half_bytes = if matches!(group, Group::Records(_)) { buffer_bytes_max } else { 0 };
         let mut applier = Self {
             table_rows: table.row_count_estimate().into(),
             table,
-            buffer: Buffer::new(half_bytes),
+            buffer: Buffer::new(half_bytes(group, buffer_bytes_max)),
             applied,
             state,
             leader: Mutex::default(),

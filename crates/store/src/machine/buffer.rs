@@ -2,7 +2,7 @@
 //!
 //! Changes are made to the *fresh* half. A checkpoint *freezes* that, and writes it
 //! to the table as one sorted run, so a row that changed many times is written once.
-//! The frozen half stays until the next checkpoint, whether or not it is written.
+//! The frozen half is dropped once the table has it.
 //!
 //! Every change is an offer, which may be made twice. So the halves bring up to date any row
 //! that was read from the table since a frozen half was last dropped.
@@ -30,8 +30,8 @@ pub(super) struct Buffer {
 
 impl Buffer {
     pub(super) fn new(half_bytes: usize) -> Self {
-        let half = || Changes::with_capacity(half_bytes);
-        Self { fresh: half(), frozen: Arc::new(half()), generation: 0, scratch: Vec::new() }
+        let fresh = Changes::with_capacity(half_bytes);
+        Self { fresh, frozen: Arc::default(), generation: 0, scratch: Vec::new() }
     }
 
     pub(super) fn fresh_bytes(&self) -> usize {
@@ -73,7 +73,8 @@ impl Buffer {
         changed(older, self.fresh.sorted_from(first))
     }
 
-    /// Gives up the frozen half, which the table must have by now.
+    /// Gives up the frozen half, which the table must have by now. It must go before the table is
+    /// told of a later floor, or an old offer in it would show where a tombstone was dropped (S8).
     pub(super) fn take_frozen(&mut self) -> Changes {
         self.generation += 1;
         Arc::into_inner(std::mem::take(&mut self.frozen)).unwrap_or_default()

@@ -26,10 +26,11 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::RwLock;
 use tokio::sync::Mutex;
 
-use self::applier::Applier;
+use self::applier::{Applier, half_bytes};
 pub(crate) use self::records::is_obsolete_row;
 pub(crate) use self::saved::{Applied, Saved};
 use self::state::Effect;
+use crate::changes::Changes;
 use crate::consensus::{Entry, LogId, Proposal, Types, blocking, decode, encode, epoch_of};
 use crate::disk::{Cursor, Table};
 use crate::net::MESSAGE_BYTES_MAX;
@@ -60,8 +61,8 @@ pub(crate) struct Machine {
     applier: Arc<RwLock<Applier>>,
     /// Held while an entry is applied, so that no checkpoint has part of one.
     entry_turn: Arc<Mutex<()>>,
-    /// Whether the table has all that was frozen. Held from a freeze until it has.
-    is_written: Arc<Mutex<bool>>,
+    /// The buffer's idle half. Held from a freeze until the table has that, and lost if it fails to.
+    spare_half: Arc<Mutex<Option<Changes>>>,
 }
 
 impl Machine {
@@ -74,13 +75,14 @@ impl Machine {
     ) -> io::Result<(Self, Option<LogId>)> {
         let applier = Applier::load(group, shape, table, buffer_bytes_max)?;
         let applied = applier.applied.last_log_id;
+        let spare_half = Changes::with_capacity(half_bytes(group, buffer_bytes_max));
         let machine = Self {
             group,
             shape,
             buffer_bytes_max,
             applier: Arc::new(RwLock::new(applier)),
             entry_turn: Arc::default(),
-            is_written: Arc::new(Mutex::new(true)),
+            spare_half: Arc::new(Mutex::new(Some(spare_half))),
         };
         Ok((machine, applied))
     }
@@ -147,20 +149,18 @@ impl Machine {
 
     /// Brings the table up to date, and returns it. Entries can be applied meanwhile.
     async fn write_buffer(&self) -> io::Result<Arc<dyn Table>> {
-        let mut is_written = self.is_written.lock().await;
-        if !std::mem::take(&mut *is_written) {
-            return Err(io::Error::other("an earlier write to the table has failed"));
-        }
-        let mut spare = self.between_entries(|applier| applier.buffer.take_frozen()).await;
-        // Emptying a large half takes milliseconds, which entries should not wait for.
-        let spare = blocking(move || {
-            spare.clear();
-            Ok(spare)
-        })
-        .await?;
+        let mut spare_half = self.spare_half.lock().await;
+        let failed = || io::Error::other("an earlier write to the table has failed");
+        let spare = spare_half.take().ok_or_else(failed)?;
         let frozen = self.between_entries(|applier| applier.freeze(spare)).await;
         let table = blocking(move || frozen.write().map(|()| frozen.table)).await?;
-        *is_written = true;
+        let mut written = self.between_entries(|applier| applier.buffer.take_frozen()).await;
+        // Emptying a large half takes milliseconds, which entries should not wait for.
+        let emptied = blocking(move || {
+            written.clear();
+            Ok(written)
+        });
+        *spare_half = Some(emptied.await?);
         Ok(table)
     }
 
