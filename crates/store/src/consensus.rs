@@ -170,6 +170,9 @@ pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     match Handle::current().runtime_flavor() {
+        #[cfg(test)]
+        RuntimeFlavor::CurrentThread => crate::simulation::runtime::slowly(work()).await,
+        #[cfg(not(test))]
         RuntimeFlavor::CurrentThread => work(),
         _ => tokio::task::spawn_blocking(work).await?,
     }

@@ -202,7 +202,7 @@ impl Bookkeeper {
     }
 }
 
-async fn insist(client: &Client, request: Request) -> Reply {
+pub(super) async fn insist(client: &Client, request: Request) -> Reply {
     loop {
         if let Ok(reply) = client.call(request.clone()).await {
             return reply;

@@ -17,8 +17,10 @@ mod laggards;
 mod moves;
 mod restarts;
 mod revivals;
+mod rivals;
 pub(crate) mod runtime;
 mod scripts;
+mod soft_claims;
 mod spreading;
 mod workload;
 mod world;
@@ -31,6 +33,7 @@ use std::thread;
 const SEEDS: Range<u64> = 0..48;
 const MOVING_SEEDS: Range<u64> = 0..16;
 const SPREADING_SEEDS: Range<u64> = 0..12;
+const SOFT_CLAIM_SEEDS: Range<u64> = 0..12;
 const BAD_LINK_SEEDS: Range<u64> = 0..12;
 const UNREPLICATED_SEEDS: Range<u64> = 0..8;
 
@@ -63,6 +66,11 @@ fn seeded_spreading_never_costs_a_right_answer() {
 #[test]
 fn seeded_bad_links_never_cost_a_right_answer() {
     run_seeds(seeds(BAD_LINK_SEEDS), gray_failures::run, BAD_LINK_SEEDS, 0);
+}
+
+#[test]
+fn seeded_soft_claims_never_have_two_holders_or_lose_a_write() {
+    run_seeds(seeds(SOFT_CLAIM_SEEDS), soft_claims::run, SOFT_CLAIM_SEEDS, 7);
 }
 
 /// As many seeds as `usual` must between them reach so many rare things.

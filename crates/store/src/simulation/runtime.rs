@@ -10,13 +10,15 @@ use std::time::Duration;
 use futures::FutureExt;
 use openraft::async_runtime::watch::{RecvError, SendError, Watch, WatchReceiver, WatchSender};
 use openraft::{AsyncRuntime, TokioRuntime};
-use rand_openraft::SeedableRng;
 use rand_openraft::rngs::SmallRng;
+use rand_openraft::{Rng, SeedableRng};
 use tokio::sync::{Notify, watch};
 
 thread_local! {
     /// Each simulation has a thread to itself.
     pub(super) static NEXT_SEED: Cell<u64> = const { Cell::new(0) };
+    /// How long work that would wait for a disk may take.
+    pub(super) static BLOCKING_MS_MAX: Cell<u64> = const { Cell::new(0) };
 }
 
 #[derive(Debug)]
@@ -148,4 +150,13 @@ impl<T> Clone for Receiver<T> {
     fn clone(&self) -> Self {
         Self(self.0.clone(), self.1.clone())
     }
+}
+
+/// Gives the result of work that is already done, and so may be out of date by then.
+pub(crate) async fn slowly<T>(result: T) -> T {
+    if BLOCKING_MS_MAX.get() > 0 && Seeded::thread_rng().next_u64().is_multiple_of(8) {
+        let ms = Seeded::thread_rng().next_u64() % BLOCKING_MS_MAX.get();
+        tokio::time::sleep(Duration::from_millis(ms)).await;
+    }
+    result
 }

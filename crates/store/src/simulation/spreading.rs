@@ -63,7 +63,12 @@ pub(super) fn run(seed: u64) -> Story {
     run.into_story()
 }
 
-async fn operate(client: Client, node_count: usize, seed: u64, is_healed: Rc<Cell<bool>>) {
+pub(super) async fn operate(
+    client: Client,
+    node_count: usize,
+    seed: u64,
+    is_healed: Rc<Cell<bool>>,
+) {
     let mut random = SmallRng::seed_from_u64(!seed);
     while !is_healed.get() {
         let patience = Duration::from_millis(random.random_range(0..2000));
@@ -84,13 +89,13 @@ async fn operate(client: Client, node_count: usize, seed: u64, is_healed: Rc<Cel
     }
 }
 
-fn is_amid_a_handover(world: &World) -> bool {
+pub(super) fn is_amid_a_handover(world: &World) -> bool {
     let mut groups = world.statuses().flat_map(|status| status.groups);
     groups.any(|group| group.handover.is_some_and(|handover| handover.percent.is_some()))
 }
 
 /// A client may take long, so long as it is not stuck.
-fn await_end(world: &mut World, client: usize) {
+pub(super) fn await_end(world: &mut World, client: usize) {
     for _ in 0..600 {
         if !world.sim.is_host_running(world.names[client].as_str()) {
             return;
