@@ -20,11 +20,11 @@ Then we printed why each request was refused, each handoff of the promo, and wha
 
 ## The design
 
-- Only 512 of a hot key's jobs have a turn at once. The rest wait in its [line](../crates/engine/src/life/line.rs), with
+- Only 512 of a hot key's jobs have a turn at once. The rest wait in its line, with
   no keys. A job that is slow to gather gives up its turn, so a slow store or a lost worker idles nothing.
-- A key [stays with its backlog](../crates/engine/src/life/backlog.rs) unless a much hotter key wants it. After a loan
+- A key [stays with its backlog](../crates/engine/src/leases/contention.rs) unless a much hotter key wants it. After a loan
   it is at home for as long as it was away, and the jobs that waited there have had no setback.
-- A key's [lane](../crates/engine/src/lanes.rs) may be twice as wide, and does not narrow while it is shrinking by itself.
+- A key's lane may be twice as wide, and does not narrow while it is shrinking by itself.
   A job that waited for another worker's key is allowed six more round trips before it is late.
 
 ## In virtual time

@@ -32,7 +32,7 @@ to count. Their senders then waited out a timeout, which a long pause had raised
 
 ## The design
 
-- A job with four hops and setbacks [rallies](../crates/engine/src/life/rally.rs). Where rallying jobs at two
+- A job with four hops and setbacks [rallies](../crates/engine/src/leases/contention.rs). Where rallying jobs at two
   workers want one key, the jobs and the key go to the older tenure. It needs no new message or agreement.
 - A recall is sent behind its share.
 - A job goes on gathering up to four keys that its earlier runs touched, and reserves only after that.

@@ -144,7 +144,7 @@ Each of its workflows names a new key after one counter, so they take a claim ea
 finish a second. Admission reckoned only the executors' time, and a lane never narrows below 512 jobs. So
 over 10 s of them were admitted, and one timed out with no fault.
 
-A lane now measures how fast it [drains](../crates/engine/src/drain.rs), and takes no job that would wait for
+A lane now measures how fast it drains, and takes no job that would wait for
 over half of its time. These sweeps ran on nine 8-core virtual machines. Every failure was such a timeout, and none broke
 a promise about data.
 

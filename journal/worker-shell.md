@@ -52,4 +52,4 @@ Probing every link each second did not scale. With 300 workers on 17 machines, t
 
 ## Left open
 
-A runaway `keys` is skipped for two seconds after it first hits its limit, since it is only a hint. A runaway `run` cannot be skipped. With 1, 8 and 64 of them always in flight at a worker, a bystander there at first waited about 0.01, 0.3 to 0.6, and 0.5 to 0.8 s. So the engine now [batches such a workflow apart](../crates/engine/src/life/runaways.rs), on one executor at most. Workflows that are slow but within their limits still get no fair shares.
+A runaway `keys` is skipped for two seconds after it first hits its limit, since it is only a hint. A runaway `run` cannot be skipped. With 1, 8 and 64 of them always in flight at a worker, a bystander there at first waited about 0.01, 0.3 to 0.6, and 0.5 to 0.8 s. So the engine now [batches such a workflow apart](../crates/engine/src/scheduler/runaways.rs), on one executor at most. Workflows that are slow but within their limits still get no fair shares.

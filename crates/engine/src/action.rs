@@ -3,14 +3,14 @@
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::request::Answer;
-use leaseflow_protocol::store::{Request, Shard};
+use leaseflow_protocol::store::Request;
 
-use crate::journal::Append;
-use crate::{Envelope, Errand, Part};
-
-/// The shell's name for a client's request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
+use crate::calls::CallId;
+use crate::commit::Append;
+use crate::execute::Part;
+use crate::ids::Ticket;
+use crate::leases::ClaimCall;
+use crate::message::Envelope;
 
 /// One thing for the shell to do.
 #[derive(Debug)]
@@ -19,13 +19,12 @@ pub enum Action {
     Answer(Ticket, Answer),
     /// Pass this on with the answer that follows, if the client can use it.
     Advise(Ticket, Advice),
-    /// Call the store, and give [`Engine::handle_store`](crate::Engine::handle_store)
-    /// the reply or the failure. One of the two must come.
+    /// Call the store, and give `Engine::handle_store` the reply or the failure. One of the two
+    /// must come, and only once.
     Store(Call, Request),
     /// Send a message to another worker. It may be lost, repeated or overtaken.
     Send(Envelope),
-    /// Run [`Part::execute`], and give the result to
-    /// [`Engine::handle_executed`](crate::Engine::handle_executed).
+    /// Run [`Part::execute`], and give the result to `Engine::handle_executed`.
     Execute(Part),
 }
 
@@ -39,8 +38,8 @@ pub(crate) enum Purpose {
         nonce: u64,
     },
     Renew,
-    Forget(Errand),
-    Recover(Tenure, Errand),
+    Forget(CallId),
+    Recover(Tenure, CallId),
     /// Made under this tenure of our own, and meaningless to any later one.
     Own(Tenure, OwnPurpose),
 }
@@ -48,6 +47,6 @@ pub(crate) enum Purpose {
 #[derive(Clone, Debug)]
 pub(crate) enum OwnPurpose {
     Append(Append),
-    Claim(Shard, u64),
-    WriteBack(Errand),
+    Claim(ClaimCall),
+    WriteBack(CallId),
 }

@@ -4,21 +4,21 @@ use std::sync::Arc;
 
 use leaseflow_protocol::request::Code;
 use leaseflow_protocol::roster::{DeploymentId, View};
-use leaseflow_protocol::store::{Layout, Reply, Request, Unavailable};
+use leaseflow_protocol::store::{Layout, MetaRequest, Reply, Request, Unavailable};
 use leaseflow_protocol::{Key, Record, Tenure};
 
-use crate::action::Purpose;
-use crate::forgetting::Forgetting;
-use crate::life::Life;
-use crate::membership::Membership;
-use crate::recovery::Recoveries;
-use crate::{
-    Action, Call, Config, Counter, Envelope, Executed, Gauges, HotKey, Room, Stats, Submission,
-    Ticket,
-};
-
-/// Timers are looked at this often, so this is also how late one can be.
-pub(crate) const TICK_MS: u64 = 10;
+use crate::action::{Action, Call, Purpose};
+use crate::admission::Room;
+use crate::config::{Config, TICK_MS};
+use crate::coordinator::Coordinator;
+use crate::execute::Executed;
+use crate::ids::Ticket;
+use crate::membership::{Membership, Renewing};
+use crate::message::Envelope;
+use crate::placement::HotKey;
+use crate::recovery::{Forgetting, Recoveries};
+use crate::stats::{Counter, Gauges, Stats};
+use crate::submission::Submission;
 
 /// One worker.
 ///
@@ -31,9 +31,9 @@ pub struct Engine {
     membership: Membership,
     recoveries: Recoveries,
     forgetting: Forgetting,
-    life: Option<Life>,
+    current: Option<Coordinator>,
     actions: Vec<Action>,
-    /// All but the current life's.
+    /// All but the current tenure's.
     stats: Stats,
 }
 
@@ -46,28 +46,26 @@ impl Engine {
             now_ms: 0,
             membership: Membership::new(seed),
             recoveries: Recoveries::default(),
-            forgetting: Forgetting::default(),
-            life: None,
+            forgetting: Forgetting::new(),
+            current: None,
             actions: Vec::new(),
             stats: Stats::default(),
         }
     }
 
-    /// Moves time on, never back, and gives the current life.
-    fn life_at(&mut self, now_ms: u64) -> Option<&mut Life> {
+    /// Moves time on, never back, and gives the coordinator of the tenure.
+    fn current_at(&mut self, now_ms: u64) -> Option<&mut Coordinator> {
         self.now_ms = self.now_ms.max(now_ms);
-        let life = self.life.as_mut()?;
-        life.set_time(self.now_ms);
-        // What the last event stirred is still in the core's cache. After a thousand more it is not.
-        life.tend_stirred();
-        Some(life)
+        let current = self.current.as_mut()?;
+        current.advance_to(self.now_ms);
+        Some(current)
     }
 
     /// A client's request has arrived.
     pub fn handle_request(&mut self, now_ms: u64, ticket: Ticket, submission: Submission) {
         self.stats.count(Counter::Requests);
-        if let Some(life) = self.life_at(now_ms).filter(|life| life.is_serving()) {
-            life.handle_request(ticket, submission);
+        if let Some(current) = self.current_at(now_ms).filter(|current| current.is_serving()) {
+            current.handle_request(ticket, submission);
         } else {
             let message = "this worker is not in touch with the cluster; try another";
             self.actions
@@ -78,31 +76,35 @@ impl Engine {
     /// The caller has gone. Unless the request has run or been forwarded, it is dropped, and
     /// answered at the next poll. `ticket` must not have been answered yet.
     pub fn handle_abandoned(&mut self, now_ms: u64, ticket: Ticket) {
-        if let Some(life) = self.life_at(now_ms) {
-            life.handle_abandoned(ticket);
+        if let Some(current) = self.current_at(now_ms) {
+            current.handle_abandoned(ticket);
         }
     }
 
     /// Another worker's message has arrived.
     pub fn handle_peer(&mut self, now_ms: u64, envelope: Envelope) {
         let Envelope { from, to, .. } = envelope;
-        if let Some(life) = self.life_at(now_ms).filter(|life| life.tenure() == to && from != to) {
-            life.handle_peer(envelope);
+        if let Some(current) =
+            self.current_at(now_ms).filter(|current| current.tenure() == to && from != to)
+        {
+            current.handle_peer(envelope);
         }
     }
 
     /// A connection to `tenure`'s address was refused, so its process is probably dead.
     pub fn handle_peer_gone(&mut self, now_ms: u64, tenure: Tenure) {
-        if let Some(life) = self.life_at(now_ms) {
-            life.handle_peer_gone(tenure);
+        if let Some(current) = self.current_at(now_ms) {
+            current.handle_peer_gone(tenure);
         }
     }
 
-    /// A [`Part`](crate::Part) has run.
+    /// A part has run. Parts may come back in any order.
     pub fn handle_executed(&mut self, now_ms: u64, executed: Executed) {
         let Executed(part) = executed;
-        if let Some(life) = self.life_at(now_ms).filter(|life| life.tenure() == part.tenure) {
-            life.commit(part);
+        if let Some(current) =
+            self.current_at(now_ms).filter(|current| current.tenure() == part.tenure)
+        {
+            current.handle_executed(part);
         }
     }
 
@@ -114,35 +116,37 @@ impl Engine {
 
     /// The worker is about to stop. Each hot key goes to another worker when it is next used.
     pub fn handle_leaving(&mut self, now_ms: u64) {
-        if let Some(life) = self.life_at(now_ms) {
-            life.leave();
+        if let Some(current) = self.current_at(now_ms) {
+            current.leave();
         }
     }
 
     /// A call to the store is over.
     pub fn handle_store(&mut self, now_ms: u64, call: Call, reply: Result<Reply, Unavailable>) {
-        self.life_at(now_ms);
+        self.current_at(now_ms);
         if matches!(call.0, Purpose::Begin { .. } | Purpose::Renew) && reply.is_ok() {
             self.membership.handle_answer();
         }
         match (call.0, reply) {
             (Purpose::Own(tenure, purpose), reply) => {
-                if let Some(life) = self.life.as_mut().filter(|life| life.tenure() == tenure) {
-                    life.handle_store(purpose, reply);
+                if let Some(current) =
+                    self.current.as_mut().filter(|current| current.tenure() == tenure)
+                {
+                    current.handle_store(purpose, reply);
                 }
             }
-            (Purpose::Recover(tenure, errand), reply) => {
-                if self.recoveries.handle_store(self.now_ms, tenure, errand, reply) {
+            (Purpose::Recover(tenure, call), reply) => {
+                if self.recoveries.handle_store(self.now_ms, tenure, call, reply) {
                     self.stats.count(Counter::Recoveries);
                     self.membership.hurry();
                 }
             }
-            (Purpose::Forget(errand), reply) => {
-                self.forgetting.handle_store(self.now_ms, errand, reply);
+            (Purpose::Forget(call), reply) => {
+                self.forgetting.handle_store(self.now_ms, call, reply);
             }
             (Purpose::Begin { nonce }, Ok(Reply::Begun(tenure, view))) => {
                 self.membership.learn(view);
-                if self.life.is_none() && nonce == self.membership.nonce {
+                if self.current.is_none() && nonce == self.membership.nonce {
                     self.begin(tenure);
                 }
                 self.spread_view();
@@ -162,39 +166,47 @@ impl Engine {
         let is_rejoining = self.stats.get(Counter::TenuresBegun) > 0;
         self.stats.count(Counter::TenuresBegun);
         let (config, layout) = (self.config.clone(), self.layout.clone());
-        self.life = Some(Life::new(tenure, config, layout, self.now_ms, is_rejoining));
+        self.current = Some(Coordinator::new(tenure, config, layout, self.now_ms, is_rejoining));
     }
 
     fn spread_view(&mut self) {
         let view = &self.membership.view;
         self.recoveries.handle_view(self.now_ms, view, self.tenure());
         self.forgetting.handle_view(view, self.tenure(), &self.layout);
-        if let Some(life) = &mut self.life {
-            life.handle_view(Arc::clone(view));
+        if let Some(current) = &mut self.current {
+            current.handle_view(Arc::clone(view));
         }
     }
 
     fn end_if_fenced(&mut self) {
-        if let Some(life) = self.life.take_if(|life| life.is_fenced()) {
+        if let Some(current) = self.current.take_if(|current| current.is_fenced()) {
             self.stats.count(Counter::TenuresEnded);
-            self.stats.merge(&life.end(&mut self.actions));
+            self.stats.merge(&current.end(&mut self.actions));
             self.membership.start_over();
         }
     }
 
     /// Acts on all that has been handled, and on the time. Perform the actions in order.
     pub fn poll_actions(&mut self, now_ms: u64) -> impl Iterator<Item = Action> {
-        self.life_at(now_ms);
-        if let Some(life) = &mut self.life {
-            life.poll(&mut self.actions);
+        self.current_at(now_ms);
+        if let Some(current) = &mut self.current {
+            current.poll(&mut self.actions);
         }
-        if let Some((purpose, request)) =
-            self.membership.poll(self.now_ms, &self.config, self.life.as_ref())
-        {
-            self.actions.push(Action::Store(Call(purpose), Request::Meta(request)));
+        let renewing = self.current.as_ref().map(|current| current as &dyn Renewing);
+        let mut call = |purpose, request| self.actions.push(Action::Store(Call(purpose), request));
+        if let Some(request) = self.membership.poll(self.now_ms, &self.config, renewing) {
+            let purpose = match request {
+                MetaRequest::Begin { nonce, .. } => Purpose::Begin { nonce },
+                _ => Purpose::Renew,
+            };
+            call(purpose, Request::Meta(request));
         }
-        self.recoveries.poll(self.now_ms, &self.layout, &mut self.actions);
-        self.forgetting.poll(self.now_ms, &mut self.actions);
+        while let Some((tenure, id, request)) = self.recoveries.poll(self.now_ms, &self.layout) {
+            call(Purpose::Recover(tenure, id), request);
+        }
+        while let Some((id, request)) = self.forgetting.poll(self.now_ms) {
+            call(Purpose::Forget(id), request);
+        }
         let calls = self.actions.iter().filter(|action| matches!(action, Action::Store(..)));
         self.stats.add(Counter::StoreCalls, calls.count());
         self.actions.drain(..)
@@ -212,40 +224,42 @@ impl Engine {
 
     /// The current tenure, if there is one.
     pub fn tenure(&self) -> Option<Tenure> {
-        self.life.as_ref().map(Life::tenure)
+        self.current.as_ref().map(Coordinator::tenure)
     }
 
     /// Whether requests are taken.
     pub fn is_ready(&self) -> bool {
-        self.life.as_ref().is_some_and(|life| life.is_serving() && life.stall().is_none())
+        self.current
+            .as_ref()
+            .is_some_and(|current| current.is_serving() && current.stall().is_none())
     }
 
     /// Counts what the shell has turned away, and tells it how much room there is now.
     pub fn renew(&mut self, room: &mut Room) {
-        self.stats.add(Counter::Overloaded, room.turned_away);
-        *room = self.life.as_ref().map(Life::room).unwrap_or_default();
+        let refused = room.renew(self.current.as_ref().map(Coordinator::room).unwrap_or_default());
+        self.stats.add(Counter::Overloaded, refused);
     }
 
     /// What has happened since the engine was made.
     pub fn stats(&self) -> Stats {
         let mut stats = self.stats.clone();
-        self.life.iter().for_each(|life| stats.merge(life.stats()));
+        self.current.iter().for_each(|current| stats.merge(current.stats()));
         stats
     }
 
     /// How full it is.
     pub fn gauges(&self) -> Gauges {
-        self.life.as_ref().map(Life::gauges).unwrap_or_default()
+        self.current.as_ref().map(Coordinator::gauges).unwrap_or_default()
     }
 
     /// The state of `key` that workflows here would read under a read lease, if there is one.
     pub fn share_of(&self, key: &Key) -> Option<&Record> {
-        self.life.as_ref()?.share_of(key)
+        self.current.as_ref()?.share_of(key)
     }
 
     /// The hottest keys whose home is here, hottest first.
     pub fn hot_keys(&self, count_max: usize) -> Vec<HotKey> {
-        let mut keys: Vec<_> = self.life.iter().flat_map(Life::hot_keys).collect();
+        let mut keys: Vec<_> = self.current.iter().flat_map(Coordinator::hot_keys).collect();
         keys.sort_by(|one, other| other.uses_per_second.total_cmp(&one.uses_per_second));
         keys.truncate(count_max);
         keys

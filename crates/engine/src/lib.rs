@@ -9,48 +9,59 @@
 //! sealing the journal fences all of its leases at once. Time decides when to
 //! retry and when to give up. It plays no part in what is correct.
 //!
+//! Each part owns its state, and uses only those below it:
+//!
+//! | Module | Is |
+//! |---|---|
+//! | `engine` | The face: one worker, across its tenures |
+//! | `coordinator` | One tenure. It takes each request through the parts below. |
+//! | `admission` | Which requests start, wait or are refused: fair queueing with CoDel |
+//! | `scheduler` | Which of the ready ones run next, and on which executor |
+//! | `leases` | The cache and the lock table, and getting and giving keys |
+//! | `commit` | Group commit to the journal, and write-back |
+//! | `peers` | Messages to other workers, and who can be reached |
+//! | `placement` | Advice on where keys and work should meet |
+//! | `execute` | Running workflows on copies of their keys, on any thread |
+//! | `recovery`, `membership` | Other tenures' journals, and our own standing. They outlast a tenure. |
+//!
 //! Comments cite the safety rules by their numbers in `docs/architecture.md`.
 
 mod action;
-mod cache;
+mod admission;
+mod calls;
+mod commit;
 mod config;
-mod drain;
+mod context;
+mod coordinator;
+mod cuts;
+mod decision;
 mod engine;
-mod errands;
 mod execute;
-mod forgetting;
-mod graph;
+mod heat;
+mod ids;
 mod job;
-mod journal;
-mod lanes;
-mod life;
+mod leases;
 mod membership;
 mod message;
-mod pages;
+mod peers;
 mod placement;
-mod reach;
 mod recovery;
-mod room;
+mod scheduler;
 #[cfg(test)]
 mod scripts;
-mod spacing;
 mod stats;
 mod submission;
-mod write_back;
 
-pub use action::{Action, Call, Ticket};
+pub use action::{Action, Call};
+pub use admission::Room;
+pub use calls::CallId;
+pub use commit::Entry;
 pub use config::Config;
 pub use engine::Engine;
-pub use errands::Errand;
 pub use execute::{Executed, Part, Split};
-pub use journal::Entry;
+pub use ids::Ticket;
 pub use message::Envelope;
 pub use placement::HotKey;
 pub use recovery::Settlement;
-pub use room::Room;
 pub use stats::{Counter, Gauges, Stats};
 pub use submission::Submission;
-
-/// Iterates in the same order on every run, so that a simulation replays.
-type Map<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;
-type Set<T> = hashbrown::HashSet<T, foldhash::fast::FixedState>;

@@ -5,16 +5,26 @@
 use std::mem;
 use std::sync::Arc;
 
-use leaseflow_protocol::Cut;
-use leaseflow_protocol::roster::{Changes, DeploymentId, Renewal, View};
+use leaseflow_protocol::roster::{Changes, DeploymentId, Renewal, Stall, View};
 use leaseflow_protocol::store::MetaRequest;
+use leaseflow_protocol::{Cut, Tenure};
 
-use crate::Config;
-use crate::action::Purpose;
-use crate::life::Life;
+use crate::config::Config;
 
 /// Workers that hurry still make no more than about this many calls a second between them.
 const EARLY_CALLS_PER_SECOND_MAX: u64 = 2000;
+
+/// What a renewal needs to know of the current tenure.
+pub(crate) trait Renewing {
+    fn tenure(&self) -> Tenure;
+    /// The latest cut with everything before it durable.
+    fn durable_cut(&self) -> Cut;
+    /// Whether news from the roster is expected.
+    fn awaits_view(&self) -> bool;
+    /// The tenures that are silent, and those that are gone.
+    fn complaints(&self) -> (Vec<Tenure>, Vec<Tenure>);
+    fn stall(&self) -> Option<Stall>;
+}
 
 pub(crate) struct Membership {
     pub view: Arc<View>,
@@ -90,14 +100,14 @@ impl Membership {
         &mut self,
         now_ms: u64,
         config: &Config,
-        life: Option<&Life>,
-    ) -> Option<(Purpose, MetaRequest)> {
-        let cut = life.map_or(self.cut, Life::durable_cut);
+        current: Option<&dyn Renewing>,
+    ) -> Option<MetaRequest> {
+        let cut = current.map_or(self.cut, Renewing::durable_cut);
         self.is_hurried |= mem::replace(&mut self.cut, cut) < cut;
         let (usual_ms, workers) = (config.renew_interval_ms(), self.view.members.len() as u64);
         let interval_ms = match self.is_answered {
             true if self.is_hurried => 0,
-            true if self.is_view_amiss || life.is_none_or(Life::awaits_view) => {
+            true if self.is_view_amiss || current.is_none_or(Renewing::awaits_view) => {
                 (1000 * workers / EARLY_CALLS_PER_SECOND_MAX).clamp(usual_ms / 4, usual_ms)
             }
             _ => usual_ms,
@@ -106,17 +116,14 @@ impl Membership {
             return None;
         }
         (self.called_ms, self.is_hurried, self.is_answered) = (Some(now_ms), false, false);
-        let Some(life) = life else {
+        let Some(current) = current else {
             let (profile, nonce) = (config.profile.clone(), self.nonce);
-            return Some((Purpose::Begin { nonce }, MetaRequest::Begin { profile, nonce }));
+            return Some(MetaRequest::Begin { profile, nonce });
         };
-        let (silent, gone) = life.complaints();
+        let (silent, gone) = current.complaints();
         let revision = if self.wants_whole_view { 0 } else { self.view.revision };
-        let (tenure, serving, stall) = (life.tenure(), self.serving, life.stall());
-        Some((
-            Purpose::Renew,
-            MetaRequest::Renew(Renewal { tenure, revision, serving, cut, silent, gone, stall }),
-        ))
+        let (tenure, serving, stall) = (current.tenure(), self.serving, current.stall());
+        Some(MetaRequest::Renew(Renewal { tenure, revision, serving, cut, silent, gone, stall }))
     }
 }
 

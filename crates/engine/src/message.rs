@@ -1,12 +1,15 @@
 //! What workers say to each other. Any of it may be lost, repeated or overtaken.
 
+use std::sync::Arc;
+
 use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::{Cut, Key, Record, Stamp, Tenure, Token};
 use serde::{Deserialize, Serialize};
 
-use crate::job::{JobId, Task};
-use crate::placement::{Pull, Reason, Usage};
-use crate::submission::Priority;
+use crate::execute::Want;
+use crate::ids::{Attempt, JobId, Priority};
+use crate::placement::{Load, Notice, Placement, Pull, Reason, Terms, Usage};
+use crate::submission::Submission;
 
 /// A message from one tenure to another. The shell looks only at the addresses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,8 +18,8 @@ pub struct Envelope {
     pub from: Tenure,
     /// The receiver. No other tenure acts on it, even at the same address.
     pub to: Tenure,
-    /// The sender has no room for more hot keys.
-    pub(crate) is_busy: bool,
+    /// How much the sender has to do.
+    pub(crate) load: Load,
     /// The latest cut that the sender has entered.
     pub(crate) cut: Cut,
     pub(crate) message: Message,
@@ -28,10 +31,6 @@ impl Envelope {
         matches!(self.message, Message::Ping | Message::Pong)
     }
 }
-
-/// One try at acquiring one key. A tenure never reuses a number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Attempt(pub u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -49,10 +48,13 @@ pub(crate) enum Message {
         task: Task,
     },
     Answer(JobId, Answer),
-    /// Where to send work: these keys of mine pull this hard, or no longer do.
-    Hints(Vec<(Key, Pull)>),
-    /// You have a portion of this counter, so work that only counts with it need not come here.
-    Portion(Key),
+    Placement(Notice),
+    /// A message that goes through a third worker, round a broken link.
+    Relayed {
+        from: Tenure,
+        to: Tenure,
+        message: Box<Message>,
+    },
     Ping,
     Pong,
 }
@@ -66,6 +68,32 @@ impl Message {
     /// Whether it shows that messages get through both ways.
     pub(crate) fn is_response(&self) -> bool {
         matches!(self, Self::Reply(..) | Self::Released(..) | Self::Answer(..) | Self::Pong)
+    }
+}
+
+/// The part of a job that travels with it from worker to worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Task {
+    pub submission: Arc<Submission>,
+    /// What its last run touched, if that ended at a key that was not gathered, and
+    /// then a few spare keys that earlier runs touched.
+    pub discovered: Vec<Want>,
+    /// Where the client sent it.
+    pub entry: Tenure,
+    pub hops: u8,
+    pub setbacks: u8,
+}
+
+impl Task {
+    /// Every key that it is known to need, some perhaps twice, and whether it writes that.
+    pub(crate) fn wants<'a>(
+        &'a self,
+        placement: &'a Placement,
+    ) -> impl Iterator<Item = (&'a Key, bool)> {
+        let declared = self.submission.keys.iter().map(|key| (placement.stand_in(key), false));
+        declared.chain(self.discovered.iter().map(|Want { key, exclusive, is_counter }| {
+            (if *is_counter { placement.stand_in(key) } else { key }, *exclusive)
+        }))
     }
 }
 
@@ -84,31 +112,6 @@ impl Ask {
     /// request at two workers, and without a tie-break each would give way for ever.
     pub(crate) fn rank(&self) -> (Priority, Tenure) {
         (self.terms.priority, self.from)
-    }
-}
-
-/// How badly a key is wanted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Terms {
-    /// That of the oldest workflow that waits for the key.
-    pub priority: Priority,
-    /// The workflows would rather travel to the key, if it pulls harder than this.
-    pub anchor: Pull,
-    /// A read lease will not do.
-    pub exclusive: bool,
-    /// The asker only lent the key.
-    pub is_lender: bool,
-}
-
-impl Terms {
-    /// Terms that satisfy both.
-    pub(crate) fn merge(self, other: Self) -> Self {
-        Self {
-            priority: self.priority.min(other.priority),
-            anchor: self.anchor.max(other.anchor),
-            exclusive: self.exclusive || other.exclusive,
-            is_lender: self.is_lender || other.is_lender,
-        }
     }
 }
 

@@ -8,19 +8,16 @@ use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use leaseflow_protocol::workflow::{Invocation, Runner};
 use leaseflow_protocol::{Fingerprint, Key, Value, check_json};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::execute::Decision;
+use crate::decision::Decision;
+use crate::ids::Priority;
 
 /// An id dated further ahead than this is surely a mistake, and would outstay the window.
 const FIRST_SENT_LEAD_MS_MAX: u64 = 24 * 3600 * 1000;
-
-/// Decides who gets a contested key: the lowest, which is the oldest. A wrong
-/// clock makes this unfair, never unsafe.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Priority {
-    pub unix_ms: u64,
-    pub seed: u64,
-}
+/// What the engine keeps for a job, and for each of its keys.
+const JOB_OVERHEAD_BYTES: usize = 512;
+const KEY_OVERHEAD_BYTES: usize = 192;
 
 /// An [`Operation`] that is within the limits, with the keys that it is expected to touch.
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,6 +29,10 @@ pub struct Submission {
     pub(crate) keys: Vec<Key>,
     pub(crate) priority: Priority,
     pub(crate) timeout_ms: u32,
+    /// See [`workflow_hash`].
+    pub(crate) workflow: u64,
+    /// Roughly the memory that it takes as a job.
+    pub(crate) bytes: u32,
 }
 
 impl Submission {
@@ -79,7 +80,11 @@ impl Submission {
             Operation::Outcome { .. } | Operation::Cancel { .. } => {}
         }
         let priority = Priority { unix_ms: now_unix_ms, seed };
-        Ok(Self { operation, fingerprint, keys, priority, timeout_ms })
+        let key_bytes: usize =
+            keys.iter().map(|key| key.encoded().len() + KEY_OVERHEAD_BYTES).sum();
+        let bytes = (JOB_OVERHEAD_BYTES + operation.size_bytes() + key_bytes) as u32;
+        let workflow = workflow_hash(&operation);
+        Ok(Self { operation, fingerprint, keys, priority, timeout_ms, workflow, bytes })
     }
 
     /// What the client asked for.
@@ -107,17 +112,14 @@ impl Submission {
     pub(crate) fn not_run(&self, code: Code, message: &str) -> Answer {
         Answer::turned_away(self.operation.id().is_some(), Problem::new(code, message))
     }
+}
 
-    /// Roughly the memory that it takes.
-    pub(crate) fn bytes(&self) -> usize {
-        let payload = match &self.operation {
-            Operation::Run { arguments, .. } => arguments.len(),
-            Operation::Import { pairs, .. } | Operation::Restore { pairs, .. } => {
-                import_bytes(pairs)
-            }
-            _ => 0,
-        };
-        payload + self.keys.iter().map(|key| key.encoded().len() + 256).sum::<usize>()
+/// Tells workflows apart, and the operations that run none, where a collision does no harm.
+pub(crate) fn workflow_hash(operation: &Operation) -> u64 {
+    match operation {
+        Operation::Run { workflow, .. } => xxh3_64(workflow.as_bytes()),
+        Operation::Get { .. } | Operation::Outcome { .. } | Operation::Cancel { .. } => 1,
+        Operation::Import { .. } | Operation::Restore { .. } => 2,
     }
 }
 

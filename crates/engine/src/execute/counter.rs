@@ -13,118 +13,19 @@
 //! Portions are ordinary keys, changed by ordinary transactions. That is why a
 //! dead worker's portion is never lost, and the lease protocol knows nothing of this.
 
-use leaseflow_protocol::roster::Member;
 use leaseflow_protocol::workflow::{NotACounter, Stop, count_of};
 use leaseflow_protocol::{Key, Space, Value};
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::split::{Owner, Split, TAKES_PER_REFILL_MIN};
 use super::transaction::Transaction;
-use crate::Counter;
 
-/// No JSON starts with this.
-const SPLIT_TAG: u8 = 0;
 /// A counter is split no further than this, which bounds the keys of a merge.
 pub(super) const PORTIONS_MAX: usize = 1024;
-/// A portion is not worth its trip unless it covers this many takes.
-const TAKES_PER_REFILL_MIN: i128 = 4;
-/// A refill leaves enough for at least this many others.
-const REFILLS_IN_POOL_MIN: i128 = 32;
-
-/// Names a worker's portions. It comes from the worker's name, so it outlasts tenures.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Owner(u32);
-
-impl Owner {
-    pub(crate) fn named(name: &str) -> Self {
-        Self(xxh3_64(name.as_bytes()) as u32)
-    }
-
-    pub(crate) fn portion_of(self, counter: &str) -> String {
-        format!("{:08x}{counter}", self.0)
-    }
-
-    /// Whose portion `key` is, and of which counter.
-    pub(crate) fn of(key: &Key) -> Option<(Self, &str)> {
-        let name = (key.space() == Space::Portion).then(|| key.name())?;
-        let (owner, counter) = name.split_at_checked(8)?;
-        Some((Self(u32::from_str_radix(owner, 16).ok()?), counter))
-    }
-}
-
-impl From<&Member> for Owner {
-    fn from(member: &Member) -> Self {
-        Self::named(&member.profile.name)
-    }
-}
-
-/// What a part's runs did with a key, as far as that bears on splitting it.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Counting {
-    /// One added to it, or took from it.
-    pub is_counted: bool,
-    /// One read it, which would have merged it.
-    pub is_read: bool,
-}
 
 /// A portion that a run has at hand.
 struct Portion {
     key: Key,
     held: i128,
-}
-
-/// The value of a counter's own key while it is split.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Split {
-    pub(super) pool: i128,
-    pub(crate) owners: Vec<Owner>,
-}
-
-impl Split {
-    /// `None` if the value is plain JSON.
-    pub fn decode(value: &[u8]) -> Option<Self> {
-        postcard::from_bytes(value.strip_prefix(&[SPLIT_TAG])?).ok()
-    }
-
-    pub(crate) fn is_split(value: &[u8]) -> bool {
-        value.first() == Some(&SPLIT_TAG)
-    }
-
-    pub(super) fn encode(&self) -> Value {
-        postcard::to_extend(self, vec![SPLIT_TAG]).expect("a split can be encoded").into()
-    }
-
-    /// The keys that hold the rest of the count.
-    pub fn portions(&self, counter: &str) -> Vec<Key> {
-        self.owners
-            .iter()
-            .map(|owner| Key::new(Space::Portion, &owner.portion_of(counter)))
-            .collect()
-    }
-
-    /// The count as JSON, given the values of those keys.
-    pub fn total(&self, portions: impl IntoIterator<Item = Option<Value>>) -> Value {
-        let counts = portions.into_iter().filter_map(|value| count_of(value.as_deref()).ok());
-        counts.fold(self.pool, i128::saturating_add).to_string().into()
-    }
-
-    /// What a write did to a counter, if it did more than count.
-    pub(crate) fn event(key: &Key, before: Option<&[u8]>, after: Option<&[u8]>) -> Option<Counter> {
-        let [was_split, is_split] = [before, after].map(|value| value.is_some_and(Self::is_split));
-        match (key.space(), was_split, is_split) {
-            (Space::User, false, true) => Some(Counter::Splits),
-            (Space::User, true, false) => Some(Counter::Merges),
-            (Space::Portion, ..) if before.is_none() && after.is_some() => Some(Counter::Portions),
-            _ => None,
-        }
-    }
-
-    /// What a portion should be given, or `None` if that would not be worth its trip.
-    fn refill(&self, needed: i128) -> Option<i128> {
-        let ways = REFILLS_IN_POOL_MIN.max(2 * self.owners.len() as i128);
-        let refill = if needed > 0 { self.pool / ways } else { 0 };
-        (refill >= needed * TAKES_PER_REFILL_MIN).then_some(refill)
-    }
 }
 
 impl Transaction<'_> {

@@ -7,9 +7,8 @@
 
 use leaseflow_protocol::Key;
 
-use super::Cell;
-use crate::job::Want;
-use crate::{Map, Set};
+use super::cell::{Cell, Want};
+use crate::ids::{Map, Set};
 
 /// Each cell's index by its key. It is filled at a part's first miss, since most have none.
 #[derive(Default)]

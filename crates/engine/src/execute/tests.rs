@@ -9,8 +9,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::counter::PORTIONS_MAX;
-use super::{Cell, Counting, Owner, Split, Transaction};
-use crate::cache::Slot;
+use super::transaction::Transaction;
+use super::{Cell, Counting, Owner, Split};
+use crate::ids::Slot;
 
 const COUNTERS: [&str; 2] = ["fees", "budget"];
 /// Each miss teaches a run something, and there is only so much to learn.
@@ -93,6 +94,7 @@ fn cell(key: Key, value: Option<Value>) -> Cell {
         key,
         value,
         writable: true,
+        carried_from: None,
         is_contended: false,
         original: None,
         numbering: None,

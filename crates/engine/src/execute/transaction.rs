@@ -1,4 +1,8 @@
 //! One run's view of its keys. Its writes stay private until it commits.
+//!
+//! A read of a key that was not gathered stops the run, so a workflow that declares none of its
+//! keys would find one at each try. A run that *scouts* is given a guess instead, and goes on. It
+//! has no effects, so a wrong guess costs only a key that is gathered in vain.
 
 use std::mem;
 use std::sync::Arc;
@@ -6,15 +10,21 @@ use std::sync::Arc;
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::workflow::{self, NotACounter, Stop};
 use leaseflow_protocol::{Key, Space, Value};
+use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Cell, Numbering, Owner};
-use crate::Map;
-use crate::job::Want;
+use super::cell::{Cell, Numbering, Want};
+use super::split::Owner;
+use crate::ids::Map;
 
+/// A run with no more keys than this allocates nothing here.
+const USUAL_KEYS: usize = 10;
 /// Up to this many keys are searched one by one, which beats hashing for a usual workflow.
 /// A merge of counters can have tens of thousands.
 const SEARCHED_KEYS_MAX: usize = 2 * WORKFLOW_KEYS_MAX;
+
+/// A guess may send a workflow round a loop, so a run is stopped after this many.
+const GUESSES_MAX: usize = 4 * WORKFLOW_KEYS_MAX;
 
 /// What a run has done to one key.
 #[derive(Clone, Default)]
@@ -32,18 +42,19 @@ pub(super) struct Transaction<'a> {
     /// The keys that it touched besides.
     strays: Vec<Key>,
     /// One for each gathered key, then one for each stray.
-    accesses: Vec<Access>,
+    accesses: SmallVec<[Access; USUAL_KEYS]>,
     /// Every key's place in `accesses`, once there are too many to search.
     places: Map<Key, usize>,
     /// Who would be given a portion of any contended counter that it uses.
     guest: Option<Owner>,
     /// The hashes of the keys that the workflow has named, which is what its limit counts.
-    named: Vec<u64>,
+    named: SmallVec<[u64; USUAL_KEYS]>,
     /// Keys tend to be touched in the order declared, so searches start here.
     cursor: usize,
     read_a_stray: bool,
-    /// In a rehearsal, what guesses the values of users' keys that were not gathered.
-    guesser: Option<&'a Numbering>,
+    guesses_left: usize,
+    /// In a rehearsal, what the last key of the sequence held.
+    numbering: Option<&'a Numbering>,
     /// The place of the counter that the run stopped at, with no part of it gathered.
     stray_counter: Option<usize>,
     passed_limit: Option<String>,
@@ -55,13 +66,14 @@ impl<'a> Transaction<'a> {
             cells,
             gathered,
             strays: Vec::new(),
-            accesses: vec![Access::Untouched; gathered.len()],
+            accesses: smallvec![Access::Untouched; gathered.len()],
             places: Map::default(),
             guest,
-            named: Vec::with_capacity(gathered.len()),
+            named: SmallVec::new(),
             cursor: 0,
             read_a_stray: false,
-            guesser: None,
+            guesses_left: 0,
+            numbering: None,
             stray_counter: None,
             passed_limit: None,
         };
@@ -69,8 +81,8 @@ impl<'a> Transaction<'a> {
         transaction
     }
 
-    pub(super) fn guessing(self, guesser: Option<&'a Numbering>) -> Self {
-        Self { guesser, ..self }
+    pub(super) fn scouting(self, scouts: bool, numbering: Option<&'a Numbering>) -> Self {
+        Self { guesses_left: if scouts { GUESSES_MAX } else { 0 }, numbering, ..self }
     }
 
     fn index_new_keys(&mut self) {
@@ -163,8 +175,20 @@ impl<'a> Transaction<'a> {
         let place = self.touch(space, name);
         let value = self.value_at(place);
         self.read_a_stray |= value.is_none();
-        let guesser = self.guesser.filter(|_| space == Space::User);
-        value.or_else(|| Some(guesser?.guess(name))).ok_or(Stop)
+        value.map_or_else(|| self.guess(space, name), Ok)
+    }
+
+    /// One account is much like another, and the next item of a queue like the last. A key with
+    /// no such likeness is taken to be new.
+    fn guess(&mut self, space: Space, name: &str) -> Result<Option<Value>, Stop> {
+        self.guesses_left =
+            self.guesses_left.checked_sub(1).filter(|_| space == Space::User).ok_or(Stop)?;
+        if let Some(Numbering { key, value }) = self.numbering {
+            return Ok(value.clone().filter(|_| are_alike(key.name(), name)));
+        }
+        let mut cells = self.gathered.iter().rev().map(|index| &self.cells[*index]);
+        let like = cells.find(|cell| cell.key.space() == space && are_alike(cell.key.name(), name));
+        Ok(like.and_then(|cell| cell.value.clone()))
     }
 
     /// Succeeds even without the lease, so that one run discovers many keys.
@@ -224,16 +248,24 @@ impl<'a> Transaction<'a> {
     }
 
     /// Shows the writes to later runs, and gives the most that the run adds to the journal.
+    /// Only a key's last value goes there, however often the part writes it.
     pub(super) fn commit(self) -> usize {
         let mut bytes = 0;
+        let length = |value: &Option<Value>| value.as_ref().map_or(0, |value| value.len());
         for (index, access) in self.gathered.iter().zip(self.accesses) {
             let cell = &mut self.cells[*index];
-            bytes += mem::take(&mut cell.record_bytes);
+            bytes += mem::take(&mut cell.record_bytes) as usize;
             if let Access::Wrote(value) = access {
-                bytes += cell.key.encoded().len() + value.as_ref().map_or(0, |value| value.len());
+                assert!(
+                    cell.writable || self.numbering.is_some(),
+                    "a run wrote a key without its lease"
+                );
                 let old = mem::replace(&mut cell.value, value);
                 if cell.writes == 0 {
+                    bytes += cell.key.encoded().len() + length(&cell.value);
                     cell.original = old;
+                } else {
+                    bytes += length(&cell.value).saturating_sub(length(&old));
                 }
                 cell.writes += 1;
             }
@@ -269,6 +301,14 @@ impl<'a> Transaction<'a> {
         }
         self.check("keys in a workflow", self.named.len(), WORKFLOW_KEYS_MAX)
     }
+}
+
+/// Whether two names differ only in their digits, or after the separator that ends a prefix.
+fn are_alike(one: &str, other: &str) -> bool {
+    let names = [one, other];
+    let [prefix, other_prefix] = names.map(|name| name.rfind([':', '/']).map(|end| &name[..end]));
+    let [letters, other_letters] = names.map(|name| name.bytes().filter(|it| !it.is_ascii_digit()));
+    prefix.is_some() && prefix == other_prefix || letters.eq(other_letters)
 }
 
 impl workflow::Transaction for Transaction<'_> {

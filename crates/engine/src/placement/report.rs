@@ -1,9 +1,9 @@
 //! What operators are told of placement: which keys are hot here, and why.
 
 use leaseflow_protocol::Key;
-use serde::{Deserialize, Serialize};
 
-use super::Placement;
+use super::directory::Placement;
+use super::usage::Reason;
 
 /// A hot key that this worker holds, for operators.
 #[derive(Clone, Debug)]
@@ -18,16 +18,6 @@ pub struct HotKey {
     pub held_ms: u64,
     /// Why it is here.
     pub reason: &'static str,
-}
-
-/// Why a hot key is where it is.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Reason {
-    BecameHot,
-    Affinity,
-    Shed,
-    Demand,
-    Inherited,
 }
 
 impl Reason {

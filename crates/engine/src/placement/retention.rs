@@ -6,11 +6,10 @@
 //! slowest waits. So a key is kept only if keys in its [`Role`] are seldom lost.
 
 use leaseflow_protocol::Key;
-use leaseflow_protocol::request::Operation;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Heat;
-use crate::{Config, Set};
+use crate::config::Config;
+use crate::heat::Heat;
+use crate::ids::Set;
 
 /// To find out what becomes of kept keys, one in this many is kept regardless,
 const SAMPLED_ONE_IN: u64 = 64;
@@ -28,17 +27,9 @@ const ROLES_MAX: usize = 4096;
 pub(crate) struct Role(u16);
 
 impl Role {
-    /// One for each of an operation's keys, in order.
-    pub(crate) fn all(
-        operation: &Operation,
-        key_count: usize,
-    ) -> impl Iterator<Item = Self> + use<> {
-        let first = match operation {
-            Operation::Run { workflow, .. } => {
-                xxh3_64_with_seed(workflow.as_bytes(), key_count as u64) as u32 as usize
-            }
-            _ => 0,
-        };
+    /// One for each of a workflow's keys, in order.
+    pub(crate) fn all(workflow_hash: u64, key_count: usize) -> impl Iterator<Item = Self> {
+        let first = workflow_hash as u32 as usize + key_count * (key_count + 1) / 2;
         (first..).map(|place| Self((place % ROLES_MAX) as u16))
     }
 }

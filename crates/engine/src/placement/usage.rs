@@ -1,17 +1,12 @@
-//! Decayed counts of how keys are used.
-//!
-//! Every cached key has a [`Heat`], which is eight bytes. Only a key that turns
-//! out to be hot earns a [`Usage`], which says who uses it and how.
-
-use std::f32::consts::LN_2;
+//! Who uses a hot key and how, and so how hard it pulls work towards it.
 
 use leaseflow_protocol::Tenure;
 use serde::{Deserialize, Serialize};
 
-const HALF_LIFE_MS: f32 = 2000.0;
-/// A key is hot from this count, which is about three uses a second.
-const HOT_USES: f32 = 8.0;
-/// It stays hot down to this one, so that it does not flicker.
+use crate::heat::{HOT_USES, decay_factor, per_second};
+use crate::ids::Priority;
+
+/// A key stays hot down to this count, so that it does not flicker.
 const COOLED_USES: f32 = 2.0;
 /// A worker's share is forgotten below this count.
 const FORGOTTEN_USES: f32 = 0.05;
@@ -19,52 +14,6 @@ const FORGOTTEN_USES: f32 = 0.05;
 const SETTLED_USES: f32 = 128.0;
 /// No key pulls as hard as a rally.
 const KEY_STRENGTH_MAX: u64 = u64::MAX / 2;
-
-fn decay_factor(elapsed_ms: u64) -> f32 {
-    (-(elapsed_ms as f32) / HALF_LIFE_MS).exp2()
-}
-
-/// The steady rate that would keep a count at `uses`.
-fn per_second(uses: f32) -> f32 {
-    uses * LN_2 * 1000.0 / HALF_LIFE_MS
-}
-
-/// How much a key has been used lately.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Heat {
-    uses: f32,
-    /// Wraps, which is harmless: a key is idle, and gone, long before.
-    at_ms: u32,
-}
-
-impl Heat {
-    pub(crate) fn new(uses: f32, now_ms: u64) -> Self {
-        Self { uses, at_ms: now_ms as u32 }
-    }
-
-    pub(crate) fn idle_ms(&self, now_ms: u64) -> u32 {
-        (now_ms as u32).wrapping_sub(self.at_ms)
-    }
-
-    pub(crate) fn uses(&self, now_ms: u64) -> f32 {
-        match self.idle_ms(now_ms) {
-            0 => self.uses,
-            idle_ms => self.uses * decay_factor(idle_ms.into()),
-        }
-    }
-
-    pub(crate) fn uses_per_second(&self, now_ms: u64) -> f32 {
-        per_second(self.uses(now_ms))
-    }
-
-    pub(crate) fn add(&mut self, uses: f32, now_ms: u64) {
-        *self = Self::new(self.uses(now_ms) + uses, now_ms);
-    }
-
-    pub(crate) fn is_hot(&self, now_ms: u64) -> bool {
-        self.uses(now_ms) >= HOT_USES
-    }
-}
 
 /// How strongly a key draws work to its holder, rather than going to the work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,6 +51,31 @@ impl Pull {
 
     pub(crate) fn is_rally(self) -> bool {
         (Self::of_rally(Tenure(u32::MAX))..Self::FIXED).contains(&self)
+    }
+}
+
+/// How badly a key is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    /// That of the oldest workflow that waits for the key.
+    pub priority: Priority,
+    /// The workflows would rather travel to the key, if it pulls harder than this.
+    pub anchor: Pull,
+    /// A read lease will not do.
+    pub exclusive: bool,
+    /// The asker only lent the key.
+    pub is_lender: bool,
+}
+
+impl Terms {
+    /// Terms that satisfy both.
+    pub(crate) fn merge(self, other: Self) -> Self {
+        Self {
+            priority: self.priority.min(other.priority),
+            anchor: self.anchor.max(other.anchor),
+            exclusive: self.exclusive || other.exclusive,
+            is_lender: self.is_lender || other.is_lender,
+        }
     }
 }
 
@@ -265,4 +239,14 @@ impl Usage {
         (gain > own && gain > 2.0 * (count + own).sqrt() && gain > self.uses / 10.0)
             .then_some(*best)
     }
+}
+
+/// Why a hot key is where it is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Reason {
+    BecameHot,
+    Affinity,
+    Shed,
+    Demand,
+    Inherited,
 }

@@ -1,27 +1,28 @@
 //! Dividing the recovery of ended tenures among the workers.
 //!
 //! Workers line up in another order for each tenure, and the first begins at once.
-//! The others step in for one tenure at a time, and at ever longer intervals. Otherwise a
-//! recovery that was slow for want of room in the store would be made by every worker.
+//! The others step in at intervals that double, and each for one tenure at a time. So a recovery
+//! that is slow for want of room in the store is made by a few workers, however many there are.
 
 use std::collections::BTreeMap;
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::roster::{View, lot};
-use leaseflow_protocol::store::{Layout, Reply, Unavailable};
+use leaseflow_protocol::store::{Layout, Reply, Request, Unavailable};
 
-use crate::action::Purpose;
-use crate::{Action, Call, Errand, Settlement};
+use super::settlement::Settlement;
+use crate::calls::CallId;
 
-/// How long the second in line leaves a recovery to the first. Each further one waits this much more.
-const RECOVERY_STAGGER_MS: u64 = 150;
+/// How long the second in line leaves a recovery to the first.
+const RECOVERY_STAGGER_MS: u64 = 300;
 
 /// The ended tenures that are not retired yet, and when this worker steps in.
 #[derive(Default)]
 pub(crate) struct Recoveries {
     waiting: BTreeMap<Tenure, Turn>,
     running: BTreeMap<Tenure, Settlement>,
-    next_step_in_ms: u64,
+    /// The one of those that another worker should have recovered.
+    stepped_in: Option<Tenure>,
 }
 
 struct Turn {
@@ -32,7 +33,7 @@ struct Turn {
 
 impl Turn {
     fn due_ms(&self) -> u64 {
-        self.ended_ms + (self.place * (self.place + 1) / 2) as u64 * RECOVERY_STAGGER_MS
+        self.ended_ms + ((1 << self.place.min(32)) - 1) * RECOVERY_STAGGER_MS
     }
 }
 
@@ -58,24 +59,26 @@ impl Recoveries {
         &mut self,
         now_ms: u64,
         tenure: Tenure,
-        errand: Errand,
+        call: CallId,
         reply: Result<Reply, Unavailable>,
     ) -> bool {
         let Some(settlement) = self.running.get_mut(&tenure) else { return false };
         let was_done = settlement.is_done();
-        settlement.handle(now_ms, errand, reply);
+        settlement.handle(now_ms, call, reply);
         settlement.is_done() && !was_done
     }
 
-    pub(crate) fn poll(&mut self, now_ms: u64, layout: &Layout, actions: &mut Vec<Action>) {
+    pub(crate) fn poll(
+        &mut self,
+        now_ms: u64,
+        layout: &Layout,
+    ) -> Option<(Tenure, CallId, Request)> {
         while let Some(tenure) = self.take_turn(now_ms) {
             self.running.insert(tenure, Settlement::recovery(tenure, layout.clone()));
         }
-        for (tenure, settlement) in &mut self.running {
-            while let Some((errand, request)) = settlement.poll(now_ms) {
-                actions.push(Action::Store(Call(Purpose::Recover(*tenure, errand)), request));
-            }
-        }
+        self.running.iter_mut().find_map(|(tenure, settlement)| {
+            settlement.poll(now_ms).map(|(call, request)| (*tenure, call, request))
+        })
     }
 
     /// The next tenure to begin recovering, if it is time for one.
@@ -83,10 +86,11 @@ impl Recoveries {
         let due = self.waiting.iter().filter(|(_, turn)| turn.due_ms() <= now_ms);
         let (&tenure, turn) = due.min_by_key(|(_, turn)| turn.place)?;
         if turn.place > 0 {
-            if now_ms < self.next_step_in_ms {
+            let last = self.stepped_in.and_then(|tenure| self.running.get(&tenure));
+            if last.is_some_and(|settlement| !settlement.is_done()) {
                 return None;
             }
-            self.next_step_in_ms = now_ms + RECOVERY_STAGGER_MS;
+            self.stepped_in = Some(tenure);
         }
         self.waiting.remove(&tenure);
         Some(tenure)
@@ -115,11 +119,12 @@ mod tests {
         };
         let members = (1..=2 * WORKERS).map(member).collect();
         let view = View { members, tenures_begun: 2 * WORKERS, ..View::default() };
+        let layout = Layout::even(1);
         let begun_at = |own: &Member| {
             let mut recoveries = Recoveries::default();
             recoveries.handle_view(0, &view, Some(own.tenure));
             for now_ms in (0..=now_ms).step_by(50.max(now_ms as usize / 1000)) {
-                recoveries.poll(now_ms, &Layout::even(1), &mut Vec::new());
+                while recoveries.poll(now_ms, &layout).is_some() {}
             }
             recoveries.running.into_keys()
         };
@@ -132,14 +137,10 @@ mod tests {
         assert_eq!(at_once.len(), WORKERS as usize);
         assert_eq!(BTreeSet::from_iter(at_once).len(), WORKERS as usize);
         assert!(begun_by(RECOVERY_STAGGER_MS).len() > WORKERS as usize);
-        assert!(begun_by(20 * RECOVERY_STAGGER_MS).len() <= 6 * WORKERS as usize);
-        assert_eq!(begun_by(100 * RECOVERY_STAGGER_MS).len(), 14 * WORKERS as usize);
     }
 
     #[test]
-    fn in_the_end_every_worker_steps_in() {
-        let last_turn_ms = u64::from(WORKERS * (WORKERS - 1) / 2) * RECOVERY_STAGGER_MS;
-        let everyone = (WORKERS * WORKERS) as usize;
-        assert_eq!(begun_by(2 * last_turn_ms).len(), everyone);
+    fn recoveries_that_make_no_progress_are_not_taken_up_by_ever_more_workers() {
+        assert!(begun_by(10_000 * RECOVERY_STAGGER_MS).len() <= 2 * WORKERS as usize);
     }
 }

@@ -9,11 +9,11 @@ const TURNS_MAX: usize = 8;
 
 /// Every worker has used the hot key.
 fn world() -> World {
-    let mut world = World::with(|config| (config.turns_max, config.backlog_max) = (TURNS_MAX, 256));
+    let mut world = World::with(|config| config.window_jobs = 2 * TURNS_MAX);
     for _ in 0..20 {
         [A, B, C].into_iter().for_each(|worker| drop(world.run(worker, "add", &["hot"])));
     }
-    assert_eq!(world.count(Counter::WaitsInLine), 0);
+    assert_eq!(world.count(Counter::Queued), 0);
     world.wait(100);
     world
 }

@@ -152,16 +152,13 @@ fn without_an_id_a_workflow_that_never_ran_is_refused_and_with_one_it_is_unknown
 #[test]
 fn write_back_that_falls_behind_stops_admission() {
     let mut world = World::with(|config| config.journal_bytes_max = 1);
-    world.place(A, "x");
     world.hold(A, Kind::WriteBack);
-    assert_eq!(world.run(A, "add", &["x"]), [2]);
+    assert_eq!(world.run(A, "add", &["x"]), [1]);
     let add = world.start(A, "add", &["x"]);
-    assert!(
-        matches!(world.answer(add), Some(Answer::Refused(why)) if why.code == Code::Overloaded)
-    );
+    world.wait(500);
+    assert_eq!((world.answer(add), world.count(Counter::Finished)), (None, 1));
     world.release(A, Kind::WriteBack);
-    world.wait(100);
-    assert_eq!(world.run(A, "add", &["x"]), [3]);
+    assert_eq!(world.result(add), [2]);
 }
 
 #[test]
@@ -172,7 +169,7 @@ fn a_long_queue_of_appends_stops_admission_however_few_bytes_it_has() {
     for _ in 0..100 {
         world.start(A, "add", &["x"]);
     }
-    assert!(world.count(Counter::Overloaded) > 0);
+    assert!(world.count(Counter::Finished) < 30 && world.count(Counter::Queued) > 70);
 }
 
 #[test]
@@ -226,7 +223,7 @@ fn work_that_would_wait_too_long_for_a_slow_executor_is_turned_away_at_once() {
 fn six_evictions_take_one_more_append_however_small_entries_are() {
     let mut world = World::with(|config| (config.entry_bytes_max, config.cache_bytes_max) = (1, 1));
     let before = world.count(Counter::Appends);
-    world.run(A, "read", &["a", "b", "c", "d", "e", "f"]);
+    world.run(A, "add", &["a", "b", "c", "d", "e", "f"]);
     assert_eq!((world.count(Counter::Releases), world.count(Counter::Appends) - before), (6, 2));
 }
 
@@ -248,4 +245,36 @@ fn a_second_executor_is_woken_for_much_work_or_when_the_first_is_slow() {
     assert_eq!(parts_while_one_is_stuck(&mut world, &keys[..5], 0), 1);
     assert_eq!(parts_while_one_is_stuck(&mut world, &keys, 0), 2);
     assert_eq!(parts_while_one_is_stuck(&mut world, &keys[..5], 10), 2);
+}
+
+#[test]
+fn a_workflow_that_declares_none_of_its_keys_finds_them_in_two_tries() {
+    let mut world = World::new();
+    let names: Vec<_> = (0..60).map(|number| format!("account:{number:x}")).collect();
+    let keys: Vec<_> = names.iter().map(String::as_str).collect();
+    world.run(B, "add", &keys);
+    assert_eq!(world.run(A, "add_existing_undeclared", &keys), [2; 60]);
+    assert_eq!(world.count(Counter::Reruns), 2);
+}
+
+#[test]
+fn a_guess_that_leads_round_a_loop_has_no_effects_and_the_chain_is_still_followed() {
+    let mut world = World::new();
+    // Each link's count names the next, and the fifth is absent.
+    for link in 0..4 {
+        (0..=link).for_each(|_| drop(world.run(B, "add", &[&format!("link/{link}")])));
+    }
+    assert_eq!(world.run(A, "chase", &["link"]), [4]);
+}
+
+#[test]
+fn a_request_whose_caller_has_gone_is_dropped_unless_it_has_run() {
+    let mut world = World::new();
+    world.place(A, "held");
+    [Kind::Claim, Kind::Append].into_iter().for_each(|kind| world.hold(A, kind));
+    let [waiting, committing] = ["new", "held"].map(|key| world.start(A, "add", &[key]));
+    [waiting, committing].into_iter().for_each(|ticket| world.abandon(A, ticket));
+    [Kind::Claim, Kind::Append].into_iter().for_each(|kind| world.release(A, kind));
+    assert!(matches!(world.answer(waiting), Some(Answer::Refused(_))));
+    assert_eq!((world.result(committing), world.run(A, "read", &["new"])), (vec![2], vec![0]));
 }

@@ -9,8 +9,10 @@ mod deploys;
 mod gathering;
 mod hints;
 mod id_window;
+mod links;
 mod overload;
 mod packet;
+mod pipeline;
 mod placement;
 mod rejoining;
 mod retention;
@@ -18,6 +20,7 @@ mod rules;
 mod sharing;
 mod workflows;
 mod world;
+mod write_back;
 
 const A: usize = 0;
 const B: usize = 1;

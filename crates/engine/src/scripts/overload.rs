@@ -5,17 +5,18 @@ use leaseflow_protocol::request::Operation;
 use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C};
-use crate::engine::TICK_MS;
+use crate::config::TICK_MS;
 use crate::{Counter, Ticket};
 
+/// What one key's executor does in a tick, in the two parts that it has at once.
 const BATCH_JOBS: usize = 8;
 const BACKLOG_MAX: usize = 256;
 
 fn small_world() -> World {
     World::with(|config| {
         // Only `A` is ever slow, so the keys must stay there.
-        (config.batch_jobs_max, config.moves_per_second_max) = (BATCH_JOBS, 0);
-        (config.backlog_min, config.backlog_max) = (16, BACKLOG_MAX);
+        (config.batch_jobs_max, config.rebalances) = (BATCH_JOBS / 2, false);
+        config.flow_jobs_min = 16;
     })
 }
 
@@ -160,9 +161,10 @@ fn a_backlog_from_a_stall_of_the_store_is_served_in_full() {
 
 #[test]
 fn a_holder_that_was_full_for_a_moment_is_soon_sent_all_its_work_again() {
-    let mut world = small_world();
+    let mut world =
+        World::with(|config| (config.job_bytes_max, config.rebalances) = (400_000, false));
     offer(&mut world, Kind::Results, 100, [(A, "hot", 2)]);
-    let [_, forwarded] = offer(&mut world, Kind::Results, 1, [(A, "cold", 400), (B, "hot", 1)]);
+    let [_, forwarded] = offer(&mut world, Kind::Results, 1, [(A, "hot", 400), (B, "hot", 1)]);
     assert_eq!(forwarded.refused, 1);
     world.release(A, Kind::Results);
     world.wait(300);
@@ -173,7 +175,7 @@ fn a_holder_that_was_full_for_a_moment_is_soon_sent_all_its_work_again() {
 #[test]
 fn a_slow_store_is_not_taken_for_overload() {
     let mut world = World::with(|config| {
-        (config.backlog_min, config.backlog_max, config.wait_ms_max) = (16, 4 * BACKLOG_MAX, 0);
+        (config.flow_jobs_min, config.delay_target_ms) = (16, 0);
     });
     world.place(A, "x");
     offer(&mut world, Kind::AppendReply, 100, [(A, "x", 1)]);
@@ -197,4 +199,20 @@ fn a_backlog_that_is_shrinking_turns_nothing_away_however_late_it_ends() {
     offer(&mut world, Kind::Results, 1, [(A, "hot", BACKLOG_MAX)]);
     let [during] = offer(&mut world, Kind::Results, 150, [(A, "hot", BATCH_JOBS - 2)]);
     assert!(during.refused == 0 && during.longest_ms > 200, "{during:?}");
+}
+
+#[test]
+fn a_flood_that_waits_for_a_lost_worker_leaves_memory_for_other_keys() {
+    let mut world =
+        World::with(|config| (config.job_bytes_max, config.rebalances) = (400_000, false));
+    (0..20).for_each(|_| {
+        [B, A].into_iter().for_each(|worker| drop(world.run(worker, "add", &["hot"])))
+    });
+    world.wait(100);
+    let holder = world.holder("hot").unwrap();
+    let entry = if holder == A { B } else { A };
+    world.pause(holder);
+    let [flood, other] =
+        offer(&mut world, Kind::Pong, 100, [(entry, "hot", 20), (entry, "free", 1)]);
+    assert!(flood.refused > 1500 && other.served == 100, "{flood:?} {other:?}");
 }

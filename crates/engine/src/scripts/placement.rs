@@ -36,8 +36,8 @@ fn a_hot_key_moves_once_to_the_worker_that_uses_it_most() {
 }
 
 #[test]
-fn with_no_budget_for_moves_the_work_goes_to_the_key() {
-    let mut world = World::with(|config| config.moves_per_second_max = 0);
+fn with_no_optional_moves_the_work_goes_to_the_key() {
+    let mut world = World::with(|config| config.rebalances = false);
     drive(&mut world, 3, &[(A, &["hot"])]);
     drive(&mut world, 6, &[(B, &["hot"])]);
     assert_eq!((world.holder("hot"), world.count(Counter::Forwards)), (Some(A), 600));
@@ -165,7 +165,7 @@ fn a_dead_workers_hot_key_does_not_bounce_among_those_who_wait_for_it() {
 
 #[test]
 fn a_worker_that_is_leaving_hands_over_even_its_hottest_key_and_is_not_missed() {
-    let mut world = World::with(|config| config.moves_per_second_max = 0);
+    let mut world = World::with(|config| config.rebalances = false);
     drive(&mut world, 2, &[(A, &["hot"]), (A, &["hot"]), (B, &["hot"]), (C, &["hot"])]);
     assert_eq!(world.holder("hot"), Some(A));
     let handoffs = world.count(Counter::Handoffs);
@@ -187,4 +187,21 @@ fn idle_keys_wait_to_leave_while_the_journal_is_congested() {
     world.release(A, Kind::AppendReply);
     world.wait(1000);
     assert_eq!(world.count(Counter::Evictions), 200);
+}
+
+#[test]
+fn under_even_load_no_key_is_shed_however_long_the_waits() {
+    let mut world = World::new();
+    for _ in 0..250 {
+        for worker in [A, B, C] {
+            // Only A's executors are slow, but the others have as much to do.
+            world.hold(A, Kind::Results);
+            for key in ["hottest", "hottest", "hottest", "hot", "hot"] {
+                world.start(worker, "add", &[&format!("{key}/{worker}")]);
+            }
+        }
+        world.wait(20);
+        world.release(A, Kind::Results);
+    }
+    assert_eq!(world.count(Counter::Handoffs), 0);
 }

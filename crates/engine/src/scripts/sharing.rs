@@ -8,7 +8,7 @@ use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 use crate::Counter;
 use crate::message::Message;
-use crate::placement::Pull;
+use crate::placement::{Notice, Pull};
 
 /// A holds the tariff, and has read it often enough to share it with whoever asks.
 fn with_a_read_mostly_key() -> World {
@@ -132,7 +132,12 @@ fn a_sharer_of_a_hot_key_goes_on_working_when_its_home_dies() {
     let share = world.intercept(B, Kind::Share);
     world.inject(share.clone());
     // From before the key was read-mostly, when work was sent to it.
-    world.inject(share.carrying(Message::Hints(vec![(Key::user("tariff"), Pull::of(100))])));
+    world.inject(
+        share.carrying(Message::Placement(Notice::Hints(vec![(
+            Key::user("tariff"),
+            Pull::of(100),
+        )]))),
+    );
     world.pause(A);
     world.wait(FAILOVER_MS);
     let reruns = world.count(Counter::Reruns);

@@ -11,7 +11,7 @@ pub(super) struct Workflows {
 impl Runner for Workflows {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
         let keys = serde_json::from_slice(invocation.arguments).unwrap();
-        if invocation.workflow == "count_undeclared" { Vec::new() } else { keys }
+        if invocation.workflow.ends_with("_undeclared") { Vec::new() } else { keys }
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
@@ -19,6 +19,8 @@ impl Runner for Workflows {
         let counts: Result<Vec<u64>, Stop> = match invocation.workflow {
             _ if !self.are_deployed => return Ending::UnknownWorkflow,
             "add" => keys.iter().map(|key| add(transaction, key)).collect(),
+            "add_existing_undeclared" => add_existing(transaction, &keys),
+            "chase" => chase(transaction, &keys[0]).map(|link| vec![link]),
             "read" => keys.iter().map(|key| read(transaction, key)).collect(),
             "issue" => issue(transaction, &keys[0]).map(|number| vec![number]),
             "issue_counter" => issue_counter(transaction, &keys[0]).map(|number| vec![number]),
@@ -92,4 +94,25 @@ fn choose(transaction: &mut dyn Transaction, switch: &str) -> Result<u64, Stop> 
 fn alternate(transaction: &mut dyn Transaction, switch: &str) -> Result<u64, Stop> {
     add(transaction, switch)?;
     choose(transaction, switch)
+}
+
+/// Stops at the first key that has no value.
+fn add_existing(transaction: &mut dyn Transaction, keys: &[String]) -> Result<Vec<u64>, Stop> {
+    let mut counts = Vec::new();
+    for key in keys {
+        if read(transaction, key)? == 0 {
+            break;
+        }
+        counts.push(add(transaction, key)?);
+    }
+    Ok(counts)
+}
+
+/// Follows each count to the link that it names, and gives the first that is absent.
+fn chase(transaction: &mut dyn Transaction, list: &str) -> Result<u64, Stop> {
+    let mut link = 0;
+    while let next @ 1.. = read(transaction, &format!("{list}/{link}"))? {
+        link = next;
+    }
+    Ok(link)
 }

@@ -11,7 +11,7 @@ use leaseflow_protocol::{Id, Key, Record, Tenure};
 
 use super::packet::{Body, Kind, Packet, message_kind, request_kind};
 use super::workflows::Workflows;
-use crate::engine::TICK_MS;
+use crate::config::TICK_MS;
 use crate::{Action, Config, Counter, Engine, Room, Submission, Ticket};
 
 pub(super) struct World {
@@ -21,6 +21,8 @@ pub(super) struct World {
     pub ties_priorities: bool,
     /// No workflow is deployed, though `keys` still gives its hints.
     pub lacks_code: bool,
+    /// Messages from the first worker of each pair to the second are lost.
+    pub broken_links: Vec<(usize, usize)>,
     store: MemoryStore,
     engines: Vec<Engine>,
     paused: Vec<usize>,
@@ -46,6 +48,8 @@ impl World {
             let (name, url, peer_address) = (index.to_string(), String::new(), index.to_string());
             let mut config =
                 Config::new(Profile { name, url, peer_address, lease_timeout_ms: 2000 });
+            // Scripts have too few keys to fill a call.
+            config.write_back_delay_ms_max = 50;
             adjust(&mut config);
             Engine::new(config, layout.clone(), index << 32)
         };
@@ -53,6 +57,7 @@ impl World {
             drops_leads: false,
             ties_priorities: false,
             lacks_code: false,
+            broken_links: Vec::new(),
             engines: (0..3).map(engine).collect(),
             store: MemoryStore::new(layout),
             paused: Vec::new(),
@@ -177,6 +182,10 @@ impl World {
         room
     }
 
+    pub(super) fn abandon(&mut self, worker: usize, ticket: Ticket) {
+        self.engines[worker].handle_abandoned(self.now_ms, ticket);
+    }
+
     pub(super) fn leave(&mut self, worker: usize) {
         self.engines[worker].handle_leaving(self.now_ms);
     }
@@ -275,9 +284,11 @@ impl World {
                 }
                 Action::Send(envelope) => {
                     let member = self.engines[worker].view().member(envelope.to).unwrap();
-                    let (worker, kind) =
+                    let (to, kind) =
                         (member.profile.name.parse().unwrap(), message_kind(&envelope));
-                    self.packets.push(Packet { worker, kind, body: Body::Peer(envelope) });
+                    if !self.broken_links.contains(&(worker, to)) {
+                        self.packets.push(Packet { worker: to, kind, body: Body::Peer(envelope) });
+                    }
                 }
             }
         }

@@ -1,0 +1,96 @@
+//! Telling a standing queue from a burst, and bounding it.
+//!
+//! As in CoDel (Nichols and Jacobson), a queue is standing if even its *shortest* delay in an
+//! interval was above the target. The flow is then limited to what it can finish within the target,
+//! by Little's law. What is queued beyond that is refused at once, and later excess as it arrives.
+//!
+//! - Delay is taken from jobs that end. A stall ends none, so its backlog is taken in.
+//! - A queue that is shrinking by itself is left alone, however long it is.
+//! - The limit is lifted after an interval in which it was not reached.
+
+pub(super) const INTERVAL_MS: u64 = 100;
+/// The interval in which a stall ends looks like an overload. The next does not.
+const BAD_INTERVALS_MIN: u32 = 2;
+
+/// What has been seen since the last review.
+#[derive(Default)]
+struct Interval {
+    began_ms: u64,
+    jobs_at_start: usize,
+    finished: u32,
+    service_ms: f32,
+    delay_min_ms: Option<f32>,
+    was_limit_reached: bool,
+    has_backed_off: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Codel {
+    interval: Interval,
+    bad_intervals: u32,
+    limit: Option<usize>,
+    /// How long each job holds up the next, while the queue is standing. Otherwise zero.
+    pace_ms: f32,
+}
+
+impl Codel {
+    pub(super) fn new(now_ms: u64) -> Self {
+        Self { interval: Interval { began_ms: now_ms, ..Interval::default() }, ..Self::default() }
+    }
+
+    pub(super) fn limit(&self) -> Option<usize> {
+        self.limit
+    }
+
+    /// How many of a queue that is still growing should be dropped.
+    pub(super) fn excess(&self, jobs: usize) -> usize {
+        let limit = self.limit.filter(|_| self.bad_intervals >= BAD_INTERVALS_MIN);
+        limit.map_or(0, |limit| jobs.saturating_sub(limit))
+    }
+
+    pub(super) fn expected_delay_ms(&self, jobs: usize) -> f32 {
+        jobs as f32 * self.pace_ms
+    }
+
+    pub(super) fn record_length(&mut self, jobs: usize) {
+        self.interval.was_limit_reached |= self.limit.is_some_and(|limit| jobs >= limit);
+    }
+
+    /// Notes a job that has ended. Its `service_ms` is what it would have taken by itself.
+    pub(super) fn record_finish(&mut self, delay_ms: f32, service_ms: f32) {
+        let interval = &mut self.interval;
+        interval.finished += 1;
+        interval.service_ms += service_ms;
+        interval.delay_min_ms = Some(interval.delay_min_ms.map_or(delay_ms, |it| it.min(delay_ms)));
+    }
+
+    /// Notes that the key's holder refused one of the flow's jobs, and has room for `jobs` at most.
+    /// So the excess is refused where it enters, and the holder spends its time on work.
+    pub(super) fn back_off(&mut self, jobs: usize) {
+        self.limit = Some(self.limit.unwrap_or(usize::MAX).min(jobs.max(1)));
+        self.interval.has_backed_off = true;
+    }
+
+    /// Ends the interval, unless no job has ended in it.
+    pub(super) fn review(&mut self, jobs: usize, target_ms: f32, limit_min: usize, now_ms: u64) {
+        self.record_length(jobs);
+        let interval = &self.interval;
+        let Some(delay_ms) = interval.delay_min_ms else { return };
+        let is_standing = delay_ms > target_ms;
+        let is_bad = is_standing && jobs >= interval.jobs_at_start;
+        self.bad_intervals = if is_bad { self.bad_intervals.saturating_add(1) } else { 0 };
+        let is_limited = self.bad_intervals >= BAD_INTERVALS_MIN
+            || self.limit.is_some() && interval.was_limit_reached;
+
+        let (elapsed_ms, finished) =
+            ((now_ms - interval.began_ms).max(1) as f32, interval.finished as f32);
+        let sustainable = (interval.service_ms + finished * target_ms) / elapsed_ms;
+        self.limit = match self.limit {
+            // The holder's word is better than our estimate, so more is only probed for.
+            Some(limit) if interval.has_backed_off => Some(limit + limit.div_ceil(4)),
+            _ => is_limited.then(|| limit_min.max(sustainable.ceil() as usize)),
+        };
+        self.pace_ms = if is_limited && is_standing { elapsed_ms / finished } else { 0.0 };
+        self.interval = Interval { began_ms: now_ms, jobs_at_start: jobs, ..Interval::default() };
+    }
+}

@@ -1,0 +1,350 @@
+//! The flows, their queues, and the window that they share.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::advice::Clue;
+use slab::Slab;
+
+use super::codel::{Codel, INTERVAL_MS};
+use super::room::{KEY_IS_FULL, MEMORY_IS_FULL, Room, Sign, TOO_SLOW, WORKER_IS_FULL};
+use crate::config::Config;
+use crate::ids::{JobId, Map};
+
+/// Beyond this many, a key's jobs join their workflow's flow, and workflows share one.
+const FLOWS_MAX: usize = 256;
+/// A stall may pile up this many in one flow, however small they are. More would take long to drain.
+const BACKLOG_JOBS_MAX: usize = 1 << 14;
+/// A flow may always have this part of the window, though a backlog of others' has overfilled it.
+const SPARSE_SHARE: usize = 64;
+/// The shell compares each request with all of them.
+const SIGNS_MAX: usize = 16;
+
+/// Each is a hash of the name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum FlowName {
+    Key(u64),
+    Workflow(u64),
+}
+
+/// A request that asks to be admitted.
+pub(crate) struct Arrival {
+    pub anchor: Option<u64>,
+    pub workflow: u64,
+    /// The worker that its client sent it to.
+    pub entry: Tenure,
+    pub bytes: usize,
+    pub timeout_ms: u32,
+}
+
+/// How one job is counted.
+#[derive(Debug)]
+pub(crate) struct Place {
+    flow: usize,
+    entry: Tenure,
+    bytes: usize,
+    admitted_ms: u64,
+    state: State,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    /// Queued here, or forwarded. It counts against its flow's limit.
+    Waiting,
+    /// It counts against that, and the window too.
+    Started,
+    /// It waits for a slow shard or worker, so only its bytes count, and it shuts nobody out.
+    Excused,
+    /// It has run, and waits for the journal. It is no part of any queue.
+    Finished,
+}
+
+struct Flow {
+    name: FlowName,
+    codel: Codel,
+    /// Some may have ended while they waited.
+    queue: VecDeque<JobId>,
+    /// It is on the list of those that take turns.
+    is_listed: bool,
+    /// Those that count against its limit, and how many of them entered at each other worker.
+    jobs: usize,
+    forwarded_by: Map<Tenure, usize>,
+    started: usize,
+    finished: usize,
+    bytes: usize,
+    is_idle: bool,
+    /// How to tell its requests before they are parsed, once one has been refused.
+    sign: Option<Sign>,
+}
+
+impl Flow {
+    fn reason(&self) -> &'static str {
+        if matches!(self.name, FlowName::Key(_)) { KEY_IS_FULL } else { WORKER_IS_FULL }
+    }
+
+    /// Each entry worker may have its share even of a full flow, or the holder's own clients
+    /// would win every race. `None` is for them.
+    fn room_for(&self, entry: Option<Tenure>) -> usize {
+        let Some(limit) = self.codel.limit() else { return usize::MAX };
+        let local_jobs = self.jobs - self.forwarded_by.values().sum::<usize>();
+        let own_jobs =
+            entry.map_or(local_jobs, |entry| self.forwarded_by.get(&entry).copied().unwrap_or(0));
+        let entries = self.forwarded_by.len() + usize::from(local_jobs > 0 || entry.is_none());
+        let share = limit.div_ceil(entries.max(1));
+        limit.saturating_sub(self.jobs).max(share.saturating_sub(own_jobs))
+    }
+}
+
+pub(crate) struct Admission {
+    tenure: Tenure,
+    window: usize,
+    bytes_max: usize,
+    delay_target_ms: f32,
+    limit_min: usize,
+    flows: Slab<Flow>,
+    by_name: Map<FlowName, usize>,
+    /// The flows with jobs in their queues, in the order of their turns.
+    turns: VecDeque<usize>,
+    /// The flows that have a sign.
+    flooded: Vec<usize>,
+    started: usize,
+    bytes: usize,
+    reviewed_ms: u64,
+}
+
+impl Admission {
+    pub(crate) fn new(tenure: Tenure, config: &Config) -> Self {
+        Self {
+            tenure,
+            window: config.window_jobs.max(1),
+            bytes_max: config.job_bytes_max,
+            delay_target_ms: config.delay_target_ms as f32,
+            limit_min: config.flow_jobs_min.max(1),
+            flows: Slab::new(),
+            by_name: Map::default(),
+            turns: VecDeque::new(),
+            flooded: Vec::new(),
+            started: 0,
+            bytes: 0,
+            reviewed_ms: 0,
+        }
+    }
+
+    /// Gives the request a place, or the reason why not. `run_delay_ms` says how long so many jobs
+    /// would wait for the executors, and `clue` how to tell others with the same anchor.
+    pub(crate) fn admit(
+        &mut self,
+        arrival: &Arrival,
+        run_delay_ms: impl FnOnce(usize) -> f32,
+        clue: impl FnOnce() -> Option<Clue>,
+        now_ms: u64,
+    ) -> Result<Place, &'static str> {
+        let Arrival { entry, bytes, timeout_ms, .. } = *arrival;
+        let index = self.flow_of(arrival, now_ms);
+        let flow = &mut self.flows[index];
+        flow.is_idle = false;
+        if flow.bytes >= self.bytes_max.saturating_sub(self.bytes)
+            || flow.jobs + flow.finished >= BACKLOG_JOBS_MAX
+        {
+            return Err(MEMORY_IS_FULL);
+        }
+        if flow.room_for(Some(entry).filter(|entry| *entry != self.tenure)) == 0 {
+            let is_key = matches!(flow.name, FlowName::Key(_));
+            if flow.sign.is_none() && self.flooded.len() < SIGNS_MAX {
+                flow.sign = if is_key {
+                    clue().map(Sign::Clue)
+                } else {
+                    Some(Sign::Workflow(arrival.workflow))
+                };
+                self.flooded.extend(flow.sign.map(|_| index));
+            }
+            return Err(flow.reason());
+        }
+        // Half of a request's time is left for what cannot be foreseen.
+        if flow.codel.expected_delay_ms(flow.jobs).max(run_delay_ms(flow.jobs))
+            > timeout_ms as f32 / 2.0
+        {
+            return Err(TOO_SLOW);
+        }
+        flow.bytes += bytes;
+        self.bytes += bytes;
+        let mut place =
+            Place { flow: index, entry, bytes, admitted_ms: now_ms, state: State::Excused };
+        self.set_state(&mut place, State::Waiting);
+        Ok(place)
+    }
+
+    fn flow_of(&mut self, arrival: &Arrival, now_ms: u64) -> usize {
+        let names = arrival.anchor.map(FlowName::Key).into_iter();
+        for name in names.chain([FlowName::Workflow(arrival.workflow), FlowName::Workflow(0)]) {
+            if let Some(index) = self.by_name.get(&name) {
+                return *index;
+            }
+            // Some are kept for workflows, so that keys cannot crowd them out.
+            let flows_max = match name {
+                FlowName::Key(_) => FLOWS_MAX,
+                FlowName::Workflow(0) => usize::MAX,
+                FlowName::Workflow(_) => 2 * FLOWS_MAX,
+            };
+            if self.flows.len() < flows_max {
+                let index = self.flows.insert(Flow {
+                    name,
+                    codel: Codel::new(now_ms),
+                    queue: VecDeque::new(),
+                    is_listed: false,
+                    jobs: 0,
+                    forwarded_by: Map::default(),
+                    started: 0,
+                    finished: 0,
+                    bytes: 0,
+                    is_idle: false,
+                    sign: None,
+                });
+                self.by_name.insert(name, index);
+                return index;
+            }
+        }
+        unreachable!("there is always room for the shared flow")
+    }
+
+    /// Moves a job to the place that it has been given in another flow.
+    pub(crate) fn transfer(&mut self, place: &mut Place, new: Place) {
+        let admitted_ms = place.admitted_ms;
+        self.remove(&mut mem::replace(place, Place { admitted_ms, ..new }));
+    }
+
+    fn set_state(&mut self, place: &mut Place, state: State) {
+        let old = mem::replace(&mut place.state, state);
+        if old == state {
+            return;
+        }
+        assert_ne!(old, State::Finished, "a job that has run is not counted again");
+        let flow = &mut self.flows[place.flow];
+        let started = |state| usize::from(state == State::Started);
+        flow.started = flow.started + started(state) - started(old);
+        self.started = self.started + started(state) - started(old);
+        let counted = |state| usize::from(matches!(state, State::Waiting | State::Started));
+        flow.jobs = flow.jobs + counted(state) - counted(old);
+        flow.finished += usize::from(state == State::Finished);
+        flow.codel.record_length(flow.jobs);
+        if place.entry != self.tenure && counted(state) != counted(old) {
+            let jobs = flow.forwarded_by.entry(place.entry).or_default();
+            *jobs = *jobs + counted(state) - counted(old);
+        }
+    }
+
+    fn has_room_in_window(&self, flow: &Flow) -> bool {
+        flow.started < self.window.saturating_sub(self.started).max(self.window / SPARSE_SHARE)
+    }
+
+    /// Whether a new job may start at once. If not, it is queued until [`Self::poll`] gives it.
+    pub(crate) fn try_start(&mut self, id: JobId, place: &Place, is_store_behind: bool) -> bool {
+        let flow = &self.flows[place.flow];
+        if !is_store_behind && !flow.is_listed && self.has_room_in_window(flow) {
+            return true;
+        }
+        let flow = &mut self.flows[place.flow];
+        flow.queue.push_back(id);
+        if !mem::replace(&mut flow.is_listed, true) {
+            self.turns.push_back(place.flow);
+        }
+        false
+    }
+
+    /// The next queued job that may start. It may have ended meanwhile.
+    pub(crate) fn poll(&mut self) -> Option<JobId> {
+        for _ in 0..self.turns.len() {
+            let index = self.turns.pop_front()?;
+            let has_room = self.has_room_in_window(&self.flows[index]);
+            let flow = &mut self.flows[index];
+            let next = flow.queue.pop_front_if(|_| has_room);
+            flow.is_listed = !flow.queue.is_empty();
+            self.turns.extend(flow.is_listed.then_some(index));
+            if next.is_some() {
+                return next;
+            }
+        }
+        None
+    }
+
+    /// Notes that a job has begun a round of gathering.
+    pub(crate) fn start(&mut self, place: &mut Place) {
+        self.set_state(place, State::Started);
+    }
+
+    /// Notes that a job is queued, or has been forwarded.
+    pub(crate) fn wait(&mut self, place: &mut Place) {
+        self.set_state(place, State::Waiting);
+    }
+
+    /// Notes that a job's keys are slow to come.
+    pub(crate) fn excuse(&mut self, place: &mut Place) {
+        self.set_state(place, State::Excused);
+    }
+
+    /// Notes that a job has run, and would have taken `service_ms` with no other in its way.
+    pub(crate) fn finish(&mut self, place: &mut Place, service_ms: f32, now_ms: u64) {
+        let latency_ms = (now_ms - place.admitted_ms) as f32;
+        let service_ms = service_ms.min(latency_ms);
+        // An excused job was counted only for the first part of that.
+        let counted_ms = if place.state == State::Excused {
+            service_ms.min(self.delay_target_ms)
+        } else {
+            service_ms
+        };
+        self.flows[place.flow].codel.record_finish(latency_ms - service_ms, counted_ms);
+        self.set_state(place, State::Finished);
+    }
+
+    /// Notes that the worker that a job was forwarded to had no room for it.
+    pub(crate) fn back_off(&mut self, place: &mut Place) {
+        self.set_state(place, State::Finished);
+        let flow = &mut self.flows[place.flow];
+        flow.codel.back_off(flow.jobs);
+    }
+
+    /// Notes that a job has been answered.
+    pub(crate) fn remove(&mut self, place: &mut Place) {
+        self.set_state(place, State::Finished);
+        let flow = &mut self.flows[place.flow];
+        (flow.finished, flow.bytes) = (flow.finished - 1, flow.bytes - place.bytes);
+        self.bytes -= place.bytes;
+    }
+
+    /// Gives the queued jobs to refuse, and why. Some may have ended meanwhile.
+    pub(crate) fn tick(
+        &mut self,
+        is_queued: impl Fn(JobId) -> bool,
+        now_ms: u64,
+    ) -> Vec<(JobId, &'static str)> {
+        let mut dropped = Vec::new();
+        if now_ms < self.reviewed_ms + INTERVAL_MS {
+            return dropped;
+        }
+        self.reviewed_ms = now_ms;
+        self.flows.retain(|_, flow| {
+            while flow.queue.pop_front_if(|id| !is_queued(*id)).is_some() {}
+            flow.forwarded_by.retain(|_, jobs| *jobs > 0);
+            flow.codel.review(flow.jobs, self.delay_target_ms, self.limit_min, now_ms);
+            let (kept, reason) =
+                (flow.queue.len().saturating_sub(flow.codel.excess(flow.jobs)), flow.reason());
+            dropped.extend(flow.queue.drain(kept..).map(|job| (job, reason)));
+            flow.sign.take_if(|_| flow.codel.limit().is_none());
+            let is_over =
+                mem::replace(&mut flow.is_idle, true) && flow.bytes == 0 && !flow.is_listed;
+            if is_over {
+                self.by_name.remove(&flow.name);
+            }
+            !is_over
+        });
+        self.flooded.retain(|index| self.flows.get(*index).is_some_and(|flow| flow.sign.is_some()));
+        dropped
+    }
+
+    /// For the requests that enter at this worker.
+    pub(crate) fn room(&self) -> Room {
+        let flooded = self.flooded.iter().map(|index| &self.flows[*index]);
+        Room::new(flooded.filter_map(|flow| Some((flow.sign?, flow.room_for(None)))).collect())
+    }
+}

@@ -1,0 +1,251 @@
+//! A tenure's journal, from the writer's side: a pipelined group commit.
+//!
+//! Facts gather in an open entry, along with whatever must wait for them. An entry closes as soon
+//! as the pipeline is ready for it, so entries are small at light load and large at heavy load.
+//!
+//! - Entries are numbered, are sent without waiting for earlier ones, and become durable in order.
+//! - An entry closes only between workflows (rule 10), and is encoded once.
+//! - A waiter is released only by an append that was first sent after it was held (rule 2).
+
+use std::collections::VecDeque;
+use std::mem;
+
+use leaseflow_protocol::store::{JournalRequest, Sequence};
+use leaseflow_protocol::{Cut, Fact, Key, Tenure, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::calls::{self, Backoff};
+use crate::config::Config;
+use crate::ids::{JobId, Map, Slot};
+use crate::message::Message;
+
+/// Answers and grants queue behind full entries, so new work stops when this many have no
+/// place in the pipeline.
+const QUEUED_ENTRIES_MAX: usize = 14;
+/// Releases wait for company until their entry has this much.
+const RELEASE_BYTES_MIN: usize = 16 << 10;
+
+/// What one append holds. A new format is a new variant.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Entry {
+    /// Facts that take effect together or not at all.
+    Facts(Vec<Fact>),
+}
+
+impl Entry {
+    /// `None` if the entry is in a format that this version does not know.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    /// Its facts. Those about one key are in order.
+    pub fn into_facts(self) -> Vec<Fact> {
+        let Self::Facts(facts) = self;
+        facts
+    }
+}
+
+/// Roughly what a fact takes, in a journal or on its way to a record.
+pub(crate) fn fact_bytes(fact: &Fact) -> usize {
+    16 + fact.key.encoded().len() + fact.record.value_bytes()
+}
+
+/// Something that waits for the journal.
+pub(crate) enum Waiter {
+    Answer(JobId),
+    Send(Tenure, Box<Message>),
+    Key(Slot),
+    Cut(Cut),
+}
+
+/// One sending of one entry.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Append {
+    sequence: Sequence,
+    rewinds: u64,
+}
+
+/// One entry's facts.
+#[derive(Default)]
+pub(super) struct Batch {
+    pub facts: Vec<Fact>,
+    /// The places of those whose keys will probably be written again soon, in order.
+    pub rewrites: Vec<usize>,
+    pub bytes: usize,
+}
+
+/// An entry that takes no more facts.
+struct Closed {
+    batch: Batch,
+    waiters: Vec<Waiter>,
+    encoded: Value,
+}
+
+#[derive(Default)]
+pub(crate) struct Journal {
+    entry_bytes_max: usize,
+    in_flight_max: usize,
+    open: Batch,
+    waiters: Vec<Waiter>,
+    /// The place of each key whose last fact in the open entry is a rewrite.
+    replaceable: Map<Key, usize>,
+    buffer: Vec<u8>,
+    /// Not known to be durable, oldest first. The first `sent` are in flight.
+    closed: VecDeque<Closed>,
+    sent: usize,
+    /// The last entry that the store is known to have.
+    appended: Sequence,
+    durable: Sequence,
+    closed_bytes: usize,
+    rewinds: u64,
+    backoff: Backoff,
+    /// Since when appends have been in flight without any becoming durable.
+    stalled_since_ms: Option<u64>,
+}
+
+impl Journal {
+    pub(super) fn new(config: &Config) -> Self {
+        let (entry_bytes_max, in_flight_max) =
+            (config.entry_bytes_max, config.appends_in_flight_max);
+        Self { entry_bytes_max, in_flight_max, ..Self::default() }
+    }
+
+    pub(crate) fn durable(&self) -> Sequence {
+        self.durable
+    }
+
+    pub(super) fn undurable_bytes(&self) -> usize {
+        self.open.bytes + self.closed_bytes
+    }
+
+    /// Whether what is journaled now would wait behind many round trips to the store.
+    pub(crate) fn is_congested(&self) -> bool {
+        self.closed.len() >= self.in_flight_max + QUEUED_ENTRIES_MAX
+    }
+
+    pub(crate) fn stalled_since_ms(&self) -> Option<u64> {
+        self.stalled_since_ms
+    }
+
+    fn open_sequence(&self) -> Sequence {
+        Sequence(self.durable.0 + self.closed.len() as u64).next()
+    }
+
+    /// Adds a fact, and gives the number of the entry that it will be in.
+    pub(crate) fn push(&mut self, fact: Fact) -> Sequence {
+        if !self.replaceable.is_empty() {
+            self.replaceable.remove(&fact.key);
+        }
+        self.open.bytes += fact_bytes(&fact);
+        self.open.facts.push(fact);
+        self.open_sequence()
+    }
+
+    /// The same, for a new value of a key that is often written. An entry keeps only the last.
+    pub(crate) fn push_rewrite(&mut self, fact: Fact) -> Sequence {
+        let open = &mut self.open;
+        open.bytes += fact_bytes(&fact);
+        if let Some(place) = self.replaceable.get(&fact.key) {
+            open.bytes -= fact_bytes(&mem::replace(&mut open.facts[*place], fact));
+        } else {
+            self.replaceable.insert(fact.key.clone(), open.facts.len());
+            open.rewrites.push(open.facts.len());
+            open.facts.push(fact);
+        }
+        self.open_sequence()
+    }
+
+    /// Keeps `waiter` until an append that has not been sent yet is durable,
+    /// even if that append has to be empty (rule 2).
+    pub(crate) fn hold(&mut self, waiter: Waiter) {
+        self.waiters.push(waiter);
+    }
+
+    /// Marks a point between workflows, where a full entry may end.
+    pub(crate) fn boundary(&mut self) {
+        if self.open.bytes >= self.entry_bytes_max {
+            self.close();
+        }
+    }
+
+    /// The same, after a key was let go. Nobody waits for that, so however small entries
+    /// are meant to be, it should not take a round trip from those who do.
+    pub(crate) fn boundary_after_release(&mut self) {
+        if self.open.bytes >= RELEASE_BYTES_MIN {
+            self.boundary();
+        }
+    }
+
+    fn close(&mut self) {
+        if self.open.facts.is_empty() && self.waiters.is_empty() {
+            return;
+        }
+        let next = Batch { facts: Vec::with_capacity(self.open.facts.len()), ..Batch::default() };
+        let mut batch = mem::replace(&mut self.open, next);
+        let entry = Entry::Facts(batch.facts);
+        self.buffer.clear();
+        postcard::to_io(&entry, &mut self.buffer).expect("facts can be encoded");
+        batch.facts = entry.into_facts();
+        self.replaceable.clear();
+        self.closed_bytes += batch.bytes;
+        let next = Vec::with_capacity(self.waiters.len());
+        let waiters = mem::replace(&mut self.waiters, next);
+        self.closed.push_back(Closed { batch, waiters, encoded: self.buffer.as_slice().into() });
+    }
+
+    /// The next append to send, if the pipeline has room.
+    pub(crate) fn poll(&mut self, now_ms: u64) -> Option<(Append, JournalRequest)> {
+        if self.sent >= self.in_flight_max || !self.backoff.allows(now_ms) {
+            return None;
+        }
+        let in_flight = self.closed.iter().map(|entry| entry.waiters.len());
+        if self.sent == self.closed.len()
+            && calls::is_due(self.waiters.len(), self.sent, in_flight.sum())
+        {
+            self.close();
+        }
+        let entry = self.closed.get(self.sent)?.encoded.clone();
+        self.backoff.take_turn(now_ms);
+        self.sent += 1;
+        self.stalled_since_ms.get_or_insert(now_ms);
+        let sequence = Sequence(self.durable.0 + self.sent as u64);
+        Some((
+            Append { sequence, rewinds: self.rewinds },
+            JournalRequest::Append { sequence, entry },
+        ))
+    }
+
+    /// Notes that `append` is over, and where the store's journal ends if it said. If the append
+    /// did not get through, then neither did any after it, so all are sent again (go-back-N).
+    /// Says whether that was needed.
+    pub(crate) fn handle_reply(
+        &mut self,
+        append: Append,
+        end: Option<Sequence>,
+        now_ms: u64,
+    ) -> bool {
+        if let Some(end) = end.filter(|end| *end > self.appended) {
+            self.appended = end;
+            self.backoff.record(true, now_ms);
+        }
+        let is_lost = append.sequence > self.appended && append.rewinds == self.rewinds;
+        if is_lost {
+            (self.rewinds, self.sent) = (self.rewinds + 1, 0);
+            self.backoff.record(false, now_ms);
+        }
+        is_lost
+    }
+
+    /// Takes the oldest entry, if it has become durable.
+    pub(super) fn pop_durable(&mut self, now_ms: u64) -> Option<(Batch, Vec<Waiter>)> {
+        if self.durable >= self.appended {
+            return None;
+        }
+        let Closed { batch, waiters, .. } = self.closed.pop_front()?;
+        self.durable = self.durable.next();
+        self.closed_bytes -= batch.bytes;
+        self.sent = self.sent.saturating_sub(1);
+        self.stalled_since_ms = (!self.closed.is_empty()).then_some(now_ms);
+        Some((batch, waiters))
+    }
+}

@@ -1,0 +1,35 @@
+//! What the lease table and the scheduler act on, besides their own state.
+
+use std::sync::Arc;
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::roster::View;
+use leaseflow_protocol::store::Layout;
+
+use crate::commit::Commit;
+use crate::config::Config;
+use crate::cuts::Cuts;
+use crate::message::Message;
+use crate::peers::Peers;
+use crate::placement::Placement;
+use crate::stats::Stats;
+
+/// One tenure's surroundings, and its lower parts, none of which knows of the others' users.
+pub(crate) struct Context {
+    pub tenure: Tenure,
+    pub config: Config,
+    pub layout: Layout,
+    pub view: Arc<View>,
+    pub now_ms: u64,
+    pub stats: Stats,
+    pub commit: Commit,
+    pub cuts: Cuts,
+    pub peers: Peers,
+    pub placement: Placement,
+}
+
+impl Context {
+    pub(crate) fn send(&mut self, to: Tenure, message: Message) {
+        self.peers.send(to, message, &self.view, self.now_ms);
+    }
+}

@@ -1,0 +1,211 @@
+//! Handing each event to the part that it is for, and gathering the parts' actions.
+
+use std::sync::Arc;
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::request::Code;
+use leaseflow_protocol::roster::View;
+use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
+
+use super::state::Coordinator;
+use crate::action::{Action, Call, OwnPurpose, Purpose};
+use crate::commit::{Append, Waiter};
+use crate::config::TICK_MS;
+use crate::leases::Event;
+use crate::message::{Envelope, Message};
+use crate::stats::{Counter, Stats};
+
+/// A busy worker asks this many others how they are doing, which is the power of two choices.
+const LOAD_PROBES: usize = 2;
+
+impl Coordinator {
+    /// Moves time on, and acts on the last event while its keys are still in the core's cache.
+    pub(crate) fn advance_to(&mut self, now_ms: u64) {
+        self.cx.now_ms = now_ms;
+        self.settle();
+    }
+
+    /// Leaves no key dirty, and no job's news untold.
+    fn settle(&mut self) {
+        self.leases.reconcile(&mut self.cx);
+        while let Some(event) = self.leases.poll_event() {
+            match event {
+                Event::Gathered(job) => self.handle_gathered(job),
+                Event::Redirected(job, holder) => self.forward(job, holder),
+            }
+        }
+    }
+
+    pub(crate) fn handle_view(&mut self, view: Arc<View>) {
+        let cx = &mut self.cx;
+        cx.view = Arc::clone(&view);
+        // Every message carries its sender's cut. So whoever hears first tells the
+        // rest, and all enter within about one trip of each other, not one renewal.
+        if view.is_cut_open && view.cut > cx.cuts.entered() {
+            for other in view.live().filter(|member| member.tenure != cx.tenure).collect::<Vec<_>>()
+            {
+                cx.send(other.tenure, Message::Ping);
+            }
+        }
+        cx.cuts.enter(view.cut, &mut cx.commit);
+        cx.peers.handle_view(&view, cx.now_ms);
+        self.leases.handle_view();
+    }
+
+    pub(crate) fn handle_peer(&mut self, envelope: Envelope) {
+        let (Envelope { from, load, cut, message, .. }, cx) = (envelope, &mut self.cx);
+        cx.cuts.enter(cut, &mut cx.commit);
+        cx.placement.loads.handle_report(from, load, cx.now_ms);
+        let Some((from, message)) = cx.peers.receive(from, message, &cx.view, cx.now_ms) else {
+            return;
+        };
+        match message {
+            Message::Ask(key, ask) => self.leases.handle_ask(cx, &key, ask),
+            Message::Reply(key, attempt, reply) => {
+                self.leases.handle_ask_reply(cx, from, &key, attempt, *reply)
+            }
+            Message::Recall(key, stamp) => self.leases.handle_recall(cx, from, key, stamp),
+            Message::Released(key, stamp) => self.leases.handle_released(from, &key, stamp),
+            Message::Forward { number, job, timeout_ms, task } => {
+                if cx.peers.accept_forward(from, number) {
+                    self.handle_forward(from, job, timeout_ms, task);
+                }
+            }
+            Message::Answer(job, answer) => self.handle_answer(job, answer),
+            Message::Placement(notice) => cx.placement.handle_notice(from, notice, cx.now_ms),
+            Message::Relayed { .. } | Message::Ping | Message::Pong => {}
+        }
+    }
+
+    pub(crate) fn handle_peer_gone(&mut self, tenure: Tenure) {
+        self.cx.peers.handle_refusal(tenure, &self.cx.view, self.cx.now_ms);
+    }
+
+    pub(crate) fn handle_store(&mut self, purpose: OwnPurpose, reply: Result<Reply, Unavailable>) {
+        let cx = &mut self.cx;
+        if reply.is_err() {
+            self.failed_ms = cx.now_ms;
+        }
+        match purpose {
+            OwnPurpose::Append(append) => self.handle_appended(append, reply),
+            OwnPurpose::Claim(call) => self.leases.handle_claimed(cx, call, reply),
+            OwnPurpose::WriteBack(call) => {
+                cx.commit.write_back.handle_reply(call, reply == Ok(Reply::Done), cx.now_ms)
+            }
+        }
+    }
+
+    fn handle_appended(&mut self, append: Append, reply: Result<Reply, Unavailable>) {
+        let mut journal_end = None;
+        if let Ok(Reply::Journal { end, sealed }) = reply {
+            (journal_end, self.is_sealed) = (Some(end), self.is_sealed || sealed);
+        }
+        if self.cx.commit.journal.handle_reply(append, journal_end, self.cx.now_ms) {
+            self.cx.stats.count(Counter::AppendsRewound);
+        }
+        while let Some(waiters) = self.cx.commit.pop_durable(&self.cx.layout, self.cx.now_ms) {
+            for waiter in waiters {
+                match waiter {
+                    Waiter::Answer(job) => self.answer_committed(job),
+                    Waiter::Send(to, message) => self.cx.send(to, *message),
+                    Waiter::Key(slot) => self.leases.wake(slot),
+                    Waiter::Cut(cut) => self.cx.cuts.durable = cut,
+                }
+            }
+        }
+    }
+
+    pub(crate) fn leave(&mut self) {
+        for (worker, notice) in self.cx.placement.leave(&self.cx.view) {
+            self.cx.send(worker, Message::Placement(notice));
+        }
+    }
+
+    /// Parts come first, and then the calls that jobs wait for, so that the shell starts those soonest.
+    pub(crate) fn poll(&mut self, actions: &mut Vec<Action>) {
+        if self.cx.now_ms / TICK_MS > self.ticked_ms / TICK_MS {
+            self.tick();
+        }
+        self.leases.evict_while_full(&mut self.cx);
+        loop {
+            self.start_queued();
+            self.settle();
+            self.scheduler.poll(&mut self.cx, &mut self.leases, &self.jobs);
+            if !self.reroute_bereft() {
+                break;
+            }
+        }
+        actions.extend(self.scheduler.drain_parts().map(Action::Execute));
+
+        let cx = &mut self.cx;
+        let (tenure, now_ms) = (cx.tenure, cx.now_ms);
+        let call = |purpose, request| Action::Store(Call(Purpose::Own(tenure, purpose)), request);
+        self.leases.poll_claims(cx, |claim, request| {
+            actions.push(call(OwnPurpose::Claim(claim), request))
+        });
+        while let Some((append, request)) = cx.commit.journal.poll(now_ms) {
+            cx.stats.count(Counter::Appends);
+            if let JournalRequest::Append { entry, .. } = &request {
+                cx.stats.add(Counter::AppendBytes, entry.len());
+            }
+            actions.push(call(OwnPurpose::Append(append), Request::Journal(tenure, request)));
+        }
+        cx.commit.write_back.flush_due(now_ms);
+        while let Some((id, request)) = cx.commit.write_back.poll(now_ms) {
+            if let Request::Records(_, facts) = &request {
+                cx.stats.add(Counter::FactsWrittenBack, facts.keys().count());
+            }
+            actions.push(call(OwnPurpose::WriteBack(id), request));
+        }
+        self.leases.forget_departed(cx);
+        self.flush(actions);
+    }
+
+    fn flush(&mut self, actions: &mut Vec<Action>) {
+        let cx = &mut self.cx;
+        let (from, load, cut) = (cx.tenure, cx.placement.loads.own(cx.now_ms), cx.cuts.entered());
+        for (to, message) in cx.peers.drain() {
+            cx.stats.count(Counter::PeerMessages);
+            cx.stats.add(Counter::Relayed, usize::from(matches!(message, Message::Relayed { .. })));
+            actions.push(Action::Send(Envelope { from, to, load, cut, message }));
+        }
+        actions.append(&mut self.answers);
+    }
+
+    fn tick(&mut self) {
+        let now_ms = self.cx.now_ms;
+        self.leases.tick(&mut self.cx, now_ms - self.ticked_ms);
+        self.review_jobs();
+        self.review_admission();
+        self.review_placement();
+        self.cx.peers.tick(&self.cx.view, now_ms);
+        self.scheduler.tick(now_ms);
+        self.ticked_ms = now_ms;
+    }
+
+    fn review_placement(&mut self) {
+        let cx = &mut self.cx;
+        let Some(notices) = cx.placement.review(cx.now_ms, &cx.config, &cx.view) else { return };
+        notices
+            .into_iter()
+            .for_each(|(worker, notice)| cx.send(worker, Message::Placement(notice)));
+        if cx.placement.loads.seeks_relief() {
+            let mut others: Vec<_> =
+                cx.view.live().map(|it| it.tenure).filter(|it| *it != cx.tenure).collect();
+            others.sort_by_key(|other| {
+                leaseflow_protocol::roster::lot(Tenure(cx.now_ms as u32), *other)
+            });
+            others.into_iter().take(LOAD_PROBES).for_each(|other| cx.send(other, Message::Ping));
+        }
+    }
+
+    /// Answers every job, and gives up the counts. Whatever was appended or
+    /// forwarded may have committed (rule 12).
+    pub(crate) fn end(mut self, actions: &mut Vec<Action>) -> Stats {
+        for job in self.jobs.keys().collect::<Vec<_>>() {
+            self.give_up(job, Code::Unavailable, "the worker lost its tenure; try again");
+        }
+        self.flush(actions);
+        self.cx.stats
+    }
+}

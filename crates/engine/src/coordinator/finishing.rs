@@ -1,0 +1,198 @@
+//! From an executor's results, another worker's answer or a deadline, to a job's one answer.
+
+use std::mem;
+
+use leaseflow_protocol::advice::{Advice, Clue};
+use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+
+use super::state::Coordinator;
+use crate::action::Action;
+use crate::commit::Waiter;
+use crate::execute::{Part, RunEnd};
+use crate::ids::{JobId, Ticket};
+use crate::job::{Job, Origin, Phase};
+use crate::leases::Stage;
+use crate::message::Message;
+use crate::placement::Anchor;
+use crate::stats::Counter;
+use crate::submission::Submission;
+
+/// A forwarded job is routed again after this many ask timeouts without an answer.
+const FORWARD_TIMEOUT_ASKS: u64 = 4;
+/// How often deadlines are looked at.
+const REVIEW_INTERVAL_MS: u64 = 40;
+
+impl Coordinator {
+    pub(crate) fn handle_executed(&mut self, part: Part) {
+        let (executor, mut part) = (part.executor, Some(part));
+        while let Some((part, run_ms)) =
+            self.scheduler.take_back(&mut self.cx, executor, part.take())
+        {
+            self.commit(part, run_ms);
+        }
+    }
+
+    fn commit(&mut self, part: Part, run_ms: f32) {
+        let mut unfinished = Vec::new();
+        for run in part.runs {
+            match run.end {
+                RunEnd::Answered(answer) => self.hold_answer(run.job, answer, run_ms),
+                end => unfinished.push((run.job, end)),
+            }
+        }
+        self.leases.check_in(&mut self.cx, part.cells, part.cut);
+        for (job, end) in unfinished {
+            match end {
+                RunEnd::Missed(wants) => self.rerun(job, wants),
+                RunEnd::Rehearsed(wants) => self.rerun_in_order(job, wants),
+                _ => self.leases.make_ready(&self.cx, job),
+            }
+        }
+    }
+
+    fn hold_answer(&mut self, id: JobId, answer: Answer, run_ms: f32) {
+        let (job, cx) = (&mut self.jobs[id], &mut self.cx);
+        let (_, round_ms) = self.leases.round(id);
+        self.admission.finish(&mut job.place, round_ms as f32 + run_ms, cx.now_ms);
+        self.leases.record_uses(cx, id, &job.task);
+        job.crossed_workers |= self.leases.let_go(id);
+        cx.stats.count(Counter::Finished);
+        cx.stats.add(Counter::FinishedLocally, usize::from(!job.crossed_workers));
+        job.phase = Phase::Committing(answer);
+        cx.commit.journal.hold(Waiter::Answer(id));
+    }
+
+    /// The job is gone if its time ran out.
+    pub(super) fn answer_committed(&mut self, id: JobId) {
+        let Some(mut job) = self.remove(id) else { return };
+        let Phase::Committing(answer) = mem::replace(&mut job.phase, Phase::Queued) else {
+            unreachable!("a job that waits for the journal has run");
+        };
+        self.reply(job.origin, job.qualify(answer));
+    }
+
+    /// Takes the answer of the worker that a job was forwarded to.
+    pub(super) fn handle_answer(&mut self, id: JobId, answer: Answer) {
+        let Some(job @ Job { phase: Phase::Forwarded { .. }, .. }) = self.jobs.get_mut(id) else {
+            return;
+        };
+        let cx = &self.cx;
+        if !answer.is_overloaded() {
+            // Whether its wait there was too long is for that worker to judge.
+            self.admission.finish(&mut job.place, f32::INFINITY, cx.now_ms);
+        } else if job.deadline_ms > cx.now_ms + 2 * cx.config.delay_target_ms {
+            // A job in a great hurry is refused by a holder that has room for all others.
+            self.admission.back_off(&mut job.place);
+        }
+        let job = self.remove(id).expect("it was just found");
+        if let (Origin::Client(ticket), Answer::Decided { .. }) = (job.origin, &answer) {
+            self.answers.extend(self.advice(&job).map(|advice| Action::Advise(ticket, advice)));
+        }
+        self.reply(job.origin, job.qualify(answer));
+    }
+
+    /// Where a forwarded job's client could have sent it.
+    fn advice(&self, job: &Job) -> Option<Advice> {
+        let Submission { operation: Operation::Run { workflow, arguments, .. }, keys, .. } =
+            &*job.task.submission
+        else {
+            return None;
+        };
+        let Anchor { key, home, pull } =
+            self.cx.placement.anchor(keys.iter()).filter(|it| !it.pull.is_counter)?;
+        let clue = Clue::to(key.name(), workflow, arguments)?;
+        let url = self.cx.view.member(home)?.profile.url.clone();
+        Some(Advice { clue, url, strength: pull.strength })
+    }
+
+    pub(crate) fn handle_abandoned(&mut self, ticket: Ticket) {
+        if let Some(&id) = self.by_ticket.get(&ticket)
+            && !self.jobs[id].is_in_doubt()
+            && self.leases.stage(id) != Some(Stage::Running)
+        {
+            self.give_up(id, Code::Timeout, "the caller hung up");
+        }
+    }
+
+    /// Deals with jobs that are out of time or slow to gather, or whose forward has come to nothing.
+    pub(super) fn review_jobs(&mut self) {
+        let now_ms = self.cx.now_ms;
+        if now_ms / REVIEW_INTERVAL_MS == self.ticked_ms / REVIEW_INTERVAL_MS {
+            return;
+        }
+        for id in self.jobs.keys().collect::<Vec<_>>() {
+            let job = &mut self.jobs[id];
+            let stage =
+                matches!(job.phase, Phase::Started).then(|| self.leases.stage(id)).flatten();
+            match (&job.phase, stage) {
+                (_, Some(Stage::Running)) => {}
+                _ if now_ms >= job.deadline_ms => {
+                    self.cx.stats.count(Counter::TimedOut);
+                    self.give_up(id, Code::Timeout, "there was no outcome in the time allowed");
+                }
+                // Otherwise a slow shard or a lost worker would leave the executors idle behind it.
+                (_, Some(Stage::Gathering { .. }))
+                    if now_ms >= self.leases.round(id).0 + self.cx.config.patience_ms =>
+                {
+                    // One that has missed before may be taking turns with others, which is a queue.
+                    if job.task.discovered.is_empty() {
+                        self.admission.excuse(&mut job.place);
+                    } else {
+                        self.admission.wait(&mut job.place);
+                    }
+                }
+                (Phase::Forwarded { .. }, _) => self.review_forward(id),
+                _ => {}
+            }
+        }
+    }
+
+    fn review_forward(&mut self, id: JobId) {
+        let (job, cx) = (&mut self.jobs[id], &mut self.cx);
+        let Phase::Forwarded { to, sent_ms } = job.phase else { return };
+        let has_ended = cx.view.has_ended(to);
+        if !has_ended && cx.now_ms < sent_ms + FORWARD_TIMEOUT_ASKS * cx.config.ask_timeout_ms {
+            return;
+        }
+        if job.task.submission.operation.is_repeatable() {
+            cx.stats.count(Counter::ForwardsRepeated);
+            job.has_copies = true;
+            // Routed afresh, it might take keys from the copy that is only slow.
+            if has_ended || cx.peers.is_silent(to) { self.route(id) } else { self.forward(id, to) }
+        } else if has_ended {
+            self.give_up(id, Code::Unavailable, "the worker that was running it failed");
+        }
+    }
+
+    pub(super) fn give_up(&mut self, id: JobId, code: Code, message: &str) {
+        let job = self.remove(id).expect("a job is answered once");
+        let answer = if job.is_in_doubt() {
+            Answer::Unknown(Problem::new(code, message))
+        } else {
+            job.task.submission.not_run(code, message)
+        };
+        self.reply(job.origin, answer);
+    }
+
+    fn remove(&mut self, id: JobId) -> Option<Job> {
+        let mut job = self.jobs.remove(id)?;
+        if matches!(job.phase, Phase::Started) {
+            self.leases.let_go(id);
+        }
+        self.admission.remove(&mut job.place);
+        Some(job)
+    }
+
+    pub(super) fn reply(&mut self, origin: Origin, answer: Answer) {
+        match origin {
+            Origin::Client(ticket) => {
+                self.by_ticket.remove(&ticket);
+                self.answers.push(Action::Answer(ticket, answer));
+            }
+            Origin::Peer(tenure, job) => {
+                self.forwards_open.remove(&(tenure, job));
+                self.cx.send(tenure, Message::Answer(job, answer));
+            }
+        }
+    }
+}

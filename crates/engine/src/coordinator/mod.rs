@@ -1,0 +1,19 @@
+//! One tenure: all that belongs to it, and ends with it (rule 12).
+//!
+//! The coordinator owns the parts, and passes each one's news to the next. A request's path is:
+//!
+//! ```text
+//!   admission ─▶ placement ─▶ leases ─▶ scheduler ─▶ executor ─▶ commit ─▶ answer
+//!                 │   ▲       (gather)                  │
+//!        forward ◀┘   └──────── it missed a key ────────┘
+//! ```
+//!
+//! [`events`] takes what the shell reports, [`routing`] brings a job to its keys, and [`finishing`]
+//! takes it from its run to its answer.
+
+mod events;
+mod finishing;
+mod routing;
+mod state;
+
+pub(crate) use self::state::Coordinator;

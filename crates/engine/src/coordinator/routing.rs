@@ -1,0 +1,285 @@
+//! Taking a request in, and bringing it together with its keys.
+//!
+//! A job that is not repeatable is never sent or run again after it has been forwarded.
+
+use std::sync::Arc;
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::advice::Clue;
+use leaseflow_protocol::request::{Answer, Code, Operation};
+
+use super::state::Coordinator;
+use crate::admission::{Arrival, Place};
+use crate::execute::Want;
+use crate::ids::{JobId, Set, Ticket};
+use crate::job::{Job, Jobs, Origin, Phase};
+use crate::leases::{Stage, Wish};
+use crate::message::{Message, Task};
+use crate::placement::{Anchor, Escort, Pull};
+use crate::stats::Counter;
+use crate::submission::Submission;
+
+/// A job rallies after this many hops and setbacks together.
+const DETOURS_MAX: u8 = 4;
+/// However many its setbacks, a job that is stuck keeps its other keys no longer than this.
+const PATIENCE_MS_MAX: u64 = 1280;
+/// How many keys a job goes on gathering that earlier runs touched, and its last did not.
+const SPARE_KEYS_MAX: usize = 4;
+/// The store is behind when it owes this many keys for each job of the window.
+const CLAIMS_PER_JOB_MAX: usize = 8;
+
+impl Coordinator {
+    pub(crate) fn handle_request(&mut self, ticket: Ticket, submission: Submission) {
+        if self.cx.view.id_window.is_in_force()
+            && let Err(problem) = submission.check_first_sent()
+        {
+            return self.reply(Origin::Client(ticket), Answer::Refused(problem));
+        }
+        let (timeout_ms, submission) = (submission.timeout_ms, Arc::new(submission));
+        let task = Task {
+            submission,
+            discovered: Vec::new(),
+            entry: self.cx.tenure,
+            hops: 0,
+            setbacks: 0,
+        };
+        self.admit(Origin::Client(ticket), timeout_ms, task);
+    }
+
+    pub(super) fn handle_forward(&mut self, from: Tenure, job: JobId, timeout_ms: u32, task: Task) {
+        if self.forwards_open.insert((from, job)) {
+            self.admit(Origin::Peer(from, job), timeout_ms, task);
+        }
+    }
+
+    fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
+        let anchor = self.anchor_of(&task);
+        let place = match self.seek_place(&task, anchor.as_ref(), timeout_ms) {
+            Ok(place) => place,
+            Err(reason) => {
+                return self.reply(origin, task.submission.not_run(Code::Overloaded, reason));
+            }
+        };
+        let id = self.jobs.insert(Job {
+            crossed_workers: task.hops > 0,
+            task,
+            origin,
+            deadline_ms: self.cx.now_ms + u64::from(timeout_ms),
+            place,
+            phase: Phase::Queued,
+            patience_ms: self.cx.config.patience_ms,
+            has_anchor: anchor.is_some(),
+            has_turn: false,
+            reserves: false,
+            has_copies: false,
+        });
+        if let Origin::Client(ticket) = origin {
+            self.by_ticket.insert(ticket, id);
+        }
+        self.route_by(id, anchor);
+    }
+
+    fn anchor_of(&self, task: &Task) -> Option<Anchor> {
+        let placement = &self.cx.placement;
+        placement.anchor(task.wants(placement).map(|(key, _)| key))
+    }
+
+    fn seek_place(
+        &mut self,
+        task: &Task,
+        anchor: Option<&Anchor>,
+        timeout_ms: u32,
+    ) -> Result<Place, &'static str> {
+        let (Submission { operation, workflow, bytes, .. }, now_ms) =
+            (&*task.submission, self.cx.now_ms);
+        let arrival = Arrival {
+            anchor: anchor.map(|anchor| anchor.key.stable_hash()),
+            workflow: *workflow,
+            entry: task.entry,
+            bytes: *bytes as usize,
+            timeout_ms,
+        };
+        let clue = || match operation {
+            Operation::Run { workflow, arguments, .. } => {
+                Clue::to(anchor?.key.name(), workflow, arguments)
+            }
+            _ => None,
+        };
+        let run_delay_ms = |jobs| self.scheduler.expected_delay_ms(jobs, now_ms);
+        let place = self.admission.admit(&arrival, run_delay_ms, clue, now_ms);
+        place.inspect_err(|_| self.cx.stats.count(Counter::Overloaded))
+    }
+
+    /// Routes a job again. If it has turned out to have a hot key, it moves to that key's flow.
+    pub(super) fn route(&mut self, id: JobId) {
+        let job = &self.jobs[id];
+        let anchor = self.anchor_of(&job.task);
+        if anchor.is_some() && !job.has_anchor {
+            let task = job.task.clone();
+            match self.seek_place(&task, anchor.as_ref(), task.submission.timeout_ms) {
+                Ok(place) => self.admission.transfer(&mut self.jobs[id].place, place),
+                Err(reason) => return self.give_up(id, Code::Overloaded, reason),
+            }
+            let job = &mut self.jobs[id];
+            (job.has_anchor, job.has_turn) = (true, job.reserves);
+        }
+        self.route_by(id, anchor);
+    }
+
+    /// Sends the job to the home of its hottest key, or starts a round of gathering here.
+    fn route_by(&mut self, id: JobId, anchor: Option<Anchor>) {
+        let (task, cx) = (&self.jobs[id].task, &self.cx);
+        let mut only = None;
+        let pull = match (&task.submission.operation, &anchor) {
+            (Operation::Import { .. } | Operation::Restore { .. }, _) => Pull::FIXED,
+            _ if task.hops.saturating_add(task.setbacks) >= DETOURS_MAX => {
+                Pull::of_rally(cx.tenure)
+            }
+            (_, Some(Anchor { key, home, .. }))
+                if *home != cx.tenure && cx.view.has_ended(*home) =>
+            {
+                // Its other keys would only have to follow it to the key's next home.
+                // With a share of it there is nothing to wait for, and the job would spin.
+                only = (!self.leases.can_read(key)).then_some(key);
+                Pull::COLD
+            }
+            (_, Some(Anchor { home, .. })) if *home != cx.tenure => return self.forward(id, *home),
+            (Operation::Get { .. } | Operation::Outcome { .. }, _) => Pull::NONE,
+            (_, anchor) => anchor.as_ref().map_or(Pull::COLD, |anchor| anchor.pull),
+        };
+        let is_store_behind = self.is_store_behind();
+        let job = &mut self.jobs[id];
+        if only.is_some() {
+            job.has_turn = false;
+            self.admission.excuse(&mut job.place);
+        } else if job.has_turn || self.admission.try_start(id, &job.place, is_store_behind) {
+            job.has_turn = true;
+            self.admission.start(&mut job.place);
+        } else {
+            self.cx.stats.count(Counter::Queued);
+            job.crossed_workers |= self.leases.let_go(id);
+            job.phase = Phase::Queued;
+            return self.admission.wait(&mut job.place);
+        }
+        job.phase = Phase::Started;
+        let escort = anchor.as_ref().map_or_else(Escort::default, |anchor| Escort::of(&anchor.key));
+        let wish =
+            Wish { task: &job.task, only, anchor: pull, escort, patience_ms: job.patience_ms };
+        self.leases.gather(&mut self.cx, id, wish);
+        if job.reserves {
+            self.scheduler.push(id, job);
+        }
+    }
+
+    fn is_store_behind(&self) -> bool {
+        self.cx.commit.is_behind()
+            || self.leases.claim_backlog() >= CLAIMS_PER_JOB_MAX * self.cx.config.window_jobs
+    }
+
+    /// Starts the queued jobs that there is now room for. Their keys may have moved meanwhile.
+    pub(super) fn start_queued(&mut self) {
+        while !self.is_store_behind()
+            && let Some(id) = self.admission.poll()
+        {
+            if let Some(job) =
+                self.jobs.get_mut(id).filter(|job| matches!(job.phase, Phase::Queued))
+            {
+                job.has_turn = true;
+                self.route(id);
+            }
+        }
+    }
+
+    pub(super) fn review_admission(&mut self) {
+        let is_queued =
+            |jobs: &Jobs, id| jobs.get(id).is_some_and(|job| matches!(job.phase, Phase::Queued));
+        for (id, reason) in self.admission.tick(|id| is_queued(&self.jobs, id), self.cx.now_ms) {
+            if is_queued(&self.jobs, id) {
+                self.cx.stats.count(Counter::Overloaded);
+                self.give_up(id, Code::Overloaded, reason);
+            }
+        }
+    }
+
+    pub(super) fn handle_gathered(&mut self, id: JobId) {
+        let Some(job) = self.jobs.get_mut(id).filter(|job| matches!(job.phase, Phase::Started))
+        else {
+            return;
+        };
+        self.admission.start(&mut job.place);
+        self.scheduler.push(id, job);
+    }
+
+    pub(super) fn forward(&mut self, id: JobId, to: Tenure) {
+        self.leases.let_go(id);
+        let (job, cx) = (&mut self.jobs[id], &mut self.cx);
+        (job.phase, job.has_turn) = (Phase::Forwarded { to, sent_ms: cx.now_ms }, false);
+        self.admission.wait(&mut job.place);
+        let task = Task { hops: job.task.hops.saturating_add(1), ..job.task.clone() };
+        let timeout_ms = job.deadline_ms.saturating_sub(cx.now_ms) as u32;
+        let number = cx.peers.next_forward();
+        cx.stats.count(Counter::Forwards);
+        cx.send(to, Message::Forward { number, job: id, timeout_ms, task });
+    }
+
+    /// Starts another round for each job that lost a key before its turn came. Says if any did.
+    pub(super) fn reroute_bereft(&mut self) -> bool {
+        let mut has_any = false;
+        while let Some(id) = self.scheduler.poll_bereft() {
+            has_any = true;
+            match self.leases.stage(id) {
+                Some(Stage::Ready { .. }) if self.leases.has_anchor_on_loan(&self.cx, id) => {
+                    self.start_over(id)
+                }
+                Some(Stage::Ready { .. }) => self.set_back(id),
+                _ => {}
+            }
+        }
+        has_any
+    }
+
+    /// Gathers what a run turned out to need. Most workflows choose among a few keys,
+    /// and stop missing once they have them all. One that does not must reserve its keys.
+    pub(super) fn rerun(&mut self, id: JobId, mut wants: Vec<Want>) {
+        self.cx.stats.count(Counter::Reruns);
+        let job = &mut self.jobs[id];
+        let wanted: Set<_> = wants.iter().map(|want| &want.key).collect();
+        let unused = job.task.discovered.drain(..).filter(|old| !wanted.contains(&old.key));
+        let spares: Vec<Want> = unused.take(SPARE_KEYS_MAX).collect();
+        drop(wanted);
+        let keys_keep_changing = spares.len() == SPARE_KEYS_MAX;
+        wants.extend(spares);
+        job.task.discovered = wants;
+        if keys_keep_changing {
+            self.cx.stats.add(Counter::Reservations, usize::from(!job.reserves));
+            job.reserves = true;
+            self.set_back(id);
+        } else {
+            self.route(id);
+        }
+    }
+
+    /// Gathers what a rehearsal needed. That holds only if no younger job runs first.
+    pub(super) fn rerun_in_order(&mut self, id: JobId, wants: Vec<Want>) {
+        self.cx.stats.count(Counter::Rehearsals);
+        let job = &mut self.jobs[id];
+        (job.task.discovered, job.reserves) = (wants, true);
+        self.start_over(id);
+    }
+
+    /// For a job that is in a fight for its keys.
+    fn set_back(&mut self, id: JobId) {
+        self.cx.stats.count(Counter::Setbacks);
+        let task = &mut self.jobs[id].task;
+        task.setbacks = task.setbacks.saturating_add(1);
+        self.start_over(id);
+    }
+
+    /// Routes the job again, with more patience.
+    fn start_over(&mut self, id: JobId) {
+        let (job, (round_began_ms, _)) = (&mut self.jobs[id], self.leases.round(id));
+        job.patience_ms =
+            (2 * job.patience_ms.max(self.cx.now_ms - round_began_ms)).min(PATIENCE_MS_MAX);
+        self.route(id);
+    }
+}

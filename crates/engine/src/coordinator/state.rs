@@ -1,0 +1,133 @@
+//! A tenure's parts, and what can be asked of them.
+
+use std::sync::Arc;
+
+use leaseflow_protocol::roster::Stall;
+use leaseflow_protocol::store::Layout;
+use leaseflow_protocol::{Cut, Key, Record, Tenure};
+
+use crate::action::Action;
+use crate::admission::{Admission, Room};
+use crate::commit::Commit;
+use crate::config::Config;
+use crate::context::Context;
+use crate::cuts::Cuts;
+use crate::ids::{JobId, Map, Set, Ticket};
+use crate::job::Jobs;
+use crate::leases::Leases;
+use crate::membership::Renewing;
+use crate::peers::Peers;
+use crate::placement::{HotKey, Placement};
+use crate::scheduler::Scheduler;
+use crate::stats::{Gauges, Stats};
+
+pub(crate) struct Coordinator {
+    pub(super) cx: Context,
+    pub(super) admission: Admission,
+    pub(super) leases: Leases,
+    pub(super) scheduler: Scheduler,
+    pub(super) jobs: Jobs,
+    pub(super) by_ticket: Map<Ticket, JobId>,
+    /// The forwarded jobs that we have yet to answer. Their senders repeat them
+    /// when we are slow, which is just when more copies would do most harm.
+    pub(super) forwards_open: Set<(Tenure, JobId)>,
+    pub(super) answers: Vec<Action>,
+    pub(super) ticked_ms: u64,
+    /// When a call to the store last got no reply.
+    pub(super) failed_ms: u64,
+    pub(super) is_sealed: bool,
+}
+
+impl Coordinator {
+    pub(crate) fn new(
+        tenure: Tenure,
+        config: Config,
+        layout: Layout,
+        now_ms: u64,
+        is_rejoining: bool,
+    ) -> Self {
+        Self {
+            admission: Admission::new(tenure, &config),
+            leases: Leases::new(tenure, &layout),
+            scheduler: Scheduler::new(&config),
+            cx: Context {
+                tenure,
+                view: Arc::default(),
+                now_ms,
+                stats: Stats::default(),
+                commit: Commit::new(tenure, &config, &layout),
+                cuts: Cuts::default(),
+                peers: Peers::new(tenure, is_rejoining),
+                placement: Placement::new(tenure, &config, now_ms),
+                config,
+                layout,
+            },
+            jobs: Jobs::with_key(),
+            by_ticket: Map::default(),
+            forwards_open: Set::default(),
+            answers: Vec::new(),
+            ticked_ms: now_ms,
+            failed_ms: 0,
+            is_sealed: false,
+        }
+    }
+
+    pub(crate) fn is_fenced(&self) -> bool {
+        self.is_sealed || self.cx.view.has_ended(self.cx.tenure)
+    }
+
+    pub(crate) fn is_serving(&self) -> bool {
+        !self.cx.peers.is_on_probation()
+    }
+
+    pub(crate) fn room(&self) -> Room {
+        self.admission.room()
+    }
+
+    pub(crate) fn stats(&self) -> &Stats {
+        &self.cx.stats
+    }
+
+    pub(crate) fn gauges(&self) -> Gauges {
+        let (cached_keys, cached_bytes) = self.leases.size();
+        Gauges {
+            jobs: self.jobs.len(),
+            cached_keys,
+            cached_bytes,
+            journal_bytes: self.cx.commit.bytes(),
+        }
+    }
+
+    pub(crate) fn hot_keys(&self) -> impl Iterator<Item = HotKey> {
+        self.cx.placement.hot_keys(self.cx.now_ms)
+    }
+
+    pub(crate) fn share_of(&self, key: &Key) -> Option<&Record> {
+        self.leases.share_of(key)
+    }
+}
+
+impl Renewing for Coordinator {
+    fn tenure(&self) -> Tenure {
+        self.cx.tenure
+    }
+
+    fn durable_cut(&self) -> Cut {
+        self.cx.cuts.durable
+    }
+
+    fn awaits_view(&self) -> bool {
+        self.cx.peers.awaits_view()
+    }
+
+    fn complaints(&self) -> (Vec<Tenure>, Vec<Tenure>) {
+        self.cx.peers.complaints()
+    }
+
+    fn stall(&self) -> Option<Stall> {
+        let since_ms = self.cx.commit.journal.stalled_since_ms()?;
+        let stall = if self.failed_ms > since_ms { Stall::Failing } else { Stall::Waiting };
+        (self.cx.now_ms > since_ms + u64::from(self.cx.config.profile.lease_timeout_ms) / 4)
+            .then_some(stall)
+    }
+}

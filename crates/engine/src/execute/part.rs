@@ -1,0 +1,160 @@
+//! A part: workflows that one executor runs back to back.
+//!
+//! A hot key's workflows run one after another, so its executor must never wait for the engine.
+//! The next part is therefore queued while the last is still running, with stale copies of the keys
+//! that they share. It takes their true values from a [`Carry`] before it starts.
+
+use std::borrow::Cow;
+use std::sync::{Arc, Mutex};
+
+use leaseflow_protocol::limits::{VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
+use leaseflow_protocol::request::{Code, Operation};
+use leaseflow_protocol::workflow::Runner;
+use leaseflow_protocol::{Cut, IdWindow, Tenure, Value};
+
+use super::cell::{Cell, Run, RunEnd};
+use super::neighbours::Neighbours;
+use super::perform::{passed_a_limit, perform};
+use super::rehearsal::{Chain, numbering_among, rehearse};
+use super::transaction::Transaction;
+
+/// An import has many more keys than a workflow, and may make no larger an entry with their pasts.
+const IMPORT_RECORD_BYTES_MAX: usize = WORKFLOW_KEYS_MAX * 2 * VALUE_BYTES_MAX;
+
+/// Workflows that one executor runs back to back.
+#[derive(Debug)]
+pub struct Part {
+    pub(crate) tenure: Tenure,
+    pub(crate) executor: usize,
+    /// Counts that executor's parts from 1.
+    pub(crate) number: u64,
+    pub(crate) carry: Arc<Mutex<Carry>>,
+    pub(crate) began_ms: u64,
+    /// Its workflows have lately run into their limits.
+    pub(crate) has_suspects: bool,
+    /// The latest cut that its workflows are after.
+    pub(crate) cut: Cut,
+    /// That cut is still open, so their writes keep the old values too.
+    pub(crate) keeps_pasts: bool,
+    pub(crate) id_window: IdWindow,
+    pub(crate) runs: Vec<Run>,
+    pub(crate) cells: Vec<Cell>,
+    /// Indexes into `cells`. Each run owns a range of them.
+    pub(crate) cell_indexes: Vec<usize>,
+    /// No run starts once this much may have to be journaled.
+    pub(crate) journaled_bytes_max: usize,
+}
+
+/// What one executor's latest part wrote. Only that executor's parts touch it.
+#[derive(Debug, Default)]
+pub(crate) struct Carry {
+    part: u64,
+    /// By their places among its cells, in order.
+    written: Vec<(u32, Option<Value>)>,
+}
+
+impl Carry {
+    fn pass_to(&self, part: u64, cells: &mut [Cell]) {
+        assert_eq!(self.part + 1, part, "an executor's parts run in the order given out");
+        for cell in cells {
+            let Some(from) = cell.carried_from else { continue };
+            if let Ok(place) = self.written.binary_search_by_key(&from, |(index, _)| *index) {
+                cell.value.clone_from(&self.written[place].1);
+                cell.record_bytes += cell.value.as_ref().map_or(0, |value| value.len() as u32);
+            }
+        }
+    }
+
+    fn take_from(&mut self, part: u64, cells: &[Cell]) {
+        let written = (0..).zip(cells).filter(|(_, cell)| cell.writes > 0);
+        self.part = part;
+        self.written.clear();
+        self.written.extend(written.map(|(index, cell)| (index, cell.value.clone())));
+    }
+}
+
+/// A [`Part`] that has run.
+#[derive(Debug)]
+pub struct Executed(pub(crate) Part);
+
+impl Part {
+    /// Below `Config::executors`. Parts with the same number must run
+    /// one at a time, in the order given out, though on any thread.
+    pub fn executor(&self) -> usize {
+        self.executor
+    }
+
+    /// Runs the workflows. This takes as long as they do.
+    pub fn execute(self, runner: &mut dyn Runner) -> Executed {
+        self.execute_while(runner, || true)
+    }
+
+    /// The same, but `goes_on` is asked after each. Those that did not run are scheduled again.
+    pub fn execute_while(
+        mut self,
+        runner: &mut dyn Runner,
+        mut goes_on: impl FnMut() -> bool,
+    ) -> Executed {
+        let mut carry = self.carry.lock().expect("a panic stops the process");
+        carry.pass_to(self.number, &mut self.cells);
+        let mut journaled_bytes = 0;
+        let mut neighbours = Neighbours::default();
+        let mut chain = Chain::new();
+        for run in &mut self.runs {
+            let indexes = &self.cell_indexes[run.cells.clone()];
+            let record_bytes = indexes.iter().map(|index| self.cells[*index].record_bytes as usize);
+            if self.keeps_pasts
+                && matches!(run.submission.operation, Operation::Import { .. })
+                && record_bytes.sum::<usize>() > IMPORT_RECORD_BYTES_MAX
+            {
+                let reason = "this batch replaces too much to run during a backup or an export; \
+                              try again when that has ended";
+                run.end = RunEnd::Answered(run.submission.not_run(Code::Overloaded, reason));
+                continue;
+            }
+            if !chain.is_empty() && numbering_among(&self.cells, indexes).is_some() {
+                chain.push((run, indexes.to_vec()));
+                continue;
+            }
+            let mut indexes = Cow::Borrowed(indexes);
+            run.end = loop {
+                let mut transaction = Transaction::new(&mut self.cells, &indexes, run.guest)
+                    .scouting(run.scouts, None);
+                match perform(&run.submission, self.id_window, &mut transaction, runner) {
+                    Ok(answer) if !transaction.has_missed() => {
+                        journaled_bytes += transaction.commit();
+                        break RunEnd::Answered(answer);
+                    }
+                    _ => {
+                        // Until then it may only be choosing among a few keys.
+                        if run.reserves {
+                            transaction.notice_sequences(&run.submission.keys);
+                        }
+                        let wants = transaction.wants();
+                        match neighbours.supply(&wants, &self.cells, &indexes) {
+                            Some(more) => indexes.to_mut().extend(more),
+                            None => break RunEnd::Missed(wants),
+                        }
+                    }
+                }
+            };
+            let must_wait = match &run.end {
+                RunEnd::Answered(answer) => passed_a_limit(answer),
+                _ if numbering_among(&self.cells, &indexes).is_some() => {
+                    chain.push((run, indexes.into_owned()));
+                    false
+                }
+                _ => run.reserves,
+            };
+            if must_wait || journaled_bytes >= self.journaled_bytes_max || !goes_on() {
+                break;
+            }
+        }
+        if !chain.is_empty() {
+            rehearse(chain, &self.cells, self.id_window, runner);
+        }
+        carry.take_from(self.number, &self.cells);
+        drop(carry);
+        Executed(self)
+    }
+}

@@ -1,0 +1,104 @@
+//! What each kind of operation does to its keys.
+
+use leaseflow_protocol::id::encode_date;
+use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
+use leaseflow_protocol::{Id, IdWindow, Space};
+
+use super::transaction::Transaction;
+use crate::decision::Decision;
+use crate::ids::Priority;
+use crate::submission::Submission;
+
+const LIMIT_EXCEEDED: &str = "limit_exceeded";
+/// Enough that the usual outcome is encoded with one allocation.
+const USUAL_OUTCOME_BYTES: usize = 256;
+
+/// Whether the run that gave `answer` passed a limit, and so may have taken very long.
+pub(crate) fn passed_a_limit(answer: &Answer) -> bool {
+    let Answer::Decided { outcome, replayed: false } = answer else { return false };
+    matches!(outcome, Outcome::Aborted { code, .. } if code == LIMIT_EXCEEDED)
+}
+
+/// An id is kept for a window after it was first sent, and after it was decided
+/// by this worker's reckoning and the store's. Only the first matters to safety.
+fn date_ms(id: &Id, submission: &Submission, window: IdWindow) -> u64 {
+    let store_ms = window.horizon_ms.saturating_add(window.length_ms.unwrap_or(0));
+    id.first_sent_ms.unwrap_or(0).max(submission.priority.unix_ms).max(store_ms)
+}
+
+/// The answer for an id with no outcome, if it may have had one that is forgotten (rule 14).
+fn refuse_if_expired(operation: &Operation, window: IdWindow) -> Option<Answer> {
+    let id = operation.dated_id().filter(|id| window.has_expired(id))?;
+    let is_plain_lookup =
+        matches!(operation, Operation::Outcome { .. }) && id.first_sent_ms.is_none();
+    let message = "this id was first sent before the id window, so its outcome is no longer \
+                   known; if it is new, check the sender's clock";
+    (!is_plain_lookup).then(|| Answer::Refused(Problem::new(Code::IdExpired, message)))
+}
+
+pub(super) fn perform(
+    submission: &Submission,
+    id_window: IdWindow,
+    transaction: &mut Transaction<'_>,
+    runner: &mut dyn Runner,
+) -> Result<Answer, Stop> {
+    let Submission { operation, fingerprint, .. } = submission;
+    if let Some(id) = operation.id()
+        && let Some(stored) = transaction.read(Space::Id, id)?
+    {
+        return Ok(Decision::replay(&stored, *fingerprint));
+    }
+    if let Some(refusal) = refuse_if_expired(operation, id_window) {
+        return Ok(refusal);
+    }
+    let outcome = match operation {
+        Operation::Get { key } => return Ok(Answer::Found(transaction.read_whole(key)?)),
+        Operation::Outcome { .. } => return Ok(Answer::Undecided),
+        Operation::Cancel { .. } => {
+            aborted("cancelled", "the id was cancelled before it ran".into())
+        }
+        Operation::Import { pairs, .. } => {
+            for (name, value) in pairs {
+                transaction.replace(name, Some(value.clone()));
+            }
+            Outcome::Committed { result: "null".into() }
+        }
+        Operation::Restore { pairs, .. } => {
+            for (name, value) in pairs {
+                // An outcome is final, whatever a backup says.
+                if transaction.read(Space::Id, name)?.is_none() {
+                    transaction.write(Space::Id, name, Some(value.clone()));
+                }
+            }
+            Outcome::Committed { result: "null".into() }
+        }
+        Operation::Run { workflow, arguments, .. } => {
+            let Priority { unix_ms: now_unix_ms, seed } = submission.priority;
+            let invocation = Invocation { workflow, arguments, now_unix_ms, seed };
+            match runner.run(invocation, transaction) {
+                Ending::Finished(outcome) => outcome,
+                Ending::Stopped => aborted(LIMIT_EXCEEDED, transaction.passed_limit().ok_or(Stop)?),
+                Ending::UnknownWorkflow => {
+                    let message = format!("no workflow named {workflow:?} is deployed");
+                    return Ok(Answer::Refused(Problem::new(Code::UnknownWorkflow, message)));
+                }
+            }
+        }
+    };
+    if matches!(outcome, Outcome::Aborted { .. }) {
+        transaction.discard_writes();
+    }
+    let decision = Decision { fingerprint: *fingerprint, outcome };
+    if let Some(id) = operation.dated_id() {
+        let mut date = Vec::with_capacity(USUAL_OUTCOME_BYTES);
+        date.extend(encode_date(date_ms(id, submission, id_window)));
+        let stored = postcard::to_extend(&decision, date).expect("an outcome can be encoded");
+        transaction.write(Space::Id, &id.name, Some(stored.into()));
+    }
+    Ok(Answer::Decided { outcome: decision.outcome, replayed: false })
+}
+
+fn aborted(code: &str, message: String) -> Outcome {
+    Outcome::Aborted { code: code.into(), message }
+}

@@ -1,0 +1,243 @@
+//! Getting one key: by a claim on the store, or an ask of its holder.
+//!
+//! An attempt follows *leads*: durable records that say where the key was
+//! lately. Whenever a lead goes cold it claims again, and passes the store its
+//! best lead, so that it never has to wait for somebody else's write-back.
+
+use leaseflow_protocol::{Key, Record, Stamp, Tenure};
+
+use super::entry::{Acquisition, Lease, Step};
+use super::table::{Event, Leases};
+use crate::commit::Waiter;
+use crate::context::Context;
+use crate::ids::{Attempt, Slot};
+use crate::message::{Ask, AskReply, Grant, Message};
+use crate::placement::{Pull, Terms};
+use crate::stats::Counter;
+
+/// The wait for an ask's reply doubles this often, so that asking again does not swamp a
+/// slow holder.
+const BACKOFFS_MAX: u32 = 2;
+
+impl Leases {
+    /// Starts an attempt on a key that is not held, or adds to the terms of the one in progress.
+    pub(super) fn want(&mut self, cx: &mut Context, slot: Slot, terms: Terms) {
+        let entry = &self.cache[slot];
+        if entry.record.stamp() == Stamp::default() && entry.acquisition().is_none() {
+            return self.claim_unknown(cx, slot);
+        }
+        let acquisition = self.begin_attempt(cx, slot);
+        acquisition.terms = Some(acquisition.terms.map_or(terms, |others| others.merge(terms)));
+        self.mark_dirty(slot);
+    }
+
+    pub(super) fn begin_attempt(&mut self, cx: &mut Context, slot: Slot) -> &mut Acquisition {
+        if self.cache[slot].acquisition().is_none() {
+            // Our own handoff must be durable before it can serve as a lead (rule 5).
+            if !self.is_durable(cx, slot) {
+                cx.commit.journal.hold(Waiter::Key(slot));
+            }
+            self.attempts += 1;
+            let entry = &mut self.cache[slot];
+            assert_ne!(entry.lease, Lease::Held, "a held key has no attempt");
+            entry.contention_mut().acquisition = Some(Box::new(Acquisition {
+                attempt: Attempt(self.attempts),
+                lead: entry.record.clone(),
+                hint: None,
+                terms: None,
+                backoffs: 0,
+                step: if entry.awaits_first_claim { Step::Claiming } else { Step::ToAsk },
+                recalled: Stamp::default(),
+            }));
+        }
+        self.acquisition(slot)
+    }
+
+    /// Starts the attempt that gets a lent key back, whose ask goes with the grant.
+    pub(super) fn begin_return(&mut self, cx: &mut Context, slot: Slot, terms: Terms) -> Ask {
+        let until_ms = cx.now_ms + cx.config.ask_timeout_ms;
+        self.wake_at(cx, until_ms, slot);
+        let acquisition = self.begin_attempt(cx, slot);
+        (acquisition.terms, acquisition.step) =
+            (Some(terms), Step::Asking { sent: terms, until_ms });
+        Ask { from: cx.tenure, attempt: acquisition.attempt, token: acquisition.lead.token, terms }
+    }
+
+    pub(super) fn end_attempt(&mut self, slot: Slot) {
+        let entry = &mut self.cache[slot];
+        entry.awaits_first_claim = false;
+        if let Some(contention) = entry.if_contended() {
+            contention.acquisition = None;
+        }
+    }
+
+    pub(super) fn acquisition(&mut self, slot: Slot) -> &mut Acquisition {
+        self.cache[slot].contention_mut().acquisition.as_mut().expect("an attempt is in progress")
+    }
+
+    pub(super) fn is_in_progress(&self, slot: Slot, attempt: Attempt) -> bool {
+        let current = self.cache.get(slot).and_then(|entry| entry.acquisition());
+        current.is_some_and(|current| current.attempt == attempt)
+    }
+
+    /// Whether a reply is to the attempt in progress, the only kind that counts (rule 6).
+    pub(super) fn is_current(&self, cx: &mut Context, slot: Slot, attempt: Attempt) -> bool {
+        let is_current = self.is_in_progress(slot, attempt);
+        cx.stats.add(Counter::StaleGrants, usize::from(!is_current));
+        is_current
+    }
+
+    pub(super) fn reconcile_acquisition(&mut self, cx: &mut Context, slot: Slot) {
+        // A loan's return is reconciled once its grant has left, too.
+        let Some(acquisition) =
+            self.cache[slot].acquisition().filter(|_| self.is_durable(cx, slot))
+        else {
+            return;
+        };
+        let holder = acquisition.hint.map(|(holder, _)| holder).or(acquisition.lead.holder);
+        let holder = holder.filter(|holder| *holder != cx.tenure);
+        let live_holder = holder.filter(|holder| !cx.view.has_ended(*holder));
+        let is_recovering =
+            live_holder.is_none() && holder.is_some_and(|holder| !cx.view.is_retired(holder));
+        match (acquisition.step, live_holder.zip(acquisition.terms)) {
+            (Step::Claiming, _) => {}
+            (Step::Asking { until_ms, .. }, Some(_)) if cx.now_ms >= until_ms => {
+                cx.stats.count(Counter::AsksTimedOut);
+                self.acquisition(slot).backoffs = BACKOFFS_MAX.min(acquisition.backoffs + 1);
+                self.claim(cx, slot);
+            }
+            (Step::Asking { sent, until_ms }, Some((_, terms))) if sent == terms => {
+                self.wake_at(cx, until_ms, slot)
+            }
+            (Step::ToAsk | Step::Asking { .. }, Some((holder, terms))) => {
+                self.ask(cx, slot, holder, terms)
+            }
+            (Step::ToAsk | Step::Asking { .. }, None) if is_recovering => {
+                let until_ms = cx.now_ms + cx.config.ask_timeout_ms;
+                let acquisition = self.acquisition(slot);
+                // The next holder has not been slow.
+                (acquisition.step, acquisition.backoffs) =
+                    (Step::AwaitingRetirement { until_ms }, 0);
+                self.wake_at(cx, until_ms, slot);
+            }
+            (Step::AwaitingRetirement { until_ms }, _) if is_recovering && cx.now_ms < until_ms => {
+                self.wake_at(cx, until_ms, slot);
+            }
+            (Step::ToClaim { at_ms }, _) if cx.now_ms < at_ms => self.wake_at(cx, at_ms, slot),
+            _ => self.claim(cx, slot),
+        }
+    }
+
+    fn ask(&mut self, cx: &mut Context, slot: Slot, holder: Tenure, terms: Terms) {
+        let acquisition = self.acquisition(slot);
+        let until_ms = match acquisition.step {
+            Step::Asking { until_ms, .. } => until_ms,
+            _ => cx.now_ms + (cx.config.ask_timeout_ms << acquisition.backoffs),
+        };
+        acquisition.step = Step::Asking { sent: terms, until_ms };
+        let token = acquisition.hint.map_or(acquisition.lead.token, |(_, token)| token);
+        let ask = Ask { from: cx.tenure, attempt: acquisition.attempt, token, terms };
+        cx.stats.count(Counter::Asks);
+        cx.send(holder, Message::Ask(self.cache[slot].key.clone(), ask));
+        self.wake_at(cx, until_ms, slot);
+    }
+
+    pub(crate) fn handle_ask_reply(
+        &mut self,
+        cx: &mut Context,
+        from: Tenure,
+        key: &Key,
+        attempt: Attempt,
+        mut reply: AskReply,
+    ) {
+        // Even if the grant does not count, or their senders would wait until they timed out.
+        if let AskReply::Grant(grant) = &mut reply {
+            grant.asks.drain(..).for_each(|ask| self.handle_ask(cx, key, ask));
+        }
+        let Some(slot) = self.cache.find(key) else { return cx.stats.count(Counter::StaleGrants) };
+        if !self.is_current(cx, slot, attempt) {
+            return;
+        }
+        match reply {
+            AskReply::Grant(grant) if self.may_adopt(cx, slot, &grant.record) => {
+                self.handle_grant(cx, slot, grant)
+            }
+            AskReply::Grant(_) => cx.stats.count(Counter::StaleGrants),
+            AskReply::Share(record) => self.handle_share(cx, slot, record),
+            AskReply::Moved(record) => {
+                self.acquisition(slot).hint = None;
+                let step = if self.follow(slot, record) {
+                    Step::ToAsk
+                } else {
+                    Step::ToClaim { at_ms: 0 }
+                };
+                self.resume(slot, step);
+            }
+            AskReply::Stay(pull) => self.handle_stay(cx, slot, from, pull),
+        }
+        self.mark_dirty(slot);
+    }
+
+    /// Moves on after an ask's reply, unless the attempt has already done so.
+    pub(super) fn resume(&mut self, slot: Slot, step: Step) {
+        let acquisition = self.acquisition(slot);
+        if matches!(acquisition.step, Step::Asking { .. }) {
+            acquisition.step = step;
+        }
+    }
+
+    fn handle_grant(&mut self, cx: &mut Context, slot: Slot, grant: Grant) {
+        let Grant { record, heat, usage, .. } = grant;
+        let entry = &mut self.cache[slot];
+        entry.heat.add(heat, cx.now_ms);
+        if !entry.is_borrowed() {
+            cx.placement.handle_arrival(&entry.key, usage, cx.now_ms);
+        }
+        self.adopt(cx, slot, record, true);
+    }
+
+    /// Sends the holder those jobs that would rather travel. Any others ask again.
+    fn handle_stay(&mut self, cx: &mut Context, slot: Slot, holder: Tenure, pull: Pull) {
+        let entry = &self.cache[slot];
+        if pull.is_rally() {
+            cx.stats.count(Counter::Rallies);
+        } else {
+            cx.placement.handle_hint(entry.key.clone(), holder, pull, cx.now_ms);
+        }
+        let travels = |anchor: Pull| anchor < pull && anchor.is_rally() == pull.is_rally();
+        let waiting = entry.users().filter(|user| user.awaiting).map(|user| user.job);
+        for job in waiting.filter(|job| travels(self.requests[*job].anchor)).collect::<Vec<_>>() {
+            self.let_go(job);
+            self.events.push_back(Event::Redirected(job, holder));
+        }
+        self.acquisition(slot).terms = self.awaited_terms(slot);
+        self.resume(slot, Step::ToAsk);
+    }
+
+    /// Takes `record` as the lead if it is newer, and says whether the key has moved.
+    pub(super) fn follow(&mut self, slot: Slot, record: Record) -> bool {
+        let lead = &mut self.acquisition(slot).lead;
+        let has_moved = record.token > lead.token;
+        if record.stamp() > lead.stamp() {
+            *lead = record;
+        }
+        has_moved
+    }
+
+    /// A token that we have handed away is never adopted again (rule 7).
+    pub(super) fn may_adopt(&self, cx: &Context, slot: Slot, record: &Record) -> bool {
+        record.holder == Some(cx.tenure) && record.token > self.cache[slot].record.token
+    }
+
+    pub(super) fn adopt(&mut self, cx: &mut Context, slot: Slot, record: Record, has_asked: bool) {
+        assert_ne!(self.cache[slot].lease, Lease::Held, "a held key is not adopted again");
+        cx.cuts.enter_that_of(&record, &mut cx.commit);
+        self.cache.update(slot, |cached| *cached = record);
+        self.end_attempt(slot);
+        self.announce(cx, slot, has_asked);
+        let entry = &self.cache[slot];
+        if !entry.is_writable() && entry.users().any(|user| user.awaiting) {
+            self.begin_recall(cx, slot);
+        }
+    }
+}

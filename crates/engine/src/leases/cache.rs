@@ -1,0 +1,148 @@
+//! The keys that a tenure holds, shares, wants or has lately given away.
+//!
+//! It finds entries, counts their bytes, and has the hand of the CLOCK algorithm. Deciding what
+//! may be evicted or forgotten is left to the caller.
+
+use std::ops::{Index, IndexMut};
+
+use hashbrown::HashTable;
+use leaseflow_protocol::{Key, Record, Tenure, Value};
+
+use super::entry::{Entry, Lease};
+use super::pages::Pages;
+use crate::ids::Slot;
+
+/// A key's entry, and its share of an index that has just grown and of the tables left behind.
+const ENTRY_BYTES: usize = size_of::<Entry>() + 20;
+
+fn resident_bytes(entry: &Entry) -> usize {
+    if entry.lease == Lease::None {
+        return 0;
+    }
+    let value_bytes =
+        |value: Option<&Value>| value.map_or(0, |it| rounded_up(it.allocated_bytes()));
+    ENTRY_BYTES
+        + rounded_up(entry.key.allocated_bytes())
+        + value_bytes(entry.record.value.as_ref())
+        + value_bytes(entry.record.past().and_then(|past| past.value.as_ref()))
+}
+
+/// What an allocation really takes. The allocator's sizes come in four steps to each doubling.
+fn rounded_up(bytes: usize) -> usize {
+    let step = (bytes.next_power_of_two() / 8).max(16);
+    (bytes + step - 1) & !(step - 1)
+}
+
+/// The index is split so that growing it never stalls the engine for long.
+const INDEX_PARTS: usize = 256;
+
+pub(super) struct Cache {
+    tenure: Tenure,
+    entries: Pages<Entry>,
+    index: Vec<HashTable<Slot>>,
+    resident_bytes: usize,
+    hand: usize,
+}
+
+impl Cache {
+    pub(super) fn new(tenure: Tenure) -> Self {
+        let index = vec![HashTable::new(); INDEX_PARTS];
+        Self { tenure, entries: Pages::new(), index, resident_bytes: 0, hand: 0 }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// What the held and shared keys take. The others are bounded by the
+    /// number of jobs and the length of the journal.
+    pub(super) fn resident_bytes(&self) -> usize {
+        self.resident_bytes
+    }
+
+    pub(super) fn get(&self, slot: Slot) -> Option<&Entry> {
+        self.entries.get(slot.0 as usize)
+    }
+
+    pub(super) fn find(&self, key: &Key) -> Option<Slot> {
+        let table = &self.index[index_part(key)];
+        table.find(key.stable_hash(), |slot| self[*slot].key == *key).copied()
+    }
+
+    pub(super) fn find_or_insert(&mut self, key: &Key, now_ms: u64) -> Slot {
+        if let Some(slot) = self.find(key) {
+            return slot;
+        }
+        let place = self.entries.insert(Entry::new(key.clone(), now_ms));
+        let slot = Slot(u32::try_from(place).expect("memory runs out before slots do"));
+        let rehash = |slot: &Slot| self.entries[slot.0 as usize].key.stable_hash();
+        self.index[index_part(key)].insert_unique(key.stable_hash(), slot, rehash);
+        slot
+    }
+
+    pub(super) fn remove(&mut self, slot: Slot) {
+        let entry = self.entries.remove(slot.0 as usize);
+        assert_eq!(entry.lease, Lease::None, "a lease is given up before it is forgotten");
+        let table = &mut self.index[index_part(&entry.key)];
+        let indexed = table.find_entry(entry.key.stable_hash(), |other| *other == slot);
+        indexed.expect("every entry is indexed").remove();
+    }
+
+    /// Changes a record. The key is held afterwards if the record names us.
+    pub(super) fn update(&mut self, slot: Slot, change: impl FnOnce(&mut Record)) {
+        let tenure = self.tenure;
+        self.account(slot, |entry| {
+            change(&mut entry.record);
+            entry.lease =
+                if entry.record.holder == Some(tenure) { Lease::Held } else { Lease::None };
+        });
+    }
+
+    /// Starts reading a key that another tenure holds.
+    pub(super) fn share(&mut self, slot: Slot, record: Record) {
+        self.account(slot, |entry| (entry.record, entry.lease) = (record, Lease::Shared));
+    }
+
+    pub(super) fn drop_share(&mut self, slot: Slot) {
+        if self[slot].lease == Lease::Shared {
+            self.account(slot, |entry| entry.lease = Lease::None);
+        }
+    }
+
+    fn account(&mut self, slot: Slot, change: impl FnOnce(&mut Entry)) {
+        let entry = &mut self.entries[slot.0 as usize];
+        self.resident_bytes -= resident_bytes(entry);
+        change(entry);
+        self.resident_bytes += resident_bytes(entry);
+    }
+
+    /// How many steps take the clock hand all the way round.
+    pub(super) fn circumference(&self) -> usize {
+        self.entries.capacity()
+    }
+
+    /// Moves the clock hand one step, and gives the lease there if nobody is using it.
+    pub(super) fn advance_hand(&mut self) -> Option<Slot> {
+        self.hand = (self.hand + 1) % self.circumference().max(1);
+        let entry = self.entries.get(self.hand)?;
+        (entry.lease != Lease::None && entry.is_at_rest()).then_some(Slot(self.hand as u32))
+    }
+}
+
+fn index_part(key: &Key) -> usize {
+    (key.stable_hash() >> 32) as usize % INDEX_PARTS
+}
+
+impl Index<Slot> for Cache {
+    type Output = Entry;
+
+    fn index(&self, slot: Slot) -> &Entry {
+        &self.entries[slot.0 as usize]
+    }
+}
+
+impl IndexMut<Slot> for Cache {
+    fn index_mut(&mut self, slot: Slot) -> &mut Entry {
+        &mut self.entries[slot.0 as usize]
+    }
+}

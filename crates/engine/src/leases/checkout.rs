@@ -1,0 +1,233 @@
+//! Lending keys to executors, and taking in what they wrote.
+//!
+//! A key that may be written is with one executor at a time, though perhaps in two of its parts.
+//! Those are checked in in the order that they were checked out.
+
+use leaseflow_protocol::{Cut, Past, Space, Tenure, Version};
+
+use super::table::{Leases, Need, Stage, next_version};
+use crate::context::Context;
+use crate::execute::{Cell, Counting, Owner, Split};
+use crate::ids::{JobId, Slot};
+use crate::message::{Message, Task};
+use crate::placement::Role;
+
+/// The most passes of the clock hand that frequent use can earn a key.
+const CREDIT_MAX: u8 = 3;
+/// After this long a key must show again that it is a sequence, which costs a few claims' waits.
+const SEQUENCE_MEMORY_MS: u64 = 1000;
+
+/// How one of a job's keys stands.
+#[derive(Clone, Copy)]
+pub(crate) struct KeyState {
+    pub slot: Slot,
+    /// It is here, with the lease that the job needs.
+    pub is_usable: bool,
+    pub is_writable: bool,
+    /// The executor that may be writing it.
+    pub executor: Option<usize>,
+    /// Another worker waits for it, so it must come back from its executor.
+    pub is_asked_for: bool,
+}
+
+impl Leases {
+    pub(crate) fn keys_of(&self, job: JobId) -> impl Iterator<Item = KeyState> {
+        self.requests[job].needs.iter().map(|&Need { slot, exclusive }| {
+            let entry = &self.cache[slot];
+            KeyState {
+                slot,
+                is_usable: entry.is_usable(exclusive),
+                is_writable: entry.is_writable(),
+                executor: (entry.running > 0).then_some(entry.executor.into()),
+                is_asked_for: !entry.asks().is_empty(),
+            }
+        })
+    }
+
+    pub(crate) fn key_count(&self, job: JobId) -> usize {
+        self.requests[job].needs.len()
+    }
+
+    pub(crate) fn is_running(&self, slot: Slot) -> bool {
+        self.cache.get(slot).is_some_and(|entry| entry.running > 0)
+    }
+
+    /// Adds the job's keys to a part's `cells` unless they are there, and their places to `indexes`.
+    pub(crate) fn check_out(
+        &mut self,
+        cx: &Context,
+        job: JobId,
+        executor: usize,
+        cells: &mut Vec<Cell>,
+        indexes: &mut Vec<usize>,
+    ) {
+        let request = &mut self.requests[job];
+        request.stage = Stage::Running;
+        for &Need { slot, exclusive } in &request.needs {
+            let entry = &mut self.cache[slot];
+            assert!(entry.is_usable(exclusive), "a job runs only with the leases that it needs");
+            if cells.get(entry.cell as usize).is_some_and(|cell| cell.slot == slot) {
+                indexes.push(entry.cell as usize);
+                continue;
+            }
+            let (writable, carried_from) =
+                (entry.is_writable(), (entry.running > 0).then_some(entry.cell));
+            if writable {
+                let is_free = entry.running == 0 || usize::from(entry.executor) == executor;
+                assert!(is_free, "two executors never have one key that they may write");
+                (entry.running, entry.executor) = (entry.running + 1, executor as u16);
+            }
+            entry.cell = cells.len() as u32;
+            let numbering = entry.if_contended().and_then(|contention| {
+                contention.numbering.take_if(|(_, until_ms)| cx.now_ms >= *until_ms);
+                contention.numbering.clone().map(|(numbering, _)| numbering)
+            });
+            let value = entry.record.value.clone();
+            let is_contended = entry.key.space() == Space::User
+                && (cx.placement.is_contended(&entry.key, cx.now_ms)
+                    || entry.is_borrowed() && value.as_deref().is_some_and(Split::is_split));
+            indexes.push(cells.len());
+            cells.push(Cell {
+                slot,
+                key: entry.key.clone(),
+                value,
+                original: None,
+                writable,
+                carried_from,
+                is_contended,
+                numbering,
+                is_numbering_news: false,
+                counting: Counting::default(),
+                writes: 0,
+                record_bytes: if writable { entry.record.value_bytes() as u32 } else { 0 },
+            });
+        }
+    }
+
+    /// The worker that should have a portion of a contended key, going by a use of it from `entry`.
+    pub(crate) fn guest(&self, cx: &Context, cell: &Cell, entry: Tenure) -> Option<Owner> {
+        let worker = if self.cache[cell.slot].is_borrowed() {
+            cx.tenure
+        } else {
+            Some(entry).filter(|entry| cx.placement.is_regular(&cell.key, *entry))?
+        };
+        cx.view.member(worker).map(Owner::from)
+    }
+
+    /// Tells placement of a job that has run. An id is used once, so it teaches nothing.
+    pub(crate) fn record_uses(&mut self, cx: &mut Context, job: JobId, task: &Task) {
+        let request = &self.requests[job];
+        for (need, role) in
+            request.needs.iter().zip(Role::all(task.submission.workflow, request.needs.len()))
+        {
+            let entry = &mut self.cache[need.slot];
+            if entry.key.space() == Space::Id {
+                continue;
+            }
+            entry.heat.add(1.0, cx.now_ms);
+            if entry.credit > 0 && !entry.heat.is_hot(cx.now_ms) {
+                cx.placement.retention.record_reuse(entry.role);
+            }
+            (entry.credit, entry.escort, entry.role) =
+                ((entry.credit + 1).min(CREDIT_MAX), request.escort, role);
+            if entry.is_at_home() {
+                cx.placement.record_use(
+                    &entry.key,
+                    &entry.heat,
+                    task.entry,
+                    request.anchor,
+                    cx.now_ms,
+                );
+            }
+        }
+    }
+
+    /// Puts all of a part's writes in one entry, so that no workflow spans two (rule 10). Its jobs
+    /// that have finished must have let go. `cut` is the one that it was dispatched in.
+    pub(crate) fn check_in(&mut self, cx: &mut Context, mut cells: Vec<Cell>, cut: Cut) {
+        for cell in cells.iter_mut().filter(|cell| cell.writes > 0) {
+            self.check_in_cell(cx, cell, cut);
+        }
+        cx.cuts.end_part(cut, &mut cx.commit);
+        cx.commit.journal.boundary();
+        // These may be let go, which journals their values, but in any entry.
+        for unwritten in cells.iter_mut().filter(|cell| cell.writable && cell.writes == 0) {
+            self.check_in_cell(cx, unwritten, cut);
+            cx.commit.journal.boundary_after_release();
+        }
+    }
+
+    fn check_in_cell(&mut self, cx: &mut Context, cell: &mut Cell, cut: Cut) {
+        let entry = &mut self.cache[cell.slot];
+        assert!(entry.is_writable() && entry.running > 0, "a key stays writable while it is out");
+        entry.running -= 1;
+        if let Some(numbering) = cell.numbering.take().filter(|_| cell.is_numbering_news) {
+            entry.contention_mut().numbering = Some((numbering, cx.now_ms + SEQUENCE_MEMORY_MS));
+        }
+        let is_newborn = entry.record.version == Version(0) && cell.writes > 0;
+        let is_done_with = entry.is_idle()
+            && match cell.key.space() {
+                Space::Id => true,
+                Space::User => {
+                    let is_first_use = entry.credit == 1 && !entry.heat.is_hot(cx.now_ms);
+                    is_first_use
+                        && !cx
+                            .placement
+                            .retention
+                            .keeps(&cell.key, entry.role, is_newborn, cx.now_ms)
+                }
+                Space::Portion => false,
+            };
+        if cell.key.space() != Space::Id {
+            cx.placement.record_value(
+                &cell.key,
+                cell.value.as_deref(),
+                cell.writes,
+                cell.counting,
+                cx.now_ms,
+            );
+        }
+        if entry.contention().is_some() || cell.value.is_none() {
+            self.mark_dirty(cell.slot);
+        }
+        if cell.writes > 0 {
+            self.write(cx, cell, cut, is_done_with);
+        }
+        if is_done_with {
+            self.release(cx, cell.slot);
+        }
+    }
+
+    /// A key that is about to be released is not journaled, since that will do for both.
+    fn write(&mut self, cx: &mut Context, cell: &mut Cell, cut: Cut, is_done_with: bool) {
+        let (slot, value) = (cell.slot, cell.value.take());
+        let entry = &self.cache[slot];
+        if let Some(event) =
+            Split::event(&cell.key, entry.record.value.as_deref(), value.as_deref())
+        {
+            cx.stats.count(event);
+        }
+        if let Some((guest, offer)) =
+            cx.placement.offer(&cell.key, &cx.view).filter(|_| value.is_some())
+        {
+            cx.send(guest, Message::Placement(offer));
+        }
+        let is_rewrite =
+            entry.journaled_at > cx.commit.write_back.through() || entry.heat.is_hot(cx.now_ms);
+        let needs_past =
+            !cx.view.has_cut_ended(cut) && entry.record.past().is_none_or(|past| past.cut != cut);
+        self.cache.update(slot, |record| {
+            let old = std::mem::replace(&mut record.value, value);
+            if needs_past {
+                record.set_past(Some(Past { cut, value: old }));
+            }
+            next_version(record);
+        });
+        if is_done_with {
+            return;
+        }
+        let (fact, journal) = (self.change(cx, slot, |_| {}), &mut cx.commit.journal);
+        self.cache[slot].journaled_at =
+            if is_rewrite { journal.push_rewrite(fact) } else { journal.push(fact) };
+    }
+}

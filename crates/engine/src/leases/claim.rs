@@ -1,0 +1,144 @@
+//! Claiming keys from the store, and acting on what it says of each.
+
+use std::iter;
+
+use leaseflow_protocol::store::{Claimed, RecordRequest, Reply, Request, Shard, Unavailable};
+use leaseflow_protocol::{Fact, Stamp};
+
+use super::claims::{ClaimCall, Wanted};
+use super::entry::Step;
+use super::table::Leases;
+use crate::calls::RETRY_PAUSE_MS;
+use crate::context::Context;
+use crate::ids::Slot;
+use crate::stats::Counter;
+
+/// A claim's reply carries values, and so may its leads. This keeps both to a few megabytes.
+const CLAIM_KEYS_MAX: usize = 128;
+
+impl Leases {
+    /// Claims a key that nothing is known about.
+    pub(super) fn claim_unknown(&mut self, cx: &Context, slot: Slot) {
+        let entry = &mut self.cache[slot];
+        if !entry.awaits_first_claim {
+            entry.awaits_first_claim = true;
+            self.claims.push(cx.layout.shard_of(&entry.key), (slot, None));
+        }
+    }
+
+    /// Makes a claim the next step of the attempt in progress.
+    pub(super) fn claim(&mut self, cx: &Context, slot: Slot) {
+        let terms = self.awaited_terms(slot);
+        let acquisition = self.acquisition(slot);
+        (acquisition.terms, acquisition.step, acquisition.hint) = (terms, Step::Claiming, None);
+        let attempt = acquisition.attempt;
+        self.claims.push(cx.layout.shard_of(&self.cache[slot].key), (slot, Some(attempt)));
+    }
+
+    pub(crate) fn poll_claims(
+        &mut self,
+        cx: &mut Context,
+        mut send: impl FnMut(ClaimCall, Request),
+    ) {
+        let keys_max = cx.config.call_keys_max.min(CLAIM_KEYS_MAX);
+        for shard in cx.layout.shards() {
+            while let count @ 1.. = self.claims.due(shard, keys_max, cx.now_ms) {
+                if let Some((call, request)) = self.open_claim(cx, shard, count) {
+                    send(call, Request::Records(shard, request));
+                }
+            }
+        }
+    }
+
+    fn open_claim(
+        &mut self,
+        cx: &mut Context,
+        shard: Shard,
+        count: usize,
+    ) -> Option<(ClaimCall, RecordRequest)> {
+        let (mut batch, mut keys, mut known) =
+            (Vec::with_capacity(count), Vec::with_capacity(count), Vec::new());
+        while batch.len() < count
+            && let Some(wanted @ (slot, _)) = self.claims.pop(shard)
+        {
+            if !self.is_still_wanted(wanted) {
+                continue;
+            }
+            let entry = &self.cache[slot];
+            if let Some(lead) =
+                entry.acquisition().map(|it| &it.lead).filter(|it| it.stamp() > Stamp::default())
+            {
+                assert!(self.is_durable(cx, slot), "a lead is durable before it is passed on");
+                known.push(Fact { key: entry.key.clone(), record: lead.clone() });
+            }
+            keys.push(entry.key.clone());
+            batch.push(wanted);
+        }
+        cx.stats.add(Counter::Claims, keys.len());
+        let call = (!batch.is_empty()).then(|| self.claims.open(shard, batch, cx.now_ms))?;
+        Some((call, RecordRequest::claim(cx.tenure, keys, known)))
+    }
+
+    /// Whether to send a claim that has been waiting. If nobody wants the key, its attempt ends.
+    fn is_still_wanted(&mut self, (slot, attempt): Wanted) -> bool {
+        if attempt.is_some_and(|attempt| !self.is_in_progress(slot, attempt)) {
+            return false;
+        }
+        let entry = &mut self.cache[slot];
+        if entry.users().any(|user| user.awaiting) || !entry.asks().is_empty() {
+            return true;
+        }
+        self.end_attempt(slot);
+        self.mark_dirty(slot);
+        false
+    }
+
+    pub(crate) fn handle_claimed(
+        &mut self,
+        cx: &mut Context,
+        call: ClaimCall,
+        reply: Result<Reply, Unavailable>,
+    ) {
+        let answers = match reply {
+            Ok(Reply::Claimed(answers)) => Some(answers),
+            _ => None,
+        };
+        let batch = self.claims.finish(call, answers.is_some(), cx.now_ms);
+        let answers = answers.into_iter().flatten().map(Some).chain(iter::repeat(None));
+        for ((slot, attempt), answer) in batch.into_iter().zip(answers) {
+            // Only its reply can end a first claim, so that is always for the attempt in progress.
+            if attempt.is_none_or(|attempt| self.is_current(cx, slot, attempt)) {
+                self.handle_claimed_key(cx, slot, answer);
+            }
+        }
+    }
+
+    fn handle_claimed_key(&mut self, cx: &mut Context, slot: Slot, answer: Option<Claimed>) {
+        let answer = match answer {
+            Some(Claimed::Record(record)) if self.may_adopt(cx, slot, &record) => {
+                cx.placement.handle_claim(&self.cache[slot].key, cx.now_ms);
+                return self.adopt(cx, slot, record, false);
+            }
+            answer => answer,
+        };
+        if self.cache[slot].awaits_first_claim {
+            self.begin_attempt(cx, slot).terms = self.awaited_terms(slot);
+            self.cache[slot].awaits_first_claim = false;
+        }
+        self.mark_dirty(slot);
+        match answer {
+            Some(Claimed::Record(record)) if record.holder.is_some_and(|it| it != cx.tenure) => {
+                self.follow(slot, record);
+            }
+            Some(Claimed::Hint { holder, token }) if holder != cx.tenure => {
+                self.acquisition(slot).hint = Some((holder, token));
+            }
+            _ => {
+                self.acquisition(slot).step = Step::ToClaim { at_ms: cx.now_ms + RETRY_PAUSE_MS };
+                return;
+            }
+        }
+        self.acquisition(slot).step = Step::ToAsk;
+        self.redirect_all_asks(cx, slot);
+    }
+}

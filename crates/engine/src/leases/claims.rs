@@ -1,0 +1,123 @@
+//! Gathering keys to claim into few calls, and keeping each call until it is over.
+//!
+//! A call costs the store far more than a key does. So while a shard is busy
+//! with a few calls of ours, further keys wait for company.
+
+use std::collections::VecDeque;
+
+use leaseflow_protocol::store::{Layout, Shard};
+
+use crate::calls::{self, Backoff};
+use crate::ids::{Attempt, Slot};
+
+/// A shard that has not answered for this long is failing over, rather than behind.
+const STALL_MS: u64 = 100;
+
+/// One key of a claim. It has no attempt's number if this is its first claim.
+pub(super) type Wanted = (Slot, Option<Attempt>);
+
+/// Names one call.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ClaimCall {
+    shard: Shard,
+    number: u64,
+}
+
+#[derive(Default)]
+struct Queue {
+    unsent: VecDeque<Wanted>,
+    calls: VecDeque<(u64, Vec<Wanted>)>,
+    keys_in_flight: usize,
+    backoff: Backoff,
+    /// When the shard last answered, or owed us nothing.
+    heard_ms: u64,
+}
+
+pub(super) struct Claims {
+    queues: Vec<Queue>,
+    latest: u64,
+    /// Unsent and in flight, and how many of those were for stalled shards at the last tick.
+    keys: usize,
+    stalled_keys: usize,
+}
+
+impl Claims {
+    pub(super) fn new(layout: &Layout) -> Self {
+        let queues = layout.shards().map(|_| Queue::default()).collect();
+        Self { queues, latest: 0, keys: 0, stalled_keys: 0 }
+    }
+
+    fn queue(&mut self, shard: Shard) -> &mut Queue {
+        &mut self.queues[usize::from(shard.0)]
+    }
+
+    /// A stalled shard's keys are left out, or it would hold up work that does not need it.
+    pub(super) fn backlog(&self) -> usize {
+        self.keys.saturating_sub(self.stalled_keys)
+    }
+
+    pub(super) fn tick(&mut self, now_ms: u64) {
+        self.stalled_keys = 0;
+        for queue in &mut self.queues {
+            let keys = queue.unsent.len() + queue.keys_in_flight;
+            if keys == 0 {
+                queue.heard_ms = now_ms;
+            } else if now_ms >= queue.heard_ms + STALL_MS {
+                self.stalled_keys += keys;
+            }
+        }
+    }
+
+    pub(super) fn push(&mut self, shard: Shard, wanted: Wanted) {
+        self.keys += 1;
+        self.queue(shard).unsent.push_back(wanted);
+    }
+
+    /// How many keys a call to `shard` may take now, which is none if it should wait.
+    pub(super) fn due(&mut self, shard: Shard, keys_max: usize, now_ms: u64) -> usize {
+        let Queue { unsent, calls, keys_in_flight, backoff, .. } = self.queue(shard);
+        let is_due =
+            unsent.len() >= keys_max || calls::is_due(unsent.len(), calls.len(), *keys_in_flight);
+        if is_due && backoff.allows(now_ms) { unsent.len().min(keys_max) } else { 0 }
+    }
+
+    pub(super) fn pop(&mut self, shard: Shard) -> Option<Wanted> {
+        let wanted = self.queue(shard).unsent.pop_front()?;
+        self.keys -= 1;
+        Some(wanted)
+    }
+
+    pub(super) fn open(&mut self, shard: Shard, batch: Vec<Wanted>, now_ms: u64) -> ClaimCall {
+        self.latest += 1;
+        self.keys += batch.len();
+        let number = self.latest;
+        let queue = self.queue(shard);
+        queue.backoff.take_turn(now_ms);
+        queue.keys_in_flight += batch.len();
+        queue.calls.push_back((number, batch));
+        ClaimCall { shard, number }
+    }
+
+    /// Gives the keys of a call that was answered. Those of one that failed are queued again.
+    pub(super) fn finish(
+        &mut self,
+        call: ClaimCall,
+        is_answered: bool,
+        now_ms: u64,
+    ) -> Vec<Wanted> {
+        let queue = self.queue(call.shard);
+        let place = queue.calls.iter().position(|(number, _)| *number == call.number);
+        let Some((_, batch)) = place.and_then(|place| queue.calls.remove(place)) else {
+            return Vec::new();
+        };
+        queue.keys_in_flight -= batch.len();
+        queue.backoff.record(is_answered, now_ms);
+        if !is_answered {
+            queue.unsent.extend(batch);
+            return Vec::new();
+        }
+        queue.heard_ms = now_ms;
+        self.keys -= batch.len();
+        batch
+    }
+}

@@ -1,0 +1,251 @@
+//! All that a tenure knows about one key.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use leaseflow_protocol::store::Sequence;
+use leaseflow_protocol::{Key, Record, Space, Stamp, Tenure, Token};
+
+use crate::execute::Numbering;
+use crate::heat::Heat;
+use crate::ids::{Attempt, JobId};
+use crate::message::Ask;
+use crate::placement::{Escort, Role, Terms};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lease {
+    None,
+    /// The record's holder will recall it before writing.
+    Shared,
+    Held,
+}
+
+#[derive(Debug)]
+pub(super) struct Entry {
+    pub key: Key,
+    /// These two are changed only through the cache, which keeps them in step and counts the bytes.
+    pub record: Record,
+    pub lease: Lease,
+    /// The last journal entry with a fact about this key.
+    pub journaled_at: Sequence,
+    pub heat: Heat,
+    /// Passes of the clock hand that it survives without another use. Zero when it comes.
+    pub credit: u8,
+    pub escort: Escort,
+    pub role: Role,
+    /// It was unknown here, and has been claimed. That is an attempt, with nothing to remember.
+    pub awaits_first_claim: bool,
+    /// It is on the list of keys to reconcile.
+    pub is_dirty: bool,
+    /// How many parts may be writing it, all of them this executor's.
+    pub running: u8,
+    pub executor: u16,
+    /// Its place in the latest part that it was given to.
+    pub cell: u32,
+    first_user: Option<User>,
+    contention: Option<Box<Contention>>,
+}
+
+/// A job that needs the key.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct User {
+    pub job: JobId,
+    pub exclusive: bool,
+    /// The job's round of gathering does not end until the key has come.
+    pub awaiting: bool,
+}
+
+/// What only a key that several want has any need of.
+#[derive(Debug, Default)]
+pub(super) struct Contention {
+    /// After the first, in the order that they came.
+    later_users: VecDeque<User>,
+    /// Other workers' asks, oldest workflow first.
+    pub asks: Vec<QueuedAsk>,
+    pub acquisition: Option<Box<Acquisition>>,
+    pub recall: Option<Recall>,
+    /// That workflows name other keys after its value, and until when to believe it.
+    pub numbering: Option<(Arc<Numbering>, u64)>,
+    /// When it was lent, if it has not come back.
+    pub lent_ms: Option<u64>,
+    /// When a timer will next mark it dirty.
+    pub wake_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct QueuedAsk {
+    pub ask: Ask,
+    pub courtesy: Courtesy,
+}
+
+/// Jobs that were ready by this turn run before an ask, whatever their age.
+/// Without that, a contested key would do one workflow for each trip.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Courtesy {
+    pub turn: u64,
+    /// It must end, since such a job may be held back by one that waits for the asker.
+    pub until_ms: u64,
+}
+
+/// The attempt in progress.
+#[derive(Debug)]
+pub(super) struct Acquisition {
+    pub attempt: Attempt,
+    /// The newest durable record that is known.
+    pub lead: Record,
+    /// Whom the store last said to ask. That grant may be lost, and its token given again,
+    /// so it is never passed on, and counts only until that tenure answers or we claim again.
+    pub hint: Option<(Tenure, Token)>,
+    /// `None` if the key is wanted only to answer other workers' asks.
+    pub terms: Option<Terms>,
+    pub step: Step,
+    pub backoffs: u32,
+    /// A share with this stamp or an older one has been recalled.
+    pub recalled: Stamp,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Step {
+    ToAsk,
+    Asking {
+        sent: Terms,
+        until_ms: u64,
+    },
+    /// The lead names a holder that is being recovered.
+    AwaitingRetirement {
+        until_ms: u64,
+    },
+    ToClaim {
+        at_ms: u64,
+    },
+    Claiming,
+}
+
+/// A holder's wait for its sharers. The record does not change meanwhile.
+#[derive(Debug)]
+pub(super) struct Recall {
+    pub pending: Vec<Tenure>,
+    pub send_at_ms: u64,
+}
+
+impl Entry {
+    pub(super) fn new(key: Key, now_ms: u64) -> Self {
+        Self {
+            key,
+            record: Record::default(),
+            lease: Lease::None,
+            journaled_at: Sequence::default(),
+            heat: Heat::new(0.0, now_ms),
+            credit: 0,
+            escort: Escort::default(),
+            role: Role::default(),
+            awaits_first_claim: false,
+            is_dirty: false,
+            running: 0,
+            executor: 0,
+            cell: 0,
+            first_user: None,
+            contention: None,
+        }
+    }
+
+    pub(super) fn is_writable(&self) -> bool {
+        self.lease == Lease::Held && self.record.sharers().is_empty()
+    }
+
+    pub(super) fn is_usable(&self, exclusive: bool) -> bool {
+        if exclusive { self.is_writable() } else { self.lease != Lease::None }
+    }
+
+    /// Whether it is held, and placement has a say in where it belongs.
+    pub(super) fn is_at_home(&self) -> bool {
+        self.lease == Lease::Held && !self.is_borrowed() && self.key.space() != Space::Portion
+    }
+
+    pub(super) fn is_borrowed(&self) -> bool {
+        self.asks().iter().any(|queued| queued.ask.terms.is_lender)
+    }
+
+    pub(super) fn is_decided_id(&self) -> bool {
+        self.is_usable(false) && self.record.value.is_some() && self.key.space() == Space::Id
+    }
+
+    pub(super) fn contention(&self) -> Option<&Contention> {
+        self.contention.as_deref()
+    }
+
+    pub(super) fn contention_mut(&mut self) -> &mut Contention {
+        self.contention.get_or_insert_default()
+    }
+
+    pub(super) fn if_contended(&mut self) -> Option<&mut Contention> {
+        self.contention.as_deref_mut()
+    }
+
+    pub(super) fn asks(&self) -> &[QueuedAsk] {
+        self.contention().map_or(&[], |contention| &contention.asks)
+    }
+
+    pub(super) fn acquisition(&self) -> Option<&Acquisition> {
+        self.contention()?.acquisition.as_deref()
+    }
+
+    pub(super) fn user_count(&self) -> usize {
+        usize::from(self.first_user.is_some())
+            + self.contention().map_or(0, |it| it.later_users.len())
+    }
+
+    pub(super) fn users(&self) -> impl Iterator<Item = &User> {
+        self.first_user.iter().chain(self.contention.iter().flat_map(|it| &it.later_users))
+    }
+
+    pub(super) fn users_mut(&mut self) -> impl Iterator<Item = &mut User> {
+        self.first_user
+            .iter_mut()
+            .chain(self.contention.iter_mut().flat_map(|it| &mut it.later_users))
+    }
+
+    pub(super) fn last_user_mut(&mut self) -> Option<&mut User> {
+        let later = self.contention.as_mut().and_then(|it| it.later_users.back_mut());
+        later.or(self.first_user.as_mut())
+    }
+
+    pub(super) fn add_user(&mut self, user: User) {
+        match self.first_user {
+            None => self.first_user = Some(user),
+            Some(_) => self.contention_mut().later_users.push_back(user),
+        }
+    }
+
+    pub(super) fn remove_user(&mut self, job: JobId) {
+        let later = self.contention.as_mut().map(|it| &mut it.later_users);
+        if self.first_user.is_some_and(|user| user.job == job) {
+            self.first_user = later.and_then(VecDeque::pop_front);
+        } else {
+            let removed =
+                later.and_then(|users| users.remove(users.iter().position(|it| it.job == job)?));
+            removed.expect("a job is a user of each key that it needs");
+        }
+    }
+
+    /// Whether no job, worker or attempt has an interest in it.
+    pub(super) fn is_idle(&self) -> bool {
+        self.first_user.is_none()
+            && self.running == 0
+            && !self.awaits_first_claim
+            && self.contention().is_none_or(|it| {
+                it.asks.is_empty() && it.acquisition.is_none() && it.recall.is_none()
+            })
+    }
+
+    /// Whether nothing at all refers to its slot, so that it may be evicted or forgotten.
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.is_idle() && !self.is_dirty
+    }
+
+    pub(super) fn shrink_if_idle(&mut self) {
+        if self.contention.is_some() && self.is_idle() {
+            self.contention = None;
+        }
+    }
+}

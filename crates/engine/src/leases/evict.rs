@@ -1,0 +1,115 @@
+//! Keeping the cache within its bound, and free of keys that nobody uses.
+//!
+//! A key that still names a holder is the slowest kind for anyone else to get,
+//! and is stuck while that holder is paused. So a key leaves the cache by being
+//! handed to nobody, and is forgotten once that is written back.
+
+use leaseflow_protocol::Space;
+
+use super::entry::Lease;
+use super::table::Leases;
+use crate::context::Context;
+use crate::ids::Slot;
+use crate::stats::Counter;
+
+/// How far the clock hand may move, and how many keys be forgotten, in one poll.
+const STEPS_PER_POLL_MAX: usize = 4096;
+/// How many keys may follow their hot key at each tick.
+const ORPHANS_PER_TICK_MAX: usize = 200;
+
+impl Leases {
+    pub(crate) fn evict_while_full(&mut self, cx: &mut Context) {
+        for _ in 0..STEPS_PER_POLL_MAX.min(self.cache.circumference()) {
+            if self.cache.resident_bytes() <= cx.config.cache_bytes_max {
+                break;
+            }
+            let Some(slot) = self.cache.advance_hand() else { continue };
+            match &mut self.cache[slot].credit {
+                0 => self.evict(cx, slot),
+                credit => *credit -= 1,
+            }
+        }
+    }
+
+    /// Moves the hand fast enough to go round twice in each idle timeout.
+    pub(super) fn evict_idle(&mut self, cx: &mut Context, elapsed_ms: u64) {
+        let (timeout_ms, circumference) = (cx.config.idle_timeout_ms, self.cache.circumference());
+        let steps = (2 * circumference as u64 * elapsed_ms).div_ceil(timeout_ms.max(1).into());
+        for _ in 0..(steps as usize).min(circumference).min(STEPS_PER_POLL_MAX) {
+            if let Some(slot) = self.cache.advance_hand()
+                && self.cache[slot].heat.idle_ms(cx.now_ms) >= timeout_ms
+            {
+                self.evict(cx, slot);
+            }
+        }
+    }
+
+    /// Lets go of the cold keys whose workflows have followed a hot key elsewhere.
+    pub(super) fn evict_orphans(&mut self, cx: &mut Context) {
+        let mut budget = ORPHANS_PER_TICK_MAX;
+        for _ in 0..STEPS_PER_POLL_MAX {
+            if budget == 0 || !cx.placement.retention.step() {
+                break;
+            }
+            if let Some(slot) = self.cache.advance_hand()
+                && cx.placement.retention.has_departed(self.cache[slot].escort)
+                && !self.cache[slot].heat.is_hot(cx.now_ms)
+            {
+                self.evict(cx, slot);
+                budget -= 1;
+            }
+        }
+    }
+
+    fn evict(&mut self, cx: &mut Context, slot: Slot) {
+        cx.stats.count(Counter::Evictions);
+        if self.cache[slot].lease == Lease::Held {
+            self.release(cx, slot);
+            cx.commit.journal.boundary_after_release();
+        } else {
+            self.cache.drop_share(slot);
+        }
+        self.forget_if_done(cx, slot);
+    }
+
+    /// An id is seldom used again, and a key with no value would leave a record for good. So
+    /// neither is kept once it is idle, though it may never have been used at all.
+    pub(super) fn release_if_useless(&mut self, cx: &mut Context, slot: Slot) {
+        let entry = &self.cache[slot];
+        let is_empty = entry.record.value.is_none() && !entry.heat.is_hot(cx.now_ms);
+        if entry.is_writable() && entry.is_idle() && (is_empty || entry.key.space() == Space::Id) {
+            self.release(cx, slot);
+            cx.commit.journal.boundary_after_release();
+        }
+    }
+
+    /// Hands a held key to nobody.
+    pub(super) fn release(&mut self, cx: &mut Context, slot: Slot) {
+        cx.stats.count(Counter::Releases);
+        self.pass(cx, slot, None);
+        cx.placement.handle_departure(&self.cache[slot].key, None, cx.now_ms);
+    }
+
+    /// A key is forgotten only when all that we journaled about it is written
+    /// back (rule 8), and never during an attempt to acquire it (rule 9).
+    pub(super) fn forget_if_done(&mut self, cx: &Context, slot: Slot) {
+        let entry = &mut self.cache[slot];
+        let is_written_back = entry.journaled_at <= cx.commit.write_back.through();
+        entry.shrink_if_idle();
+        if entry.is_at_rest() && entry.lease == Lease::None && is_written_back {
+            self.cache.remove(slot);
+        }
+    }
+
+    pub(crate) fn forget_departed(&mut self, cx: &Context) {
+        let through = cx.commit.write_back.through();
+        for _ in 0..STEPS_PER_POLL_MAX {
+            let Some((_, slot)) = self.departed.pop_front_if(|(at, _)| *at <= through) else {
+                break;
+            };
+            if self.cache.get(slot).is_some() {
+                self.forget_if_done(cx, slot);
+            }
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Bringing all of a job's keys to this worker at once.
+//!
+//! Gathering goes in rounds. A round wants every missing key in parallel, and
+//! ends when each has come. If one has left again by then, another round starts.
+//!
+//! It cannot deadlock, since a job keeps a key only from younger jobs, and only
+//! for a while. It does not starve, since after a setback that while is twice
+//! what the last round took. And a job that is stuck on one key does not keep
+//! pulling the others back, since its round has not ended.
+
+use std::mem;
+
+use leaseflow_protocol::Key;
+use smallvec::SmallVec;
+
+use super::entry::{Lease, User};
+use super::table::{Event, Leases, LockRequest, Need, Stage};
+use crate::context::Context;
+use crate::ids::{JobId, Slot};
+use crate::message::Task;
+use crate::placement::{Escort, Pull, Terms};
+
+/// What a job asks of a round of gathering.
+pub(crate) struct Wish<'a> {
+    pub task: &'a Task,
+    /// With only this key of the task's, the job's run will miss, and it will be routed afresh.
+    pub only: Option<&'a Key>,
+    pub anchor: Pull,
+    pub escort: Escort,
+    /// For how long it keeps the keys that it has from younger jobs.
+    pub patience_ms: u64,
+}
+
+impl LockRequest {
+    fn terms(&self, exclusive: bool) -> Terms {
+        Terms { priority: self.priority, anchor: self.anchor, exclusive, is_lender: false }
+    }
+}
+
+impl Leases {
+    /// Starts a round, which ends in an [`Event`].
+    pub(crate) fn gather(&mut self, cx: &mut Context, job: JobId, wish: Wish<'_>) {
+        let Wish { task, only, anchor, escort, patience_ms } = wish;
+        let has_asked = self.let_go(job);
+        let wants =
+            task.wants(&cx.placement).filter(|(key, _)| only.is_none_or(|only| only == *key));
+        let needs = self.enlist(job, wants, cx.now_ms);
+        let (priority, round_began_ms) = (task.submission.priority, cx.now_ms);
+        self.youngest = self.youngest.max(priority);
+        let stage = Stage::Running;
+        let mut request = LockRequest {
+            priority,
+            anchor,
+            escort,
+            needs,
+            stage,
+            round_began_ms,
+            round_ms: 0,
+            has_asked,
+        };
+        let (mut awaited, is_replay) = (0, self.is_replay(&request));
+        for Need { slot, exclusive } in request.needs.iter().copied().filter(|_| !is_replay) {
+            let entry = &mut self.cache[slot];
+            if entry.is_usable(exclusive) {
+                continue;
+            }
+            awaited += 1;
+            entry.last_user_mut().expect("it was just enlisted").awaiting = true;
+            if entry.lease == Lease::Held {
+                self.begin_recall(cx, slot);
+            } else {
+                self.want(cx, slot, request.terms(exclusive));
+            }
+        }
+        request.stage = Stage::Gathering { awaited, pins_until_ms: cx.now_ms + patience_ms };
+        self.requests.insert(job, request);
+        if awaited == 0 {
+            self.make_ready(cx, job);
+        }
+    }
+
+    /// Lists the job as a user of each of its keys, once.
+    fn enlist<'a>(
+        &mut self,
+        job: JobId,
+        wants: impl Iterator<Item = (&'a Key, bool)>,
+        now_ms: u64,
+    ) -> SmallVec<[Need; 8]> {
+        let mut needs = SmallVec::<[Need; 8]>::new();
+        for (key, exclusive) in wants {
+            let slot = self.cache.find_or_insert(key, now_ms);
+            let entry = &mut self.cache[slot];
+            match entry.last_user_mut().filter(|user| user.job == job) {
+                None => {
+                    entry.add_user(User { job, exclusive, awaiting: false });
+                    needs.push(Need { slot, exclusive });
+                }
+                Some(user) if exclusive => {
+                    user.exclusive = true;
+                    let need = needs.iter_mut().find(|need| need.slot == slot);
+                    need.expect("it has been enlisted").exclusive = true;
+                }
+                Some(_) => {}
+            }
+        }
+        needs
+    }
+
+    /// A job's own id is the first of its keys. A restore has others, which decide nothing for it.
+    fn is_replay(&self, request: &LockRequest) -> bool {
+        request.needs.first().is_some_and(|need| self.cache[need.slot].is_decided_id())
+    }
+
+    /// The terms that would satisfy every job that awaits the key, if any does.
+    pub(super) fn awaited_terms(&self, slot: Slot) -> Option<Terms> {
+        let users = self.cache[slot].users().filter(|user| user.awaiting);
+        users.map(|user| self.requests[user.job].terms(user.exclusive)).reduce(Terms::merge)
+    }
+
+    /// Tells the jobs that await the key that it has come, or become writable.
+    pub(super) fn announce(&mut self, cx: &Context, slot: Slot, has_asked: bool) {
+        let entry = &mut self.cache[slot];
+        let (is_writable, is_decided) = (entry.is_writable(), entry.is_decided_id());
+        let mut complete = SmallVec::<[JobId; 4]>::new();
+        for user in
+            entry.users_mut().filter(|user| user.awaiting && (is_writable || !user.exclusive))
+        {
+            user.awaiting = false;
+            let request = &mut self.requests[user.job];
+            request.has_asked |= has_asked;
+            let Stage::Gathering { awaited, .. } = &mut request.stage else {
+                unreachable!("only a gathering job awaits a key");
+            };
+            *awaited -= 1;
+            if *awaited == 0 || is_decided && request.needs[0].slot == slot {
+                complete.push(user.job);
+            }
+        }
+        complete.into_iter().for_each(|job| self.make_ready(cx, job));
+        // Those who were waiting get their turn before the key moves on.
+        let mut courtesy = self.courtesy(cx);
+        let entry = &mut self.cache[slot];
+        if let Some(contention) = entry.if_contended() {
+            // After a loan it is at home for as long as it was away, so that both ends get on.
+            if let Some(away_ms) = contention.lent_ms.take().map(|lent_ms| cx.now_ms - lent_ms) {
+                let home_ms = away_ms.min(cx.config.ask_timeout_ms / 2);
+                courtesy.until_ms = courtesy.until_ms.max(cx.now_ms + home_ms);
+            }
+            contention.asks.iter_mut().for_each(|ask| ask.courtesy = courtesy);
+        } else if entry.user_count() > 0 {
+            return;
+        }
+        self.mark_dirty(slot);
+    }
+
+    /// Ends a round. Whether the keys are all still here is checked when the job's turn comes.
+    pub(crate) fn make_ready(&mut self, cx: &Context, job: JobId) {
+        if self.is_replay(&self.requests[job]) {
+            // A replay needs nothing else, and should not wait for anything else.
+            let needs = &mut self.requests[job].needs;
+            needs[0].exclusive = false;
+            let others: SmallVec<[Need; 8]> = needs.drain(1..).collect();
+            others.into_iter().for_each(|need| self.delist(job, need.slot));
+        }
+        self.turns += 1;
+        let request = &mut self.requests[job];
+        let ready = Stage::Ready { turn: self.turns, since_ms: cx.now_ms };
+        if mem::replace(&mut request.stage, ready) != Stage::Running {
+            request.round_ms = cx.now_ms - request.round_began_ms;
+        }
+        self.events.push_back(Event::Gathered(job));
+    }
+
+    /// `None` if the job has no interest in any key.
+    pub(crate) fn stage(&self, job: JobId) -> Option<Stage> {
+        self.requests.get(job).map(|request| request.stage)
+    }
+
+    /// When the job's latest round began, and how long it took if it is over.
+    pub(crate) fn round(&self, job: JobId) -> (u64, u64) {
+        let request = &self.requests[job];
+        (request.round_began_ms, request.round_ms)
+    }
+
+    /// Takes the job off its keys' lists, if it is on them. Says whether it has asked for any.
+    pub(crate) fn let_go(&mut self, job: JobId) -> bool {
+        let Some(request) = self.requests.remove(job) else { return false };
+        request.needs.iter().for_each(|need| self.delist(job, need.slot));
+        request.has_asked
+    }
+
+    fn delist(&mut self, job: JobId, slot: Slot) {
+        let entry = &mut self.cache[slot];
+        entry.remove_user(job);
+        // A key that an executor has is looked at when it is checked in.
+        if entry.running == 0 {
+            self.mark_dirty(slot);
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The lease table's state, and the few steps that all of its protocols share.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+
+use leaseflow_protocol::store::{Layout, Sequence};
+use leaseflow_protocol::{Fact, Record, Tenure};
+use slotmap::SecondaryMap;
+use smallvec::SmallVec;
+
+use super::cache::Cache;
+use super::claims::Claims;
+use super::entry::{Courtesy, Lease};
+use crate::commit::Waiter;
+use crate::context::Context;
+use crate::ids::{JobId, Priority, Slot};
+use crate::message::Message;
+use crate::placement::{Escort, Pull};
+
+pub(crate) struct Leases {
+    pub(super) cache: Cache,
+    pub(super) requests: SecondaryMap<JobId, LockRequest>,
+    pub(super) claims: Claims,
+    pub(super) dirty: VecDeque<Slot>,
+    pub(super) timers: BinaryHeap<Reverse<(u64, Slot)>>,
+    /// Keys that were given away, to be forgotten once that is written back.
+    pub(super) departed: VecDeque<(Sequence, Slot)>,
+    pub(super) attempts: u64,
+    /// How many jobs have become ready so far.
+    pub(super) turns: u64,
+    /// The priority of the youngest job so far.
+    pub(super) youngest: Priority,
+    pub(super) events: VecDeque<Event>,
+}
+
+/// News of a job, for whoever is in charge of it.
+pub(crate) enum Event {
+    /// Its round of gathering is over.
+    Gathered(JobId),
+    /// It has let go of its keys, and should go to this worker.
+    Redirected(JobId, Tenure),
+}
+
+/// One job's interest in its keys.
+pub(super) struct LockRequest {
+    pub priority: Priority,
+    /// The pull of the hottest key that keeps it at this worker.
+    pub anchor: Pull,
+    pub escort: Escort,
+    /// The entries that list it as a user. Its own id comes first.
+    pub needs: SmallVec<[Need; 8]>,
+    pub stage: Stage,
+    pub round_began_ms: u64,
+    /// How long that round took, once it is over.
+    pub round_ms: u64,
+    /// It has waited for another worker's key.
+    pub has_asked: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Need {
+    pub slot: Slot,
+    pub exclusive: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    /// Some of its keys have yet to arrive. Meanwhile it keeps the rest from
+    /// going to younger workflows, but only for a while.
+    Gathering {
+        awaited: usize,
+        pins_until_ms: u64,
+    },
+    /// Its round ended as the tenure's `turn`th. It may have lost a key since.
+    Ready {
+        turn: u64,
+        since_ms: u64,
+    },
+    Running,
+}
+
+impl Leases {
+    pub(crate) fn new(tenure: Tenure, layout: &Layout) -> Self {
+        Self {
+            cache: Cache::new(tenure),
+            requests: SecondaryMap::new(),
+            claims: Claims::new(layout),
+            dirty: VecDeque::new(),
+            timers: BinaryHeap::new(),
+            departed: VecDeque::new(),
+            attempts: 0,
+            turns: 0,
+            youngest: Priority::default(),
+            events: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// How many keys are in memory, and what the held and shared ones take.
+    pub(crate) fn size(&self) -> (usize, usize) {
+        (self.cache.len(), self.cache.resident_bytes())
+    }
+
+    /// How many keys wait for shards that are answering.
+    pub(crate) fn claim_backlog(&self) -> usize {
+        self.claims.backlog()
+    }
+
+    pub(super) fn courtesy(&self, cx: &Context) -> Courtesy {
+        Courtesy { turn: self.turns, until_ms: cx.now_ms + cx.config.patience_ms }
+    }
+
+    /// Has the key reconciled before the next event, or in this poll.
+    pub(super) fn mark_dirty(&mut self, slot: Slot) {
+        let entry = &mut self.cache[slot];
+        if !entry.is_dirty {
+            entry.is_dirty = true;
+            self.dirty.push_back(slot);
+        }
+    }
+
+    /// For a slot that may have been emptied, or filled with another key, since it was noted.
+    pub(crate) fn wake(&mut self, slot: Slot) {
+        if self.cache.get(slot).is_some_and(|entry| entry.contention().is_some()) {
+            self.mark_dirty(slot);
+        }
+    }
+
+    pub(super) fn wake_at(&mut self, cx: &Context, wake_ms: u64, slot: Slot) {
+        let next_ms = &mut self.cache[slot].contention_mut().wake_ms;
+        if next_ms.is_none_or(|next_ms| next_ms <= cx.now_ms || wake_ms < next_ms) {
+            *next_ms = Some(wake_ms);
+            self.timers.push(Reverse((wake_ms, slot)));
+        }
+    }
+
+    /// Changes a held key's record, and gives the fact for the caller to journal.
+    pub(super) fn change(
+        &mut self,
+        cx: &Context,
+        slot: Slot,
+        change: impl FnOnce(&mut Record),
+    ) -> Fact {
+        assert_eq!(self.cache[slot].lease, Lease::Held, "only a held key is changed");
+        let before = self.cache[slot].record.stamp();
+        self.cache.update(slot, |record| {
+            if record.past().is_some_and(|past| cx.view.has_cut_ended(past.cut)) {
+                record.set_past(None);
+            }
+            change(record);
+        });
+        let entry = &self.cache[slot];
+        assert!(entry.record.stamp() >= before, "a key's stamp never falls");
+        Fact { key: entry.key.clone(), record: entry.record.clone() }
+    }
+
+    pub(super) fn journal(
+        &mut self,
+        cx: &mut Context,
+        slot: Slot,
+        change: impl FnOnce(&mut Record),
+    ) {
+        let fact = self.change(cx, slot, change);
+        self.cache[slot].journaled_at = cx.commit.journal.push(fact);
+    }
+
+    /// Journals that a held key goes to `holder`, or to nobody.
+    pub(super) fn pass(&mut self, cx: &mut Context, slot: Slot, holder: Option<Tenure>) {
+        let entry = &mut self.cache[slot];
+        assert_eq!(entry.running, 0, "a key does not leave while an executor has it");
+        assert_ne!(holder, Some(cx.tenure), "a key is not handed to its holder");
+        entry.credit = 0;
+        if let Some(contention) = entry.if_contended() {
+            contention.recall = None;
+        }
+        self.journal(cx, slot, |record| record.pass_to(holder));
+        self.departed.push_back((self.cache[slot].journaled_at, slot));
+    }
+
+    pub(super) fn is_durable(&self, cx: &Context, slot: Slot) -> bool {
+        self.cache[slot].journaled_at <= cx.commit.journal.durable()
+    }
+
+    /// Sends a message behind all that has been journaled about the key (rule 3).
+    pub(super) fn send_once_durable(
+        &self,
+        cx: &mut Context,
+        slot: Slot,
+        to: Tenure,
+        message: Message,
+    ) {
+        if self.is_durable(cx, slot) {
+            cx.send(to, message);
+        } else {
+            cx.commit.journal.hold(Waiter::Send(to, Box::new(message)));
+        }
+    }
+}
+
+/// The holder's own changes each take the next version.
+pub(super) fn next_version(record: &mut Record) {
+    record.version.0 = record.version.0.saturating_add(1);
+}

@@ -1,0 +1,211 @@
+//! Talking to other workers, and keeping track of who answers.
+//!
+//! A worker that ignores a ping is also pinged through a third, as in SWIM. If it answers that
+//! way, then only the link is broken, and all messages take the detour until a direct ping is
+//! answered again. A worker that is merely slow answers neither, and so gets no more traffic.
+
+mod reach;
+
+use std::mem;
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::roster::View;
+
+use self::reach::Reach;
+use crate::ids::Map;
+use crate::message::Message;
+
+/// Messages that may wait for the roster to tell us where their receivers are.
+const PARKED_MAX: usize = 4096;
+
+pub(crate) struct Peers {
+    tenure: Tenure,
+    reach: Reach,
+    outbox: Vec<(Tenure, Message)>,
+    parked: Vec<(Tenure, Message)>,
+    /// A worker that was fenced may still be cut off. If it took keys again,
+    /// it would hold everyone up again, so it first shows that it is in touch.
+    on_probation: bool,
+    /// The suspects on whose juries this tenure sits.
+    on_trial: Vec<Tenure>,
+    forwards_sent: u64,
+    /// The highest number that each tenure has put on a forward to us.
+    forwards_seen: Map<Tenure, u64>,
+}
+
+fn name_of(tenure: Tenure, view: &View) -> &str {
+    view.member(tenure).map_or("a new worker", |member| &member.profile.name)
+}
+
+impl Peers {
+    pub(crate) fn new(tenure: Tenure, on_probation: bool) -> Self {
+        let (reach, outbox, parked, on_trial, forwards_seen) = Default::default();
+        Self {
+            tenure,
+            reach,
+            outbox,
+            parked,
+            on_probation,
+            on_trial,
+            forwards_sent: 0,
+            forwards_seen,
+        }
+    }
+
+    pub(crate) fn is_on_probation(&self) -> bool {
+        self.on_probation
+    }
+
+    /// Whether news from the roster is expected.
+    pub(crate) fn awaits_view(&self) -> bool {
+        !self.parked.is_empty() || self.reach.gone().next().is_some()
+    }
+
+    /// The tenures that do not answer us directly, and those that are gone.
+    pub(crate) fn complaints(&self) -> (Vec<Tenure>, Vec<Tenure>) {
+        (self.reach.silent().filter(|_| !self.on_probation).collect(), self.reach.gone().collect())
+    }
+
+    /// Whether `tenure` does not answer by any path.
+    pub(crate) fn is_silent(&self, tenure: Tenure) -> bool {
+        self.reach.relay_to(tenure).is_none() && self.reach.silent().any(|silent| silent == tenure)
+    }
+
+    pub(crate) fn next_forward(&mut self) -> u64 {
+        self.forwards_sent += 1;
+        self.forwards_sent
+    }
+
+    /// Whether a forward is new. One that was overtaken looks like a repeat, and is as good as lost.
+    pub(crate) fn accept_forward(&mut self, from: Tenure, number: u64) -> bool {
+        let seen = self.forwards_seen.entry(from).or_default();
+        number > mem::replace(seen, number.max(*seen))
+    }
+
+    pub(crate) fn send(&mut self, to: Tenure, message: Message, view: &View, now_ms: u64) {
+        if message.is_question() && view.member(to).is_some_and(|it| it.verdict.is_none()) {
+            self.reach.expect(to, now_ms);
+        }
+        self.send_by(self.reach.relay_to(to), to, message, view);
+    }
+
+    fn send_by(&mut self, relay: Option<Tenure>, to: Tenure, message: Message, view: &View) {
+        if let Some(relay) = relay {
+            let relayed = Message::Relayed { from: self.tenure, to, message: Box::new(message) };
+            self.send_by(None, relay, relayed, view);
+        } else if view.member(to).is_some() {
+            self.outbox.push((to, message));
+        } else if !view.is_retired(to) && self.parked.len() < PARKED_MAX {
+            self.parked.push((to, message));
+        }
+    }
+
+    pub(crate) fn drain(&mut self) -> impl Iterator<Item = (Tenure, Message)> {
+        self.outbox.drain(..)
+    }
+
+    /// Deals with pings and relaying. Gives any other message, and who first sent it.
+    pub(crate) fn receive(
+        &mut self,
+        sender: Tenure,
+        message: Message,
+        view: &View,
+        now_ms: u64,
+    ) -> Option<(Tenure, Message)> {
+        let (from, relay, message) = match message {
+            Message::Relayed { to, .. } if to != self.tenure => {
+                self.send_by(None, to, message, view);
+                return None;
+            }
+            Message::Relayed { from, message, .. } => (from, Some(sender), *message),
+            message => (sender, None, message),
+        };
+        let had_detour = self.reach.relay_to(from).is_some();
+        match (relay, &message) {
+            _ if from == self.tenure => return None,
+            (Some(relay), Message::Pong) => self.reach.handle_relayed_pong(from, relay),
+            // It cannot reach us, so perhaps we cannot reach it.
+            (Some(_), _) if !view.has_ended(from) => self.reach.expect(from, now_ms),
+            // With a detour, a response may be to a question that took it.
+            (None, _)
+                if message.is_response() && !had_detour || matches!(message, Message::Pong) =>
+            {
+                self.reach.handle_response(from);
+                // Any response ends the pings, so a pong may never come.
+                self.review_probation(view);
+            }
+            _ => {}
+        }
+        match (had_detour, self.reach.relay_to(from)) {
+            (false, Some(relay)) => {
+                let [own, other, relay] = [self.tenure, from, relay].map(|it| name_of(it, view));
+                tracing::warn!(
+                    "the link between {own} and {other} is broken; going through {relay}"
+                );
+            }
+            (true, None) => tracing::info!("the link to {} works again", name_of(from, view)),
+            _ => {}
+        }
+        match message {
+            Message::Ping => self.send_by(relay, from, Message::Pong, view),
+            Message::Pong => {}
+            message => return Some((from, message)),
+        }
+        None
+    }
+
+    pub(crate) fn handle_refusal(&mut self, tenure: Tenure, view: &View, now_ms: u64) {
+        if tenure != self.tenure && !view.has_ended(tenure) {
+            self.reach.handle_refusal(tenure, now_ms);
+        }
+    }
+
+    pub(crate) fn handle_view(&mut self, view: &View, now_ms: u64) {
+        for (to, message) in mem::take(&mut self.parked) {
+            self.send(to, message, view, now_ms);
+        }
+        self.reach.forget_ended(view);
+        let suspects = view.suspects.iter().copied();
+        self.on_trial =
+            suspects.filter(|suspect| view.jury(*suspect).contains(&self.tenure)).collect();
+        self.review_probation(view);
+        if self.on_probation {
+            for juror in view.jury(self.tenure) {
+                if !self.reach.has_tried(juror) {
+                    self.send(juror, Message::Ping, view, now_ms);
+                }
+            }
+        }
+    }
+
+    fn review_probation(&mut self, view: &View) {
+        if self.on_probation {
+            let jury = view.jury(self.tenure);
+            let reached = jury.iter().filter(|juror| self.reach.has_reached(**juror));
+            self.on_probation = reached.count() < jury.len() / 2;
+        }
+    }
+
+    pub(crate) fn tick(&mut self, view: &View, now_ms: u64) {
+        for suspect in &self.on_trial {
+            self.reach.expect(*suspect, now_ms);
+        }
+        let Some((to, pings_ignored)) = self.reach.poll_ping(now_ms) else { return };
+        self.send_by(None, to, Message::Ping, view);
+        if pings_ignored > 0
+            && let Some(relay) =
+                self.reach.relay_to(to).or_else(|| self.try_relay(to, pings_ignored, view))
+        {
+            self.send_by(Some(relay), to, Message::Ping, view);
+        }
+    }
+
+    /// Another worker at each try. Neighbours in the roster often share a machine, so it strides.
+    fn try_relay(&self, to: Tenure, tries: u32, view: &View) -> Option<Tenure> {
+        let others =
+            view.live().map(|member| member.tenure).filter(|it| ![self.tenure, to].contains(it));
+        let relays: Vec<_> = others.filter(|other| !self.reach.is_quiet(*other)).collect();
+        let place = (u64::from(self.tenure.0) + u64::from(tries) * 7919) as usize;
+        relays.get(place.checked_rem(relays.len())?).copied()
+    }
+}

@@ -1,0 +1,115 @@
+//! Noticing which other workers do not answer.
+//!
+//! Silence is counted in pings rather than in time, so that a worker that was
+//! itself paused accuses nobody when it wakes. What to do about silence is the
+//! roster's decision.
+//!
+//! Only one ping leaves at each tick. So a congested network gets no more of them than a calm
+//! one, and the more workers seem slow at once, the longer it takes to accuse any.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::roster::View;
+
+const PING_INTERVAL_MS: u64 = 100;
+/// A worker that has ignored this many pings is reported as silent.
+const PINGS_IGNORED_MAX: u32 = 5;
+
+/// A relay that has brought no answer to this many pings is given up.
+const RELAYED_PINGS_IGNORED_MAX: u32 = 5;
+
+struct Probe {
+    next_ping_ms: u64,
+    pings: u32,
+    refused: bool,
+    /// The worker through which it answers, and how many pings it had been sent when it last did.
+    relay: Option<(Tenure, u32)>,
+}
+
+#[derive(Default)]
+pub(super) struct Reach {
+    /// The tenures that owe us a response.
+    probes: BTreeMap<Tenure, Probe>,
+    /// The tenures that have ever given one.
+    reached: BTreeSet<Tenure>,
+}
+
+impl Reach {
+    /// Starts pinging `tenure`, unless it responds soon.
+    pub(super) fn expect(&mut self, tenure: Tenure, now_ms: u64) {
+        let next_ping_ms = now_ms + PING_INTERVAL_MS;
+        self.probes.entry(tenure).or_insert(Probe {
+            next_ping_ms,
+            pings: 0,
+            refused: false,
+            relay: None,
+        });
+    }
+
+    pub(super) fn handle_response(&mut self, tenure: Tenure) {
+        if self.probes.remove(&tenure).is_some() {
+            self.reached.insert(tenure);
+        }
+    }
+
+    pub(super) fn handle_relayed_pong(&mut self, tenure: Tenure, relay: Tenure) {
+        if let Some(probe) = self.probes.get_mut(&tenure).filter(|probe| probe.pings > 1) {
+            probe.relay = Some((relay, probe.pings));
+        }
+    }
+
+    pub(super) fn relay_to(&self, tenure: Tenure) -> Option<Tenure> {
+        self.probes.get(&tenure)?.relay.map(|(relay, _)| relay)
+    }
+
+    pub(super) fn handle_refusal(&mut self, tenure: Tenure, now_ms: u64) {
+        self.expect(tenure, now_ms);
+        self.probes.entry(tenure).and_modify(|probe| probe.refused = true);
+    }
+
+    /// Whether `tenure` has responded, or is being pinged until it does.
+    pub(super) fn has_tried(&self, tenure: Tenure) -> bool {
+        self.has_reached(tenure) || self.probes.contains_key(&tenure)
+    }
+
+    pub(super) fn has_reached(&self, tenure: Tenure) -> bool {
+        self.reached.contains(&tenure)
+    }
+
+    pub(super) fn forget_ended(&mut self, view: &View) {
+        self.probes.retain(|tenure, _| !view.has_ended(*tenure));
+        for probe in self.probes.values_mut() {
+            probe.relay.take_if(|(relay, _)| view.has_ended(*relay));
+        }
+        self.reached.retain(|tenure| !view.has_ended(*tenure));
+    }
+
+    /// The tenure to ping at this tick, and how many pings it has ignored.
+    pub(super) fn poll_ping(&mut self, now_ms: u64) -> Option<(Tenure, u32)> {
+        let due = self.probes.iter_mut().filter(|(_, probe)| probe.next_ping_ms <= now_ms);
+        let (tenure, probe) = due.min_by_key(|(_, probe)| probe.next_ping_ms)?;
+        probe.next_ping_ms = now_ms + PING_INTERVAL_MS;
+        let ignored = probe.pings;
+        probe.pings = ignored.saturating_add(1);
+        probe.relay.take_if(|(_, answered)| ignored - *answered >= RELAYED_PINGS_IGNORED_MAX);
+        Some((*tenure, ignored))
+    }
+
+    /// Whether it has ignored a ping, which is too little to complain of.
+    pub(super) fn is_quiet(&self, tenure: Tenure) -> bool {
+        self.probes.get(&tenure).is_some_and(|probe| probe.pings > 1)
+    }
+
+    pub(super) fn silent(&self) -> impl Iterator<Item = Tenure> {
+        self.those(|probe| probe.pings > PINGS_IGNORED_MAX)
+    }
+
+    pub(super) fn gone(&self) -> impl Iterator<Item = Tenure> {
+        self.those(|probe| probe.refused)
+    }
+
+    fn those(&self, test: impl Fn(&Probe) -> bool) -> impl Iterator<Item = Tenure> {
+        self.probes.iter().filter(move |(_, probe)| test(probe)).map(|(tenure, _)| *tenure)
+    }
+}

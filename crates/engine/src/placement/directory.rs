@@ -1,0 +1,264 @@
+//! Which hot keys are at home here, and where the others are.
+
+use leaseflow_protocol::{Key, Space, Tenure};
+use serde::{Deserialize, Serialize};
+
+use super::load::Loads;
+use super::retention::Retention;
+use super::splitting::Splitting;
+use super::usage::{Pull, Reason, Terms, Usage};
+use crate::config::Config;
+use crate::execute::{Counting, Owner, Split};
+use crate::heat::Heat;
+use crate::ids::Map;
+
+/// What one worker's placement tells another's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    /// Where to send work: these keys of mine pull this hard, or no longer do.
+    Hints(Vec<(Key, Pull)>),
+    /// You have a portion of this counter, so work that only counts with it need not come here.
+    Portion(Key),
+}
+
+/// The hot key that decides where a workflow runs.
+pub(crate) struct Anchor {
+    pub key: Key,
+    pub home: Tenure,
+    pub pull: Pull,
+}
+
+/// What to do about another worker's ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ruling {
+    Stay(Pull),
+    Share,
+    Lend,
+    Give,
+    /// Give it to the worker that was invited to ask.
+    Move,
+}
+
+pub(super) struct Portion {
+    pub(super) key: Key,
+    pub(super) used_ms: u64,
+}
+
+pub(super) struct Resident {
+    pub(super) usage: Usage,
+    pub(super) since_ms: u64,
+    pub(super) splitting: Splitting,
+    /// The worker that it should move to.
+    pub(super) invited: Option<Tenure>,
+    /// That is to relieve this worker, so even our own workflows go there.
+    pub(super) is_shed: bool,
+    pub(super) reason: Reason,
+}
+
+pub(super) struct Hint {
+    pub(super) holder: Tenure,
+    pub(super) pull: Pull,
+    pub(super) heard_ms: u64,
+}
+
+pub(crate) struct Placement {
+    pub retention: Retention,
+    pub(super) tenure: Tenure,
+    pub(super) hot_keys_max: usize,
+    pub(super) uses_per_write_min: f32,
+    /// The hot keys whose home is here, even while they are on loan.
+    pub(super) residents: Map<Key, Resident>,
+    /// The hot keys whose home is elsewhere.
+    pub(super) hints: Map<Key, Hint>,
+    pub(super) owner: Owner,
+    /// This worker's portions of split counters, by counter.
+    pub(super) portions: Map<Key, Portion>,
+    pub loads: Loads,
+    pub(super) reviewed_ms: u64,
+}
+
+impl Placement {
+    pub(crate) fn new(tenure: Tenure, config: &Config, now_ms: u64) -> Self {
+        let (residents, hints, portions, loads) = Default::default();
+        let (hot_keys_max, owner) = (config.hot_keys_max, Owner::named(&config.profile.name));
+        Self {
+            retention: Retention::new(config),
+            tenure,
+            hot_keys_max,
+            uses_per_write_min: config.uses_per_write_min as f32,
+            residents,
+            hints,
+            owner,
+            portions,
+            loads,
+            reviewed_ms: now_ms,
+        }
+    }
+
+    /// The hot key that pulls hardest, if there is one.
+    pub(crate) fn anchor<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Option<Anchor> {
+        let anchors = keys.filter(|key| key.space() != Space::Id).filter_map(|key| {
+            match self.residents.get(key) {
+                Some(Resident { usage, invited, is_shed, .. }) => {
+                    let home = invited.filter(|_| *is_shed).unwrap_or(self.tenure);
+                    Some((key, home, usage.pull()))
+                }
+                None => self.hints.get(key).map(|hint| (key, hint.holder, hint.pull)),
+            }
+        });
+        let (key, home, pull) = anchors.max_by_key(|(.., pull)| *pull)?;
+        (pull > Pull::COLD).then(|| Anchor { key: key.clone(), home, pull })
+    }
+
+    /// Notes that a crowd of workflows waits for a held key, which may not have been used yet.
+    pub(crate) fn record_crowd(&mut self, key: &Key, now_ms: u64) {
+        if !self.residents.contains_key(key) {
+            self.settle_in(key, Usage::new(self.tenure), Reason::BecameHot, now_ms);
+        }
+    }
+
+    /// Notes that a held key has read leases out. It may have no other use here.
+    pub(crate) fn record_sharers(&mut self, key: &Key, sharers: usize, now_ms: u64) {
+        self.record_crowd(key, now_ms);
+        if let Some(resident) = self.residents.get_mut(key) {
+            resident.usage.record_sharers(self.tenure, sharers);
+        }
+    }
+
+    /// Notes that a key has come from the store. If it was hot at a worker that has
+    /// died, it pulls as hard here at once, or it would bounce just when most wait for it.
+    pub(crate) fn handle_claim(&mut self, key: &Key, now_ms: u64) {
+        if let Some(hint) = self.hints.remove(key) {
+            self.settle_in(
+                key,
+                Usage::new(self.tenure).inheriting(hint.pull),
+                Reason::Inherited,
+                now_ms,
+            );
+        }
+    }
+
+    /// Notes that a workflow from `entry` ran here on a held key. `anchor` is
+    /// the pull of whichever key brought it here.
+    pub(crate) fn record_use(
+        &mut self,
+        key: &Key,
+        heat: &Heat,
+        entry: Tenure,
+        anchor: Pull,
+        now_ms: u64,
+    ) {
+        if let Some(resident) = self.residents.get_mut(key) {
+            resident.usage.record_use(entry, anchor);
+        } else if heat.is_hot(now_ms) {
+            self.settle_in(key, Usage::new(entry), Reason::BecameHot, now_ms);
+        }
+    }
+
+    /// Notes how a part left a held key.
+    pub(crate) fn record_value(
+        &mut self,
+        key: &Key,
+        value: Option<&[u8]>,
+        writes: u32,
+        counting: Counting,
+        now_ms: u64,
+    ) {
+        if let Some(resident) = self.residents.get_mut(key) {
+            let split = value.and_then(Split::decode);
+            resident.usage.record_writes(writes as f32 * self.uses_per_write_min, split.is_some());
+            if counting.is_counted {
+                resident.usage.record_count();
+            }
+            resident.splitting.record(split, counting.is_read, now_ms);
+        } else {
+            self.record_if_portion(key, value.is_some(), now_ms);
+        }
+    }
+
+    fn settle_in(&mut self, key: &Key, usage: Usage, reason: Reason, now_ms: u64) {
+        if self.residents.len() < self.hot_keys_max {
+            let resident = Resident {
+                usage,
+                since_ms: now_ms,
+                splitting: Splitting::new(now_ms),
+                invited: None,
+                is_shed: false,
+                reason,
+            };
+            self.residents.entry(key.clone()).or_insert(resident);
+        }
+    }
+
+    /// Notes that a key, or a read lease on it, has come here.
+    pub(crate) fn handle_arrival(
+        &mut self,
+        key: &Key,
+        usage: Option<(Usage, Reason)>,
+        now_ms: u64,
+    ) {
+        self.hints.remove(key);
+        if let Some((usage, reason)) = usage {
+            self.retention.record_arrival(key);
+            self.settle_in(key, usage, reason, now_ms);
+        }
+    }
+
+    /// Notes that a key has left for good, and gives what its next holder should know.
+    pub(crate) fn handle_departure(
+        &mut self,
+        key: &Key,
+        to: Option<Tenure>,
+        now_ms: u64,
+    ) -> Option<(Usage, Reason)> {
+        let Resident { usage, invited, is_shed, .. } = self.residents.remove(key)?;
+        self.handle_hint(key.clone(), to?, usage.pull(), now_ms);
+        let reason = match (invited == to, is_shed) {
+            (true, true) => Reason::Shed,
+            (true, false) => Reason::Affinity,
+            (false, _) => Reason::Demand,
+        };
+        Some((usage, reason))
+    }
+
+    pub(crate) fn handle_loan(&mut self, key: &Key) {
+        if let Some(resident) = self.residents.get_mut(key) {
+            resident.usage.record_loan();
+        }
+    }
+
+    pub(crate) fn handle_notice(&mut self, from: Tenure, notice: Notice, now_ms: u64) {
+        match notice {
+            Notice::Hints(hints) => {
+                hints.into_iter().for_each(|(key, pull)| self.handle_hint(key, from, pull, now_ms))
+            }
+            Notice::Portion(counter) => self.handle_portion(counter, now_ms),
+        }
+    }
+
+    pub(crate) fn handle_hint(&mut self, key: Key, holder: Tenure, pull: Pull, now_ms: u64) {
+        if pull <= Pull::COLD {
+            self.hints.remove(&key);
+        } else if self.hints.len() < self.hot_keys_max || self.hints.contains_key(&key) {
+            self.hints.insert(key, Hint { holder, pull, heard_ms: now_ms });
+        }
+    }
+
+    pub(crate) fn rule(&self, key: &Key, asker: Tenure, terms: Terms) -> Ruling {
+        let resident = self.residents.get(key).filter(|_| !terms.is_lender);
+        let Some(Resident { usage, invited, .. }) = resident else {
+            return if Pull::COLD > terms.anchor { Ruling::Stay(Pull::COLD) } else { Ruling::Give };
+        };
+        if usage.is_read_mostly() && !terms.exclusive {
+            Ruling::Share
+        } else if *invited == Some(asker) {
+            Ruling::Move
+        } else if usage.pull() > terms.anchor {
+            Ruling::Stay(usage.pull())
+        } else if usage.is_worth_returning(self.tenure) || usage.is_split() {
+            Ruling::Lend
+        } else {
+            Ruling::Give
+        }
+    }
+}

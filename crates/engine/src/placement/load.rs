@@ -1,0 +1,87 @@
+//! How much this worker has to do, and how much the others last said that they have.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use leaseflow_protocol::Tenure;
+use serde::{Deserialize, Serialize};
+
+/// A worker whose workflows wait this long for an executor, on average, is busy.
+const BUSY_WAIT_MS: f32 = 1.0;
+/// One that is busy at this many reviews in a row looks for a worker to shed keys to.
+const BUSY_REVIEWS_MIN: u32 = 3;
+/// Another worker's word is believed for this long.
+const NEWS_MS_MAX: u64 = 2000;
+/// A key is shed only to a worker that, with it, would have at most this share of what is left here.
+/// So under even load nothing moves, however heavy that is.
+const EVEN_SHARE: f32 = 0.8;
+
+/// What every message says of its sender.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Load {
+    runs_per_second: u32,
+    /// It has no room for more hot keys.
+    is_busy: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Loads {
+    /// Since the last review, with the sum of their waits for an executor.
+    runs: u64,
+    waited_ms: u64,
+    runs_per_second: f32,
+    busy_reviews: u32,
+    pub(super) busy_until_ms: u64,
+    pub(super) is_leaving: bool,
+    others: BTreeMap<Tenure, (Load, u64)>,
+}
+
+impl Loads {
+    pub(crate) fn own(&self, now_ms: u64) -> Load {
+        let is_busy = self.is_leaving || self.busy_reviews > 0 || now_ms < self.busy_until_ms;
+        Load { runs_per_second: self.runs_per_second as u32, is_busy }
+    }
+
+    pub(crate) fn record_run(&mut self, waited_ms: u64) {
+        self.runs += 1;
+        self.waited_ms += waited_ms;
+    }
+
+    pub(crate) fn handle_report(&mut self, worker: Tenure, load: Load, now_ms: u64) {
+        self.others.insert(worker, (load, now_ms));
+    }
+
+    /// Whether it would help to hear how other workers are doing.
+    pub(crate) fn seeks_relief(&self) -> bool {
+        self.busy_reviews + 1 >= BUSY_REVIEWS_MIN
+    }
+
+    pub(super) fn review(&mut self, elapsed_ms: u64, has_ended: impl Fn(Tenure) -> bool) {
+        let (runs, waited_ms) = (mem::take(&mut self.runs) as f32, mem::take(&mut self.waited_ms));
+        self.runs_per_second = runs * 1000.0 / elapsed_ms as f32;
+        let is_busy = waited_ms as f32 >= BUSY_WAIT_MS * runs.max(1.0);
+        self.busy_reviews = if is_busy { self.busy_reviews.saturating_add(1) } else { 0 };
+        self.others.retain(|tenure, _| !has_ended(*tenure));
+    }
+
+    pub(super) fn is_busy(&self, worker: Tenure) -> bool {
+        self.others.get(&worker).is_some_and(|(load, _)| load.is_busy)
+    }
+
+    /// If this worker needs relief, the workers that could take a key with so many runs a second.
+    pub(super) fn takers(&self, rate: f32, now_ms: u64) -> Vec<Tenure> {
+        let can_take = |(load, heard_ms): &(Load, u64)| {
+            self.busy_reviews >= BUSY_REVIEWS_MIN
+                && !load.is_busy
+                && now_ms < heard_ms + NEWS_MS_MAX
+                && load.runs_per_second as f32 + rate <= EVEN_SHARE * (self.runs_per_second - rate)
+        };
+        self.others.iter().filter(|(_, news)| can_take(news)).map(|(tenure, _)| *tenure).collect()
+    }
+
+    /// Counts on a move, until both workers have measured again.
+    pub(super) fn record_shed(&mut self, taker: Tenure, rate: f32) {
+        self.runs_per_second -= rate;
+        self.others.entry(taker).and_modify(|(load, _)| load.runs_per_second += rate as u32);
+    }
+}

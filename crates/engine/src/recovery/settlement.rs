@@ -1,0 +1,153 @@
+//! Bringing records up to date from somebody else's journal.
+//!
+//! To recover a tenure is to seal its journal, write the tail back, and retire
+//! it. Anyone may do that, at the same time as anyone else. The cost follows
+//! the tail, never the number of keys held.
+
+use leaseflow_protocol::{Fact, Key, Record, Tenure};
+use std::mem;
+
+use leaseflow_protocol::store::{
+    JournalRequest, Layout, MetaRequest, RecordRequest, Reply, Request, Sequence, Unavailable,
+};
+
+use crate::calls::{CallId, RetriedCalls};
+use crate::commit::{CALL_BYTES_MAX, CALL_KEYS_MAX, Entry, fact_bytes};
+use crate::ids::Map;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Sealing,
+    /// The journal's `end` is as it was when first seen.
+    Reading {
+        end: Option<Sequence>,
+    },
+    WritingBack {
+        end: Sequence,
+    },
+    Leaving,
+}
+
+/// Writes one journal back, up to where it ends when it is first read.
+///
+/// Send what [`Settlement::poll`] gives, hand each result to
+/// [`Settlement::handle`], and poll again, if need be after a short pause.
+pub struct Settlement {
+    tenure: Tenure,
+    layout: Layout,
+    retires: bool,
+    step: Step,
+    /// The last fact about each key, of those read so far.
+    facts: Map<Key, Record>,
+    calls: RetriedCalls,
+}
+
+impl Settlement {
+    /// Leaves the tenure undisturbed.
+    pub fn new(tenure: Tenure, layout: Layout) -> Self {
+        let first = JournalRequest::Read { after: Sequence::default() };
+        Self::starting_with(first, Step::Reading { end: None }, tenure, layout)
+    }
+
+    /// Seals the journal first, and retires the tenure afterwards.
+    pub fn recovery(tenure: Tenure, layout: Layout) -> Self {
+        Self::starting_with(JournalRequest::Seal, Step::Sealing, tenure, layout)
+    }
+
+    fn starting_with(first: JournalRequest, step: Step, tenure: Tenure, layout: Layout) -> Self {
+        // One call at a time, so that a shard has the facts before it is told to retire the tenure.
+        let mut calls = RetriedCalls::new(1);
+        calls.push(Request::Journal(tenure, first));
+        let retires = step == Step::Sealing;
+        Self { tenure, layout, retires, step, facts: Map::default(), calls }
+    }
+
+    /// Whether there is nothing left to do.
+    pub fn is_done(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    /// The next call to make, if one is due.
+    pub fn poll(&mut self, now_ms: u64) -> Option<(CallId, Request)> {
+        self.calls.poll(now_ms)
+    }
+
+    /// Takes the result of a call. One that failed will be made again.
+    pub fn handle(&mut self, now_ms: u64, call: CallId, reply: Result<Reply, Unavailable>) {
+        if !self.calls.is_in_flight(call) {
+            return;
+        }
+        let succeeded = reply.ok().and_then(|reply| self.advance(reply)).is_some();
+        self.calls.finish(call, succeeded, now_ms);
+        if let Step::WritingBack { end } = self.step
+            && self.calls.is_empty()
+            && self.retires
+        {
+            self.step = Step::Leaving;
+            self.calls.push(Request::Journal(self.tenure, JournalRequest::Trim { through: end }));
+            self.calls.push(Request::Meta(MetaRequest::Retire(self.tenure)));
+        }
+    }
+
+    /// `None` if the reply is of no use. That includes an entry in a newer
+    /// format, which must be left for a worker that can read it.
+    fn advance(&mut self, reply: Reply) -> Option<()> {
+        match (self.step, reply) {
+            (Step::Sealing, Reply::Journal { end, sealed: true }) => {
+                self.read_on(Sequence::default(), end);
+            }
+            (Step::Reading { end: first_end }, Reply::Entries { entries, end }) => {
+                let end = first_end.unwrap_or(end);
+                let read = entries.last().map_or(end, |(sequence, _)| *sequence);
+                let entries = entries.iter().map(|(_, entry)| Entry::decode(entry));
+                for entry in entries.collect::<Option<Vec<_>>>()? {
+                    self.facts
+                        .extend(entry.into_facts().into_iter().map(|fact| (fact.key, fact.record)));
+                }
+                self.read_on(read, end);
+            }
+            (Step::WritingBack { .. } | Step::Leaving, Reply::Done) => {}
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn read_on(&mut self, after: Sequence, end: Sequence) {
+        if after < end {
+            self.step = Step::Reading { end: Some(end) };
+            self.calls.push(Request::Journal(self.tenure, JournalRequest::Read { after }));
+            return;
+        }
+        self.step = Step::WritingBack { end };
+        self.write_back();
+        if self.retires {
+            // Each shard frees the tenure's keys only after it has their last facts (rule 4).
+            for shard in self.layout.shards() {
+                self.calls.push(Request::Records(shard, RecordRequest::Retire(self.tenure)));
+            }
+        }
+    }
+
+    fn write_back(&mut self) {
+        let mut batches = vec![(Vec::new(), 0); self.layout.shards().len()];
+        let mut send = |shard, facts| {
+            self.calls.push(Request::Records(shard, RecordRequest::WriteBack(facts)))
+        };
+        for (key, record) in mem::take(&mut self.facts) {
+            let shard = self.layout.shard_of(&key);
+            let (batch, bytes) = &mut batches[usize::from(shard.0)];
+            let fact = Fact { key, record };
+            *bytes += fact_bytes(&fact);
+            batch.push(fact);
+            if batch.len() >= CALL_KEYS_MAX || *bytes >= CALL_BYTES_MAX {
+                send(shard, mem::take(batch));
+                *bytes = 0;
+            }
+        }
+        for (shard, (batch, _)) in self.layout.shards().zip(batches) {
+            if !batch.is_empty() {
+                send(shard, batch);
+            }
+        }
+    }
+}

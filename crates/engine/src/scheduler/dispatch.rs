@@ -1,0 +1,274 @@
+//! Turning batches into parts, whenever an executor can take one.
+//!
+//! Waking an executor costs as much as several workflows. So a few jobs wait for one that has
+//! only just begun, rather than waking another.
+
+use std::sync::Arc;
+
+use super::executors::{Executor, Pace};
+use super::graph::Graph;
+use super::queue::{Queue, Target};
+use super::runaways::{RUNAWAY_MS_MIN, Runaways};
+use crate::config::Config;
+use crate::context::Context;
+use crate::execute::{Part, Run, RunEnd, passed_a_limit};
+use crate::ids::JobId;
+use crate::job::{Job, Jobs};
+use crate::leases::{Leases, Stage};
+use crate::stats::Counter;
+
+/// Less work than this is not worth another executor,
+const PART_MS_MIN: f32 = 1.0;
+/// unless it is this share of a full batch,
+const PARTS_PER_BATCH_MAX: usize = 8;
+/// or the latest part has been out for this long. That is noticed by the next tick.
+const PATIENCE_MS: u64 = 2;
+/// With fewer jobs waiting than this, a chain is keeping up, and more parts would only cost more.
+const FOLLOWING_JOBS_MIN: usize = 8;
+
+pub(crate) struct Scheduler {
+    queue: Queue,
+    /// Something has happened that may let a job run on an idle executor.
+    has_news: bool,
+    executors: Vec<Executor>,
+    /// Until then, an executor is expected back at any moment.
+    patient_until_ms: u64,
+    pace: Pace,
+    graph: Graph,
+    runaways: Runaways,
+    parts: Vec<Part>,
+}
+
+impl Scheduler {
+    pub(crate) fn new(config: &Config) -> Self {
+        let executors =
+            (0..config.executors.min(u16::MAX.into())).map(|_| Executor::default()).collect();
+        let (queue, pace, graph, runaways, parts) = Default::default();
+        Self {
+            queue,
+            has_news: false,
+            executors,
+            patient_until_ms: 0,
+            pace,
+            graph,
+            runaways,
+            parts,
+        }
+    }
+
+    /// Adds a job that is ready, or one that reserves its keys while it gathers the rest.
+    pub(crate) fn push(&mut self, id: JobId, job: &Job) {
+        if job.reserves {
+            self.queue.reconsider();
+        }
+        self.queue.push(job.priority(), id);
+        self.has_news = true;
+    }
+
+    /// How long a job would wait behind so many others, as far as they are ready.
+    pub(crate) fn expected_delay_ms(&self, jobs: usize, now_ms: u64) -> f32 {
+        jobs.min(self.queue.len()) as f32 * self.pace.run_ms(now_ms)
+    }
+
+    /// A rest or a reservation may have run out, or a job that was set aside have left.
+    pub(crate) fn tick(&mut self, now_ms: u64) {
+        self.runaways.forgive(now_ms);
+        self.queue.reconsider();
+        self.has_news = true;
+    }
+
+    pub(crate) fn drain_parts(&mut self) -> impl Iterator<Item = Part> {
+        self.parts.drain(..)
+    }
+
+    /// A job that was ready, and turned out to have lost a key.
+    pub(crate) fn poll_bereft(&mut self) -> Option<JobId> {
+        self.queue.bereft.pop()
+    }
+
+    /// Gives the executor's next results in order, with each run's share of the time that they took.
+    /// Call it with what has come back, and then with `None` until there is no more.
+    pub(crate) fn take_back(
+        &mut self,
+        cx: &mut Context,
+        executor: usize,
+        part: Option<Part>,
+    ) -> Option<(Part, f32)> {
+        let (part, took_ms) = self.executors[executor].take_back(part, cx.now_ms)?;
+        if part.has_suspects {
+            self.runaways.is_running = false;
+        } else {
+            self.pace.record(&part, took_ms, cx.now_ms);
+        }
+        for run in part.runs.iter().filter(|_| took_ms >= RUNAWAY_MS_MIN) {
+            if matches!(&run.end, RunEnd::Answered(answer) if passed_a_limit(answer)) {
+                cx.stats.count(Counter::Runaways);
+                self.runaways.record(&run.submission, cx.now_ms);
+            }
+        }
+        if self.queue.is_any_promised(part.cells.iter().map(|cell| cell.slot)) {
+            self.queue.reconsider();
+        }
+        (self.has_news, self.patient_until_ms) = (true, 0);
+        let run_ms = took_ms as f32 / part.runs.len() as f32;
+        Some((part, run_ms))
+    }
+
+    fn idle(&self) -> impl Iterator<Item = usize> {
+        (0..self.executors.len()).filter(|index| self.executors[*index].parts() == 0)
+    }
+
+    /// Dispatches all that should run now.
+    pub(crate) fn poll(&mut self, cx: &mut Context, leases: &mut Leases, jobs: &Jobs) {
+        while self.has_news && self.queue.unexamined() > 0 && self.idle().next().is_some() {
+            if cx.now_ms < self.patient_until_ms && self.queue.unexamined() < self.part_jobs_min(cx)
+            {
+                break;
+            }
+            self.has_news = false;
+            if self.runaways.have_turn(cx.now_ms) {
+                self.start_batch(cx, leases, jobs, true);
+            }
+            if self.idle().next().is_some() {
+                self.start_batch(cx, leases, jobs, false);
+            }
+        }
+        for index in 0..self.executors.len() {
+            let executor = &self.executors[index];
+            if executor.parts() == 1
+                && executor.follow_at_jobs.is_some_and(|jobs| self.queue.len() >= jobs)
+            {
+                self.follow(cx, leases, jobs, index);
+            }
+        }
+    }
+
+    fn part_jobs_min(&self, cx: &Context) -> usize {
+        let jobs = (PART_MS_MIN / self.pace.run_ms(cx.now_ms)) as usize;
+        jobs.min(cx.config.batch_jobs_max / PARTS_PER_BATCH_MAX).max(1)
+    }
+
+    fn start_batch(
+        &mut self,
+        cx: &mut Context,
+        leases: &mut Leases,
+        jobs: &Jobs,
+        of_suspects: bool,
+    ) {
+        let is_eligible = |job| self.runaways.is_suspect(&jobs[job].task.submission) == of_suspects;
+        let jobs_max = cx.config.batch_jobs_max;
+        let batch =
+            self.queue.choose(leases, Target::IdleExecutors, jobs_max, is_eligible, cx.now_ms);
+        if batch.is_empty() {
+            return;
+        }
+        self.has_news |= batch.len() == jobs_max;
+        let parts_max = if of_suspects { 1 } else { self.idle().count() };
+        let parts_max = parts_max.min(batch.len() / self.part_jobs_min(cx));
+        for part in self.split(leases, batch, parts_max) {
+            let executor = self.idle().next().expect("there is an executor for each part");
+            self.dispatch(cx, leases, jobs, &part, executor, of_suspects);
+        }
+    }
+
+    /// Queues a second part behind an executor's first, if enough jobs wait for its keys.
+    fn follow(&mut self, cx: &mut Context, leases: &mut Leases, jobs: &Jobs, executor: usize) {
+        let has_idle = self.idle().next().is_some();
+        // With a chain on every executor, other work would never run.
+        let others_before_ms = (!has_idle).then(|| cx.now_ms.saturating_sub(PATIENCE_MS));
+        let is_eligible =
+            |job| !jobs[job].reserves && !self.runaways.is_suspect(&jobs[job].task.submission);
+        self.queue.reconsider();
+        let (target, waiting) =
+            (Target::Following { executor, others_before_ms }, self.queue.len());
+        let batch =
+            self.queue.choose(leases, target, cx.config.batch_jobs_max, is_eligible, cx.now_ms);
+        // Two chains that happen to share an executor part ways, if there is another for one of them.
+        let is_worth_two = has_idle && batch.len() >= 2 * self.part_jobs_min(cx);
+        let mut parts = self.split(leases, batch, 1 + usize::from(is_worth_two)).into_iter();
+        let part = parts.next().unwrap_or_default();
+        parts.flatten().for_each(|job| self.queue.push(jobs[job].priority(), job));
+        self.has_news = true;
+        if part.is_empty() {
+            self.executors[executor].follow_at_jobs = Some(2 * waiting);
+        } else {
+            cx.stats.count(Counter::PartsPipelined);
+            self.dispatch(cx, leases, jobs, &part, executor, false);
+        }
+    }
+
+    /// The largest group comes first. Only a batch that is worth several executors pays for a graph.
+    fn split(&mut self, leases: &Leases, batch: Vec<JobId>, parts_max: usize) -> Vec<Vec<JobId>> {
+        if parts_max <= 1 {
+            return vec![batch];
+        }
+        for job in &batch {
+            self.graph.add(leases.keys_of(*job).filter(|key| key.is_writable).map(|key| key.slot));
+        }
+        let jobs_of = |part: Vec<usize>| part.into_iter().map(|node| batch[node]).collect();
+        self.graph.split(parts_max).into_iter().map(jobs_of).collect()
+    }
+
+    /// This is the moment at which the jobs take effect, if their append turns out to be durable.
+    fn dispatch(
+        &mut self,
+        cx: &mut Context,
+        leases: &mut Leases,
+        jobs: &Jobs,
+        batch: &[JobId],
+        executor: usize,
+        has_suspects: bool,
+    ) {
+        let keys: usize = batch.iter().map(|job| leases.key_count(*job)).sum();
+        let (mut cells, mut cell_indexes) = (Vec::with_capacity(keys), Vec::with_capacity(keys));
+        let mut runs = Vec::with_capacity(batch.len());
+        for &id in batch {
+            let Some(Stage::Ready { since_ms, .. }) = leases.stage(id) else {
+                unreachable!("only a ready job is dispatched, and only once");
+            };
+            cx.placement.loads.record_run(cx.now_ms - since_ms);
+            let (job, first) = (&jobs[id], cell_indexes.len());
+            leases.check_out(cx, id, executor, &mut cells, &mut cell_indexes);
+            let own_cells = cell_indexes[first..].iter().map(|index| &cells[*index]);
+            runs.push(Run {
+                job: id,
+                submission: Arc::clone(&job.task.submission),
+                cells: first..cell_indexes.len(),
+                reserves: job.reserves,
+                scouts: !job.task.discovered.is_empty() && !job.reserves,
+                guest: own_cells
+                    .filter(|cell| cell.is_contended)
+                    .find_map(|cell| leases.guest(cx, cell, job.task.entry)),
+                end: RunEnd::NotStarted,
+            });
+        }
+        // Those that miss rely on nothing running between them and their next try.
+        let keeps_order = runs.iter().any(|run| run.reserves)
+            || cells.iter().any(|cell| cell.numbering.is_some());
+        let state = &mut self.executors[executor];
+        state.dispatched += 1;
+        state.follow_at_jobs = (!has_suspects && !keeps_order).then_some(FOLLOWING_JOBS_MIN);
+        let cut = cx.cuts.begin_part();
+        self.parts.push(Part {
+            tenure: cx.tenure,
+            executor,
+            number: state.dispatched,
+            carry: Arc::clone(&state.carry),
+            began_ms: cx.now_ms,
+            has_suspects,
+            cut,
+            keeps_pasts: !cx.view.has_cut_ended(cut),
+            id_window: cx.view.id_window,
+            runs,
+            cells,
+            cell_indexes,
+            journaled_bytes_max: cx.config.entry_bytes_max,
+        });
+        if has_suspects {
+            self.runaways.is_running = true;
+        } else {
+            self.patient_until_ms = cx.now_ms + PATIENCE_MS;
+        }
+        cx.stats.count(Counter::Parts);
+    }
+}

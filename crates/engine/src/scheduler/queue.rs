@@ -1,0 +1,176 @@
+//! The ready jobs, and the search among them for a batch.
+//!
+//! A job that cannot run is set aside, and its keys are promised to it. It is looked at again only
+//! when one of those comes back, so a long backlog costs nothing while other work goes past it. Nobody
+//! tells the queue of a job that has left: that is found out when its turn comes.
+
+use std::mem;
+
+use crate::ids::{JobId, Map, Priority, Slot};
+use crate::leases::{Leases, Stage};
+
+/// Beyond this many, jobs that are set aside get no promises, and are only checked for the one key
+/// that last held them up.
+const PROMISES_MAX: usize = 1024;
+
+type Rank = (Priority, JobId);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Item {
+    rank: Rank,
+    blocker: Option<Slot>,
+}
+
+/// Whom a batch is for.
+#[derive(Clone, Copy)]
+pub(super) enum Target {
+    IdleExecutors,
+    /// It follows this executor's part. Jobs that share no key with that are left out, unless they
+    /// have been ready since `others_before_ms`.
+    Following {
+        executor: usize,
+        others_before_ms: Option<u64>,
+    },
+}
+
+enum Verdict {
+    Gone,
+    Bereft,
+    Blocked(Option<Slot>),
+    PassedOver,
+    Runnable,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    unexamined: Vec<Item>,
+    set_aside: Vec<Item>,
+    /// The oldest of those jobs for each of their keys.
+    promised: Map<Slot, Rank>,
+    spare: Vec<Item>,
+    /// Jobs that turned out to have lost a key.
+    pub bereft: Vec<JobId>,
+}
+
+impl Queue {
+    /// Some may have left, or be counted twice.
+    pub(super) fn len(&self) -> usize {
+        self.unexamined.len() + self.set_aside.len()
+    }
+
+    pub(super) fn unexamined(&self) -> usize {
+        self.unexamined.len()
+    }
+
+    /// Adds a job that is ready, or one that reserves its keys while it gathers the rest.
+    pub(super) fn push(&mut self, priority: Priority, job: JobId) {
+        self.unexamined.push(Item { rank: (priority, job), blocker: None });
+    }
+
+    pub(super) fn is_any_promised(&self, mut slots: impl Iterator<Item = Slot>) -> bool {
+        !self.promised.is_empty() && slots.any(|slot| self.promised.contains_key(&slot))
+    }
+
+    /// Has the jobs that were set aside looked at again.
+    pub(super) fn reconsider(&mut self) {
+        self.unexamined.append(&mut self.set_aside);
+        self.promised.clear();
+    }
+
+    /// Takes out the oldest jobs that can run, of those that `is_eligible`.
+    pub(super) fn choose(
+        &mut self,
+        leases: &Leases,
+        target: Target,
+        jobs_max: usize,
+        is_eligible: impl Fn(JobId) -> bool,
+        now_ms: u64,
+    ) -> Vec<JobId> {
+        let mut items = mem::replace(&mut self.unexamined, mem::take(&mut self.spare));
+        items.sort();
+        items.dedup_by_key(|item| item.rank);
+        let mut batch = Vec::with_capacity(items.len().min(jobs_max));
+        for item @ Item { rank: rank @ (_, job), .. } in items.drain(..) {
+            let verdict = match item.blocker {
+                _ if batch.len() == jobs_max => Verdict::PassedOver,
+                Some(slot)
+                    if self.set_aside.len() >= PROMISES_MAX
+                        && (leases.is_running(slot) || self.is_promised_before(slot, rank)) =>
+                {
+                    Verdict::Blocked(Some(slot))
+                }
+                _ => self.judge(leases, rank, target, &is_eligible, now_ms),
+            };
+            match verdict {
+                Verdict::Gone => {}
+                Verdict::Bereft => self.bereft.push(job),
+                Verdict::PassedOver => self.unexamined.push(item),
+                Verdict::Runnable => batch.push(job),
+                Verdict::Blocked(blocker) => {
+                    if self.set_aside.len() < PROMISES_MAX || blocker.is_none() {
+                        self.promise(leases, rank);
+                    } else if let Some(slot) = blocker {
+                        self.promised.entry(slot).or_insert(rank);
+                    }
+                    self.set_aside.push(Item { rank, blocker });
+                }
+            }
+        }
+        self.spare = items;
+        batch
+    }
+
+    fn judge(
+        &self,
+        leases: &Leases,
+        rank: Rank,
+        target: Target,
+        is_eligible: impl Fn(JobId) -> bool,
+        now_ms: u64,
+    ) -> Verdict {
+        let job = rank.1;
+        let since_ms = match leases.stage(job) {
+            Some(Stage::Gathering { pins_until_ms, .. }) if now_ms < pins_until_ms => {
+                return Verdict::Blocked(None);
+            }
+            Some(Stage::Ready { since_ms, .. }) => since_ms,
+            _ => return Verdict::Gone,
+        };
+        let (mut blocker, mut follows) = (None, false);
+        for key in leases.keys_of(job) {
+            if !key.is_usable {
+                return Verdict::Bereft;
+            }
+            let may_follow = !key.is_asked_for
+                && matches!(target, Target::Following { executor, .. } if key.executor == Some(executor));
+            follows |= may_follow;
+            if key.executor.is_some() && !may_follow
+                || key.is_writable && self.is_promised_before(key.slot, rank)
+            {
+                // Of several, the one that others wait for will hold it up longest.
+                blocker =
+                    blocker.filter(|_| !self.promised.contains_key(&key.slot)).or(Some(key.slot));
+            }
+        }
+        let is_bystander = matches!(target, Target::Following { others_before_ms, .. }
+            if !follows && others_before_ms.is_none_or(|before_ms| since_ms > before_ms));
+        match blocker {
+            _ if !is_eligible(job) => Verdict::PassedOver,
+            Some(_) => Verdict::Blocked(blocker),
+            None if is_bystander => Verdict::PassedOver,
+            None => Verdict::Runnable,
+        }
+    }
+
+    fn is_promised_before(&self, slot: Slot, rank: Rank) -> bool {
+        !self.promised.is_empty()
+            && self.promised.get(&slot).is_some_and(|promised| *promised < rank)
+    }
+
+    fn promise(&mut self, leases: &Leases, rank: Rank) {
+        for key in leases.keys_of(rank.1).filter(|key| key.is_writable) {
+            let promised = self.promised.entry(key.slot).or_insert(rank);
+            *promised = rank.min(*promised);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! Work and leases get round a broken link between two workers.
+
+use super::world::World;
+use super::{A, B, C};
+use crate::Counter;
+
+#[test]
+fn keys_and_work_go_through_a_third_worker_until_the_link_is_mended() {
+    for links in [vec![(A, B)], vec![(B, A)], vec![(A, B), (B, A)]] {
+        let mut world = World::with(|config| config.rebalances = false);
+        ["first", "cold", "later"].into_iter().for_each(|key| world.place(A, key));
+        (0..200).for_each(|_| drop(world.run(A, "add", &["hot"])));
+        world.broken_links = links;
+        let first = world.start(B, "add", &["first"]);
+        world.wait(1000);
+        assert_eq!(world.result(first), [2]);
+        world.wait(3000);
+        assert_eq!([world.run(B, "add", &["cold"]), world.run(B, "add", &["hot"])], [[2], [201]]);
+        assert_eq!(world.count(Counter::TenuresEnded), 0);
+
+        world.broken_links.clear();
+        world.wait(300);
+        let relayed = world.count(Counter::Relayed);
+        assert_eq!(world.run(B, "add", &["later"]), [2]);
+        assert_eq!(world.count(Counter::Relayed), relayed);
+    }
+}
+
+#[test]
+fn work_for_a_worker_that_is_only_slow_is_not_sent_through_others() {
+    let mut world = World::new();
+    (0..20).for_each(|_| drop(world.run(A, "add", &["hot"])));
+    world.run(B, "add", &["hot"]);
+    world.pause(A);
+    world.start(B, "add", &["hot"]);
+    world.wait(500);
+    let relayed = world.count(Counter::Relayed);
+    world.start(B, "add", &["hot"]);
+    assert_eq!(world.count(Counter::Relayed), relayed);
+    world.resume(A);
+    assert_eq!(world.run(C, "read", &["hot"]), [23]);
+}

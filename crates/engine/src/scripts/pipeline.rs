@@ -1,0 +1,63 @@
+//! A hot key's next part is at its executor before the last comes back.
+
+use super::packet::Kind;
+use super::world::World;
+use super::{A, B};
+use crate::{Counter, Ticket};
+
+/// One job on x is at an executor, and eight more are in a second part behind it.
+fn with_two_parts_out() -> (World, Vec<Ticket>) {
+    let mut world = World::new();
+    ["x", "y"].into_iter().for_each(|key| world.place(A, key));
+    world.hold(A, Kind::Results);
+    let adds = (0..9).map(|_| world.start(A, "add", &["x"])).collect();
+    assert_eq!(world.count(Counter::PartsPipelined), 1);
+    (world, adds)
+}
+
+fn counts(world: &World, adds: &[Ticket]) -> Vec<u64> {
+    adds.iter().map(|add| world.result(*add)[0]).collect()
+}
+
+#[test]
+fn the_second_part_sees_the_writes_of_the_first() {
+    let (mut world, adds) = with_two_parts_out();
+    world.release(A, Kind::Results);
+    assert_eq!(counts(&world, &adds), Vec::from_iter(2..=10));
+}
+
+#[test]
+fn results_that_overtake_those_before_them_wait() {
+    let (mut world, adds) = with_two_parts_out();
+    let [first, second] = [(); 2].map(|()| world.intercept(A, Kind::Results));
+    world.inject(second);
+    assert_eq!(world.answer(adds[8]), None);
+    world.inject(first);
+    world.release(A, Kind::Results);
+    assert_eq!(world.run(B, "read", &["x"]), [10]);
+}
+
+#[test]
+fn other_work_does_not_queue_in_front_of_the_chain_or_behind_it() {
+    let (mut world, _) = with_two_parts_out();
+    let chain = world.intercept_all(A, Kind::Results);
+    let other = world.start(A, "add", &["y"]);
+    world.wait(10);
+    world.release(A, Kind::Results);
+    assert_eq!((chain.len(), world.result(other)), (2, vec![2]));
+}
+
+#[test]
+fn a_chain_with_no_end_lets_its_key_go_to_an_older_workflow() {
+    let mut world = World::with(|config| config.hot_keys_max = 0);
+    world.place(A, "x");
+    world.hold(A, Kind::Results);
+    (0..9).for_each(|_| _ = world.start(A, "add", &["x"]));
+    let elsewhere = world.start(B, "add", &["x"]);
+    for _ in 0..2 {
+        (0..9).for_each(|_| _ = world.start(A, "add", &["x"]));
+        let oldest = world.intercept(A, Kind::Results);
+        world.inject(oldest);
+    }
+    assert_eq!(world.result(elsewhere), [11]);
+}
