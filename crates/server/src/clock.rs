@@ -11,14 +11,5 @@ pub(crate) fn unix_ms() -> u64 {
 
 /// What this thread has used so far. Reading it takes a system call.
 pub(crate) fn thread_cpu_time() -> Duration {
-    cpu_time(ClockId::ThreadCPUTime)
-}
-
-/// What all of this process's threads have used so far.
-pub(crate) fn process_cpu_time() -> Duration {
-    cpu_time(ClockId::ProcessCPUTime)
-}
-
-fn cpu_time(clock: ClockId) -> Duration {
-    clock_gettime(clock).try_into().expect("CPU time is never negative")
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is never negative")
 }

@@ -65,11 +65,13 @@ pub(crate) struct Driver {
     required: DeploymentId,
 }
 
-/// A reply, with the engine's reason for asking.
+/// With the engine's reason for asking.
+type StoreReply = (Call, Result<Reply, Unavailable>);
+
 struct StoreCall(Option<Call>, PendingReply);
 
 impl Future for StoreCall {
-    type Output = (Call, Result<Reply, Unavailable>);
+    type Output = StoreReply;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let reply = ready!(self.1.poll_unpin(context));
@@ -109,6 +111,7 @@ impl Driver {
     }
 
     async fn drive(mut self, mut inbox: mpsc::UnboundedReceiver<Input>) {
+        let offload = self.shell.offload.clone();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         let (mut inputs, mut replies) = (Vec::new(), Vec::new());
         loop {
@@ -120,25 +123,20 @@ impl Driver {
                 () = async {}, if self.has_inline_work() => {}
             }
             let began = Instant::now();
-            let now_ms = (began - self.origin).as_millis() as u64;
-            self.shell.offload.review(began);
-            replies.extend(std::iter::from_fn(|| self.calls.next().now_or_never().flatten()));
-            for (call, reply) in replies.drain(..) {
-                self.engine.handle_store(now_ms, call, reply);
+            if offload.measure(|| self.take_turn(&mut inputs, &mut replies)).is_break() {
+                return;
             }
-            self.update_standing();
-            for input in inputs.drain(..) {
-                if self.handle(now_ms, input).is_break() {
-                    return;
-                }
-            }
-            self.act(now_ms).await;
+            // The connections share this thread. They now write what it gave them, and read more.
+            yield_now().await;
             if self.has_code()
                 && let Some(executed) = self.executors.run_inline()
             {
-                let now_ms = self.origin.elapsed().as_millis() as u64;
-                self.engine.handle_executed(now_ms, executed);
-                self.act(now_ms).await;
+                offload.measure(|| {
+                    let now_ms = self.now_ms();
+                    self.engine.handle_executed(now_ms, executed);
+                    self.act(now_ms);
+                });
+                yield_now().await;
             }
 
             let due = (self.origin + Duration::from_millis(self.engine.poll_timeout())).into();
@@ -153,6 +151,26 @@ impl Driver {
                 yield_now().await;
             }
         }
+    }
+
+    fn take_turn(
+        &mut self,
+        inputs: &mut Vec<Input>,
+        replies: &mut Vec<StoreReply>,
+    ) -> ControlFlow<()> {
+        let now_ms = self.now_ms();
+        replies.extend(std::iter::from_fn(|| self.calls.next().now_or_never().flatten()));
+        for (call, reply) in replies.drain(..) {
+            self.engine.handle_store(now_ms, call, reply);
+        }
+        self.update_standing();
+        inputs.drain(..).try_for_each(|input| self.handle(now_ms, input))?;
+        self.act(now_ms);
+        ControlFlow::Continue(())
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.origin.elapsed().as_millis() as u64
     }
 
     fn handle(&mut self, now_ms: u64, input: Input) -> ControlFlow<()> {
@@ -196,7 +214,7 @@ impl Driver {
     }
 
     /// Polls the engine, and does what it says.
-    async fn act(&mut self, now_ms: u64) {
+    fn act(&mut self, now_ms: u64) {
         let (shell, view, now) = (&*self.shell, self.engine.view().clone(), Instant::now());
         for action in self.engine.poll_actions(now_ms) {
             match action {
@@ -227,8 +245,6 @@ impl Driver {
             self.engine.renew(&mut room);
         }
         self.drop_abandoned(now_ms);
-        // The connections share this thread. They now write what it gave them, and read more.
-        yield_now().await;
     }
 
     /// Only straight after a poll is every ticket here one that the engine has yet to answer.

@@ -31,10 +31,12 @@ impl Executors {
     pub(crate) fn start(shell: &Arc<Shell>) -> io::Result<Self> {
         let start = |index| {
             let (sandboxes, inputs) = (shell.sandboxes.clone(), shell.inputs.clone());
+            let offload = shell.offload.clone();
             let (queue, parts) = mpsc::channel::<Part>();
             spawn_thread("executor", move || {
                 for part in parts {
-                    let executed = part.execute(&mut *sandboxes.of_executor(index));
+                    let executed =
+                        offload.measure(|| part.execute(&mut *sandboxes.of_executor(index)));
                     drop(inputs.send(Input::Executed(index, executed)));
                 }
             })?;

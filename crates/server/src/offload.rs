@@ -4,11 +4,14 @@
 //! misses on all that it touches. So a worker does everything *inline*, on one thread, for as
 //! long as one is enough. It *offloads* to its intake and executor threads:
 //!
-//! - while the process uses most of a core, and for a second afterwards;
+//! - while its work would fill most of one thread, and for a second afterwards;
 //! - after anything that ran inline has stalled the engine, for 200 times the stall.
 //!
 //! The runtime's CPU limit bounds one stall, far below a lease. So user code can delay a
 //! renewal only by that much, and hold the engine up for only 0.5% of the time.
+//!
+//! Work is the CPU time of the engine, of user code and of clients' connections. The process's
+//! would not do: wake-ups and system calls expand to fill whatever threads it is using.
 //!
 //! Sockets stay registered with the engine's runtime either way. Only the tasks move.
 
@@ -23,12 +26,12 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use crate::clock::{process_cpu_time, thread_cpu_time};
+use crate::clock::thread_cpu_time;
 use crate::tasks::Tasks;
 
 /// Short, so that a spike is offloaded before it has built a long queue.
 const WINDOW: Duration = Duration::from_millis(20);
-const INLINE_CORES_MAX: f32 = 0.85;
+const INLINE_CORES_MAX: f32 = 0.75;
 const BUSY_HOLD: Duration = Duration::from_secs(1);
 /// Work that can be divided gives the engine its thread back after this long.
 pub(crate) const TIME_SLICE: Duration = Duration::from_millis(1);
@@ -47,7 +50,7 @@ pub(crate) struct Offload {
 impl Offload {
     /// Must be called on the engine's runtime.
     pub(crate) fn new(intake: Handle, tasks: Tasks) -> Self {
-        let policy = Mutex::new(Policy::new(Instant::now(), process_cpu_time()));
+        let policy = Mutex::new(Policy::new(Instant::now()));
         Self { engine: Handle::current(), intake, tasks, is_on: false.into(), policy }
     }
 
@@ -55,25 +58,24 @@ impl Offload {
         self.is_on.load(Relaxed)
     }
 
-    /// Must be called often, or nothing ever comes back inline.
-    pub(crate) fn review(&self, now: Instant) {
-        let mut policy = self.policy.lock();
-        policy.record_load(now, process_cpu_time);
-        if self.is_on.load(Relaxed) != (now < policy.until) {
-            self.is_on.store(now < policy.until, Relaxed);
-        }
+    /// Does `work`, on any thread, and counts it.
+    pub(crate) fn measure<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.account(work, false)
     }
 
-    /// Does `work` on the engine's thread, and notices if that was a mistake.
+    /// The same, for work that could have been offloaded and so must not stall the engine.
     pub(crate) fn inline<T>(&self, work: impl FnOnce() -> T) -> T {
-        let (began, began_cpu) = (Instant::now(), thread_cpu_time());
+        self.account(work, true)
+    }
+
+    fn account<T>(&self, work: impl FnOnce() -> T, is_inline: bool) -> T {
+        // CPU time, since waiting for a core is nothing that more threads would prevent.
+        let began = thread_cpu_time();
         let result = work();
-        let now = Instant::now();
-        if now - began >= STALL_MIN {
-            // Waiting for a core is no stall that more threads would prevent.
-            self.policy.lock().record_stall(now, thread_cpu_time() - began_cpu);
-        }
-        self.review(now);
+        let (cpu_time, now) = (thread_cpu_time() - began, Instant::now());
+        let mut policy = self.policy.lock();
+        policy.record(now, cpu_time, is_inline);
+        self.is_on.store(now < policy.until, Relaxed);
         result
     }
 
@@ -83,7 +85,7 @@ impl Offload {
         let _entered = if is_offloaded { self.intake.enter() } else { self.engine.enter() };
         self.tasks.spawn(async move {
             let must_move = poll_fn(|context| match (is_offloaded, this.is_on()) {
-                (true, true) => task.as_mut().poll(context).map(|()| false),
+                (true, true) => this.measure(|| task.as_mut().poll(context)).map(|()| false),
                 (false, false) => this.inline(|| task.as_mut().poll(context)).map(|()| false),
                 _ => Poll::Ready(true),
             });
@@ -98,29 +100,25 @@ struct Policy {
     /// Work is offloaded before this moment.
     until: Instant,
     window_began: Instant,
-    window_began_cpu: Duration,
+    window_work: Duration,
 }
 
 impl Policy {
-    fn new(now: Instant, cpu_time: Duration) -> Self {
-        Self { until: now, window_began: now, window_began_cpu: cpu_time }
+    fn new(now: Instant) -> Self {
+        Self { until: now, window_began: now, window_work: Duration::ZERO }
     }
 
-    /// `cpu_time` is the process's, and is read only once in a window.
-    fn record_load(&mut self, now: Instant, cpu_time: impl FnOnce() -> Duration) {
+    fn record(&mut self, now: Instant, work: Duration, is_inline: bool) {
+        if is_inline && work >= STALL_MIN {
+            self.until = self.until.max(now + work * HOLD_PER_STALL);
+        }
+        self.window_work += work;
         let window = now.saturating_duration_since(self.window_began);
         if window >= WINDOW {
-            let cpu_time = cpu_time();
-            if cpu_time - self.window_began_cpu > window.mul_f32(INLINE_CORES_MAX) {
+            if self.window_work > window.mul_f32(INLINE_CORES_MAX) {
                 self.until = self.until.max(now + BUSY_HOLD);
             }
-            (self.window_began, self.window_began_cpu) = (now, cpu_time);
-        }
-    }
-
-    fn record_stall(&mut self, now: Instant, cpu_time: Duration) {
-        if cpu_time >= STALL_MIN {
-            self.until = self.until.max(now + cpu_time * HOLD_PER_STALL);
+            (self.window_began, self.window_work) = (now, Duration::ZERO);
         }
     }
 }
@@ -131,11 +129,11 @@ mod tests {
 
     #[test]
     fn load_offloads_at_once_and_work_comes_back_after_a_calm_second() {
-        let (mut now, mut cpu_time) = (Instant::now(), Duration::ZERO);
-        let mut policy = Policy::new(now, cpu_time);
-        let mut is_on_after = |window: Duration, cores: f32| {
-            (now, cpu_time) = (now + window, cpu_time + window.mul_f32(cores));
-            policy.record_load(now, || cpu_time);
+        let mut now = Instant::now();
+        let mut policy = Policy::new(now);
+        let mut is_on_after = |time: Duration, cores: f32| {
+            now += time;
+            policy.record(now, time.mul_f32(cores), false);
             now < policy.until
         };
         assert!(!is_on_after(WINDOW, 0.5));
@@ -149,7 +147,7 @@ mod tests {
     async fn a_task_that_stalls_the_engine_is_moved_off_its_thread() {
         let intake = tokio::runtime::Runtime::new().unwrap();
         let offload = Arc::new(Offload::new(intake.handle().clone(), Tasks::default()));
-        // Other tests share the process, so its load must not decide.
+        // Only the stall may decide, and not the load.
         offload.policy.lock().window_began += Duration::from_secs(3600);
         let (sender, threads) = tokio::sync::oneshot::channel();
         offload.spawn(Box::pin(async move {
