@@ -77,6 +77,8 @@ pub enum Rule {
     OnlyFullCompactionDrops,
     /// S8. And only by a floor that was saved with the files that it takes in.
     CompactionUsesSavedFloor,
+    /// S8. An operand that has been saved is not merged again.
+    SavedOperandIsForgotten,
 
     /// S9. A new record's token is at least the mark.
     NewTokenFromMark,
@@ -130,7 +132,8 @@ impl Rule {
             | Self::FloorPassesNoGrant => Scenario::REMOVAL,
             Self::EitherOperandMayCreate
             | Self::OnlyFullCompactionDrops
-            | Self::CompactionUsesSavedFloor => Scenario::OPERANDS,
+            | Self::CompactionUsesSavedFloor
+            | Self::SavedOperandIsForgotten => Scenario::OPERANDS,
             Self::EveryTokenFromMark | Self::LeadObeysFloor => Scenario::ID_WINDOW,
             Self::FloorAwaitsGrace => Scenario::REMOVAL_FAILOVER,
             Self::MoveAwaitsPersistence | Self::MoveAwaitsGrace => Scenario::TRANSFER,

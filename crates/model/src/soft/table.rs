@@ -5,6 +5,7 @@
 //! files that a compaction of the whole table takes in, and the *unsaved* for all that is newer.
 
 use super::Rule;
+use super::group::Group;
 use super::world::World;
 use crate::record::{Record, Tenures, Value};
 use crate::step::{require, spend, tell};
@@ -14,6 +15,8 @@ pub(super) struct Table {
     saved: Option<Record>,
     /// The group's floor as of the last checkpoint. Kept only where checkpoints are steps.
     saved_floor: u8,
+    /// What the last checkpoint saved, if that is still read from memory against the rule.
+    lingering: Option<Operand>,
     unsaved: Option<Operand>,
 }
 
@@ -29,13 +32,10 @@ impl Table {
     }
 
     pub(super) fn row(&self) -> Option<Record> {
-        match (self.saved, self.unsaved) {
-            (Some(saved), Some(Operand { record, .. })) if record.stamp > saved.stamp => {
-                Some(record)
-            }
-            (None, Some(Operand { record, may_create: true })) => Some(record),
-            _ => self.saved,
-        }
+        let operands = [self.lingering, self.unsaved].into_iter().flatten();
+        operands.fold(self.saved, |row, Operand { record, may_create }| {
+            if row.map_or(may_create, |row| record.stamp > row.stamp) { Some(record) } else { row }
+        })
     }
 }
 
@@ -53,8 +53,10 @@ impl World {
 
     pub(super) fn checkpoint(&mut self) -> Option<()> {
         require(self.left.lazy_merges)?;
-        let group = &mut self.leader_mut().group;
-        group.table = Table { saved_floor: group.floor, ..Table::of(group.table.row()) };
+        let Group { table, floor: saved_floor, .. } = self.leader().group;
+        let lingering = table.unsaved.filter(|_| self.lacks(Rule::SavedOperandIsForgotten));
+        self.leader_mut().group.table =
+            Table { saved: table.row(), saved_floor, lingering, unsaved: None };
         tell!(self, "The leader saves a checkpoint.");
         Some(())
     }

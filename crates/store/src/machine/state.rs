@@ -221,3 +221,27 @@ fn read_page(rows: Rows<'_>, bytes_max: usize) -> io::Result<(Vec<Fact>, Place)>
     }
     Ok((facts, rows.places.end.clone()))
 }
+
+#[cfg(test)]
+mod tests {
+    use leaseflow_machines::MemoryTable;
+    use leaseflow_protocol::store::Shard;
+
+    use super::*;
+
+    /// It may have been proposed before the epoch began, and grants made there since.
+    #[test]
+    fn a_page_is_released_only_by_the_leader_that_put_its_grants_ahead() {
+        let shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_groups: 1 };
+        let [group, child] = [0, 1].map(|number| Group::Records(Shard(number)));
+        let mut state = State::first(shape, group);
+        let mut take = |step, is_prepared| {
+            let setting = Setting { shape, group, wall_ms: 0, is_prepared };
+            state.apply(&mut MemoryTable::new(), &Order::Step(step), setting)
+        };
+        take(Step::Beget(child, [0].into()), true);
+        let release = Step::Release(Place::of_slot(0)..Place::of_slot(1));
+        assert!(matches!(take(release.clone(), false), Effect::Answer(_)));
+        assert!(matches!(take(release, true), Effect::Unread(Query::Parcel(_))));
+    }
+}

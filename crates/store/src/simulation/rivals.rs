@@ -26,6 +26,8 @@ use crate::client::Client;
 pub(super) const KEYS: usize = 96;
 const CLAIMED_KEYS_MAX: usize = 6;
 const HELD_KEYS: usize = 8;
+/// Late write-backs are of the last few seconds' facts, since those straddle the floor.
+const LATE_FACTS_MAX: usize = 1000;
 const ROUNDS_PER_TENURE: u32 = 60;
 
 #[derive(Default)]
@@ -144,8 +146,11 @@ impl Rival {
 
     /// With late copies of others'.
     fn write_back_of(&mut self, shard: Shard) -> Request {
-        let late =
-            self.truth.borrow().history.choose_multiple(&mut self.random, 4).cloned().collect_vec();
+        let late = {
+            let history = &self.truth.borrow().history;
+            let recent = &history[history.len().saturating_sub(LATE_FACTS_MAX)..];
+            recent.choose_multiple(&mut self.random, 8).cloned().collect_vec()
+        };
         let own = self.unwritten.clone().into_iter().map(|(key, record)| Fact { key, record });
         let facts = own.chain(late).filter(|fact| self.is_in(shard, &fact.key)).collect();
         Request::Records(shard, RecordRequest::WriteBack(facts))

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use leaseflow_contract::records::{put, scan_all};
 use leaseflow_protocol::store::{Listing, RecordRequest, Request, Shard, Store};
-use leaseflow_protocol::{Key, Space, Value};
+use leaseflow_protocol::{Fact, Key, Record, Space, Token, Value};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
@@ -21,7 +21,7 @@ use super::world::World;
 use crate::client::{Client, GroupCounts};
 use crate::order::{Outcome, Parcel, Step};
 use crate::shape::{Group, Shape};
-use crate::territory::Place;
+use crate::territory::{Place, spot_of};
 
 const FINALLY: GroupCounts = GroupCounts { journals: 4, records: 9 };
 
@@ -143,6 +143,23 @@ fn a_listing_or_a_scan_waits_for_a_page_that_is_on_its_way() {
             let refusal = client.call(Request::Records(Shard(0), request)).await.unwrap_err();
             assert!(refusal.0.contains("on their way"), "{refusal}");
         }
+    });
+}
+
+#[test]
+fn a_parents_floor_stands_still_until_its_child_has_every_page() {
+    with_a_page_on_its_way(async |client, parcel| {
+        let kept = client.show_after(PARENT, Step::Show).await.unwrap();
+        let mut keys = (0..).map(|number| Key::user(&format!("deleted/{number}")));
+        let key = keys.find(|key| kept.contains(spot_of(key))).unwrap();
+        let tombstone = Fact { key, record: Record { token: Token(1000), ..Record::default() } };
+        let write_back = RecordRequest::WriteBack(vec![tombstone]);
+        client.call(Request::Records(Shard(0), write_back)).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+
+        let again = client.take(PARENT, Step::Release(parcel.places.clone())).await;
+        let Ok(Outcome::Parcel(again)) = again else { panic!() };
+        assert_eq!(again.records.floor(), parcel.records.floor());
     });
 }
 
