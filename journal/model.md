@@ -89,7 +89,7 @@ interact: a soft grant is never wrong, so the engine cannot tell it from a durab
 up to three tenures and three leaders. With no ledger, it asks of every state that at most one
 holder could commit, and that it, any sharer, and a record that is written back have the last value.
 
-The ten rules make 39 conditions. Each is needed, with shortest counterexamples of 7 to 24 steps.
+The ten rules make 40 conditions. Each is needed, with shortest counterexamples of 7 to 24 steps.
 The design's own prototype had 29. We added merge operands, rows read ahead of a claim, the numbering
 of grants, replicas that compact at different times, a deposed leader that goes on applying, and
 a child group that is born some time before it gets the key.
@@ -107,6 +107,9 @@ Three more were true of the design, but easy to get wrong in code:
 | `EitherOperandMayCreate` | A key's first fact and a later one are merged after the floor has passed their token. The newer wins, with its own bit, and the record is never made. |
 | `CompactionUsesSavedFloor` | A late, old fact waits in the buffer while the floor rises. The tombstone under it is dropped, and it shows through. |
 | `FloorIsReadAfterRow` | A claim judges its lead by the floor from before a tombstone was dropped, and is granted the deleted value. |
+
+The last condition, `SavedOperandIsForgotten`, was added after [the store's simulation](simulation.md#soft-claims)
+had found the code breaking it. A model checks only the design that one thought of writing down.
 
 | Scenario | States | Scenario | States |
 |---|--:|---|--:|

@@ -163,6 +163,39 @@ such jobs themselves end late, so that one key's queue does not shut out bystand
 On seeds 23,000 to 45,999, the first fix took healthy waits of 3 s or more from 2,494 to 983, and refusals from
 47.0 to 48.5 million. The simulator's forecasts also changed between those two runs.
 
+## Soft claims
+
+**In this simulator**, each record group is the real `Records` and `Grants`, with a queue in place of Raft, and each
+worker has the real `Keeper`. A deposed leader goes on granting from a copy of its state, above all to workers that
+are kept from hearing of its successor. Its proposals are committed, lost, or applied in the next epoch. Two replicas drop
+tombstones at different times, and change places at each failover. Failovers at random times seldom find a grant that
+matters, so most are drawn just after one. At rest, no group may be in grace or have a client, a grant or a row that says nothing.
+
+The ledger had to learn that a grant need not be durable. We could have counted a grant when it is made, but a deposed leader
+makes wrong ones that nobody accepts, or only when it is logged, which would miss two holders until one wrote. So it counts when a
+tenure that can still commit accepts it, and is void if that is retired with nothing written. Two checks became stricter:
+a key is free only once its holder is retired at that shard, and every replica must have every key at rest.
+
+The machines had no wrong answer. Two things were changed:
+
+- **A full table waited for the next tick** before it was persisted. With room for 14 grants, 3 seeds of 3,400 timed out with no fault.
+  A claim that is put off now wakes the upkeep.
+- **A leader's reports of whom it awaits ran the roster's clock**, so a grace period that no worker could reach expired them all in
+  half a second. We found that by reading, while writing its first test.
+
+**In the store's simulation**, each key had been claimed once and never freed, or had belonged to one client. Neither has a soft grant,
+a late fact and a rising floor on one key. So four *rivals* now fight over 96 keys as workers do, judged by a shared record of what they
+journaled, and work that would wait for a disk takes simulated time, so that a claim's rows go stale.
+
+**That found a deleted value coming back**, in 6 of the first 36 seeds. The buffer's frozen half was laid over the table until the next
+checkpoint, even once written, since an offer may be made twice. But not once a merge has dropped the tombstone that had beaten it. The
+half is now dropped as soon as it is written.
+
+Of 12 bugs planted in the store, the seeds at first missed six. Late write-backs were drawn from all history, and so were nearly all far
+below the floor. Recent ones catch one more. Two windows are too narrow for chance, and have scripts, and one bug was in code that only RocksDB
+calls. The last two could not be made to show at all, so we cannot say that their guards are tested: a leader that would reuse its epoch
+after a restart, and a reply that the client has in hand just as it hears of a later epoch. The second is caught in the `Keeper` itself.
+
 ## Still open
 
 - A pace is known only once jobs have ended, so a burst that comes sooner is admitted unjudged. 61395 seems to be that: batches

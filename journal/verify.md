@@ -119,10 +119,12 @@ It looks at one key at a time, so write skew and half a workflow's *reads* are l
 
 ## Planted bugs, whole
 
-`planted/run` gives each checking program a copy of its own, and builds incrementally. On the busy 32-core
-machine, at idle priority, it took 34 minutes from nothing and 13 with the builds of an earlier run.
-The first whole run missed one bug of 74, `horizon-not-inherited`, which the seeds did not show.
-It now has a test of its own, and the second run caught all 81.
+With a build for each bug, `planted/run` took 34 minutes from nothing on the busy 32-core machine, and 13 with the builds of an earlier run.
+The first whole run missed one bug of 74, `horizon-not-inherited`, which the seeds did not show. It now has a test of its own.
+
+Nearly all of that was compiling. So the copy now has all the bugs at once, as *mutant schemata* (Untch, Offutt and Harrold, 1993): a function
+that a bug edits gets a second body, chosen by an environment variable. The list of bugs did not change, and the source still has no switch.
+Only an edit to SQL, or outside a function's body, needs a build of its own.
 
 ## Waits
 

@@ -77,8 +77,11 @@ fn seeded_soft_claims_never_have_two_holders_or_lose_a_write() {
 fn run_seeds(seeds: Range<u64>, run: fn(u64) -> faults::Story, usual: Range<u64>, rare: usize) {
     let filter = tracing_subscriber::EnvFilter::from_default_env();
     tracing_subscriber::fmt().with_env_filter(filter).without_time().try_init().ok();
+    let is_hunt = seeds != usual;
     let (seeds, outcomes) = (Mutex::new(seeds), Mutex::new(Vec::new()));
-    let next_seed = || seeds.lock().unwrap().next();
+    // One failure is enough, except in a hunt.
+    let is_over = || !is_hunt && outcomes.lock().unwrap().iter().any(Result::is_err);
+    let next_seed = || if is_over() { None } else { seeds.lock().unwrap().next() };
     thread::scope(|scope| {
         for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
             scope.spawn(|| {
