@@ -45,7 +45,7 @@ pub struct NodeConfig {
     pub hosts: Hosts,
     /// Threads for Raft and the network. The log and the tables have their own.
     pub threads: usize,
-    /// Memory for records: half to cache them, and half to gather changes to them.
+    /// Memory for records: up to half gathers changes to them, and the rest caches them.
     pub cache_mib: usize,
     /// How much of its log each group keeps. A replica that has missed more is
     /// sent a whole snapshot.
@@ -100,8 +100,19 @@ impl NodeConfig {
         Some(self.marker_directory.as_ref()?.join(name))
     }
 
+    /// For the tables' blocks, filters and indexes.
     pub(crate) fn block_cache_bytes(&self) -> usize {
-        (self.cache_mib << 20) / 2
+        self.bytes_for_reading() / 3
+    }
+
+    /// For the leaders' rows and filters.
+    pub(crate) fn row_cache_bytes(&self) -> usize {
+        self.bytes_for_reading() - self.block_cache_bytes()
+    }
+
+    fn bytes_for_reading(&self) -> usize {
+        let (all, groups) = (self.cache_mib << 20, self.shape.record_groups_per_node());
+        all - (all / 2).min(2 * self.buffer_bytes_max() * groups)
     }
 
     /// A group may have twice this: fresh and frozen.

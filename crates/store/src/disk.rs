@@ -117,8 +117,8 @@ pub(crate) trait Table: Send + Sync + 'static {
     /// What [`Self::get`] would give for each, at less cost.
     fn get_many(&self, keys: &[&[u8]]) -> io::Result<Vec<Option<Vec<u8>>>>;
 
-    /// What [`Self::get`] would give, or `None` if it would have to read a file.
-    fn get_cached(&self, key: &[u8]) -> io::Result<Option<Option<Vec<u8>>>>;
+    /// Visits every key in `keys` that has a row, and perhaps some that had one.
+    fn for_each_key(&self, keys: Range<Vec<u8>>, visit: &mut dyn FnMut(&[u8])) -> io::Result<()>;
 
     fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor;
 

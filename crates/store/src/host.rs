@@ -29,6 +29,7 @@ use crate::disk::{Disk, Header, Marker, Marks};
 use crate::epochs::Epochs;
 use crate::log::Log;
 use crate::log::commit::{Committer, Queue};
+use crate::machine::CacheBudget;
 use crate::metrics::Metrics;
 use crate::net::{Connection, Introduction, Purpose, Service};
 use crate::replica::Replica;
@@ -48,6 +49,7 @@ pub(crate) struct Context {
     pub log_retained_bytes: u64,
     /// For the changes that each record group has not yet frozen, if there are as many as at first.
     pub buffer_bytes_max: usize,
+    pub cache_budget: Arc<CacheBudget>,
     /// Dealt out to the groups. All that a group does stays on one, so it wakes no other.
     pub runtimes: Vec<Handle>,
     /// Dealt out to the connections for claims, which so never wait for an entry to be applied.

@@ -22,6 +22,7 @@ use tokio::sync::{oneshot, watch};
 use crate::config::{Error, NodeConfig};
 use crate::folder::Folder;
 use crate::host::{Context, Host, Opened};
+use crate::machine::CacheBudget;
 use crate::metrics::Metrics;
 use crate::net::{Connection, Purpose, tuned};
 use crate::status::NodeStatus;
@@ -189,6 +190,7 @@ impl Supervisor {
             disk: disk.clone(),
             log_retained_bytes: self.config.log_retained_bytes,
             buffer_bytes_max: self.config.buffer_bytes_max(),
+            cache_budget: CacheBudget::new(self.config.row_cache_bytes(), self.config.shape),
             runtimes: handles(&runtimes),
             claim_runtimes: handles(&claim_runtimes),
             epochs: Default::default(),

@@ -143,7 +143,11 @@ impl Shape {
 
     /// Agrees with [`Self::layout`], without building it.
     pub(crate) fn group_of_key(&self, key: &Key) -> Group {
-        Group::Records(Shard(key.slot() as u16 % self.record_groups))
+        self.group_of_slot(key.slot() as u16)
+    }
+
+    pub(crate) fn group_of_slot(&self, slot: u16) -> Group {
+        Group::Records(Shard(slot % self.record_groups))
     }
 
     /// The nodes that `group` is created on. The first should lead it.

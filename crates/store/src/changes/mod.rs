@@ -186,6 +186,20 @@ impl Changes {
         bytes[index.start_at(spot) as usize + HEADER_BYTES + key.len()] = creates.into();
     }
 
+    /// Each stem, and the changes to its keys, in no order.
+    pub(crate) fn by_stem(
+        &self,
+    ) -> impl Iterator<Item = (&Stem, impl Iterator<Item = (&[u8], &[u8])>)> {
+        self.indexes.iter().map(|(stem, index)| {
+            let starts = std::iter::once(index).flat_map(|index| {
+                let starts = index.starts().collect_vec();
+                self.touch(&starts);
+                starts
+            });
+            (stem, starts.map(|start| read(&self.bytes, start)))
+        })
+    }
+
     /// Those to keys from `first` on, in the order of their keys.
     pub(crate) fn sorted_from(&self, first: Vec<u8>) -> impl Iterator<Item = (&[u8], &[u8])> {
         let first_stem: Stem = first_bytes(&first);

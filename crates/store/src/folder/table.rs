@@ -10,7 +10,7 @@ use leaseflow_machines::Records;
 use rocksdb::properties::ESTIMATE_NUM_KEYS;
 use rocksdb::{
     DB, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, IngestExternalFileOptions, Options,
-    ReadOptions, ReadTier, WriteBatch, WriteOptions,
+    ReadOptions, WriteBatch, WriteOptions,
 };
 
 use super::damage::{Fault, Place, Suspects, names_a_shortage};
@@ -31,7 +31,6 @@ pub(super) struct RocksTable {
     /// Before `generation`, so that it is closed before its files are deleted.
     database: Arc<DB>,
     run_options: Options,
-    cache_only: ReadOptions,
     generation: Generation,
     suspects: Suspects,
     /// The last run may have ended between dropping rows and freeing their space.
@@ -54,13 +53,10 @@ impl RocksTable {
         let opened = DB::open_cf_with_opts(&options, generation.path(), family);
         let place = Place::Table(generation.group);
         let database = Arc::new(opened.map_err(|error| suspects.report(place, fault_of(&error)))?);
-        let mut cache_only = ReadOptions::default();
-        cache_only.set_read_tier(ReadTier::BlockCache);
         Ok(Self {
             reclaimer: Reclaimer::start(database.clone(), merges)?,
             database,
             run_options: tuning.run.clone(),
-            cache_only,
             generation,
             suspects,
             may_owe_a_merge: true.into(),
@@ -127,7 +123,6 @@ impl Table for RocksTable {
         Ok(self.check(self.database.get(key))?.filter(|row| !row.is_empty()))
     }
 
-    /// Never give this `cache_only`: RocksDB may then read a file, or give an empty row.
     fn get_many(&self, keys: &[&[u8]]) -> io::Result<Vec<Option<Vec<u8>>>> {
         let family = self.database.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("it was opened");
         let rows = self.database.batched_multi_get_cf(family, keys, false).into_iter();
@@ -135,11 +130,17 @@ impl Table for RocksTable {
             .collect()
     }
 
-    fn get_cached(&self, key: &[u8]) -> io::Result<Option<Option<Vec<u8>>>> {
-        match self.database.get_opt(key, &self.cache_only) {
-            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(None),
-            read => Ok(Some(self.check(read)?.filter(|row| !row.is_empty()))),
+    fn for_each_key(&self, keys: Range<Vec<u8>>, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        options.set_iterate_upper_bound(keys.end);
+        let mut rows = self.database.raw_iterator_opt(options);
+        rows.seek(keys.start);
+        while let Some(key) = rows.key() {
+            visit(key);
+            rows.next();
         }
+        self.check(rows.status())
     }
 
     fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor {

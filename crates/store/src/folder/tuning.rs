@@ -19,15 +19,15 @@ const PACING_INTERVAL_US: i64 = 5000;
 const MEMTABLE_BYTES_MAX: usize = 32 << 20;
 
 /// A merge takes at least this many runs, and then any older one that is no larger than they.
-const MERGED_RUNS_MIN: i32 = 10;
+const MERGED_RUNS_MIN: i32 = 16;
 /// Beyond this many, runs are merged whatever their sizes, since each costs every lookup.
-const RUNS_WANTED_MAX: i32 = 20;
+const RUNS_WANTED_MAX: i32 = 28;
 /// Beyond this share of the oldest run, a table is merged whole. Only such merges
 /// [take turns](super::merge), so this bounds the room that the others need.
-const NEWER_RUNS_PERCENT_MAX: u32 = 25;
+const NEWER_RUNS_PERCENT_MAX: u32 = 100;
 /// Beyond this many, checkpoints wait, and in the end so do claims.
 const RUNS_MAX: i32 = 48;
-/// Most claims are of keys that are new, and should read no file, though they try every run.
+/// A lookup tries every run, and should seldom read one in vain.
 const FILTER_BITS_PER_KEY: f64 = 14.0;
 /// Fewer, larger pieces are found sooner, but cost more to read when they are not cached.
 const FILTER_PIECE_BYTES: usize = 16 << 10;

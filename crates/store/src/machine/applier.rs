@@ -9,6 +9,7 @@ use leaseflow_protocol::store::RecordRequest;
 use parking_lot::Mutex;
 
 use super::buffer::Buffer;
+use super::cache::{Cache, CacheBudget};
 use super::leader::Leader;
 use super::records::Rows;
 use super::saved::{self, Applied, Saved};
@@ -25,7 +26,8 @@ const PAGE_BYTES_MAX: usize = 512 << 10;
 const ROWS_PER_TOMBSTONE_MIN: u64 = 16;
 
 pub(super) struct Applier {
-    pub table: Arc<dyn Table>,
+    /// And the table behind it.
+    pub cache: Arc<Cache>,
     pub buffer: Buffer,
     pub applied: Applied,
     pub state: State,
@@ -52,7 +54,7 @@ pub(super) struct Obsolete {
 
 /// All that a table lacks of one entry's state.
 pub(super) struct Frozen {
-    pub table: Arc<dyn Table>,
+    cache: Arc<Cache>,
     applied: Applied,
     state: State,
     changes: Arc<Changes>,
@@ -68,12 +70,15 @@ impl Applier {
         shape: Shape,
         table: Arc<dyn Table>,
         buffer_bytes_max: usize,
+        budget: Arc<CacheBudget>,
     ) -> io::Result<Self> {
         let Saved { applied, state } = Saved::read(table.clone())?;
         let state = if state.is_empty() { State::first(shape, group) } else { decode(&state)? };
-        let mut applier = Self {
+        let root = shape.root_of(group);
+        let slots = shape.slots_of(group).filter(|slot| shape.group_of_slot(*slot) == root);
+        Ok(Self {
             table_rows: table.row_count_estimate().into(),
-            table,
+            cache: Arc::new(Cache::new(table, slots.collect(), budget)),
             buffer: Buffer::new(half_bytes(group, buffer_bytes_max)),
             applied,
             state,
@@ -81,11 +86,9 @@ impl Applier {
             group,
             shape,
             page_bytes: PAGE_BYTES_MAX.min(buffer_bytes_max / 2),
+            // The last run may have ended before its merge did, so this one asks again.
             reclaimed: Obsolete::default(),
-        };
-        // The last run may have ended before its merge did. The first checkpoint will ask again.
-        applier.reclaimed = applier.obsolete();
-        Ok(applier)
+        })
     }
 
     pub(super) fn records(&self) -> Option<&Records> {
@@ -148,14 +151,14 @@ impl Applier {
     /// May wait for the disk.
     pub(super) fn read(&self, query: Query) -> io::Result<Outcome> {
         let places = self.state.territory.places.clone();
-        let rows = Rows { table: &self.table, buffer: &self.buffer, places };
+        let rows = Rows { table: &self.cache.table, buffer: &self.buffer, places };
         self.state.read(rows, query, self.page_bytes)
     }
 
     /// What it returns must be written before this is called again.
     pub(super) fn freeze(&mut self, spare: Changes) -> Frozen {
         Frozen {
-            table: self.table.clone(),
+            cache: self.cache.clone(),
             applied: self.applied.clone(),
             state: self.state.clone(),
             changes: self.buffer.freeze(spare),
@@ -164,10 +167,14 @@ impl Applier {
 }
 
 impl Frozen {
-    pub(super) fn write(&self) -> io::Result<()> {
-        let saved = saved::rows(self.table.as_ref(), &self.applied, &encode(&self.state))?;
+    /// Returns the table.
+    pub(super) fn write(self) -> io::Result<Arc<dyn Table>> {
+        let table = self.cache.table.clone();
+        let saved = saved::rows(table.as_ref(), &self.applied, &encode(&self.state))?;
         let saved = saved.iter().map(|(key, row)| (&**key, Change::Put(row)));
         let records = self.changes.sorted_from(Vec::new());
-        self.table.write(&mut saved.chain(records.map(|(key, row)| (key, Change::Offer(row)))))
+        table.write(&mut saved.chain(records.map(|(key, row)| (key, Change::Offer(row)))))?;
+        self.cache.absorb(&self.changes);
+        Ok(table)
     }
 }

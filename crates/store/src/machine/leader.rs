@@ -4,10 +4,11 @@
 //! The rules are those of [`Grants`]. This finds it the rows, with no lock held while the table
 //! is read, and keeps it to the group's territory.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::try_join_all;
 use itertools::Itertools;
 use leaseflow_machines::{Claim, Directive, Epoch, GrantLimits, Grants, Records};
 use leaseflow_protocol::Value;
@@ -16,15 +17,10 @@ use super::Machine;
 use super::applier::Applier;
 use super::records::{RowKey, record_of, row_key};
 use crate::consensus::{blocking, decode};
-use crate::disk::Table;
 use crate::order::{ClaimOutcome, Order, Step};
 use crate::territory::{Territory, spot_of};
 
-/// As many as RocksDB reads together.
-const BATCH_KEYS: usize = 32;
-/// A thread takes at least this many rows that need a file, which may be a wait for the disk each.
-const READER_KEYS_MIN: usize = 8;
-const READERS_MAX: usize = 8;
+const FILTER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Leader {
     pub grants: Grants,
@@ -46,7 +42,26 @@ impl Machine {
     }
 
     pub(crate) fn end_leading(&self) {
-        self.applier.read().leader.lock().take();
+        let applier = self.applier.read();
+        applier.leader.lock().take();
+        let cache = applier.cache.clone();
+        // Gigabytes take a while to free.
+        tokio::spawn(blocking(move || {
+            cache.clear();
+            Ok(())
+        }));
+    }
+
+    /// Keeps a filter for every slot, for as long as it is polled.
+    pub(crate) async fn keep_filters(&self) -> io::Result<Infallible> {
+        loop {
+            let cache = self.applier.read().cache.clone();
+            if cache.slots_to_filter().next().is_some() {
+                blocking(move || cache.build_filters()).await?;
+            } else {
+                tokio::time::sleep(FILTER_CHECK_INTERVAL).await;
+            }
+        }
     }
 
     /// `None` unless this replica leads a record group.
@@ -84,13 +99,13 @@ impl Machine {
     pub(crate) async fn claim(&self, claim: &Claim, now_ms: u64) -> io::Result<ClaimOutcome> {
         let keys: Vec<_> = claim.keys.iter().map(row_key).collect();
         loop {
-            let (table, generation) = {
+            let (cache, generation) = {
                 let applier = self.applier.read();
-                (applier.table.clone(), applier.buffer.generation())
+                (applier.cache.clone(), applier.buffer.generation())
             };
-            let stored = read_rows(&table, &keys).await?;
+            let stored = cache.read(&keys).await?;
             let applier = self.applier.read();
-            if Arc::ptr_eq(&table, &applier.table) && generation == applier.buffer.generation() {
+            if Arc::ptr_eq(&cache, &applier.cache) && generation == applier.buffer.generation() {
                 return applier.claim(claim, &keys, &stored, now_ms);
             }
         }
@@ -131,31 +146,4 @@ impl Applier {
             ClaimOutcome::Answered(grants.claim(records, claim, rows, now_ms))
         })
     }
-}
-
-/// Empty where there is none. Only what is not in the table's cache is read on other threads.
-async fn read_rows(table: &Arc<dyn Table>, keys: &[RowKey]) -> io::Result<Vec<Vec<u8>>> {
-    let (mut rows, mut unread) = (Vec::with_capacity(keys.len()), Vec::new());
-    for (place, key) in keys.iter().enumerate() {
-        let cached = table.get_cached(key)?;
-        unread.extend(cached.is_none().then(|| (place, key.clone())));
-        rows.push(cached.flatten().unwrap_or_default());
-    }
-    let share = unread.len().div_ceil(READERS_MAX).max(READER_KEYS_MIN);
-    let readers = unread.chunks(share).map(|share| {
-        let (table, share) = (table.clone(), share.to_vec());
-        blocking(move || {
-            let mut found = Vec::new();
-            for batch in share.chunks(BATCH_KEYS) {
-                let (places, keys): (Vec<_>, Vec<_>) =
-                    batch.iter().map(|(place, key)| (*place, &**key)).unzip();
-                found.extend(places.into_iter().zip(table.get_many(&keys)?));
-            }
-            Ok(found)
-        })
-    });
-    for (place, row) in try_join_all(readers).await?.into_iter().flatten() {
-        rows[place] = row.unwrap_or_default();
-    }
-    Ok(rows)
 }

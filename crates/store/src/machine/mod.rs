@@ -7,6 +7,7 @@
 
 mod applier;
 mod buffer;
+mod cache;
 mod leader;
 mod records;
 mod saved;
@@ -27,6 +28,7 @@ use parking_lot::RwLock;
 use tokio::sync::Mutex;
 
 use self::applier::{Applier, half_bytes};
+pub(crate) use self::cache::CacheBudget;
 pub(crate) use self::records::is_obsolete_row;
 pub(crate) use self::saved::{Applied, Saved};
 use self::state::Effect;
@@ -57,6 +59,7 @@ pub(crate) struct Machine {
     group: Group,
     shape: Shape,
     buffer_bytes_max: usize,
+    budget: Arc<CacheBudget>,
     /// Claims read it from other threads. So it is written to for one order at a time, in memory.
     applier: Arc<RwLock<Applier>>,
     /// Held while an entry is applied, so that no checkpoint has part of one.
@@ -72,14 +75,16 @@ impl Machine {
         group: Group,
         shape: Shape,
         buffer_bytes_max: usize,
+        budget: Arc<CacheBudget>,
     ) -> io::Result<(Self, Option<LogId>)> {
-        let applier = Applier::load(group, shape, table, buffer_bytes_max)?;
+        let applier = Applier::load(group, shape, table, buffer_bytes_max, budget.clone())?;
         let applied = applier.applied.last_log_id;
         let spare_half = Changes::with_capacity(half_bytes(group, buffer_bytes_max));
         let machine = Self {
             group,
             shape,
             buffer_bytes_max,
+            budget,
             applier: Arc::new(RwLock::new(applier)),
             entry_turn: Arc::default(),
             spare_half: Arc::new(Mutex::new(Some(spare_half))),
@@ -153,7 +158,7 @@ impl Machine {
         let failed = || io::Error::other("an earlier write to the table has failed");
         let spare = spare_half.take().ok_or_else(failed)?;
         let frozen = self.between_entries(|applier| applier.freeze(spare)).await;
-        let table = blocking(move || frozen.write().map(|()| frozen.table)).await?;
+        let table = blocking(move || frozen.write()).await?;
         let mut written = self.between_entries(|applier| applier.buffer.take_frozen()).await;
         // Emptying a large half takes milliseconds, which entries should not wait for.
         let emptied = blocking(move || {
@@ -239,10 +244,11 @@ impl RaftStateMachine<Types> for Machine {
         };
         let Self { group, shape, buffer_bytes_max, .. } = *self;
         let (_turn, applier) = (self.entry_turn.lock().await, self.applier.clone());
+        let budget = self.budget.clone();
         // Dropping the old table deletes its files, so that too may block.
         blocking(move || {
-            let installed = Applier::load(group, shape, table, buffer_bytes_max)?;
-            installed.table.adopt()?;
+            let installed = Applier::load(group, shape, table, buffer_bytes_max, budget)?;
+            installed.cache.table.adopt()?;
             let _old = std::mem::replace(&mut *applier.write(), installed);
             Ok(())
         })
@@ -250,7 +256,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let table = self.applier.read().table.clone();
+        let table = self.applier.read().cache.table.clone();
         let snapshot = blocking(move || snapshot_of(table)).await?;
         Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
     }

@@ -97,13 +97,7 @@ fn merged(
 
 /// Drops the rows of the slots before `end`. The state that gave them up must be flushed.
 pub(super) fn drop_slots(table: &dyn Table, end: u16) -> io::Result<()> {
-    if end == 0 {
-        return Ok(());
-    }
-    let ranges = Space::ALL.map(|space| {
-        first_row_key(space, &Place::default())..first_row_key(space, &Place::of_slot(end))
-    });
-    table.drop_ranges(&ranges)
+    if end == 0 { Ok(()) } else { table.drop_ranges(&rows_of_slots(0..end)) }
 }
 
 /// Whether a row says nothing, now that `records` is saved. A damaged one is kept.
@@ -121,6 +115,19 @@ pub(crate) fn is_obsolete_row(row_key: &[u8], row: &[u8], records: &Records) -> 
 
 pub(super) fn row_key(key: &Key) -> RowKey {
     row_key_in(key.slot(), key)
+}
+
+pub(super) fn slot_of(row_key: &[u8]) -> usize {
+    u16::from_be_bytes([row_key[1], row_key[2]]).into()
+}
+
+/// One range for each space.
+pub(super) fn rows_of_slots(
+    Range { start, end }: Range<u16>,
+) -> [Range<Vec<u8>>; Space::ALL.len()] {
+    Space::ALL.map(|space| {
+        first_row_key(space, &Place::of_slot(start))..first_row_key(space, &Place::of_slot(end))
+    })
 }
 
 /// Where `key` would be, if it hashed to `slot`.

@@ -27,6 +27,10 @@ struct Replicas {
     _scratch: tempfile::TempDir,
 }
 
+fn machine_over(table: Arc<dyn Table>) -> Machine {
+    Machine::over(table, GROUP, SHAPE, 64 << 20, CacheBudget::new(64 << 20, SHAPE)).unwrap().0
+}
+
 impl Replicas {
     fn new() -> Self {
         let (scratch, unused) = (tempfile::tempdir().unwrap(), SocketAddr::from(([0; 4], 0)));
@@ -35,7 +39,7 @@ impl Replicas {
             let mut config = NodeConfig::new(ClusterId(1), 0, directory, vec![], unused, unused);
             (config.shape, config.marker_directory) = (SHAPE, None);
             let table = Folder::lock(&config).unwrap().open().unwrap().open_table(GROUP).unwrap();
-            Machine::over(table, GROUP, SHAPE, 64 << 20).unwrap().0
+            machine_over(table)
         });
         let mut model = <(Records, MemoryTable)>::default();
         model.0.enter(epoch_of(LEADERSHIP));
@@ -73,7 +77,7 @@ impl Replicas {
     async fn checkpoint(&mut self, number: usize, restarts: bool) {
         let table = self.machines[number].write_buffer().await.unwrap();
         if restarts {
-            self.machines[number] = Machine::over(table, GROUP, SHAPE, 64 << 20).unwrap().0;
+            self.machines[number] = machine_over(table);
         }
     }
 
@@ -85,7 +89,8 @@ impl Replicas {
         assert!(machine.begin_leading(records.epoch(), GrantLimits::default()));
         let outcome = machine.claim(&claim, 0).await.unwrap();
         assert!(matches!(outcome, ClaimOutcome::Answered(reply) if reply == expected));
-        machine.end_leading();
+        // Its cache stays, for later claims.
+        machine.applier.read().leader.lock().take();
     }
 }
 
@@ -163,7 +168,11 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
     replicas.call(facts(&keys, |_| Some(held.clone()))).await;
     // One round ends up in the table, one in the frozen half, and one in the fresh half.
     for round in 2..5 {
-        replicas.checkpoint(0, false).await;
+        if round < 4 {
+            replicas.checkpoint(0, false).await;
+        } else {
+            replicas.machines[0].applier.write().freeze(Changes::default());
+        }
         let facts = facts(&keys, |number| {
             let value = (number % 5 != round).then(|| round.to_string().into());
             let record = Record { value, token: Token(number % 7 + round), ..Record::default() };
@@ -186,27 +195,4 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
     let expected = replicas.model.1.iter().filter(|(_, record)| record.value.is_some());
     assert!(scanned.iter().eq(expected));
     assert!(replicas.machines.iter().all(|machine| machine.applier.read().buffer.fresh_rows() > 0));
-}
-
-#[tokio::test]
-async fn a_row_is_never_taken_from_the_cache_while_part_of_it_is_not_there() {
-    let mut replicas = Replicas::new();
-    let keys: Vec<_> = (0..40_000).map(|number| Key::user(&number.to_string())).collect();
-    let held = Record { holder: Some(Tenure(1)), token: Token(1), ..Record::default() };
-    replicas.call(facts(&keys, |_| Some(held.clone()))).await;
-    let table = replicas.machines[0].write_buffer().await.unwrap();
-    let row_keys: Vec<_> = keys.iter().map(records::row_key).collect();
-    let claimed = table.get(&row_keys[0]).unwrap();
-
-    let record = Record { value: Some("1".into()), token: Token(2), ..Record::default() };
-    let facts = keys.iter().map(|key| Fact { key: key.clone(), record: record.clone() });
-    replicas.call(RecordRequest::WriteBack(facts.collect())).await;
-    replicas.machines[0].write_buffer().await.unwrap();
-    assert_eq!(table.get_cached(&row_keys[0]).unwrap(), None, "only the claim is cached");
-    for key in &row_keys {
-        let (before, row) = (table.get_cached(key).unwrap(), table.get(key).unwrap());
-        assert!(row.is_some() && row != claimed);
-        assert!(before.is_none_or(|before| before == row));
-        assert_eq!(table.get_cached(key).unwrap(), Some(row));
-    }
 }

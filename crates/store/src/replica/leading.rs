@@ -45,6 +45,7 @@ impl Replica {
                 biased;
                 deposed = server.wait_until(|server| server.vote != vote) => drop(deposed),
                 never = self.lead_in(latest, raft) => match never {},
+                fault = self.machine.keep_filters() => return fault,
             }
             self.machine.end_leading();
             self.context.epochs.set(self.group, None);

@@ -73,7 +73,8 @@ impl Replica {
         mark: Option<Standing>,
     ) -> io::Result<Self> {
         let (table, shape) = (context.disk.open_table(group)?, context.identity.shape);
-        let (machine, applied) = Machine::over(table, group, shape, context.buffer_share_bytes())?;
+        let (buffer_bytes, budget) = (context.buffer_share_bytes(), context.cache_budget.clone());
+        let (machine, applied) = Machine::over(table, group, shape, buffer_bytes, budget)?;
         if !log.header().continues(applied) {
             return Err(context.disk.condemn(format!("the log of {group} does not fit its table")));
         }

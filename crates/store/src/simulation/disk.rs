@@ -205,9 +205,9 @@ impl Table for SimulatedTable {
         keys.iter().map(|key| self.get(key)).collect()
     }
 
-    fn get_cached(&self, key: &[u8]) -> io::Result<Option<Option<Vec<u8>>>> {
-        let is_cached = key.last().is_some_and(|last| last % 2 == 0);
-        is_cached.then(|| self.get(key)).transpose()
+    fn for_each_key(&self, keys: Range<Vec<u8>>, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+        self.rows.lock().unwrap().range(keys).for_each(|(key, _)| visit(key));
+        Ok(())
     }
 
     fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor {

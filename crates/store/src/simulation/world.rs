@@ -20,6 +20,7 @@ use crate::client::Client;
 use crate::directory::Directory;
 use crate::disk::LogWrite;
 use crate::host::{Context, Host, Opened};
+use crate::machine::CacheBudget;
 use crate::metrics::Metrics;
 use crate::net::{Connection, Network};
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
@@ -136,6 +137,7 @@ impl World {
                 disk: Arc::new(node.disk.clone()),
                 log_retained_bytes,
                 buffer_bytes_max: log_retained_bytes as usize / 2,
+                cache_budget: CacheBudget::new(16 << 10, identity.shape),
                 runtimes: Vec::new(),
                 claim_runtimes: Vec::new(),
                 epochs: Default::default(),

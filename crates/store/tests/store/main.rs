@@ -7,6 +7,7 @@ mod operation;
 mod privacy;
 mod replication;
 mod spreading;
+mod tombstones;
 
 mod replicated {
     async fn open() -> (leaseflow_store::Client, crate::cluster::Cluster) {

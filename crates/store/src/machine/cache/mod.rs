@@ -1,0 +1,251 @@
+//! A row cache and a Bloom filter in front of a table, so that few claims need to read it.
+//!
+//! Most claims are of a key that is new, which the filter says is absent, or of one that was
+//! written before, whose row is cached. Only a leader fills either, and a new one starts with
+//! neither: it reads the table, and [builds](Cache::build_filters) its filters meanwhile.
+//!
+//! Both stand for the table alone, and know nothing of the [buffer](super::buffer). So applying an
+//! entry never touches them. These always hold, but for the changes that are being
+//! [written](Cache::absorb), which the buffer still has:
+//!
+//! - A cached row is the table's, or else an obsolete one that the table has dropped.
+//! - Every key of the table is in its slot's filter, if the slot has one.
+//!
+//! Each slot has its own lock. A claim that finds one taken reads the table rather than wait.
+
+mod filter;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+
+use futures::future::try_join_all;
+use leaseflow_protocol::{SLOT_COUNT, Space};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::filter::Filter;
+use super::records::{RowKey, rows_of_slots, slot_of};
+use crate::changes::{Changes, settle};
+use crate::consensus::blocking;
+use crate::disk::Table;
+use crate::shape::Shape;
+
+/// As many as RocksDB reads together.
+const BATCH_KEYS: usize = 32;
+/// A thread takes at least this many rows, which may be a wait for the disk each.
+const READER_KEYS_MIN: usize = 8;
+const READERS_MAX: usize = 8;
+/// One call goes on to another slot's filter only if it has read fewer keys than this.
+const BUILD_KEYS: usize = 64 << 10;
+
+/// The memory that all of a node's caches share.
+pub(crate) struct CacheBudget {
+    bytes_max: usize,
+    /// For one slot. Filters leave room for rows, even if the node leads every group that it has.
+    filter_bytes_max: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl CacheBudget {
+    pub(crate) fn new(bytes_max: usize, shape: Shape) -> Arc<Self> {
+        let slots_led = SLOT_COUNT.div_ceil(shape.nodes.into());
+        let filter_bytes_max = bytes_max / usize::from(shape.replicas + 1).max(4) / slots_led;
+        Arc::new(Self { bytes_max, filter_bytes_max, used_bytes: 0.into() })
+    }
+
+    fn used_bytes(&self) -> usize {
+        self.used_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Whether rows that nobody has read may be cached too. They never evict any.
+    fn has_room_to_spare(&self) -> bool {
+        self.used_bytes() < self.bytes_max / 4 * 3
+    }
+}
+
+pub(super) struct Cache {
+    pub table: Arc<dyn Table>,
+    /// The slots that the table may have rows of.
+    own_slots: Vec<u16>,
+    slots: Box<[Mutex<Slot>]>,
+    /// How many writes it has begun to absorb.
+    writes: AtomicU64,
+    /// Held while filters are built.
+    building: Mutex<()>,
+    budget: Arc<CacheBudget>,
+}
+
+/// Rows are evicted a generation at a time, which takes no list and no allocation for each.
+#[derive(Default)]
+struct Slot {
+    filter: Option<Filter>,
+    /// While a filter is being built: the hashes of the keys that were written meanwhile.
+    latecomers: Option<Vec<u64>>,
+    /// Rows that were read or changed since the last eviction. They hide those in `old`.
+    young: Changes,
+    old: Changes,
+}
+
+impl Cache {
+    /// Every write to `table` from now on must be [absorbed](Self::absorb).
+    pub(super) fn new(
+        table: Arc<dyn Table>,
+        own_slots: Vec<u16>,
+        budget: Arc<CacheBudget>,
+    ) -> Self {
+        let count = own_slots.iter().max().map_or(0, |last| last + 1);
+        let slots = (0..count).map(|_| Mutex::default()).collect();
+        Self { table, own_slots, slots, writes: 0.into(), building: Mutex::default(), budget }
+    }
+
+    /// The table's rows, empty where it has none. Any that must be read are, on other threads.
+    pub(super) async fn read(self: &Arc<Self>, keys: &[RowKey]) -> io::Result<Vec<Vec<u8>>> {
+        let (mut rows, mut missed) = (Vec::with_capacity(keys.len()), Vec::new());
+        for (place, key) in keys.iter().enumerate() {
+            let known = self.peek(key);
+            missed.extend(known.is_none().then(|| (place, key.clone())));
+            rows.push(known.unwrap_or_default());
+        }
+        let share = missed.len().div_ceil(READERS_MAX).max(READER_KEYS_MIN);
+        let readers = missed.chunks(share).map(|share| {
+            let (cache, (places, keys)): (_, (Vec<_>, Vec<_>)) =
+                (self.clone(), share.iter().cloned().unzip());
+            blocking(move || Ok(places.into_iter().zip(cache.load(&keys)?)))
+        });
+        for (place, row) in try_join_all(readers).await?.into_iter().flatten() {
+            rows[place] = row;
+        }
+        Ok(rows)
+    }
+
+    /// The row of `key`, if that is known without the table.
+    fn peek(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let slot = self.slots.get(slot_of(key))?.try_lock()?;
+        if slot.filter.as_ref().is_some_and(|filter| !filter.may_have(xxh3_64(key))) {
+            return Some(Vec::new());
+        }
+        slot.young.get(key).or_else(|| slot.old.get(key)).map(<[u8]>::to_vec)
+    }
+
+    fn load(&self, keys: &[RowKey]) -> io::Result<Vec<Vec<u8>>> {
+        let (writes, mut rows) = (self.writes.load(Ordering::SeqCst), Vec::new());
+        for batch in keys.chunks(BATCH_KEYS) {
+            let batch = self.table.get_many(&Vec::from_iter(batch.iter().map(|key| &**key)))?;
+            rows.extend(batch.into_iter().map(Option::unwrap_or_default));
+        }
+        for (key, row) in keys.iter().zip(&rows).filter(|(_, row)| !row.is_empty()) {
+            // A write since the read may have passed this slot, and would never reach the row.
+            if let Some(mut slot) = self.slots.get(slot_of(key)).and_then(Mutex::try_lock)
+                && self.writes.load(Ordering::SeqCst) == writes
+            {
+                self.change(&mut slot, |slot| slot.young.add(key, row));
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Takes on `changes`, which the table has just been given.
+    pub(super) fn absorb(&self, changes: &Changes) {
+        self.writes.fetch_add(1, Ordering::SeqCst);
+        for (stem, offers) in changes.by_stem() {
+            let Some(slot) = self.slots.get(slot_of(stem)) else { continue };
+            // An id is read again only by a retry.
+            let keeps_new = stem[0] != Space::Id as u8 && self.budget.has_room_to_spare();
+            self.change(&mut slot.lock(), |slot| {
+                if slot.size_bytes() > 0 || slot.latecomers.is_some() {
+                    offers.for_each(|(key, offer)| slot.absorb(key, offer, keeps_new));
+                }
+            });
+        }
+    }
+
+    /// Builds some of the filters that are missing or full. A full one serves meanwhile.
+    pub(super) fn build_filters(&self) -> io::Result<()> {
+        let (_building, mut hashes, mut keys_read) = (self.building.lock(), Vec::new(), 0);
+        for number in self.slots_to_filter() {
+            let slot = &self.slots[usize::from(number)];
+            slot.lock().latecomers = Some(Vec::new());
+            hashes.clear();
+            for keys in rows_of_slots(number..number + 1) {
+                self.table.for_each_key(keys, &mut |key| hashes.push(xxh3_64(key)))?;
+            }
+            let mut filter = Filter::of(&hashes, self.budget.filter_bytes_max);
+            self.change(&mut slot.lock(), |slot| {
+                for hash in slot.latecomers.take().expect("there is one builder at a time") {
+                    filter.insert(hash);
+                }
+                slot.filter = Some(filter);
+            });
+            keys_read += hashes.len();
+            if keys_read >= BUILD_KEYS {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn slots_to_filter(&self) -> impl Iterator<Item = u16> {
+        let is_due = |slot: &Slot| slot.filter.as_ref().is_none_or(Filter::is_full);
+        self.own_slots.iter().copied().filter(move |number| {
+            self.slots[usize::from(*number)].try_lock().is_some_and(|slot| is_due(&slot))
+        })
+    }
+
+    /// Gives all its memory back to the budget.
+    pub(super) fn clear(&self) {
+        let _building = self.building.lock();
+        for slot in &self.slots {
+            self.change(&mut slot.lock(), |slot| *slot = Slot::default());
+        }
+    }
+
+    /// Whichever slot grows while the node is over its budget evicts its old rows. So that it has
+    /// some, its young ones become old as the budget runs short.
+    fn change(&self, slot: &mut Slot, change: impl FnOnce(&mut Slot)) {
+        let (budget, before_bytes) = (&self.budget, slot.size_bytes());
+        change(slot);
+        if slot.old.len() == 0 && !budget.has_room_to_spare() {
+            slot.old = std::mem::take(&mut slot.young);
+        }
+        let others_bytes = budget.used_bytes().saturating_sub(before_bytes);
+        while slot.young.len() + slot.old.len() > 0
+            && others_bytes + slot.size_bytes() > budget.bytes_max
+        {
+            slot.old = std::mem::take(&mut slot.young);
+        }
+        // It wraps, so that this can also subtract.
+        budget
+            .used_bytes
+            .fetch_add(slot.size_bytes().wrapping_sub(before_bytes), Ordering::Relaxed);
+    }
+}
+
+impl Drop for Cache {
+    fn drop(&mut self) {
+        self.clear();
+    }
+}
+
+impl Slot {
+    fn size_bytes(&self) -> usize {
+        let filter_bytes = self.filter.as_ref().map_or(0, Filter::size_bytes);
+        filter_bytes + self.young.size_bytes() + self.old.size_bytes()
+    }
+
+    fn absorb(&mut self, key: &[u8], offer: &[u8], keeps_new: bool) {
+        let hash = xxh3_64(key);
+        self.latecomers.iter_mut().for_each(|latecomers| latecomers.push(hash));
+        let is_new = self.filter.as_mut().is_some_and(|filter| filter.insert(hash));
+        // Even a key that is new to the table may still have its dropped tombstone here.
+        if self.young.get(key).is_some() {
+            self.young.add(key, offer);
+        } else if let Some(row) = self.old.get(key) {
+            self.young.add(key, settle(row, offer));
+        } else if is_new && keeps_new && !settle(&[], offer).is_empty() {
+            self.old.add(key, offer);
+        }
+    }
+}
