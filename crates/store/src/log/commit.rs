@@ -17,8 +17,9 @@ use crate::disk::{Disk, LogWrite, Marker, Marks};
 use crate::metrics::Metrics;
 
 const JOBS_MAX: usize = 1024;
-/// A commit takes no more jobs once it has this much.
-const COMMIT_BYTES: usize = 8 << 20;
+/// A commit takes no more jobs once it has this much. Reading one entry reads its whole commit,
+/// so after a start each group that had a share in it reads all of it.
+const COMMIT_BYTES: usize = 1 << 20;
 
 pub(crate) type Queue = mpsc::Sender<Job>;
 
