@@ -1,10 +1,15 @@
-//! What a start costs must not grow with a node's history.
+//! Restarts. What one costs must not grow with a node's history.
+
+use std::cell::Cell;
+use std::rc::Rc;
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
 use openraft::LogIdOptionExt;
 
+use super::disk::Durable;
 use super::scripts::SHAPE;
+use super::seeds;
 use super::world::World;
 use crate::disk::{Disk, Header};
 use crate::shape::Group;
@@ -61,5 +66,36 @@ fn a_node_that_restarts_often_still_shortens_its_log() {
         let Header { purged, last, .. } = header(&world, 2);
         let length = last.next_index() - purged.next_index();
         assert!(length < 3 * RETAINED_ENTRIES, "it has {length} entries");
+    }
+}
+
+/// The survivor is elected by the first to hear, and is then shown the other's later term.
+#[test]
+fn a_store_goes_on_from_one_disk_though_its_nodes_hear_the_order_far_apart() {
+    for seed in seeds(0..12) {
+        let mut world = World::new(seed, SHAPE, 1 << 20);
+        world.run_until("became ready", World::is_ready);
+        world.kill(&NODES);
+        for node in &world.nodes[1..] {
+            let mut disk = node.disk.state();
+            (disk.durable, disk.sync_ms_max) = (Durable::default(), 1 << (seed % 4 + 4));
+            disk.marks.clear();
+        }
+        NODES.into_iter().for_each(|node| world.start(node));
+        world.run_for(3000);
+        let is_served = Rc::new(Cell::new(false));
+        for hearer in [1, 2] {
+            let served = is_served.clone();
+            let operator = world.add_client(async move |client| {
+                client.go_on_without(1).await;
+                let read = JournalRequest::Read { after: Sequence(0) };
+                while client.call(Request::Journal(Tenure(1), read.clone())).await.is_err() {}
+                served.set(true);
+            });
+            world.cut(operator, 3 - hearer);
+            world.run_for(seed * 37 % 500);
+        }
+        world.run_for(2000);
+        world.run_until("served", |world| is_served.get() && world.is_ready());
     }
 }
