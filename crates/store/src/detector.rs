@@ -34,8 +34,9 @@ const LATE_MARGIN: Duration = Duration::from_millis(40);
 /// A node is suspected once it has been late in so many of the last 20 rounds.
 const LATE_ROUNDS_MIN: u32 = 5;
 const SUSPECTING_ROUNDS: u32 = 20;
-/// It stays so until it has been late in at most one of this many.
-const CLEARING_ROUNDS: u32 = 30;
+/// It stays so until it has been in time for this many in a row. That is short, since it cannot
+/// stand in for another meanwhile. It must stay clear for longer before it is given groups back.
+const CLEARING_ROUNDS: u32 = 10;
 /// How long a client counts after its last probe.
 const OPINION_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -95,8 +96,8 @@ impl Link {
         self.late_rounds = self.late_rounds << 1 | u32::from(is_late);
         let late_in_last = |rounds: u32| (self.late_rounds & ((1 << rounds) - 1)).count_ones();
         self.is_suspect = match self.is_suspect {
-            false => late_in_last(SUSPECTING_ROUNDS) >= LATE_ROUNDS_MIN,
-            true => late_in_last(CLEARING_ROUNDS) > 1,
+            false => is_late && late_in_last(SUSPECTING_ROUNDS) >= LATE_ROUNDS_MIN,
+            true => late_in_last(CLEARING_ROUNDS) > 0,
         };
     }
 }
