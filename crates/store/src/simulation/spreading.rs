@@ -3,6 +3,7 @@
 //! Buffers are small here, so a handover takes many pages. Most faults wait for one.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -94,13 +95,20 @@ pub(super) fn is_amid_a_handover(world: &World) -> bool {
     groups.any(|group| group.handover.is_some_and(|handover| handover.percent.is_some()))
 }
 
-/// A client may take long, so long as it is not stuck.
+/// A client may take long, so long as it is not stuck. It has 60 s in all, not counting each
+/// tenth of a second in which a handover got further than ever before.
 pub(super) fn await_end(world: &mut World, client: usize) {
-    for _ in 0..600 {
+    let (mut progress, mut idle_tenths) = (BTreeSet::new(), 0);
+    while idle_tenths < 600 {
         if !world.sim.is_host_running(world.names[client].as_str()) {
             return;
         }
         world.run_for(100);
+        let handovers =
+            world.statuses().flat_map(|status| status.groups).filter_map(|it| it.handover);
+        let before = progress.len();
+        progress.extend(handovers.map(|handover| (handover.to, handover.percent)));
+        idle_tenths += u32::from(progress.len() == before);
     }
     panic!("client {client} is stuck: {:#?}", world.statuses().collect::<Vec<_>>());
 }
