@@ -22,7 +22,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 
 - [What it is built on](store.md), and its shape
 - [Starting a replica whose disk may be old](start-up-rule.md)
-- [Damage that a node could not get past](damaged-disks.md)
+- [Damage that a node could not get past](damaged-disks.md), and [a shortage that was taken for damage](shortages.md)
 - [A leader's death, and the length of a restart](restarts.md)
 - [A store node that is up, but slow or out of reach](gray-failures.md)
 - [Changing its nodes while it serves](membership.md)

@@ -84,10 +84,10 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} had to reopen its disk."
-          action: The disk is full or damaged. Its log says which.
+          action: The disk is full or damaged, or the node is short of descriptors. Its log says which.
 
       - alert: LeaseflowStoreDiskIsSlow
-        expr: histogram_quantile(0.99, rate(leaseflow_store_log_sync_seconds_bucket[5m])) > 0.02
+        expr: histogram_quantile(0.99, rate(leaseflow_store_log_sync_seconds_bucket{log="journals"}[5m])) > 0.02
         for: 10m
         labels: { severity: ticket }
         annotations:

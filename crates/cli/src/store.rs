@@ -47,13 +47,13 @@ pub(crate) struct Args {
     /// Copies of everything: 1, 3 or 5. [default: 3, or 1 with fewer nodes]
     #[arg(long, value_name = "N")]
     replicas: Option<u16>,
-    /// Raft groups for journals. [default: one for each founder]
+    /// Raft groups for journals. [default: one for every three founders]
     #[arg(long, value_name = "N")]
     journal_groups: Option<u16>,
     /// Raft groups for records. [default: two for each founder]
     #[arg(long, value_name = "N")]
     record_groups: Option<u16>,
-    /// Threads for Raft and the network. [default: 2]
+    /// Threads for the record groups. [default: 2]
     #[arg(long, value_name = "N")]
     threads: Option<usize>,
     /// Memory for caching records, and for gathering changes to them. [default: 256]

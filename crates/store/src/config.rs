@@ -11,7 +11,7 @@ use leaseflow_tls::Transport;
 use crate::FORMAT;
 use crate::directory::Directory;
 use crate::folder::is_in_memory;
-use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
+use crate::shape::{ClusterId, Identity, NodeIndex, Shape, Tier};
 
 const SHARED_MEMORY: &str = "/dev/shm";
 const BUFFER_BYTES_MIN: usize = 1 << 20;
@@ -43,7 +43,7 @@ pub struct NodeConfig {
     pub transport: Transport,
     /// The names by which its HTTP port may be called.
     pub hosts: Hosts,
-    /// Threads for Raft and the network. The log and the tables have their own.
+    /// Threads for the record groups. Journals, the logs and the tables have their own.
     pub threads: usize,
     /// Memory for records: up to half gathers changes to them, and the rest caches them.
     pub cache_mib: usize,
@@ -111,14 +111,14 @@ impl NodeConfig {
     }
 
     fn bytes_for_reading(&self) -> usize {
-        let (all, groups) = (self.cache_mib << 20, self.shape.record_groups_per_node());
+        let (all, groups) = (self.cache_mib << 20, self.shape.groups_per_node(Tier::Records));
         all - (all / 2).min(2 * self.buffer_bytes_max() * groups)
     }
 
     /// A group may have twice this: fresh and frozen.
     pub(crate) fn buffer_bytes_max(&self) -> usize {
         let share_bytes =
-            (self.cache_mib << 20) / 2 / self.shape.record_groups_per_node().max(1) / 2;
+            (self.cache_mib << 20) / 2 / self.shape.groups_per_node(Tier::Records).max(1) / 2;
         share_bytes.clamp(BUFFER_BYTES_MIN, BUFFER_BYTES_MAX)
     }
 

@@ -16,6 +16,7 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 use crate::machine::Machine;
 use crate::net::{FRAME_BYTES_MAX, MESSAGE_BYTES_MAX};
 use crate::shape::NodeIndex;
+use crate::threads;
 
 /// What an entry or a request is taken to cost beyond its own bytes.
 const OVERHEAD_BYTES: usize = 128;
@@ -175,5 +176,15 @@ pub(crate) async fn blocking<T: Send + 'static>(
         #[cfg(not(test))]
         RuntimeFlavor::CurrentThread => work(),
         _ => tokio::task::spawn_blocking(work).await?,
+    }
+}
+
+/// Like [`blocking`], for long work that holds no lock and that nobody is waiting for yet.
+pub(crate) async fn background<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    match Handle::current().runtime_flavor() {
+        RuntimeFlavor::CurrentThread => work(),
+        _ => tokio::task::spawn_blocking(|| threads::in_background(work)).await?,
     }
 }

@@ -20,7 +20,7 @@ use crate::gate::Standing;
 use crate::log::index::Index;
 use crate::shape::{Group, Identity};
 
-/// One node's disk: a log that all its groups share, and a table for each.
+/// One node's disk: a log for each tier of groups, and a table for each group.
 pub(crate) trait Disk: Send + Sync + 'static {
     fn header(&self, group: Group) -> io::Result<Header>;
 
@@ -35,7 +35,7 @@ pub(crate) trait Disk: Send + Sync + 'static {
         bytes_max: usize,
     ) -> io::Result<Vec<Entry>>;
 
-    /// Makes all of `writes` durable, or none. May block its thread.
+    /// Makes all of `writes`, which are of one tier, durable, or none. May block its thread.
     fn commit<'a>(&'a self, writes: &'a [&LogWrite]) -> BoxFuture<'a, io::Result<()>>;
 
     /// The table that was last adopted for `group`, or else an empty one, adopted.

@@ -33,7 +33,7 @@ use crate::machine::CacheBudget;
 use crate::metrics::Metrics;
 use crate::net::{Connection, Introduction, Purpose, Service};
 use crate::replica::Replica;
-use crate::shape::{Group, Identity};
+use crate::shape::{Group, Identity, Tier};
 use crate::status::NodeStatus;
 
 const CONNECTIONS_MAX: usize = 32 << 10;
@@ -50,8 +50,8 @@ pub(crate) struct Context {
     /// For the changes that each record group has not yet frozen, if there are as many as at first.
     pub buffer_bytes_max: usize,
     pub cache_budget: Arc<CacheBudget>,
-    /// Dealt out to the groups. All that a group does stays on one, so it wakes no other.
-    pub runtimes: Vec<Handle>,
+    /// By tier, and dealt out to its groups. All that a group does stays on one.
+    pub runtimes: [Vec<Handle>; 2],
     /// Dealt out to the connections for claims, which so never wait for an entry to be applied.
     pub claim_runtimes: Vec<Handle>,
     pub epochs: Epochs,
@@ -73,7 +73,7 @@ impl Context {
     pub(crate) fn buffer_share_bytes(&self) -> usize {
         let groups = self.directory.groups().into_iter();
         let records = groups.filter(|group| matches!(group, Group::Records(_)));
-        let at_first = self.identity.shape.record_groups_per_node();
+        let at_first = self.identity.shape.groups_per_node(Tier::Records);
         let now = records.filter(|group| self.has_seat_in(*group)).count();
         self.buffer_bytes_max * at_first / now.max(at_first)
     }
@@ -90,7 +90,8 @@ impl Context {
 
 pub(crate) struct Host {
     context: Arc<Context>,
-    queue: Queue,
+    /// By tier.
+    queues: Vec<Queue>,
     /// What the marker said at the start.
     marks: Marks,
     /// One for each group in the chart.
@@ -109,15 +110,18 @@ struct Berth {
 /// A host that has read its disk, and has not started.
 pub(crate) struct Opened {
     pub host: Arc<Host>,
-    /// Must be run beside the host.
-    pub committer: Committer,
+    /// By tier. They must be run beside the host.
+    pub committers: Vec<Committer>,
 }
 
 impl Host {
     pub(crate) fn open(context: Context, marker: Option<Arc<dyn Marker>>) -> io::Result<Opened> {
         let context = Arc::new(context);
         let Context { identity, directory, disk, metrics, .. } = context.as_ref();
-        let (committer, queue) = Committer::new(disk.clone(), marker, metrics.clone());
+        let marks = marker.as_ref().map(|marker| marker.read()).unwrap_or_default();
+        let marking = marker.map(|marker| Arc::new((marker, marks.clone()).into()));
+        let committer = |tier| Committer::new(disk.clone(), tier, marking.clone(), metrics);
+        let (committers, queues) = Tier::ALL.into_iter().map(committer).unzip();
         directory.learn(disk.chart());
         for (group, seating) in &directory.chart().moved {
             let has_left = !seating.nodes().contains(&identity.index);
@@ -127,13 +131,11 @@ impl Host {
                 disk.erase(*group)?;
             }
         }
-        let marks = committer.marks().clone();
-        let host =
-            Self { context, queue, marks, berths: RwLock::default(), claim_connections: 0.into() };
+let host = Self { context, queues, marks, berths: RwLock::default(), claim_connections: 0.into() };
         let berths = host.add_berths();
         let mut seated = berths.iter().filter(|berth| host.context.has_seat_in(berth.group));
         seated.try_for_each(|berth| host.open_replica(berth).map(drop))?;
-        Ok(Opened { host: Arc::new(host), committer })
+        Ok(Opened { host: Arc::new(host), committers })
     }
 
     /// Makes room for the groups that are new to the chart, and returns those berths.
@@ -146,11 +148,12 @@ impl Host {
         groups.sort_by_cached_key(|group| {
             (!self.context.is_to_lead(*group), !self.context.has_seat_in(*group))
         });
-        let runtimes = self.context.runtimes.iter().cycle().skip(berths.len());
-        let added = groups.into_iter().zip(runtimes).map(|(group, runtime)| {
+        let added = groups.into_iter().map(|group| {
+            let runtimes = &self.context.runtimes[group.tier() as usize];
+            let earlier = berths.keys().filter(|other| other.tier() == group.tier()).count();
+            let runtime = runtimes[earlier % runtimes.len()].clone();
             let (replica, is_asked_after) = Default::default();
-            let berth =
-                Arc::new(Berth { group, replica, is_asked_after, runtime: runtime.clone() });
+            let berth = Arc::new(Berth { group, replica, is_asked_after, runtime });
             berths.insert(group, berth.clone());
             berth
         });
@@ -163,7 +166,8 @@ impl Host {
 
     fn open_replica(&self, berth: &Berth) -> io::Result<Arc<Replica>> {
         let (group, mark) = (berth.group, self.marks.get(&berth.group).copied());
-        let log = Log::open(group, self.context.disk.clone(), self.queue.clone())?;
+        let queue = self.queues[group.tier() as usize].clone();
+        let log = Log::open(group, self.context.disk.clone(), queue)?;
         let replica = Arc::new(Replica::open(self.context.clone(), group, log, mark)?);
         Ok(berth.replica.get_or_init(|| replica).clone())
     }

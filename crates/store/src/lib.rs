@@ -46,6 +46,7 @@ mod shape;
 mod simulation;
 mod status;
 mod territory;
+mod threads;
 
 pub use client::{Client, GroupCounts, Progress};
 pub use config::{Error, NodeConfig};
@@ -57,4 +58,4 @@ pub use shape::{ClusterId, NodeIndex, Shape};
 pub use status::{GroupStatus, Handover, NodeStatus, Phase, link_advice};
 
 /// The version of all that the store puts on a disk or on the wire.
-const FORMAT: u32 = 10;
+const FORMAT: u32 = 12;

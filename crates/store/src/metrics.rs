@@ -8,7 +8,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::shape::Group;
+use crate::shape::{Group, Tier};
 use crate::status::{GroupStatus, NodeStatus, Phase};
 
 type ByGroup<M> = Family<[(&'static str, String); 1], M>;
@@ -18,7 +18,7 @@ type ByGroup<M> = Family<[(&'static str, String); 1], M>;
 pub(crate) struct Metrics {
     requests: ByGroup<Counter>,
     pub log_bytes: Counter,
-    pub log_sync_seconds: Histogram,
+    log_sync_seconds: Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>,
     pub snapshots_installed: Counter,
     pub faults: Counter,
 }
@@ -28,7 +28,9 @@ impl Metrics {
         Self {
             requests: Family::default(),
             log_bytes: Counter::default(),
-            log_sync_seconds: Histogram::new(exponential_buckets(0.000_125, 2.0, 15)),
+            log_sync_seconds: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(0.000_125, 2.0, 15))
+            }),
             snapshots_installed: Counter::default(),
             faults: Counter::default(),
         }
@@ -36,6 +38,10 @@ impl Metrics {
 
     pub(crate) fn requests_of(&self, group: Group) -> Counter {
         self.requests.get_or_create(&[("group", group.to_string())]).clone()
+    }
+
+    pub(crate) fn log_sync_seconds_of(&self, tier: Tier) -> Histogram {
+        self.log_sync_seconds.get_or_create(&[("log", tier.name())]).clone()
     }
 
     pub(crate) fn render(&self, status: &NodeStatus) -> String {

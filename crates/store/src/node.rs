@@ -7,17 +7,15 @@
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
 use futures::stream::BoxStream;
-use futures::{StreamExt, executor};
-use itertools::Itertools;
+use futures::StreamExt;
 use leaseflow_tls::{Port, Transport};
 use tokio::runtime::{self, Runtime};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 
 use crate::config::{Error, NodeConfig};
 use crate::folder::Folder;
@@ -25,6 +23,8 @@ use crate::host::{Context, Host, Opened};
 use crate::machine::CacheBudget;
 use crate::metrics::Metrics;
 use crate::net::{Connection, Purpose, tuned};
+use crate::threads::{LogThreads, runtime_of_one_thread, spawn};
+use crate::shape::Tier;
 use crate::status::NodeStatus;
 use crate::{consensus, http};
 
@@ -177,11 +177,12 @@ impl Supervisor {
     /// Leaves no thread or open file behind.
     fn run_once(&mut self) -> io::Result<()> {
         let disk = self.folder.open()?;
-        let start = |count, name| (0..count).map(move |_| runtime_of_one_thread(name));
-        let runtimes: Vec<_> = start(self.config.threads, "store-raft").try_collect()?;
-        let claim_runtimes: Vec<_> =
-            start(self.config.threads.div_ceil(3), "store-claims").try_collect()?;
-        let handles = |all: &[Runtime]| all.iter().map(|one| one.handle().clone()).collect();
+        let start = |count, name| -> io::Result<Vec<_>> {
+            (0..count).map(|_| runtime_of_one_thread(name)).collect()
+        };
+        let runtimes = [start(1, "journals-raft")?, start(self.config.threads, "records-raft")?];
+        let claim_runtimes = start(self.config.threads.div_ceil(3), "store-claims")?;
+        let handles = |all: &Vec<Runtime>| all.iter().map(|one| one.handle().clone()).collect();
         let context = Context {
             name: self.config.name.clone(),
             zone: self.config.zone.clone(),
@@ -191,7 +192,7 @@ impl Supervisor {
             log_retained_bytes: self.config.log_retained_bytes,
             buffer_bytes_max: self.config.buffer_bytes_max(),
             cache_budget: CacheBudget::new(self.config.row_cache_bytes(), self.config.shape),
-            runtimes: handles(&runtimes),
+runtimes: runtimes.each_ref().map(handles),
             claim_runtimes: handles(&claim_runtimes),
             epochs: Default::default(),
             started: tokio::time::Instant::now(),
@@ -201,12 +202,8 @@ impl Supervisor {
             has_gossiped: false.into(),
             is_stopping: false.into(),
         };
-        let Opened { host, committer } = Host::open(context, self.folder.marker())?;
-        let (report_end, log_ended) = oneshot::channel::<()>();
-        let log_thread = spawn("store-log", move || {
-            let _report_end = report_end;
-            executor::block_on(committer.run())
-        })?;
+        let Opened { host, committers } = Host::open(context, self.folder.marker())?;
+        let (mut logs, mut log_ended) = LogThreads::new();
         self.watch.show(Arc::downgrade(&host), None);
 
         let (folder, watch) = (&self.folder, &self.watch);
@@ -217,7 +214,8 @@ impl Supervisor {
                 folder.mark_caught_up();
             }
         };
-        let outcome = runtimes[0].block_on(async {
+        let outcome = runtimes[Tier::Records as usize][0].block_on(async {
+            logs.start(committers)?;
             let reclaiming = pin!(async {
                 loop {
                     tokio::time::sleep(RECLAIM_INTERVAL).await;
@@ -229,7 +227,7 @@ impl Supervisor {
             tokio::select! {
                 fault = host.clone().run((self.listen)()?) => Err(fault),
                 fault = reclaiming => fault,
-                _ = log_ended => Err(io::Error::other("the log has stopped")),
+                _ = log_ended.recv() => Err(io::Error::other("the log has stopped")),
                 _ = self.stopping.wait_for(|stop| *stop) => Ok(()),
             }
         });
@@ -237,26 +235,8 @@ impl Supervisor {
         self.watch.show(Weak::new(), None);
         drop((host, runtimes, claim_runtimes));
         // If the log failed, that is the cause of whatever else did.
-        log_thread.join().unwrap_or_else(|_| Err(io::Error::other("the log panicked"))).and(outcome)
+        logs.join().and(outcome)
     }
-}
-
-/// Several of these waste less than one with several threads, which keep waking each other.
-fn runtime_of_one_thread(name: &'static str) -> io::Result<Runtime> {
-    let is_first = AtomicBool::new(true);
-    let name = move || if is_first.swap(false, Ordering::Relaxed) { name } else { "store-table" };
-    runtime::Builder::new_multi_thread()
-        .worker_threads(1)
-        .thread_name_fn(move || name().into())
-        .enable_all()
-        .build()
-}
-
-fn spawn<T: Send + 'static>(
-    name: &str,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> io::Result<JoinHandle<T>> {
-    thread::Builder::new().name(name.into()).spawn(work)
 }
 
 fn wall_ms() -> u64 {

@@ -68,10 +68,12 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// Three replicas if there are nodes enough, and an equal share of leaders for each node.
+    /// Three replicas if there are nodes enough, and an equal share of records for each node
+    /// to lead. A node has about one replica of journals, since each group syncs on its own.
     pub fn for_nodes(nodes: u16) -> Self {
         let replicas = if nodes < 3 { 1 } else { 3 };
-        Self { nodes, replicas, journal_groups: nodes, record_groups: nodes.saturating_mul(2) }
+        let journal_groups = nodes.div_ceil(replicas);
+        Self { nodes, replicas, journal_groups, record_groups: nodes.saturating_mul(2) }
     }
 
     pub(crate) fn check(&self) -> Result<(), String> {
@@ -93,14 +95,10 @@ impl Shape {
         Layout::even(self.record_groups)
     }
 
-    /// How many replicas a node has, if it has its share among the founders.
-    pub(crate) fn groups_per_node(&self) -> usize {
-        (self.groups().count() * usize::from(self.replicas)).div_ceil(self.nodes.into())
-    }
-
-    /// How many of those are of records.
-    pub(crate) fn record_groups_per_node(&self) -> usize {
-        (usize::from(self.record_groups) * usize::from(self.replicas)).div_ceil(self.nodes.into())
+    /// How many replicas of `tier` a node has, if it has its share among the founders.
+    pub(crate) fn groups_per_node(&self, tier: Tier) -> usize {
+        let groups = self.groups().filter(|group| group.tier() == tier).count();
+        (groups * usize::from(self.replicas)).div_ceil(self.nodes.into())
     }
 
     #[cfg(test)]
@@ -154,7 +152,12 @@ impl Shape {
     pub(crate) fn replicas_of(&self, group: Group) -> Vec<NodeIndex> {
         let first = match group {
             Group::Meta => 0,
-            Group::Journals(number) | Group::Records(Shard(number)) => u32::from(number),
+            // With fewer groups than nodes, they begin at even intervals.
+            Group::Journals(number) => {
+                u32::from(number) * u32::from(self.nodes.max(self.journal_groups))
+                    / u32::from(self.journal_groups)
+            }
+            Group::Records(Shard(number)) => u32::from(number),
         };
         let nodes = first..first + u32::from(self.replicas);
         nodes.map(|node| (node % u32::from(self.nodes)) as NodeIndex).collect()
@@ -175,6 +178,36 @@ pub(crate) enum Group {
     Meta,
     Journals(u16),
     Records(Shard),
+}
+
+impl Group {
+    pub(crate) fn tier(self) -> Tier {
+        match self {
+            Self::Meta | Self::Journals(_) => Tier::Journals,
+            Self::Records(_) => Tier::Records,
+        }
+    }
+}
+
+/// The groups of a node that share a log and threads. Every commit waits for the first
+/// tier, so nothing of the second is ever queued ahead of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Tier {
+    /// With the meta group, whose renewals must be prompt too.
+    Journals,
+    Records,
+}
+
+impl Tier {
+    /// In an order that lets `tier as usize` be an index.
+    pub(crate) const ALL: [Self; 2] = [Self::Journals, Self::Records];
+
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Journals => "journals",
+            Self::Records => "records",
+        }
+    }
 }
 
 impl fmt::Display for Group {
@@ -207,12 +240,18 @@ mod tests {
 
     #[test]
     fn every_node_gets_an_equal_share_of_replicas_and_leaders() {
-        let shape = Shape::for_nodes(7);
-        for node in 0..shape.nodes {
-            let groups: Vec<_> =
-                shape.groups_on(node).filter(|group| *group != Group::Meta).collect();
-            let led = groups.iter().filter(|group| shape.replicas_of(**group)[0] == node);
-            assert_eq!((groups.len(), led.count()), (9, 3));
+        for (nodes, journals) in [(3, 1..=1), (7, 1..=2), (17, 1..=2), (18, 1..=1)] {
+            let shape = Shape::for_nodes(nodes);
+            for node in 0..nodes {
+                let groups = shape.groups_on(node).filter(|group| *group != Group::Meta);
+                let (records, others): (Vec<_>, Vec<_>) =
+                    groups.partition(|group| group.tier() == Tier::Records);
+                let leads = |group: &&Group| shape.replicas_of(**group)[0] == node;
+                assert_eq!((records.len(), records.iter().filter(leads).count()), (6, 2));
+                assert!(
+                    journals.contains(&others.len()) && others.iter().filter(leads).count() < 2
+                );
+            }
         }
     }
 }

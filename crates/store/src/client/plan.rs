@@ -101,7 +101,7 @@ mod tests {
 
     /// How many moves it takes from three founders, and where they end.
     fn plan(zones: &Zones) -> (usize, Placement) {
-        let shape = Shape::for_nodes(3);
+        let shape = Shape { journal_groups: 3, ..Shape::for_nodes(3) };
         let founding = |group| (group, shape.replicas_of(group).into_iter().collect());
         let mut placement: Placement = shape.groups().map(founding).collect();
         let moves = moves(placement.clone(), zones);

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 
-use crate::shape::Group;
+use crate::shape::{Group, Tier};
 
 pub(super) const UNREADABLE_PATIENCE: Duration = Duration::from_secs(300);
 
@@ -76,7 +76,7 @@ pub(super) fn names_a_shortage(message: &str) -> bool {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Place {
-    Log,
+    Log(Tier),
     Table(Group),
 }
 

@@ -3,7 +3,8 @@
 //! Through the page cache, each sync would first have to find and send the dirty pages.
 //! And space that is only reserved costs the file system a journal commit at each sync,
 //! which also waits for whatever the tables have written. Space that has been written
-//! costs none. Once the log is recycling its files, no more zeros are needed.
+//! costs none. So a write into new space brings a few zeros along, too few to be a stall.
+//! Once the log is recycling its files, no more are needed.
 //!
 //! A file always reads as if it had been written byte by byte, and then perhaps zeros.
 
@@ -17,10 +18,14 @@ use rustix::fs::OFlags;
 const BLOCK_BYTES: usize = 4 << 10;
 /// The most that goes to the disk in one call.
 const BUFFER_BYTES: usize = 256 << 10;
+/// How far a write into new space is padded with zeros, for the next few to write over.
+const FILL_BYTES: usize = 64 << 10;
 
 pub(super) struct DirectWriter {
     file: File,
     length: u64,
+    /// The space before this has been written, if only with zeros.
+    filled: u64,
     position: u64,
     /// Begins with the file's bytes from the start of `position`'s block up to `position`.
     buffer: Box<Buffer>,
@@ -40,7 +45,7 @@ impl DirectWriter {
             opened => opened?,
         };
         let (length, buffer) = (file.metadata()?.len(), Box::new(Buffer([0; _])));
-        Ok(Self { file, length, position: 0, buffer })
+        Ok(Self { file, length, filled: length, position: 0, buffer })
     }
 
     /// Where `position`'s block starts, and how much of that is before `position`.
@@ -59,19 +64,13 @@ impl DirectWriter {
     }
 
     pub(super) fn truncate(&mut self, offset: usize) -> io::Result<()> {
-        self.file.set_len(offset as u64).map(|()| self.length = offset as u64)
+        (self.length, self.filled) = (offset as u64, self.filled.min(offset as u64));
+        self.file.set_len(self.length)
     }
 
-    /// `offset` is never before the end of what the log has written.
-    pub(super) fn allocate(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
-        let (zeros, end) = (Box::new(Buffer([0; _])), offset + bytes);
-        // Even a failure may leave the file longer.
-        self.length = self.length.max(end as u64);
-        let blocks = offset.next_multiple_of(BLOCK_BYTES)..end - end % BLOCK_BYTES;
-        for start in blocks.clone().step_by(BUFFER_BYTES) {
-            let zeros = &zeros.0[..BUFFER_BYTES.min(blocks.end - start)];
-            self.file.write_all_at(zeros, start as u64)?;
-        }
+    /// Makes the file at least `length` long. Its new space is filled as writes reach it.
+    pub(super) fn allocate(&mut self, length: usize) -> io::Result<()> {
+        self.length = self.length.max(length as u64);
         self.file.set_len(self.length)
     }
 }
@@ -80,7 +79,13 @@ impl Write for DirectWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let (start, kept) = self.block();
         let taken = bytes.len().min(BUFFER_BYTES - kept);
-        let (end, padded) = (kept + taken, (kept + taken).next_multiple_of(BLOCK_BYTES));
+        let end = kept + taken;
+        let mut padded = end.next_multiple_of(BLOCK_BYTES);
+        if start + padded as u64 > self.filled {
+            let room = (self.length.saturating_sub(start) as usize).min(FILL_BYTES);
+            padded = padded.max(room - room % BLOCK_BYTES);
+            self.filled = start + padded as u64;
+        }
         self.buffer.0[kept..end].copy_from_slice(&bytes[..taken]);
         self.buffer.0[end..padded].fill(0);
         self.file.write_all_at(&self.buffer.0[..padded], start)?;
@@ -138,8 +143,8 @@ mod tests {
                         writer.write_all(&written[start..])?;
                     }
                     Step::Allocate(bytes) => {
-                        writer.allocate(length, bytes)?;
                         length += bytes;
+                        writer.allocate(length)?;
                     }
                     Step::Truncate => {
                         length = written.len();

@@ -184,7 +184,7 @@ impl WriteExt for Writer {
     }
 
     fn allocate(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
-        self.handle.attempt(|_| self.direct.allocate(offset, bytes))
+        self.handle.attempt(|_| self.direct.allocate(offset + bytes))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Every group's log, in one raft-engine.
+//! The logs of one tier's groups, in one raft-engine.
 //!
 //! raft-engine cannot truncate, so a group's header says which of its entries
 //! count. It cuts a torn end off its last file, and would do the same to a
@@ -18,14 +18,16 @@ use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, Readable
 
 use super::damage::{Fault, Place, Suspects};
 use super::fail_stop::FailStop;
+use super::sync_directory;
 use crate::config::NodeConfig;
 use crate::consensus::{Entry, decode};
 use crate::disk::{Header, LogWrite};
 use crate::log::index::Index;
-use crate::shape::Group;
+use crate::shape::{Group, Tier};
 
 pub(super) const DIRECTORY: &str = "log";
 const FILE_BYTES_MAX: u64 = 32 << 20;
+const PURGE_ROUNDS_MAX: usize = 10;
 const VERIFY_BYTES: usize = 4 << 20;
 const HEADER_KEY: &[u8] = b"header";
 const INDEX_KEY: &[u8] = b"index";
@@ -49,19 +51,27 @@ impl MessageExt for Numbered {
 }
 
 impl Logs {
-    pub(super) fn open(data: &Path, node: &NodeConfig, suspects: Suspects) -> io::Result<Self> {
-        let groups = node.shape.groups_per_node() as u64;
-        let file_bytes = FILE_BYTES_MAX.min(node.log_retained_bytes);
+    pub(super) fn open(
+        data: &Path,
+        node: &NodeConfig,
+        tier: Tier,
+        suspects: Suspects,
+    ) -> io::Result<Self> {
+        let directory = data.join(DIRECTORY).join(tier.name());
+        let groups = node.shape.groups_per_node(tier) as u64;
+        let retained_bytes = node.log_retained_bytes;
+        let file_bytes = FILE_BYTES_MAX.min(retained_bytes);
         let config = Config {
-            dir: data.join(DIRECTORY).to_string_lossy().into_owned(),
+            dir: directory.to_string_lossy().into_owned(),
             target_file_size: ReadableSize(file_bytes),
             // Beyond this, idle groups' entries are moved so that old files can go.
-            purge_threshold: ReadableSize(file_bytes + groups * node.log_retained_bytes),
+            purge_threshold: ReadableSize(file_bytes + groups * retained_bytes),
             // Their leaders have compressed the entries.
             batch_compression_threshold: ReadableSize(0),
             ..Config::default()
         };
-        let guard = Guard { files: FailStop::over(&data.join(DIRECTORY))?, suspects };
+        let guard = Guard { files: FailStop::over(&directory)?, tier, suspects };
+        sync_directory(&data.join(DIRECTORY))?;
         let files = guard.files.clone().into();
         let logs =
             Self { engine: guard.run(|| Engine::open_with_file_system(config, files))?, guard };
@@ -148,7 +158,14 @@ impl Logs {
     }
 
     pub(super) fn reclaim(&self) -> io::Result<()> {
-        self.guard.run(|| self.engine.purge_expired_files().map(drop))
+        // raft-engine moves an idle group's entries only after it has named the group so often.
+        // Meanwhile the log would grow, and then have more files than it keeps to use again.
+        for _ in 0..PURGE_ROUNDS_MAX {
+            if self.guard.run(|| self.engine.purge_expired_files())?.is_empty() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn write(&self, fill: impl FnOnce(&mut LogBatch) -> Result<(), Error>) -> io::Result<()> {
@@ -174,6 +191,7 @@ pub fn handles_panic() -> bool {
 /// Stands around every call to raft-engine that may touch a file.
 struct Guard {
     files: FailStop,
+    tier: Tier,
     suspects: Suspects,
 }
 
@@ -195,7 +213,7 @@ impl Guard {
     }
 
     fn fail(&self, fault: Fault) -> io::Error {
-        self.suspects.report(Place::Log, self.files.stop(fault))
+        self.suspects.report(Place::Log(self.tier), self.files.stop(fault))
     }
 }
 
@@ -252,17 +270,18 @@ mod tests {
         let (data, address) = (tempfile::tempdir()?, ([127, 0, 0, 1], 0).into());
         let peers = vec![String::new()];
         let node = NodeConfig::new(ClusterId(1), 0, data.path().into(), peers, address, address);
-        let logs = Logs::open(data.path(), &node, Suspects::default())?;
+        let logs = Logs::open(data.path(), &node, Tier::Journals, Suspects::default())?;
         for (number, bytes) in [(1u64, FILE_BYTES_MAX), (2, 1)] {
             let value = [&number.to_le_bytes(), &*vec![7; bytes as usize]].concat();
             let entry = BytesValue { value, ..BytesValue::default() };
             logs.write(|batch| batch.add_entries::<Numbered>(region(Group::Meta), &[entry]))?;
         }
         drop(logs);
-        let first = data.path().join(DIRECTORY).join("0000000000000001.raftlog");
+        let first = data.path().join(DIRECTORY).join("journals/0000000000000001.raftlog");
         File::options().write(true).open(first)?.write_all_at(&[8], FILE_BYTES_MAX / 2)?;
 
-        let error = Logs::open(data.path(), &node, Suspects::default()).err().unwrap();
+        let error =
+            Logs::open(data.path(), &node, Tier::Journals, Suspects::default()).err().unwrap();
         assert!(matches!(Fault::within(&error), Some(Fault::Corrupt(_))));
         Ok(())
     }

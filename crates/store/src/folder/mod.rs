@@ -4,7 +4,7 @@
 //! lock                   held by the running node
 //! data/identity.json     whose folder this is, and its format
 //! data/chart             which nodes have each group, as last heard
-//! data/log/              raft-engine: every group's log and vote
+//! data/log/TIER/         raft-engine: the logs and votes of one tier's groups
 //! data/tables/GROUP/N/   RocksDB: one group's table
 //! data/condemned         why all of data/ must be set aside
 //! damaged-TIME/          a data/ that was set aside
@@ -19,6 +19,8 @@ mod damage;
 mod direct;
 mod fail_stop;
 mod identity;
+#[cfg(test)]
+mod inject;
 mod log;
 mod marker;
 mod merge;
@@ -27,6 +29,8 @@ mod run;
 #[cfg(test)]
 mod sabotage;
 mod seal;
+#[cfg(test)]
+mod shortages;
 mod shredder;
 mod table;
 mod tables;
@@ -42,6 +46,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
+use itertools::Itertools;
 
 use self::damage::{Fault, Place, Suspects, UNREADABLE_PATIENCE};
 use self::identity::Found;
@@ -55,7 +60,7 @@ use crate::config::{Error, NodeConfig};
 use crate::consensus::Entry;
 use crate::disk::{Disk, Header, LogWrite, Marker, Table};
 use crate::log::index::Index;
-use crate::shape::{ClusterId, Group};
+use crate::shape::{ClusterId, Group, Tier};
 
 const DATA: &str = "data";
 const CONDEMNED: &str = "condemned";
@@ -122,9 +127,10 @@ impl Folder {
             }
             identity::write(&draft, self.config.identity())?;
             let founding = LogWrite::founding(self.config.identity());
-            let logs = Logs::open(&draft, &self.config, Suspects::default())?;
-            logs.commit(&founding.iter().collect::<Vec<_>>())?;
-            drop(logs);
+            for tier in Tier::ALL {
+                let writes = Vec::from_iter(founding.iter().filter(|it| it.group.tier() == tier));
+                Logs::open(&draft, &self.config, tier, Suspects::default())?.commit(&writes)?;
+            }
             sync_directory(&draft)?;
             fs::rename(&draft, &self.data)?;
             sync_directory(&self.config.directory)
@@ -198,10 +204,11 @@ impl Folder {
             }
             identity::write(&self.data, self.config.identity())?;
         }
+        let open_logs = |tier| Logs::open(&self.data, &self.config, tier, self.suspects.clone());
         let disk = OpenFolder {
             data: self.data.clone(),
             chart: chart::read(&self.data)?,
-            logs: Logs::open(&self.data, &self.config, self.suspects.clone())?,
+            logs: [open_logs(Tier::Journals)?, open_logs(Tier::Records)?],
             tables: Tables::open(&self.data, &self.config, self.suspects.clone())?,
             suspects: self.suspects.clone(),
             condemned: OnceLock::new(),
@@ -214,7 +221,7 @@ impl Folder {
     fn verify_suspects(&mut self, disk: &OpenFolder) -> io::Result<()> {
         while let Some((place, fault)) = self.suspects.first() {
             match place {
-                Place::Log => disk.logs.verify()?,
+                Place::Log(tier) => disk.logs[tier as usize].verify()?,
                 // Only lookups check a table's filters. Two openings have now found the same.
                 Place::Table(_) if self.unconfirmed.as_ref() == Some(&fault) => Err(fault.clone())?,
                 Place::Table(group) => disk.tables.current(group)?.verify(&fault.to_string())?,
@@ -251,16 +258,21 @@ pub(crate) struct OpenFolder {
     data: PathBuf,
     /// As it was at the opening.
     chart: Chart,
-    logs: Logs,
+    /// By tier.
+    logs: [Logs; 2],
     tables: Tables,
     suspects: Suspects,
     condemned: OnceLock<String>,
 }
 
 impl OpenFolder {
+    fn logs_of(&self, group: Group) -> &Logs {
+        &self.logs[group.tier() as usize]
+    }
+
     /// Gives back the space of purged entries and deleted files. Call it now and then.
     pub(crate) fn reclaim(&self) -> io::Result<()> {
-        self.logs.reclaim()?;
+        self.logs.iter().try_for_each(Logs::reclaim)?;
         self.tables.reclaim();
         // Whoever found damage may have been serving a peer, which stops nothing.
         let suspicion = self.suspects.first().map(|(_, fault)| fault.to_string());
@@ -271,19 +283,22 @@ impl OpenFolder {
 
 impl Disk for OpenFolder {
     fn header(&self, group: Group) -> io::Result<Header> {
-        self.logs.header(group)
+        self.logs_of(group).header(group)
     }
 
     fn log_index(&self, group: Group) -> io::Result<Index> {
-        self.logs.index(group)
+        self.logs_of(group).index(group)
     }
 
     fn entries(&self, group: Group, indexes: Range<u64>, bytes: usize) -> io::Result<Vec<Entry>> {
-        self.logs.entries(group, indexes, bytes)
+        self.logs_of(group).entries(group, indexes, bytes)
     }
 
     fn commit<'a>(&'a self, writes: &'a [&LogWrite]) -> BoxFuture<'a, io::Result<()>> {
-        Box::pin(async { self.logs.commit(writes) })
+        assert!(writes.iter().map(|write| write.group.tier()).all_equal());
+        Box::pin(async {
+            writes.first().map_or(Ok(()), |it| self.logs_of(it.group).commit(writes))
+        })
     }
 
     fn open_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
@@ -296,7 +311,7 @@ impl Disk for OpenFolder {
 
     fn erase(&self, group: Group) -> io::Result<()> {
         self.tables.erase(group)?;
-        self.logs.erase(group)
+        self.logs_of(group).erase(group)
     }
 
     fn chart(&self) -> Chart {

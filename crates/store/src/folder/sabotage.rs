@@ -84,7 +84,7 @@ impl Harm {
     }
 }
 
-fn folder_in(directory: &Path) -> Folder {
+pub(super) fn folder_in(directory: &Path) -> Folder {
     let (peers, unused) = (vec![String::new(); 3], ([127, 0, 0, 1], 0).into());
     let mut config = NodeConfig::new(ClusterId(1), 0, directory.into(), peers, unused, unused);
     (config.shape.journal_groups, config.shape.record_groups) = (2, 1);
@@ -92,7 +92,7 @@ fn folder_in(directory: &Path) -> Folder {
     Folder { unreadable_patience: Duration::ZERO, ..Folder::lock(&config).unwrap() }
 }
 
-fn entry(term: u64, index: u64) -> Entry {
+pub(super) fn entry(term: u64, index: u64) -> Entry {
     let noise: [u8; 200] = StdRng::seed_from_u64(index).random();
     let proposal = Proposal { orders: vec![noise.to_vec().into()], ..Proposal::default() };
     let log_id = LogId::new(Leadership { term, node_id: 0 }, index);
@@ -125,12 +125,12 @@ fn live(directory: &Path, image: &Path, random: &mut StdRng) -> io::Result<Vec<C
             let entries: Vec<_> = (start..start + 3).map(|index| entry(round, index)).collect();
             header.last = Some(entry(round, start + 2).log_id);
             if is_due {
-                disk.logs.commit(&[&LogWrite { group, entries, header, index: None }])?;
+                disk.logs_of(group).commit(&[&LogWrite { group, entries, header, index: None }])?;
             }
             if group == BUSY && round % 30 == 29 {
                 header.purged = Some(disk.entries(group, end - 9..end, 0)?[0].log_id);
                 past.push(read(&disk, table.clone())?);
-                disk.logs.commit(&[&LogWrite {
+                disk.logs_of(group).commit(&[&LogWrite {
                     group,
                     entries: Vec::new(),
                     header,
@@ -156,7 +156,7 @@ fn files(folder: &Path) -> Vec<PathBuf> {
     files.map(|entry| entry.path().strip_prefix(folder).unwrap().into()).collect()
 }
 
-fn copy(from: &Path, to: &Path) -> io::Result<()> {
+pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
     files(from).iter().try_for_each(|file| {
         fs::create_dir_all(to.join(file).parent().unwrap())?;
         fs::copy(from.join(file), to.join(file)).map(drop)

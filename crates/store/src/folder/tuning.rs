@@ -10,6 +10,7 @@ use rocksdb::{
 
 use crate::changes::{combine, settle};
 use crate::config::NodeConfig;
+use crate::shape::Tier;
 
 /// The most that a sync of the log should find ahead of it, from any one file.
 pub(super) const WRITE_BYTES_MAX: u64 = 256 << 10;
@@ -104,7 +105,8 @@ fn bound_memtables(options: &mut Options, node: &NodeConfig, cache: &Cache) {
 
 fn pace(options: &mut Options, node: &NodeConfig) -> Result<(), rocksdb::Error> {
     // Enough that a short merge or a flush never waits for a long merge to end.
-    let (mut environment, groups) = (Env::new()?, node.shape.groups_per_node() as i32);
+    let groups = Tier::ALL.map(|tier| node.shape.groups_per_node(tier) as i32);
+    let (mut environment, groups) = (Env::new()?, groups.iter().sum());
     environment.set_low_priority_background_threads(groups * 3);
     environment.set_high_priority_background_threads(groups);
     environment.lower_thread_pool_cpu_priority();

@@ -1,20 +1,23 @@
-//! Group commit: one sync for whatever all of a node's groups have queued.
+//! Group commit: one sync for whatever one tier's groups have queued.
 //!
 //! The order is the point: the disk, then the marker, then the acknowledgement.
 //! So the marker is never ahead of the disk, and never behind a promise.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use openraft::LogIdOptionExt;
 use openraft::storage::IOFlushed;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::consensus::{Types, entry_bytes};
 use crate::disk::{Disk, LogWrite, Marker, Marks};
 use crate::metrics::Metrics;
+use crate::shape::Tier;
 
 const JOBS_MAX: usize = 1024;
 /// A commit takes no more jobs once it has this much. Reading one entry reads its whole commit,
@@ -53,27 +56,28 @@ impl Waiter {
     }
 }
 
+/// A node's marker and what it says, which the committers of both tiers keep up.
+pub(crate) type Marking = Arc<Mutex<(Arc<dyn Marker>, Marks)>>;
+
 pub(crate) struct Committer {
     disk: Arc<dyn Disk>,
-    marker: Option<Arc<dyn Marker>>,
-    marks: Marks,
+    marking: Option<Marking>,
     jobs: mpsc::Receiver<Job>,
-    metrics: Metrics,
+    log_bytes: Counter,
+    sync_seconds: Histogram,
 }
 
 impl Committer {
     pub(crate) fn new(
         disk: Arc<dyn Disk>,
-        marker: Option<Arc<dyn Marker>>,
-        metrics: Metrics,
+        tier: Tier,
+        marking: Option<Marking>,
+        metrics: &Metrics,
     ) -> (Self, Queue) {
         let (queue, jobs) = mpsc::channel(JOBS_MAX);
-        let marks = marker.as_ref().map(|marker| marker.read()).unwrap_or_default();
-        (Self { disk, marker, marks, jobs, metrics }, queue)
-    }
-
-    pub(crate) fn marks(&self) -> &Marks {
-        &self.marks
+        let (log_bytes, sync_seconds) =
+            (metrics.log_bytes.clone(), metrics.log_sync_seconds_of(tier));
+        (Self { disk, marking, jobs, log_bytes, sync_seconds }, queue)
     }
 
     /// Runs until the queue closes or a write fails. Give it a thread of its own.
@@ -98,7 +102,7 @@ impl Committer {
             waiters.push(waiter);
             next = if bytes < COMMIT_BYTES { self.jobs.try_recv().ok() } else { None };
         }
-        self.metrics.log_bytes.inc_by(bytes as u64);
+        self.log_bytes.inc_by(bytes as u64);
         (changes, waiters)
     }
 
@@ -106,15 +110,19 @@ impl Committer {
         let started = Instant::now();
         let writes: Vec<_> = changes.iter().map(|change| &change.write).collect();
         self.disk.commit(&writes).await?;
-        self.metrics.log_sync_seconds.observe(started.elapsed().as_secs_f64());
-        for Change { write, trusted, durable_end } in changes {
+        self.sync_seconds.observe(started.elapsed().as_secs_f64());
+        for Change { write, durable_end, .. } in &changes {
             durable_end.store(write.header.last.next_index(), Ordering::Release);
-            if trusted {
-                self.marks.insert(write.group, write.header.standing());
+        }
+        let Some(marking) = &self.marking else { return Ok(()) };
+        let (marker, marks) = &mut *marking.lock().expect("nothing panics while it is held");
+        for Change { write, trusted, .. } in &changes {
+            if *trusted {
+                marks.insert(write.group, write.header.standing());
             } else {
-                self.marks.remove(&write.group);
+                marks.remove(&write.group);
             }
         }
-        self.marker.as_ref().map_or(Ok(()), |marker| marker.write(&self.marks))
+        marker.write(marks)
     }
 }

@@ -33,7 +33,9 @@ pub(crate) use self::records::is_obsolete_row;
 pub(crate) use self::saved::{Applied, Saved};
 use self::state::Effect;
 use crate::changes::Changes;
-use crate::consensus::{Entry, LogId, Proposal, Types, blocking, decode, encode, epoch_of};
+use crate::consensus::{
+    Entry, LogId, Proposal, Types, background, blocking, decode, encode, epoch_of,
+};
 use crate::disk::{Cursor, Table};
 use crate::net::MESSAGE_BYTES_MAX;
 use crate::order::{Answer, Order};
@@ -158,7 +160,7 @@ impl Machine {
         let failed = || io::Error::other("an earlier write to the table has failed");
         let spare = spare_half.take().ok_or_else(failed)?;
         let frozen = self.between_entries(|applier| applier.freeze(spare)).await;
-        let table = blocking(move || frozen.write()).await?;
+        let table = background(move || frozen.write()).await?;
         let mut written = self.between_entries(|applier| applier.buffer.take_frozen()).await;
         // Emptying a large half takes milliseconds, which entries should not wait for.
         let emptied = blocking(move || {

@@ -21,10 +21,12 @@ use crate::directory::Directory;
 use crate::disk::LogWrite;
 use crate::host::{Context, Host, Opened};
 use crate::machine::CacheBudget;
+use crate::log::commit::Committer;
 use crate::metrics::Metrics;
 use crate::net::{Connection, Network};
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
 use crate::status::NodeStatus;
+use futures::future::try_join_all;
 
 pub(super) const PORT: u16 = 7400;
 const CLUSTER: ClusterId = ClusterId(1);
@@ -138,7 +140,7 @@ impl World {
                 log_retained_bytes,
                 buffer_bytes_max: log_retained_bytes as usize / 2,
                 cache_budget: CacheBudget::new(16 << 10, identity.shape),
-                runtimes: Vec::new(),
+runtimes: Default::default(),
                 claim_runtimes: Vec::new(),
                 epochs: Default::default(),
                 started: tokio::time::Instant::now(),
@@ -282,10 +284,11 @@ impl SimulatedNode {
             Some((Connection::over(listener.accept().await.ok()?.0), listener))
         });
         let marker = Arc::new(self.disk.clone());
-        let (runtimes, claim_runtimes) = (vec![Handle::current()], vec![Handle::current()]);
+let here = || vec![Handle::current()];
+let (runtimes, claim_runtimes) = ([here(), here()], here());
         let started = tokio::time::Instant::now();
         let context = Context { runtimes, claim_runtimes, started, ..context };
-        let Opened { host, committer } = Host::open(context, Some(marker))?;
+        let Opened { host, committers } = Host::open(context, Some(marker))?;
         let reporting = async {
             loop {
                 assert_eq!(self.disk.state().condemned, None, "this disk was never damaged");
@@ -301,7 +304,7 @@ impl SimulatedNode {
         tokio::select! {
             biased;
             () = self.killed.notified() => Ok(()),
-            fault = committer.run() => fault,
+            fault = try_join_all(committers.into_iter().map(Committer::run)) => fault.map(drop),
             fault = host.clone().run(callers.boxed_local()) => Err(fault),
             never = reporting => never,
             never = stopping => never,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
-use leaseflow_store::{Client, Embedded, Error, Phase};
+use leaseflow_store::{Client, Embedded, Error, Node, Phase};
 
 use crate::cluster::{Cluster, assert_holds, write};
 
@@ -182,6 +182,14 @@ async fn only_the_first_and_the_last_damaged_folders_are_kept() {
     let mut notes: Vec<_> = notes.map(|path| fs::read_to_string(path).unwrap()).collect();
     notes.sort();
     assert_eq!(notes, ["first", "last"]);
+}
+
+#[tokio::test]
+async fn a_marker_folder_that_a_reboot_would_not_clear_is_refused() {
+    let on_disk = PathBuf::from(env!("CARGO_TARGET_TMPDIR"));
+    let cluster = Cluster::plan(3, |config| config.marker_directory = Some(on_disk.clone()));
+    let refusal = Node::start(cluster.configs[0].clone()).await.err().expect("it started");
+    assert!(refusal.to_string().contains("is not in memory"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
