@@ -131,7 +131,8 @@ impl Host {
                 disk.erase(*group)?;
             }
         }
-let host = Self { context, queues, marks, berths: RwLock::default(), claim_connections: 0.into() };
+        let host =
+            Self { context, queues, marks, berths: RwLock::default(), claim_connections: 0.into() };
         let berths = host.add_berths();
         let mut seated = berths.iter().filter(|berth| host.context.has_seat_in(berth.group));
         seated.try_for_each(|berth| host.open_replica(berth).map(drop))?;

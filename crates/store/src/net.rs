@@ -111,8 +111,9 @@ pub(crate) enum Service {
 /// What a client sends to a leader, to be logged.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Call {
-    /// So that the leader need not decode it, to know that it can wait and depends on no grant.
-    pub is_write_back: bool,
+    /// A write-back or a trim. So the leader knows, without decoding it, that it can wait and
+    /// depends on no grant.
+    pub is_cleanup: bool,
     pub order: Value,
 }
 

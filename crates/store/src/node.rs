@@ -11,8 +11,8 @@ use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
-use futures::stream::BoxStream;
 use futures::StreamExt;
+use futures::stream::BoxStream;
 use leaseflow_tls::{Port, Transport};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
@@ -23,9 +23,9 @@ use crate::host::{Context, Host, Opened};
 use crate::machine::CacheBudget;
 use crate::metrics::Metrics;
 use crate::net::{Connection, Purpose, tuned};
-use crate::threads::{LogThreads, runtime_of_one_thread, spawn};
 use crate::shape::Tier;
 use crate::status::NodeStatus;
+use crate::threads::{LogThreads, runtime_of_one_thread, spawn};
 use crate::{consensus, http};
 
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
@@ -192,7 +192,7 @@ impl Supervisor {
             log_retained_bytes: self.config.log_retained_bytes,
             buffer_bytes_max: self.config.buffer_bytes_max(),
             cache_budget: CacheBudget::new(self.config.row_cache_bytes(), self.config.shape),
-runtimes: runtimes.each_ref().map(handles),
+            runtimes: runtimes.each_ref().map(handles),
             claim_runtimes: handles(&claim_runtimes),
             epochs: Default::default(),
             started: tokio::time::Instant::now(),

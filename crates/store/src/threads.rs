@@ -16,7 +16,9 @@ use tokio::sync::mpsc;
 use crate::log::commit::Committer;
 use crate::shape::Tier;
 
-pub(crate) fn knob(n: &str, d: u64) -> u64 { std::env::var(n).ok().and_then(|v| v.parse().ok()).unwrap_or(d) }
+pub(crate) fn knob(n: &str, d: u64) -> u64 {
+    std::env::var(n).ok().and_then(|v| v.parse().ok()).unwrap_or(d)
+}
 
 pub(crate) fn set(policy: u64, nice: u64, slice_us: u64) {
     let attributes = libc::sched_attr {
@@ -59,10 +61,11 @@ pub(crate) fn runtime_of_one_thread(name: &'static str) -> io::Result<Runtime> {
 /// Does `work` on a thread of its own, since none may raise its priority again.
 pub(crate) fn in_background<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
     thread::scope(|scope| {
-        let thread = thread::Builder::new().name("checkpoint".into()).spawn_scoped(scope, || {
-            set(knob("POLICY", 0), knob("NICE", 0), knob("SLICE", 0));
-            work()
-        })?;
+        let thread =
+            thread::Builder::new().name("checkpoint".into()).spawn_scoped(scope, || {
+                set(knob("POLICY", 0), knob("NICE", 0), knob("SLICE", 0));
+                work()
+            })?;
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
 }

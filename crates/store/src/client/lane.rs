@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
 use leaseflow_protocol::Value;
-use leaseflow_protocol::store::{RecordRequest, Unavailable};
+use leaseflow_protocol::store::{JournalRequest, RecordRequest, Request, Unavailable};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, Interval, MissedTickBehavior, sleep};
 
@@ -79,8 +79,14 @@ impl Lane {
         let room = room.map_err(|_| Unavailable(format!("too much is queued for {group}")))?;
         let (answer, answered) = oneshot::channel();
         let deadline = Instant::now() + CALL_TIMEOUT;
-        let is_write_back = matches!(order.about_records(), Some(RecordRequest::WriteBack(_)));
-        let call = net::Call { is_write_back, order: request };
+        let is_cleanup = matches!(
+            order,
+            Order::Serve(
+                Request::Records(_, RecordRequest::WriteBack(_))
+                    | Request::Journal(_, JournalRequest::Trim { .. })
+            )
+        );
+        let call = net::Call { is_cleanup, order: request };
         let request = Arc::new(Queued { call, _room: room });
         self.calls.send(Call { request, deadline, answer }).ok();
         Ok(Box::pin(async move {

@@ -1,8 +1,11 @@
 //! Turning the requests of all a group's clients into entries of its log.
 //!
-//! An entry costs every replica far more than a request does. So only a few are in flight, and
-//! whatever arrives meanwhile shares the next. Small write-backs, which no client waits for, also
-//! wait for company. Any other request that finds the group idle goes at once.
+//! An entry costs every replica far more than a request does, so requests share them:
+//!
+//! - One that finds the group idle goes at once.
+//! - While an entry is in flight, the next is [`ENTRY_INTERVAL`] behind it.
+//! - Small write-backs and trims, which no client waits for, go with the next other request, or
+//!   else [`CLEANUP_INTERVAL`] after the last entry.
 
 use std::convert::Infallible;
 use std::io;
@@ -12,7 +15,7 @@ use std::time::Duration;
 use leaseflow_protocol::Value;
 use openraft::raft::ClientWriteResult;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Replica;
 use crate::consensus::{Proposal, Raft, Receipt, Types, leader_in_touch};
@@ -23,10 +26,10 @@ pub(super) const SUBMITTED_BYTES_MAX: usize = 32 << 20;
 /// A proposal takes no more requests once it has this much.
 pub(super) const PROPOSAL_BYTES: usize = 512 << 10;
 const PROPOSALS_IN_FLIGHT_MAX: usize = 4;
-/// Between entries that have only small write-backs.
-const WRITE_BACK_INTERVAL: Duration = Duration::from_millis(20);
+const ENTRY_INTERVAL: Duration = Duration::from_micros(500);
+const CLEANUP_INTERVAL: Duration = Duration::from_millis(20);
 /// One this large is from a recovery or an import, whose next is waiting for it.
-const SMALL_WRITE_BACK_BYTES_MAX: usize = 64 << 10;
+const SMALL_CLEANUP_BYTES_MAX: usize = 64 << 10;
 /// Soon after this long without its quorum, Raft turns proposals down though it still leads.
 const QUORUM_SILENCE_MAX: Duration = Duration::from_millis(200);
 const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -42,8 +45,8 @@ pub(super) struct Submission {
 
 impl Submission {
     fn can_wait(&self) -> bool {
-        let is_small = |call: &Call| call.order.len() <= SMALL_WRITE_BACK_BYTES_MAX;
-        self.calls.iter().all(|call| call.is_write_back && is_small(call))
+        let is_small = |call: &Call| call.order.len() <= SMALL_CLEANUP_BYTES_MAX;
+        self.calls.iter().all(|call| call.is_cleanup && is_small(call))
     }
 }
 
@@ -54,7 +57,7 @@ impl Replica {
         let mut proposed_at = Instant::now();
         loop {
             let turn = turns.clone().acquire_owned().await.map_err(io::Error::other)?;
-            let mut submissions = gather(&mut submitted, proposed_at + WRITE_BACK_INTERVAL).await;
+            let mut submissions = gather(&mut submitted, &turns, proposed_at).await;
             // A stall then costs only its own length, and no client has to send again.
             while self.leading().is_some() && leader_in_touch(raft, QUORUM_SILENCE_MAX).is_none() {
                 sleep(QUORUM_POLL_INTERVAL).await;
@@ -65,7 +68,7 @@ impl Replica {
                 continue;
             }
             let calls = || submissions.iter().flat_map(|submission| &submission.calls);
-            let others = calls().filter(|call| !call.is_write_back).map(|call| &call.order);
+            let others = calls().filter(|call| !call.is_cleanup).map(|call| &call.order);
             let proposal = Proposal {
                 wall_ms: (self.context.wall_ms)(),
                 directive: self.machine.prepare(others),
@@ -89,10 +92,11 @@ impl Replica {
     }
 }
 
-/// Takes all that has arrived. If all of that can wait, it takes more until `due`.
+/// Takes all that has arrived, and then more until the entry is due. The caller has one turn.
 async fn gather(
     submitted: &mut mpsc::UnboundedReceiver<Submission>,
-    due: Instant,
+    turns: &Semaphore,
+    proposed_at: Instant,
 ) -> Vec<Submission> {
     let (mut submissions, mut bytes, mut can_wait) = (Vec::new(), 0, true);
     let mut next = submitted.recv().await;
@@ -103,10 +107,17 @@ async fn gather(
         if bytes >= PROPOSAL_BYTES {
             break;
         }
+        static GAP: std::sync::LazyLock<Duration> =
+            std::sync::LazyLock::new(|| Duration::from_micros(crate::threads::knob("EGAP", 500)));
+        let due = proposed_at + if can_wait { CLEANUP_INTERVAL } else { *GAP };
         next = match submitted.try_recv() {
-            Err(_) if can_wait && Instant::now() < due => {
-                timeout_at(due, submitted.recv()).await.ok().flatten()
-            }
+            // The timer may be a millisecond late, but under load another request comes first.
+            Err(_) if Instant::now() < due => tokio::select! {
+                biased;
+                _idle = turns.acquire_many(PROPOSALS_IN_FLIGHT_MAX as u32 - 1), if !can_wait => None,
+                arrived = submitted.recv() => arrived,
+                () = sleep_until(due) => None,
+            },
             arrived => arrived.ok(),
         };
     }

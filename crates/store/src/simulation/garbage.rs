@@ -95,8 +95,8 @@ proptest! {
             let mut node = directory(SHAPE).dial(0, purpose).await.unwrap();
             node.receive::<()>().await.unwrap();
             for request in requests {
-                let is_write_back = request.len() % 8 == 0;
-                node.send(&Call { is_write_back, order: request.into() }).await.unwrap();
+                let is_cleanup = request.len() % 8 == 0;
+                node.send(&Call { is_cleanup, order: request.into() }).await.unwrap();
                 match node.receive().await.unwrap() {
                     Response::Answer(answer) => drop(decode::<Answer>(&answer).unwrap()),
                     Response::Busy => panic!("a node that is alone was slow to answer"),

@@ -20,8 +20,8 @@ use crate::client::Client;
 use crate::directory::Directory;
 use crate::disk::LogWrite;
 use crate::host::{Context, Host, Opened};
-use crate::machine::CacheBudget;
 use crate::log::commit::Committer;
+use crate::machine::CacheBudget;
 use crate::metrics::Metrics;
 use crate::net::{Connection, Network};
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
@@ -140,7 +140,7 @@ impl World {
                 log_retained_bytes,
                 buffer_bytes_max: log_retained_bytes as usize / 2,
                 cache_budget: CacheBudget::new(16 << 10, identity.shape),
-runtimes: Default::default(),
+                runtimes: Default::default(),
                 claim_runtimes: Vec::new(),
                 epochs: Default::default(),
                 started: tokio::time::Instant::now(),
@@ -284,8 +284,8 @@ impl SimulatedNode {
             Some((Connection::over(listener.accept().await.ok()?.0), listener))
         });
         let marker = Arc::new(self.disk.clone());
-let here = || vec![Handle::current()];
-let (runtimes, claim_runtimes) = ([here(), here()], here());
+        let here = || vec![Handle::current()];
+        let (runtimes, claim_runtimes) = ([here(), here()], here());
         let started = tokio::time::Instant::now();
         let context = Context { runtimes, claim_runtimes, started, ..context };
         let Opened { host, committers } = Host::open(context, Some(marker))?;
