@@ -28,6 +28,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [Changing its nodes while it serves](membership.md)
 - [Moving slots to new groups](moving-slots.md)
 - [Making it fast](store-speed.md), and [where a quorum write's time goes](quorum-write.md)
+- [A path of their own for journals](journal-path.md): two logs, paced entries, and priorities
 - [Keeping its tables out of the way](pacing.md) of its log and its answers
 - [Large tables](large-tables.md): cold lookups, room for merges, and exports
 - [Listing keys by prefix](listing-keys.md)

@@ -63,7 +63,8 @@ pub(crate) struct Packed {
 
 impl Proposal {
     pub(crate) fn pack(&self) -> Packed {
-        let encoded = encode(self);
+        let bytes = OVERHEAD_BYTES + self.orders.iter().map(request_bytes).sum::<usize>();
+        let encoded = encode_after(Vec::with_capacity(bytes), self);
         Packed { unpacked_bytes: encoded.len(), bytes: lz4_flex::block::compress(&encoded).into() }
     }
 }
@@ -161,6 +162,10 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our own types can be encoded")
 }
 
+pub(crate) fn encode_after(start: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, start).expect("our own types can be encoded")
+}
+
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
@@ -184,7 +189,7 @@ pub(crate) async fn background<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     match Handle::current().runtime_flavor() {
-        RuntimeFlavor::CurrentThread => work(),
-        _ => tokio::task::spawn_blocking(|| threads::in_background(work)).await?,
+        RuntimeFlavor::CurrentThread => blocking(work).await,
+        _ => blocking(|| threads::in_background(work)).await,
     }
 }

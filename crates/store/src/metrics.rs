@@ -12,13 +12,14 @@ use crate::shape::{Group, Tier};
 use crate::status::{GroupStatus, NodeStatus, Phase};
 
 type ByGroup<M> = Family<[(&'static str, String); 1], M>;
+type ByLog<M> = Family<[(&'static str, &'static str); 1], M, fn() -> M>;
 
 /// Clones count together.
 #[derive(Clone)]
 pub(crate) struct Metrics {
     requests: ByGroup<Counter>,
     pub log_bytes: Counter,
-    log_sync_seconds: Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>,
+    log_sync_seconds: ByLog<Histogram>,
     pub snapshots_installed: Counter,
     pub faults: Counter,
 }

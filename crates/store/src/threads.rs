@@ -1,9 +1,8 @@
-//! A node's threads, and which of them get a core first.
+//! A node's threads.
 //!
-//! A commit waits for the claims' threads, and for the journals' Raft and log. Those ask
-//! the scheduler for short turns, which lets them cut in when they wake. Checkpoints yield
-//! to everything. Neither needs any privilege, and where the system refuses or ignores
-//! that, a thread runs as any other does.
+//! A commit waits for `store-claims`, `journals-raft` and `journals-log`, which do nothing else.
+//! Checkpoints and merges run at a low priority. The records' Raft threads do not, since they
+//! take the lock that claims read under.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,24 +15,8 @@ use tokio::sync::mpsc;
 use crate::log::commit::Committer;
 use crate::shape::Tier;
 
-pub(crate) fn knob(n: &str, d: u64) -> u64 {
-    std::env::var(n).ok().and_then(|v| v.parse().ok()).unwrap_or(d)
-}
-
-pub(crate) fn set(policy: u64, nice: u64, slice_us: u64) {
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: policy as u32,
-        sched_flags: 0,
-        sched_nice: nice as i32,
-        sched_priority: 0,
-        sched_runtime: slice_us * 1000,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the call only reads `attributes`, whose size it is told.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &attributes, 0) };
-}
+/// A tenth of an ordinary thread's share, so that it still ends on a machine that is full.
+const BACKGROUND_NICENESS: i32 = 10;
 
 pub(crate) fn spawn<T: Send + 'static>(
     name: &str,
@@ -49,11 +32,6 @@ pub(crate) fn runtime_of_one_thread(name: &'static str) -> io::Result<Runtime> {
     runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .thread_name_fn(move || name().into())
-        .on_thread_start(|| match thread::current().name().unwrap() {
-            "journals-raft" | "store-claims" => set(0, 0, knob("URGENT", 0)),
-            "records-raft" => set(knob("RPOLICY", 0), 0, knob("RSLICE", 0)),
-            _ => set(0, 0, 0),
-        })
         .enable_all()
         .build()
 }
@@ -63,7 +41,8 @@ pub(crate) fn in_background<T: Send>(work: impl FnOnce() -> io::Result<T> + Send
     thread::scope(|scope| {
         let thread =
             thread::Builder::new().name("checkpoint".into()).spawn_scoped(scope, || {
-                set(knob("POLICY", 0), knob("NICE", 0), knob("SLICE", 0));
+                // On Linux this is for one thread, and needs no privilege.
+                rustix::process::nice(BACKGROUND_NICENESS).ok();
                 work()
             })?;
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
@@ -87,9 +66,6 @@ impl LogThreads {
         for (tier, committer) in Tier::ALL.into_iter().zip(committers) {
             let report_end = self.report_end.clone();
             self.threads.push(spawn(&format!("{}-log", tier.name()), move || {
-                if tier == Tier::Journals {
-                    set(0, 0, knob("URGENT", 0));
-                }
                 let ended = executor::block_on(committer.run());
                 report_end.try_send(()).ok();
                 ended

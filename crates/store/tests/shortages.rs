@@ -11,10 +11,13 @@ mod inject;
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
 
 use futures::future::join_all;
+use leaseflow_contract::{insist, records};
+use leaseflow_protocol::store::{JournalRequest, Request, Sequence};
+use leaseflow_protocol::{Key, Tenure};
 use tokio::time::{sleep, timeout};
 
 use self::cluster::{Cluster, assert_holds, write};
@@ -114,4 +117,25 @@ async fn the_tables_outlive_every_shortage() {
 async fn the_nodes_own_files_outlive_every_shortage() {
     let unused = [Operation::Write, Operation::Resize, Operation::Rename, Operation::Remove];
     outlive_all(Owner::Node, &unused).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[allow(clippy::await_holding_lock, reason = "holding it is the fault")]
+async fn appends_go_on_while_the_log_of_records_is_stuck() {
+    let cluster = Cluster::up(3, |_| ()).await;
+    let (client, disk) = (cluster.client().await, Arc::new(RwLock::new(())));
+    let (stuck, waited_for) = (disk.write().unwrap(), disk.clone());
+    let _injection = Injection::under(cluster.scratch.path(), move |tried, path| {
+        if tried == Operation::Sync && path.parent()?.ends_with("log/records") {
+            drop(waited_for.read());
+        }
+        None
+    });
+    let key = Key::user("key");
+    let put = timeout(WHILE_SERVING, records::put(&client, &key, "value".into())).await;
+    let append = JournalRequest::Append { sequence: Sequence(1), entry: "entry".into() };
+    let append = insist(&client, Request::Journal(Tenure(1), append));
+    let appended = timeout(Duration::from_secs(60), append).await;
+    drop(stuck);
+    assert!(put.is_err() && appended.is_ok());
 }

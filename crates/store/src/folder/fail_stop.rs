@@ -21,6 +21,8 @@ use super::direct::DirectWriter;
 /// For one opening of one log. Clones are the same.
 #[derive(Clone, Default)]
 pub(super) struct FailStop {
+    /// How many files were waiting to be used again, at the opening.
+    pub spare_files: u64,
     fault: Arc<OnceLock<Fault>>,
     /// The log's files that raft-engine has yet to open.
     unopened: Arc<Mutex<BTreeSet<PathBuf>>>,
@@ -45,11 +47,12 @@ pub(super) struct Writer {
 
 impl FailStop {
     pub(super) fn over(directory: &Path) -> io::Result<Self> {
-        let system = Self::default();
+        let mut system = Self::default();
         fs::create_dir_all(directory)?;
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
             let name = path.file_name().and_then(|name| name.to_str()?.split_once('.'));
+            system.spare_files += u64::from(matches!(name, Some((_, "raftlog.reserved"))));
             if let Some((number, "raftlog" | "rewrite")) = name
                 && number.len() == 16
                 && number.parse::<u64>().is_ok()

@@ -66,7 +66,8 @@ impl Drop for Injection {
 }
 
 fn failure(operation: Operation, path: impl FnOnce() -> PathBuf) -> Option<c_int> {
-    let rules = RULES.read().unwrap();
+    // Copied, since a rule may take its time.
+    let rules = RULES.read().unwrap().clone();
     let path = (!rules.is_empty()).then(path)?;
     rules.iter().find_map(|rule| rule(operation, &path))
 }

@@ -20,7 +20,7 @@ use super::damage::{Fault, Place, Suspects};
 use super::fail_stop::FailStop;
 use super::sync_directory;
 use crate::config::NodeConfig;
-use crate::consensus::{Entry, decode};
+use crate::consensus::{Entry, decode, encode_after};
 use crate::disk::{Header, LogWrite};
 use crate::log::index::Index;
 use crate::shape::{Group, Tier};
@@ -61,17 +61,22 @@ impl Logs {
         let groups = node.shape.groups_per_node(tier) as u64;
         let retained_bytes = node.log_retained_bytes;
         let file_bytes = FILE_BYTES_MAX.min(retained_bytes);
+        let guard = Guard { files: FailStop::over(&directory)?, tier, suspects };
+        sync_directory(&data.join(DIRECTORY))?;
+        let spare_files = guard.files.spare_files;
         let config = Config {
             dir: directory.to_string_lossy().into_owned(),
             target_file_size: ReadableSize(file_bytes),
             // Beyond this, idle groups' entries are moved so that old files can go.
             purge_threshold: ReadableSize(file_bytes + groups * retained_bytes),
+            // It makes none, but keeps those that it has. Freeing them all would stall the disk.
+            prefill_for_recycle: true,
+            // It allows half as much again as this.
+            prefill_limit: Some(ReadableSize(spare_files * 2 / 3 * file_bytes)),
             // Their leaders have compressed the entries.
             batch_compression_threshold: ReadableSize(0),
             ..Config::default()
         };
-        let guard = Guard { files: FailStop::over(&directory)?, tier, suspects };
-        sync_directory(&data.join(DIRECTORY))?;
         let files = guard.files.clone().into();
         let logs =
             Self { engine: guard.run(|| Engine::open_with_file_system(config, files))?, guard };
@@ -240,8 +245,7 @@ fn fault_of_panic(panic: &(dyn Any + Send)) -> Fault {
 
 fn to_stored(entry: &Entry) -> BytesValue {
     let number = number(entry.log_id.index).to_le_bytes().to_vec();
-    let value = postcard::to_extend(entry, number).expect("an entry can be encoded");
-    BytesValue { value, ..BytesValue::default() }
+    BytesValue { value: encode_after(number, entry), ..BytesValue::default() }
 }
 
 /// Raft counts entries from 0, and raft-engine from 1.

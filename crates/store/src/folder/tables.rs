@@ -70,9 +70,6 @@ impl Tables {
     }
 
     pub(super) fn reclaim(&self) {
-        if crate::threads::knob("SHRED", 1) == 0 {
-            return;
-        }
         self.shredder.lock().expect("no holder panics").work();
     }
 

@@ -107,9 +107,7 @@ async fn gather(
         if bytes >= PROPOSAL_BYTES {
             break;
         }
-        static GAP: std::sync::LazyLock<Duration> =
-            std::sync::LazyLock::new(|| Duration::from_micros(crate::threads::knob("EGAP", 500)));
-        let due = proposed_at + if can_wait { CLEANUP_INTERVAL } else { *GAP };
+        let due = proposed_at + if can_wait { CLEANUP_INTERVAL } else { ENTRY_INTERVAL };
         next = match submitted.try_recv() {
             // The timer may be a millisecond late, but under load another request comes first.
             Err(_) if Instant::now() < due => tokio::select! {
