@@ -38,7 +38,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 
 - [Rust for the system, TypeScript for its users](language.md)
 - [Running workflows](function-runtime.md): a heap that is rolled back
-- [What a call costs](call-cost.md): our own JSON reader, and why a call is not twice as fast
+- [What a call costs](call-cost.md): our own JSON reader, and immortal objects
 - [The shell](worker-shell.md) around the engine, [its CPU and memory](worker-speed.md), [its threads and delays](worker-threads.md), and [the engine's thread and the graph](engine-thread.md)
 - [Overload](overload.md): admitting by how long work takes, and pacing refusals
 - [Hundreds of workers](hundreds-of-workers.md): an overload that did not end, and what a thin worker costs

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The rides of the busiest city run one after another, so the cost of one call bounds the whole cluster. One run of Kestrel's settle took 27 to 29 µs on a worker's executor, about four fifths of it in the sandbox. The aim was 12. **That was missed:** a small call is now about an eighth cheaper, and a large value 1.5 to 6 times.
+The rides of the busiest city run one after another, so the cost of one call bounds the whole cluster. One run of Kestrel's settle took 27 to 29 µs on a worker's executor, about four fifths of it in the sandbox. The aim was 12. **That was missed:** a small call is now about a third cheaper, and a large value 1.5 to 6 times.
 
 ## How it was measured
 
@@ -26,7 +26,7 @@ No call makes a system call, `tx`'s methods have no JavaScript wrappers, and Qui
 - **The writer** copies a plain string once, and prints fractions with Dragonbox.
 - **The first shapes of every object and closure** are in the snapshot, which gave about 3%.
 
-| Best µs a call | Before | After |
+| Best µs a call, without the patch below | Before | After |
 |---|---|---|
 | Kestrel's `run` | 10.0 | 8.6 to 9.0 |
 | Kestrel's `keys` | 4.1 | 3.9 |
@@ -61,7 +61,7 @@ The wrong guess was that most hot pages come from allocation. With none in the s
 
 ## Immortal objects
 
-CPython's remedy for that (PEP 683) is to stop counting references to objects that will never be freed. It takes a patch of about 50 lines to QuickJS, which also stops a call from allocating in the snapshot's pools. A settle then has 8 hot pages.
+CPython's remedy for that (PEP 683) is to stop counting references to objects that will never be freed. It takes [a patch](../crates/runtime/quickjs.patch) to QuickJS, which also stops a call from allocating in the snapshot's pools. A settle then has 8 hot pages.
 
 | Best µs a call | Without | With |
 |---|---|---|
@@ -70,8 +70,10 @@ CPython's remedy for that (PEP 683) is to stop counting references to objects th
 | 500 workflows, 20 in use by turns | 9.2 | 6.2 |
 | 500 workflows, all in use by turns | 20.0 | 6.5 |
 
-It is not in use. The price is a fork: some 80,000 lines of C in this repository, whose security fixes we would merge by hand.
+That is the design in use. The patch also makes a closure with its shape, and having our own build let us pass `-fno-semantic-interposition`. Kestrel's `run` then takes **6.9 µs beside the old code's 10.4** (9.0 and 14.4 in the median round). Large values cost what they did without it.
+
+The price is that [`build.rs`](../crates/runtime/build.rs) finds `rquickjs-sys`'s source in Cargo's home and compiles the interpreter a second time, and that each new version needs the patch carried over. What a call hangs on one of the module's objects, and then drops with it, now counts as memory until the call ends. One mistake is easy to repeat: while new pools were still linked to the snapshot's, 23 pages were hot.
 
 ## Learned `keys` patterns stay
 
-Calling Kestrel's `keys` takes 3.9 µs at best and 5.7 in the median round. Its [learned pattern](function-runtime.md#not-calling-keys) takes 0.3 and 0.5. The difference is about a twentieth of all the CPU that a settle may use, and it falls on the threads that read requests.
+Calling Kestrel's `keys` takes 2.1 µs at best and 3.0 in the median round. Its [learned pattern](function-runtime.md#not-calling-keys) takes 0.3 and 0.4. If a worker is twice as slow at this too, the difference is about 4 of the 100 µs that a settle may use in all, and it falls on the threads that read requests.

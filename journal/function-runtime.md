@@ -56,7 +56,7 @@ Tried without a gain that stood out from the noise, and dropped:
 | Align the snapshot to cache lines | 18.6 | 18.7 |
 | Compare each cache line and copy those that differ: AVX-512 / portable | 16.4 / 20.2 | 18.6 |
 
-The AVX-512 median was worse (23.9 against 19.7), so it is worth another look on a quiet machine. That, and a JSON parser of our own, were [tried later](call-cost.md).
+The AVX-512 median was worse (23.9 against 19.7), so it is worth another look on a quiet machine. [Later work](call-cost.md) tried that again, wrote a JSON parser, and cut the hot pages to 8.
 
 QuickJS makes each built-in function when it is first used, so every call made `map`, `floor` and the rest anew. The prelude now touches the common ones before the snapshot. Kestrel's `run` went from 37 hot pages to 34, and from 15.1 µs to 14.0 in the quietest of three rounds on a busy machine. Writing plain strings without serde gained nothing.
 

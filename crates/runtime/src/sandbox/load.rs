@@ -144,6 +144,14 @@ fn settle_heap(context: Context) {
     quickjs!(JS_ComputeMemoryUsage(context.runtime(), &mut usage));
     let threshold = usage.malloc_size + BYTES_BEFORE_COLLECTING;
     quickjs!(JS_SetGCThreshold(context.runtime(), threshold as _));
+    // Otherwise merely using a function, a shape or a name would make its page hot.
+    // SAFETY: the runtime is the running guest's, and is never freed.
+    unsafe { JS_SealRuntime(context.runtime()) };
+}
+
+unsafe extern "C" {
+    /// From `quickjs.patch`.
+    fn JS_SealRuntime(runtime: *mut sys::JSRuntime);
 }
 
 /// Replaces the `text` buffer with a module's name or specifier.

@@ -95,7 +95,5 @@ for (const builtIn of [Object, Array, String, Number, Math, JSON, Map, Set]) {
   Object.getOwnPropertyDescriptors(builtIn.prototype ?? {});
 }
 
-// A new object passes through one shape for each property, and QuickJS builds any that no live
-// object has. These are the shapes that every `{}` and every closure starts with.
-const bareFunction = () => Object.create(Function.prototype);
-host.shapes = [{}, bareFunction(), Object.defineProperty(bareFunction(), "length", { configurable: true })];
+// QuickJS builds any shape that no live object has, and every `{}` starts with this one.
+host.emptyObject = {};

@@ -64,6 +64,28 @@ fn that_holds_for_a_call_that_writes_more_pages_than_are_tracked() {
 }
 
 #[test]
+fn what_the_module_made_survives_being_changed_dropped_and_collected() {
+    let main = main_with(
+        "const seen = [kept.self.text, kept.steps.next().value, shared.b];
+        for (let i = 0; i < 100; i++) kept[`name${i}`] = globalThis[`name${i}`] = { kept };
+        delete shared.a;
+        const { late } = Object.assign(kept, { late: [seen], text: null, steps: null });
+        kept = null;
+        for (let i = 0; i < 300; i++) { const o = [new ArrayBuffer(50000), 'xx'.repeat(i)]; o.push(o) }
+        return [late, shared, twin, globalThis.name99.kept.name0.kept.late === late]",
+    );
+    let mut sandbox = load(&format!(
+        "let kept = {{ text: 'ab'.repeat(3), steps: (function* () {{ yield 7 }})() }};
+        kept.self = kept;
+        const shared = {{ a: 1, b: 2 }}, twin = {{ a: 3, b: 4 }}; {main}"
+    ));
+    for _ in 0..3 {
+        let expected = r#"[[["ababab",7,2]],{"b":2},{"a":3,"b":4},true]"#;
+        assert_eq!(run(&mut sandbox, "main"), committed(expected));
+    }
+}
+
+#[test]
 fn fresh_memory_holds_nothing_from_an_earlier_call() {
     let mut sandbox = load(&main_with(
         "const bytes = new Uint8Array(10000), seen = bytes.some(Boolean);

@@ -1,0 +1,54 @@
+//! Builds QuickJS's interpreter with `quickjs.patch` applied. `journal/call-cost.md` has the gain.
+//!
+//! - `JS_SealRuntime` makes every object immortal and every pool full, so that a call writes to
+//!   few pages of the snapshot.
+//! - A pool's blocks are threaded as they are first used, and the last empty pool is kept.
+//! - A closure is made with its shape, instead of gaining two properties in turn.
+//!
+//! The source is `rquickjs-sys`'s, which also supplies the bindings and the other C files. The
+//! linker takes our interpreter, since it comes first and is the only one with `JS_SealRuntime`.
+//! Were it to take both, it would fail on their duplicate symbols.
+
+use std::error::Error;
+use std::path::PathBuf;
+use std::{env, fs};
+
+/// The same version as in `Cargo.toml`.
+const PACKAGE: &str = "rquickjs-sys-0.15.0";
+/// Names that package's folder, for a build that does not take it from a registry.
+const PACKAGE_VARIABLE: &str = "RQUICKJS_SYS_DIR";
+
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo::rerun-if-changed=quickjs.patch");
+    println!("cargo::rerun-if-env-changed={PACKAGE_VARIABLE}");
+    let missing = format!("{PACKAGE} is not in Cargo's home; set {PACKAGE_VARIABLE} to its folder");
+    let sources = find_package().ok_or(missing)?.join("quickjs");
+
+    let original = fs::read_to_string(sources.join("quickjs.c"))?;
+    let patch = fs::read_to_string("quickjs.patch")?;
+    let patched = PathBuf::from(env::var("OUT_DIR")?).join("quickjs.c");
+    fs::write(&patched, diffy::apply(&original, &diffy::Patch::from_str(&patch)?)?)?;
+
+    cc::Build::new()
+        .file(patched)
+        .include(sources)
+        .define("_GNU_SOURCE", None)
+        .define("NDEBUG", None)
+        // Otherwise no exported function is inlined, and most of the hot ones are exported.
+        .flag_if_supported("-fno-semantic-interposition")
+        .flag_if_supported("-fno-plt")
+        .warnings(false)
+        .try_compile("patched_quickjs")?;
+    Ok(())
+}
+
+/// Cargo unpacks every dependency before it builds any, but tells no build script where.
+fn find_package() -> Option<PathBuf> {
+    if let Some(folder) = env::var_os(PACKAGE_VARIABLE) {
+        return Some(folder.into());
+    }
+    let default_home = || Some(env::home_dir()?.join(".cargo"));
+    let home = env::var_os("CARGO_HOME").map(PathBuf::from).or_else(default_home)?;
+    let registries = fs::read_dir(home.join("registry/src")).ok()?.flatten();
+    registries.map(|registry| registry.path().join(PACKAGE)).find(|folder| folder.is_dir())
+}
