@@ -38,6 +38,31 @@ Now answers come first, outside that budget. The same run holds 400,000, and one
 
 That loop still took one release a turn, beside any number of resends. On a starved machine (load average 130 to 175) with most requests being resent, new ones went out 5 s late. It now takes every queued release, and they went out 2.4 s late. Under that load 200,000 a second cost 4.6 µs each, but the one overwhelmed sender carried only 169,000. We could not tell the change's part in that from the machine's.
 
+## At 250,000 a second, beside the cluster
+
+Against the throwaway server, on a shared machine. CPU is the senders' threads', for each request.
+
+| | Before | After |
+|---|---|---|
+| Batched, 250,000 a second on 3 senders | 6.8 and 7.3 µs | 4.9 to 6.2 µs |
+| Plain HTTP, 50,000 a second | 82 µs, on 8 senders | 19 µs on 2, of which 12 in the kernel |
+
+- **HTTP** went through reqwest, and 100,000 a second would have taken 8 cores. It is now one write and one read on a
+  pooled socket. Under TLS that first fell over at 2,000 a second: slow handshakes made requests wait, and each that
+  waited began another. So only four are made at a time.
+- **The batched protocol** had no one large cost. A seventh was allocating and copying futures, so all but the usual path is boxed.
+- **The throwaway server flattered the generator.** Beside a real cluster on a quiet machine, one sender at 90,000 a second
+  was 75% busy, and late by 5.7 ms at p99. Raising its priority cut its time in the run queue from 1.06 to 0.22 µs a
+  request, and its lateness to 2.4 ms, in one run each. So it has that priority, and there is one sender for each 60,000.
+
+## Setting up
+
+Importing costs the cluster about 15 µs of CPU a key, of which the generator has under one, so 42 million accounts take
+half a minute however they are sent. `--images` avoids that: the loaded store is saved once, and its tables are hard-linked
+into each new cluster. Reading the books is bound by the store's scan, at about 2.3 million keys a second, and was left alone.
+
+An old ride is a receipt and an outcome: 200 bytes in each replica's tables, loaded at about 200,000 a second on a shared machine.
+
 ## Checking in little memory
 
 Keeping each ride and each name would take gigabytes. Drawing the rides again for the check would tie it to the traffic's timing. Instead:

@@ -93,6 +93,8 @@ impl<'a, S: Subject> Workload<'a, S> {
         let each = self.testbed.sender_per_second(self.args);
         let senders_max = traffic.worker_count / self.args.part.count;
         let sender_count = self.args.sender_count(plan.effort_per_second(), each).min(senders_max);
+        // The busiest has as many workers with these, so more would only add wake-ups.
+        let sender_count = senders_max.div_ceil(senders_max.div_ceil(sender_count));
         let connect = self.testbed.connector(self.names, self.args, sender_count);
         let load = Load::new(traffic, self.referee.clone());
         let (timeline, (readings, threads), acted) = tokio::try_join!(

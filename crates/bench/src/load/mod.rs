@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
+use rustix::process::setpriority_process;
+use rustix::thread::gettid;
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -26,6 +28,7 @@ use crate::traffic::{Schedule, Share, Traffic};
 
 /// Time for the senders to start before anything is due.
 const START_DELAY: Duration = Duration::from_millis(200);
+const SENDER_NICENESS: i32 = -15;
 
 /// One stretch of load, as all its senders share it.
 pub(crate) struct Load {
@@ -87,6 +90,9 @@ async fn on_own_thread<T: Send + 'static>(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (mut sender, receiver) = oneshot::channel();
     thread::Builder::new().name("sender".to_owned()).spawn(move || {
+        // A sender stands for clients on other machines, which would not queue for the cluster's
+        // cores. Without the right to do this, it is only later, and the report says by how much.
+        _ = setpriority_process(Some(gettid()), SENDER_NICENESS);
         runtime.block_on(async {
             tokio::select! {
                 result = work() => drop(sender.send(result)),

@@ -137,7 +137,7 @@ impl<'a> Sender<'a> {
         };
         let given_up = stream::iter(std::mem::take(&mut self.given_up));
         let mut cancels = given_up.map(cancel).buffer_unordered(CANCELS_AT_ONCE);
-        while let Some((sent, attempt)) = cancels.next().await {
+        while let Some((sent, attempt)) = unconstrained(cancels.next()).await {
             match attempt {
                 Attempt::Decided { reply: Reply::Cancelled, .. } => {}
                 Attempt::Decided { reply, .. } => self.accept(&sent, &reply),

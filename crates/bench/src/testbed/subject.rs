@@ -14,7 +14,7 @@ use crate::postgres_tuning;
 use crate::report::Setting;
 use crate::system::{Subject, System};
 
-const BATCHED_SENDER_PER_SECOND: f64 = 100_000.0;
+const BATCHED_SENDER_PER_SECOND: f64 = 60_000.0;
 const HTTP_SENDER_PER_SECOND: f64 = 25_000.0;
 const ROUND_TRIP_TIMEOUT: Duration = Duration::from_secs(10);
 
