@@ -191,6 +191,10 @@ journaled, and work that would wait for a disk takes simulated time, so that a c
 checkpoint, even once written, since an offer may be made twice. But not once a merge has dropped the tombstone that had beaten it. The
 half is now dropped as soon as it is written.
 
+**A hunt of 100 more seeds found a deadlock.** A parent lost its leader with a page on its way to a child, while a worker was dead. No page
+leaves during grace, not even a second copy. Grace waited for that worker's retirement, and retirement for the page. The model could not see
+this, as it checks no progress. A page that has left is now sent again at any time.
+
 Of 12 bugs planted in the store, the seeds at first missed six. Late write-backs were drawn from all history, and so were nearly all far
 below the floor. Recent ones catch one more. Two windows are too narrow for chance, and have scripts, and one bug was in code that only RocksDB
 calls. The last two could not be made to show at all, so we cannot say that their guards are tested: a leader that would reuse its epoch

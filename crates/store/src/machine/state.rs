@@ -128,8 +128,14 @@ impl State {
             }
             (Step::Release(places), Shard::Records(records)) => {
                 // No grant may be left behind, in this leader's table or with a client (S10).
-                if is_prepared && records.awaited().is_empty() && territory.release(shape, places) {
-                    return Effect::Unread(Query::Parcel(places.clone()));
+                let may_release = is_prepared && records.awaited().is_empty();
+                // But a page that is on its way must arrive, even during grace: recovery may
+                // have to write to it before it can retire the tenure that is awaited.
+                let released = &territory.places.start;
+                let end = if may_release { &places.end } else { released.min(&places.end) };
+                let places = places.start.clone()..end.clone();
+                if !places.is_empty() && territory.release(shape, &places) {
+                    return Effect::Unread(Query::Parcel(places));
                 }
             }
             (Step::Adopt(parcel), Shard::Records(records)) => {
@@ -224,24 +230,48 @@ fn read_page(rows: Rows<'_>, bytes_max: usize) -> io::Result<(Vec<Fact>, Place)>
 
 #[cfg(test)]
 mod tests {
-    use leaseflow_machines::MemoryTable;
-    use leaseflow_protocol::store::Shard;
+    use leaseflow_machines::{Directive, Epoch, MemoryTable};
+    use leaseflow_protocol::{Tenure, store};
 
     use super::*;
+
+    const SHAPE: Shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_groups: 1 };
+    const PARENT: Group = Group::Records(store::Shard(0));
+
+    fn take(state: &mut State, step: Step, is_prepared: bool) -> Effect {
+        let setting = Setting { shape: SHAPE, group: PARENT, wall_ms: 0, is_prepared };
+        state.apply(&mut MemoryTable::new(), &Order::Step(step), setting)
+    }
+
+    fn parent() -> State {
+        let mut state = State::first(SHAPE, PARENT);
+        take(&mut state, Step::Beget(Group::Records(store::Shard(1)), [0].into()), true);
+        state
+    }
+
+    /// Asks for the slots before `end`, and says where the parcel ends, if there is one.
+    fn release(state: &mut State, end: u16, is_prepared: bool) -> Option<Place> {
+        match take(state, Step::Release(Place::of_slot(0)..Place::of_slot(end)), is_prepared) {
+            Effect::Unread(Query::Parcel(places)) => Some(places.end),
+            _ => None,
+        }
+    }
 
     /// It may have been proposed before the epoch began, and grants made there since.
     #[test]
     fn a_page_is_released_only_by_the_leader_that_put_its_grants_ahead() {
-        let shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_groups: 1 };
-        let [group, child] = [0, 1].map(|number| Group::Records(Shard(number)));
-        let mut state = State::first(shape, group);
-        let mut take = |step, is_prepared| {
-            let setting = Setting { shape, group, wall_ms: 0, is_prepared };
-            state.apply(&mut MemoryTable::new(), &Order::Step(step), setting)
-        };
-        take(Step::Beget(child, [0].into()), true);
-        let release = Step::Release(Place::of_slot(0)..Place::of_slot(1));
-        assert!(matches!(take(release.clone(), false), Effect::Answer(_)));
-        assert!(matches!(take(release, true), Effect::Unread(Query::Parcel(_))));
+        assert_eq!(release(&mut parent(), 1, false), None);
+        assert_eq!(release(&mut parent(), 1, true), Some(Place::of_slot(1)));
+    }
+
+    #[test]
+    fn during_grace_a_page_on_its_way_is_sent_again_and_no_other() {
+        let mut state = parent();
+        release(&mut state, 1, true);
+        let Shard::Records(records) = &mut state.shard else { unreachable!() };
+        let register = Directive { register: vec![Tenure(1)], ..Directive::default() };
+        records.apply_directive(&mut MemoryTable::new(), &register);
+        records.enter(Epoch(1));
+        assert_eq!(release(&mut state, 2, true), Some(Place::of_slot(1)));
     }
 }

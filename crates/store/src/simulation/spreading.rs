@@ -10,12 +10,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use leaseflow_contract::records::{put, scan_all};
 use leaseflow_protocol::store::{Listing, RecordRequest, Request, Shard, Store};
-use leaseflow_protocol::{Fact, Key, Record, Space, Token, Value};
+use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Token, Value};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
 
-use super::bookkeeper::{BOOKKEEPERS, Bookkeeper};
+use super::bookkeeper::{BOOKKEEPERS, Bookkeeper, insist};
 use super::faults::{FAULTS, Run, Story};
 use super::moves::choose;
 use super::world::World;
@@ -169,6 +169,27 @@ fn a_parents_floor_stands_still_until_its_child_has_every_page() {
         let Ok(Outcome::Parcel(again)) = again else { panic!() };
         assert_eq!(again.records.floor(), parcel.records.floor());
     });
+}
+
+/// The parent awaits a dead tenure, whose retirement needs every page to have arrived.
+#[test]
+fn a_grace_period_strands_no_page_that_is_on_its_way() {
+    const DEAD: Tenure = Tenure(9);
+    let mut world = with_a_page_on_its_way(async |client, _| {
+        let kept = client.show_after(PARENT, Step::Show).await.unwrap();
+        let mut keys = (0..).map(|number| Key::user(&format!("claimed/{number}")));
+        let key = keys.find(|key| kept.contains(spot_of(key))).unwrap();
+        let claim = RecordRequest::claim(DEAD, vec![key], Vec::new());
+        client.call(Request::Records(Shard(0), claim)).await.unwrap();
+    });
+    world.kill(&[0]);
+    world.start(0);
+    world.heal();
+    let recovery = world.add_client(async |client| {
+        insist(&client, Request::Records(Shard(0), RecordRequest::Retire(DEAD))).await;
+        assert_eq!(scan_all(&client, Space::User).await.len(), 100);
+    });
+    await_end(&mut world, recovery);
 }
 
 #[test]
