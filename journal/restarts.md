@@ -34,15 +34,30 @@ in five minutes. We have no comparison of old and new that shows what this saved
 **A profile showed checksums**, in raft-engine's reads. To read one entry, it reads and checks the whole
 commit that the entry was in. A node that refills an empty disk can make commits of 8 MiB, with entries of every
 group. And at each start, openraft finds where each leader's entries end by bisection, in every group.
-We think that this is the larger cause, and **it is not fixed**. Ending commits at 1 MiB made no difference
-in one run of 200 s on the 32-core machine, whose logs may have been too short to show any.
+It takes both many leaders and large commits, which is why an early trial of smaller commits showed nothing.
 
-Writing one commit as several small batches would cost no more syncs. But raft-engine checks only the last
-batch's entries when it opens, so a loss of power could leave damage that is found later. Saving where each
-leader's entries end would avoid the reads altogether, and needs a new format.
+To bring it about, we ran 31 groups on three nodes under 1,000 jobs a second, and killed the busiest leader over and over.
+Then we emptied each node's disk in turn. The table has the CPU seconds that the three nodes took for a full restart, three or
+four times over. The 32-core machine was shared, so only those can be compared.
 
-**Also not fixed:** old entries are also dropped by the bytes appended since the start. A node that always restarts
-before a group has logged its whole allowance never shortens that log.
+| | At first | After about 100 terms a group | After 220 or more | With refilled disks |
+|---|---|---|---|---|
+| `eb77ac0` | 1.7 to 2.2 | 4.1 to 4.7 | | 195 to 213, at 114 to 162 terms |
+| With a [sparse index](../crates/store/src/log/index.rs) | 1.7 | 1.9 to 2.0 | 2.5 to 2.6 | 15.6, and then 6.4 to 7.3 |
+| And commits of 1 MiB | 1.3 to 1.5 | 1.8 to 2.1 | 1.9 to 2.3 | 6.2, and then 2.3 |
+
+At `eb77ac0` those last restarts took 11 to 18 s. Now, with the machine to ourselves, every node was ready after 0.76 to 0.77 s at first, and
+after 0.77 to 0.94 s with about 300 terms a group and refilled disks.
+
+The index is saved with the log, and says where each leader's entries end, so nothing is searched. Smaller commits cut what the
+first start after a refill reads to apply its entries. Writing one commit as several small batches would cost no more syncs. But
+raft-engine checks only the last batch's entries when it opens, so a loss of power could leave damage that is found later.
+
+**Old entries were dropped by the bytes appended since the start**, so a node that always restarted before a group had logged
+its whole allowance never shortened that log. The same index now carries those counts across a restart.
+
+**The checkpoint owed at a start used up each replica's offset**, so that all later ones fell due together. The offset now
+applies again after any checkpoint that was owed.
 
 ## Two waits of 15 s
 
@@ -54,3 +69,19 @@ On two virtual machines, we froze a worker for 200 ms so that it had such reques
 HTTP sockets to it ended with no answer after 15.0 to 15.3 s. No other call took more than 3.5 s, and that worker
 answered again as soon as it was back. Without the freeze, in two tries, no call took more than 1.1 s.
 The checker waits so long on purpose, to hear what a stale holder says. A client should set a timeout, as the SDKs do.
+
+## Three checks that failed now and then
+
+**The `laggards` test** failed on 12 seeds of 24: those with a quicker network, and so more load. A follower could be sent 32
+requests of any size unanswered, here 56 MB. It had to write them all before it could answer or take a snapshot, and its leader
+kept its log meanwhile. With a bound of 4 MiB, the longest log in 60 seeds had 341 entries, where the test allows 511.
+
+**`seeded_spreading` on seed 91** was never stuck. It leaves two disks of three slow, and has pages of one key, so about 650 pages
+did not fit in the test's 60 s. Measuring the next page while the child takes the last saves one round of Raft in three, and
+was not enough. The test now does not count the time in which a handover gets further.
+
+**`a_missing_table_is_repaired`** failed once, and left no log. It ends by going on from node 0's disk alone. At the time, the term that
+skips a lost node named node 0. If one node heard the order well after the other, node 0 was already leading, was shown a later
+vote for itself, and never served again. `b8b0486` changed that 19 minutes after the test gained this ending. A script of
+that race fails on about three seeds in four with the old line, and on none of 200 without. That this was the failure is our inference.
+It did not recur in 36 runs of twelve copies on one core.
