@@ -24,7 +24,7 @@ async fn a_cluster_grows_and_outlives_the_nodes_that_founded_it() {
 
     let growing = run(place, "cluster up --dir=here --workers=2 --stores=6");
     let grown = Cluster::open(&place.path("here")).unwrap().down_on_drop();
-    assert!(growing.stderr.contains("[15/15] moving"), "{growing:?}");
+    assert!(growing.stderr.contains("[12/12] moving"), "{growing:?}");
     growing.succeeds();
     let stores: Vec<_> = grown.with_role(Role::Store).collect();
     let change = |what| run(place, &format!("stores {what} --stores={}", stores[3].peer_address));

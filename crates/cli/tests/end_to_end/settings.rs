@@ -10,18 +10,19 @@ use crate::harness::{BINARY, Place, leaseflow};
 #[tokio::test]
 async fn flags_override_variables_which_override_the_file() {
     let place = Place::new().await;
-    let port = place.base_port;
+    let (port, markers) = (place.base_port, tempfile::tempdir_in("/dev/shm").unwrap());
     let text = format!(
         r#"cluster-id = "1f"
         index = 0
         name = "from-file"
         dir = "data"
-        marker-dir = "marker"
+        marker-dir = "{markers}"
         stores = ["127.0.0.1:{peer}"]
         listen = "127.0.0.1:{port}"
         peer-listen = "127.0.0.1:{peer}"
         insecure = false
         log-format = "json""#,
+        markers = markers.path().display(),
         peer = port + 1
     );
     let file = place.write("store.toml", &text);

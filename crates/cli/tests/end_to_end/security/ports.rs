@@ -90,8 +90,11 @@ async fn no_node_listens_beyond_loopback_in_the_clear_unless_told_to() {
     let place = Place::new().await;
     let everywhere = SocketAddr::from(([0, 0, 0, 0], place.base_port));
     let worker = "worker --name w --stores 127.0.0.1:1";
-    let store =
-        "store --cluster-id 1 --index 0 --dir store --marker-dir marker --stores 127.0.0.1:1";
+    let markers = tempfile::tempdir_in("/dev/shm").unwrap();
+    let store = &format!(
+        "store --cluster-id 1 --index 0 --dir store --marker-dir {} --stores 127.0.0.1:1",
+        markers.path().display()
+    );
     let start = |command: &str, flags: &str| {
         let line = format!("{command} {flags} {everywhere}");
         leaseflow(&place.path(""), &line.split(' ').collect::<Vec<_>>())
