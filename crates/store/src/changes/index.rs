@@ -28,6 +28,10 @@ fn mark_of(hash: u32) -> u32 {
 }
 
 impl Index {
+    pub(super) fn len(&self) -> usize {
+        self.len
+    }
+
     fn probe(&self, hash: u32) -> impl Iterator<Item = usize> + use<> {
         let count = self.spots.len();
         (0..count).map(move |step| (hash as usize + step) & (count - 1))
@@ -39,10 +43,16 @@ impl Index {
     }
 
     pub(super) fn find(&self, hash: u32, is_key_at: impl Fn(u32) -> bool) -> Option<usize> {
-        self.probe(hash).take_while(|spot| self.spots[*spot].mark != 0).find(|spot| {
-            let Spot { mark, start } = self.spots[*spot];
-            mark == mark_of(hash) && is_key_at(start)
-        })
+        for spot in self.probe(hash) {
+            match self.spots[spot] {
+                Spot { mark: 0, .. } => break,
+                Spot { mark, start } if mark == mark_of(hash) && is_key_at(start) => {
+                    return Some(spot);
+                }
+                Spot { .. } => {}
+            }
+        }
+        None
     }
 
     pub(super) fn start_at(&self, spot: usize) -> u32 {

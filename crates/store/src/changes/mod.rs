@@ -9,29 +9,22 @@
 //! row is empty. An empty one stands for none, since that is all that a table can make of an
 //! offer that had nothing to replace.
 
+mod bucket;
 mod index;
 
-use std::hash::BuildHasher;
-use std::hint::black_box;
-
 use foldhash::HashMap;
-use foldhash::fast::RandomState;
 use itertools::Itertools;
 use leaseflow_protocol::{Record, Stamp};
+use smallvec::SmallVec;
 
-use self::index::Index;
+pub(crate) use self::bucket::Bucket;
 
-/// What a change costs beyond its bytes: its place in an index that may be mostly empty.
-const OVERHEAD_BYTES: usize = 24;
-/// Before each key come its length and its offer's.
-const HEADER_BYTES: usize = 8;
-const CACHE_LINE_BYTES: usize = 64;
-/// A listing takes a few keys from every index. So the rest are sorted only if they are reached.
-const HEAD_KEYS: usize = 32;
+/// Each bucket begins with room for this share of all the bytes, so that few ever have to move.
+const BUCKETS_PER_CAPACITY: usize = 256;
 
-/// How a key begins, which for a record is its space and its slot. Keys that begin alike
-/// have an index of their own. So no index is large enough to stop its thread while it
-/// grows, and a scan sorts only those that it reaches.
+/// How a key begins, which for a record is its space and its slot. Keys that begin alike have
+/// a bucket of their own. So no index is large enough to stop its thread while it grows, a scan
+/// sorts only the buckets that it reaches, and each is sorted within the processor's cache.
 type Stem = [u8; 3];
 
 /// What is to become of one row.
@@ -84,33 +77,12 @@ fn is_newer(offer: &[u8], stored: &[u8]) -> bool {
     stamp(offer) > stamp(stored)
 }
 
-/// At most one offer for each key. None has an allocation of its own.
+/// At most one offer for each key.
 #[derive(Default)]
 pub(crate) struct Changes {
-    bytes: Vec<u8>,
-    indexes: HashMap<Stem, Index>,
-    len: usize,
-    hasher: RandomState,
-}
-
-/// The key and the offer that begin at `start`.
-fn read(bytes: &[u8], start: u32) -> (&[u8], &[u8]) {
-    let (header, rest) = bytes[start as usize..].split_at(HEADER_BYTES);
-    let length = |at: usize| u32::from_le_bytes(first_bytes(&header[at..])) as usize;
-    let (key, rest) = rest.split_at(length(0));
-    (key, &rest[..length(4)])
-}
-
-fn header(key: &[u8], offer: &[u8]) -> [u8; HEADER_BYTES] {
-    (key.len() as u64 | (offer.len() as u64) << 32).to_le_bytes()
-}
-
-fn append(bytes: &mut Vec<u8>, key: &[u8], offer: &[u8]) -> u32 {
-    let start = u32::try_from(bytes.len()).expect("a buffer is written out long before 4 GiB");
-    bytes.extend_from_slice(&header(key, offer));
-    bytes.extend_from_slice(key);
-    bytes.extend_from_slice(offer);
-    start
+    buckets: HashMap<Stem, Bucket>,
+    bucket_capacity_bytes: usize,
+    size_bytes: usize,
 }
 
 /// Padded with zeros, so it never disagrees with the order of keys.
@@ -123,124 +95,61 @@ fn first_bytes<const COUNT: usize>(key: &[u8]) -> [u8; COUNT] {
 }
 
 impl Changes {
-    /// With room for `bytes`, which takes up no memory until it is used.
+    /// With room for about `bytes`, which takes up no memory until it is used.
     pub(crate) fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
+        Self { bucket_capacity_bytes: bytes / BUCKETS_PER_CAPACITY, ..Self::default() }
     }
 
     pub(crate) fn len(&self) -> usize {
-        self.len
+        self.buckets.values().map(Bucket::len).sum()
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
-        self.bytes.len() + self.len * OVERHEAD_BYTES
-    }
-
-    fn hash(&self, key: &[u8]) -> u32 {
-        self.hasher.hash_one(key) as u32
+        self.size_bytes
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        let index = self.indexes.get(&first_bytes(key))?;
-        let spot = index.find(self.hash(key), |start| read(&self.bytes, start).0 == key)?;
-        Some(read(&self.bytes, index.start_at(spot)).1)
+        self.buckets.get(&first_bytes(key))?.get(key)
     }
 
-    /// Brings what is known of `keys` into the processor's cache. Looking them up in turn
-    /// would wait for memory twice for each. Here all those waits overlap.
+    /// Brings the places of `keys` into the processor's cache. Looking them up in turn would
+    /// wait for memory for each. Here all those waits overlap.
     pub(crate) fn warm(&self, keys: impl Iterator<Item: AsRef<[u8]>>) {
-        let locate = |key: &[u8]| Some((self.indexes.get(&first_bytes(key))?, self.hash(key)));
-        let located: Vec<_> = keys.filter_map(|key| locate(key.as_ref())).collect();
-        located.iter().for_each(|(index, hash)| index.touch(*hash));
-        let starts = located.iter().filter_map(|(index, hash)| {
-            index.find(*hash, |_| true).map(|spot| index.start_at(spot))
-        });
-        self.touch(&starts.collect_vec());
-    }
-
-    fn touch(&self, starts: &[u32]) {
-        for start in starts.iter().map(|start| *start as usize) {
-            black_box((self.bytes[start], self.bytes.get(start + CACHE_LINE_BYTES).copied()));
-        }
+        let locate = |key: &[u8]| {
+            self.buckets.get(&first_bytes(key)).map(|bucket| (bucket, bucket.hash(key)))
+        };
+        let located: SmallVec<[_; 32]> = keys.filter_map(|key| locate(key.as_ref())).collect();
+        located.iter().for_each(|(bucket, hash)| bucket.touch(*hash));
     }
 
     /// [Combines](combine) `offer` with any earlier one to `key`.
     pub(crate) fn add(&mut self, key: &[u8], offer: &[u8]) {
-        let (hash, bytes) = (self.hash(key), &mut self.bytes);
-        let index = self.indexes.entry(first_bytes(key)).or_default();
-        let Some(spot) = index.find(hash, |start| read(bytes, start).0 == key) else {
-            self.len += 1;
-            return index.insert(hash, append(bytes, key, offer));
-        };
-        let earlier = read(bytes, index.start_at(spot)).1;
-        let creates = may_create(earlier) || may_create(offer);
-        if is_newer(offer, earlier) {
-            if offer.len() > earlier.len() {
-                index.set_start_at(spot, append(bytes, key, offer));
-            } else {
-                let place = &mut bytes[index.start_at(spot) as usize..];
-                place[..HEADER_BYTES].copy_from_slice(&header(key, offer));
-                place[HEADER_BYTES + key.len()..][..offer.len()].copy_from_slice(offer);
-            }
-        }
-        bytes[index.start_at(spot) as usize + HEADER_BYTES + key.len()] = creates.into();
+        let bucket = self.buckets.entry(first_bytes(key));
+        let bucket = bucket.or_insert_with(|| Bucket::with_capacity(self.bucket_capacity_bytes));
+        let before_bytes = bucket.size_bytes();
+        bucket.add(key, offer);
+        self.size_bytes += bucket.size_bytes() - before_bytes;
     }
 
-    /// Each stem, and the changes to its keys, in no order.
-    pub(crate) fn by_stem(
-        &self,
-    ) -> impl Iterator<Item = (&Stem, impl Iterator<Item = (&[u8], &[u8])>)> {
-        self.indexes.iter().map(|(stem, index)| {
-            let starts = std::iter::once(index).flat_map(|index| {
-                let starts = index.starts().collect_vec();
-                self.touch(&starts);
-                starts
-            });
-            (stem, starts.map(|start| read(&self.bytes, start)))
-        })
+    /// In no order.
+    pub(crate) fn buckets(&self) -> impl Iterator<Item = (&Stem, &Bucket)> {
+        self.buckets.iter()
     }
 
     /// Those to keys from `first` on, in the order of their keys.
     pub(crate) fn sorted_from(&self, first: Vec<u8>) -> impl Iterator<Item = (&[u8], &[u8])> {
         let first_stem: Stem = first_bytes(&first);
-        let indexes = self.indexes.iter().filter(|(stem, _)| **stem >= first_stem);
-        let indexes = indexes.sorted_unstable_by_key(|(stem, _)| **stem);
-        let starts = indexes.flat_map(move |(_, index)| self.sort(index, &first));
-        starts.map(|start| read(&self.bytes, start))
+        let buckets = self.buckets().filter(|(stem, _)| **stem >= first_stem);
+        let buckets = buckets.sorted_unstable_by_key(|(stem, _)| **stem);
+        buckets.flat_map(move |(_, bucket)| bucket.sorted_from(&first))
     }
 
-    /// Where the keys of `index` start, in their order, from `first` on.
-    fn sort<'a>(&'a self, index: &Index, first: &[u8]) -> impl Iterator<Item = u32> + use<'a> {
-        let key_at = |start| read(&self.bytes, start).0;
-        // Numbers are much quicker to compare than keys, and seldom tie.
-        let number = |key: &[u8]| {
-            u128::from_be_bytes(first_bytes(key.get(size_of::<Stem>()..).unwrap_or_default()))
-        };
-        let order = move |left: &(u128, u32), right: &(u128, u32)| {
-            left.0.cmp(&right.0).then_with(|| key_at(left.1).cmp(key_at(right.1)))
-        };
-        let starts = index.starts().collect_vec();
-        self.touch(&starts);
-        let wanted = starts.into_iter().filter(|start| key_at(*start) >= first);
-        let mut rest = wanted.map(|start| (number(key_at(start)), start)).collect_vec();
-        let mut head = Vec::new();
-        if rest.len() > HEAD_KEYS {
-            rest.select_nth_unstable_by(HEAD_KEYS, order);
-            head.extend(rest.drain(..HEAD_KEYS));
-        }
-        let sorted = [head, rest]
-            .into_iter()
-            .flat_map(move |keys| keys.into_iter().sorted_unstable_by(order));
-        sorted.map(|(_, start)| start)
-    }
-
-    /// Keeps the memory that was used, which costs more to map than to fill.
+    /// Keeps most of the memory that was used.
     pub(crate) fn clear(&mut self) {
-        self.bytes.clear();
-        self.len = 0;
-        // Otherwise each index would stay as large as it has ever been.
-        self.indexes.retain(|_, index| !index.is_sparse());
-        self.indexes.values_mut().for_each(Index::clear);
+        self.size_bytes = 0;
+        // Otherwise each would stay as large as it has ever been.
+        self.buckets.retain(|_, bucket| !bucket.is_sparse());
+        self.buckets.values_mut().for_each(|bucket| bucket.clear(self.bucket_capacity_bytes));
     }
 }
 

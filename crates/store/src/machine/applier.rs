@@ -60,10 +60,6 @@ pub(super) struct Frozen {
     changes: Arc<Changes>,
 }
 
-pub(super) fn half_bytes(group: Group, buffer_bytes_max: usize) -> usize {
-    if matches!(group, Group::Records(_)) { buffer_bytes_max } else { 0 }
-}
-
 impl Applier {
     pub(super) fn load(
         group: Group,
@@ -79,7 +75,7 @@ impl Applier {
         Ok(Self {
             table_rows: table.row_count_estimate().into(),
             cache: Arc::new(Cache::new(table, slots.collect(), budget)),
-            buffer: Buffer::new(half_bytes(group, buffer_bytes_max)),
+            buffer: Buffer::new(buffer_bytes_max),
             applied,
             state,
             leader: Mutex::default(),

@@ -16,7 +16,7 @@ use leaseflow_protocol::Value;
 use super::Machine;
 use super::applier::Applier;
 use super::records::{RowKey, record_of, row_key};
-use crate::consensus::{blocking, decode};
+use crate::consensus::{background, decode};
 use crate::order::{ClaimOutcome, Order, Step};
 use crate::territory::{Territory, spot_of};
 
@@ -46,7 +46,7 @@ impl Machine {
         applier.leader.lock().take();
         let cache = applier.cache.clone();
         // Gigabytes take a while to free.
-        tokio::spawn(blocking(move || {
+        tokio::spawn(background(move || {
             cache.clear();
             Ok(())
         }));
@@ -57,7 +57,7 @@ impl Machine {
         loop {
             let cache = self.applier.read().cache.clone();
             if cache.slots_to_filter().next().is_some() {
-                blocking(move || cache.build_filters()).await?;
+                background(move || cache.build_filters()).await?;
             } else {
                 tokio::time::sleep(FILTER_CHECK_INTERVAL).await;
             }

@@ -27,7 +27,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::RwLock;
 use tokio::sync::Mutex;
 
-use self::applier::{Applier, half_bytes};
+use self::applier::Applier;
 pub(crate) use self::cache::CacheBudget;
 pub(crate) use self::records::is_obsolete_row;
 pub(crate) use self::saved::{Applied, Saved};
@@ -81,7 +81,7 @@ impl Machine {
     ) -> io::Result<(Self, Option<LogId>)> {
         let applier = Applier::load(group, shape, table, buffer_bytes_max, budget.clone())?;
         let applied = applier.applied.last_log_id;
-        let spare_half = Changes::with_capacity(half_bytes(group, buffer_bytes_max));
+        let spare_half = Changes::with_capacity(buffer_bytes_max);
         let machine = Self {
             group,
             shape,

@@ -6,7 +6,7 @@
 const KEYS_PER_WORD_MAX: usize = 5;
 /// Making a filter reads all its keys, so each has room for this many times as many.
 const HEADROOM: usize = 8;
-const WORDS_MIN: usize = 512;
+const WORDS_MIN: usize = 2 << 10;
 
 pub(super) struct Filter {
     words: Box<[u64]>,

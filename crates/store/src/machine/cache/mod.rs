@@ -28,7 +28,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::filter::Filter;
 use super::records::{RowKey, rows_of_slots, slot_of};
-use crate::changes::{Changes, settle};
+use crate::changes::{Bucket, Changes, settle};
 use crate::consensus::blocking;
 use crate::disk::Table;
 use crate::shape::Shape;
@@ -85,8 +85,8 @@ struct Slot {
     /// While a filter is being built: the hashes of the keys that were written meanwhile.
     latecomers: Option<Vec<u64>>,
     /// Rows that were read or changed since the last eviction. They hide those in `old`.
-    young: Changes,
-    old: Changes,
+    young: Bucket,
+    old: Bucket,
 }
 
 impl Cache {
@@ -150,13 +150,13 @@ impl Cache {
     /// Takes on `changes`, which the table has just been given.
     pub(super) fn absorb(&self, changes: &Changes) {
         self.writes.fetch_add(1, Ordering::SeqCst);
-        for (stem, offers) in changes.by_stem() {
+        for (stem, offers) in changes.buckets() {
             let Some(slot) = self.slots.get(slot_of(stem)) else { continue };
             // An id is read again only by a retry.
             let keeps_new = stem[0] != Space::Id as u8 && self.budget.has_room_to_spare();
             self.change(&mut slot.lock(), |slot| {
                 if slot.size_bytes() > 0 || slot.latecomers.is_some() {
-                    offers.for_each(|(key, offer)| slot.absorb(key, offer, keeps_new));
+                    offers.iter().for_each(|(key, offer)| slot.absorb(key, offer, keeps_new));
                 }
             });
         }
