@@ -30,6 +30,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [Making it fast](store-speed.md), and [where a quorum write's time goes](quorum-write.md)
 - [A path of their own for journals](journal-path.md): two logs, paced entries, and priorities
 - [Keeping its tables out of the way](pacing.md) of its log and its answers
+- [A row cache and a filter](row-cache.md), so that claims do not wait for RocksDB
 - [Large tables](large-tables.md): cold lookups, room for merges, and exports
 - [Listing keys by prefix](listing-keys.md)
 - [PostgreSQL as the store](postgresql-store.md)

@@ -21,7 +21,7 @@ const MEMTABLE_BYTES_MAX: usize = 32 << 20;
 
 /// A merge takes at least this many runs, and then any older one that is no larger than they.
 const MERGED_RUNS_MIN: i32 = 16;
-/// Beyond this many, runs are merged whatever their sizes, since each costs every lookup.
+/// Beyond this many, runs are merged whatever their sizes, since each costs every cache miss.
 const RUNS_WANTED_MAX: i32 = 28;
 /// Beyond this share of the oldest run, a table is merged whole. Only such merges
 /// [take turns](super::merge), so this bounds the room that the others need.
