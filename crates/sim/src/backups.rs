@@ -51,6 +51,9 @@ impl World {
             Reply::Cut(CutStanding::Entering(cut) | CutStanding::Entered(cut)) => Some(cut),
             _ => None,
         };
+        if backup.opened.is_none() && self.faults.are_on && self.dice.chance(0.5) {
+            self.leave_stragglers(backup.pause_us_max);
+        }
         backup.opened = backup.opened.or_else(|| Some((held?, self.history.next_moment())));
         if backup.opened.map(|(cut, _)| cut) != held {
             self.tally.add("cuts_lost", 1);
@@ -70,6 +73,15 @@ impl World {
             self.agenda.after(pause_us, Event::Backup(backup));
         }
         Ok(())
+    }
+
+    /// Has a worker's runs end at about the time that the cut would be read, were they not awaited.
+    fn leave_stragglers(&mut self, pause_us_max: u64) {
+        let until_us = self.now_us() + self.dice.within(0..=400 * MS + 8 * pause_us_max);
+        let victim = self.dice.below(self.workers.len());
+        let stuck_until_us = &mut self.workers[victim].executors_stuck_until_us;
+        *stuck_until_us = until_us.max(*stuck_until_us);
+        self.faults.over_us = self.faults.over_us.max(until_us);
     }
 
     fn read_on(&mut self, backup: &mut Backup, cut: Cut) -> Checked {
