@@ -3,8 +3,8 @@
 
 use std::net::SocketAddr;
 
-use leaseflow_machines::{Claim, Directive, GrantLimits, Grants, MemoryTable, Records};
-use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request, Shard};
+use leaseflow_machines::{Claim, Directive, GrantLimits, Grants, MemoryTable, Records, SoftAnswer};
+use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply, Request, Shard};
 use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Token, Version};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -195,4 +195,27 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
     let expected = replicas.model.1.iter().filter(|(_, record)| record.value.is_some());
     assert!(scanned.iter().eq(expected));
     assert!(replicas.machines.iter().all(|machine| machine.applier.read().buffer.fresh_rows() > 0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_row_that_was_read_before_a_checkpoint_is_read_again() {
+    let (mut replicas, keys) = (Replicas::new(), vec![Key::user("key")]);
+    let held = Record { holder: Some(Tenure(1)), token: Token(1), ..Record::default() };
+    replicas.call(RecordRequest::WriteBack(Vec::new())).await;
+    let machine = replicas.machines[0].clone();
+    assert!(machine.begin_leading(epoch_of(LEADERSHIP), GrantLimits::default()));
+    let claim = Claim { tenure: Tenure(2), keys: keys.clone(), known: Vec::new() };
+    let claiming = loop {
+        // Until it has to wait for the thread that reads the row, as it nearly always does.
+        let mut claiming = Box::pin(machine.claim(&claim, 0));
+        if futures::poll!(&mut claiming).is_pending() {
+            break claiming;
+        }
+    };
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    replicas.call(facts(&keys, |_| Some(held.clone()))).await;
+    replicas.checkpoint(0, false).await;
+
+    let ClaimOutcome::Answered(reply) = claiming.await.unwrap() else { panic!() };
+    assert_eq!(reply.answers, [SoftAnswer::Denied(Claimed::Record(held))]);
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use leaseflow_contract::records::{put, scan_all};
-use leaseflow_protocol::store::{Listing, RecordRequest, Request, Shard, Store};
+use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request, Shard, Store};
 use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Token, Value};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -206,4 +206,24 @@ fn a_late_copy_of_a_page_undoes_no_write() {
         assert_eq!((values.len(), new_count), (100, 1));
     });
     await_end(&mut world, reader);
+}
+
+#[test]
+fn a_late_copy_of_a_page_brings_back_no_deleted_value() {
+    with_a_page_on_its_way(async |client, parcel| {
+        client.take(CHILD, Step::Adopt(parcel.clone())).await.unwrap();
+        let call = async |request| insist(&client, Request::Records(Shard(0), request)).await;
+        let mut tombstones = parcel.facts.clone();
+        for Fact { record, .. } in &mut tombstones {
+            *record = Record { token: Token(record.token.0 + 1), ..Record::default() };
+        }
+        let keys = tombstones.iter().map(|fact| fact.key.clone()).collect();
+        call(RecordRequest::WriteBack(tombstones)).await;
+        // For the floor to pass them, and the table to drop them.
+        sleep(Duration::from_secs(10)).await;
+
+        client.take(CHILD, Step::Adopt(parcel)).await.unwrap();
+        let Reply::Records(records) = call(RecordRequest::Read(keys)).await else { panic!() };
+        assert!(!records.is_empty() && records.iter().all(|record| record.value.is_none()));
+    });
 }
