@@ -192,6 +192,28 @@ steal: the rate done, and its p99 in ms. Searches were for p99 ≤ 200 ms, in ru
 
 **Neither goal is met there**: it is 3 to 4 times the serializable function, and with the promo less than the pipelined one.
 
+## Under the new engine
+
+Without forecasts, and with the engine rewritten for soft claims, one shard's peak fell by a fifth. These runs had the
+32-core machine to themselves, with 6 workers at scale 0.01. They were offered 80,000 or 85,000 a second for only 3 s, so they
+compare versions, and are no lasting rate.
+
+| | Settles a second | Store's µs a settle |
+|---|---|---|
+| `eb77ac0` | 82,500, 82,900 and 85,000 | 176 to 178 |
+| New, with a window of 1,024 jobs | 66,300 and 68,000 | 213 and 214 |
+| The same, and a shard that is behind has its facts coalesced | 69,000 | 189 |
+| **A window of 4,096** | 85,300 | 182 |
+| Both | 79,400 | 192 |
+
+Our first guess was the write-backs, which were 3.6 facts a settle against 2.6. But coalescing them gained nothing clear, and
+was dropped. The limit was the window of jobs that may gather at once, of which one workflow gets half. It suits claims that are
+answered from memory, and here each waits for a commit. So a store with durable claims gets four times the window.
+
+Offered 90,000 alternately afterwards, it did 77,500 and 75,400, against 84,600 and 66,000 for `eb77ac0`. The ranges overlap,
+but the old median is about 7% higher, so **parity is not shown**. Longer runs would settle it, since the old engine ended
+each of these with more of its write-back still owed.
+
 ## What a review found
 
 - **A wait for standbys heeds no timeout**, as we had believed, and does not notice that its caller has gone. While no standby

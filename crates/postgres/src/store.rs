@@ -119,6 +119,10 @@ impl Store for PostgresStore {
         &self.layout
     }
 
+    fn has_durable_claims(&self) -> bool {
+        true
+    }
+
     fn call(&self, request: Request) -> PendingReply {
         let Some(lane) = self.lane_for(&request) else {
             return Box::pin(ready(Err(Unavailable("there is no such shard".to_owned()))));

@@ -36,6 +36,7 @@ use crate::shell::Shell;
 use crate::tally::{Tally, WorkflowSlot};
 
 const REPORTED_HOT_KEYS_MAX: usize = 20;
+const DURABLE_CLAIMS_WINDOW_FACTOR: usize = 4;
 /// From the start of one turn to the next, for each request in flight.
 const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
 const INTERVAL_MAX: Duration = Duration::from_micros(300);
@@ -82,11 +83,15 @@ impl Future for StoreCall {
 impl Driver {
     /// Fails if the executors' threads cannot be started.
     pub(crate) fn new(shell: Arc<Shell>, profile: Profile) -> io::Result<Self> {
-        let config = leaseflow_engine::Config {
+        let mut config = leaseflow_engine::Config {
             executors: shell.config.executors,
             cache_bytes_max: shell.config.cache_bytes,
             ..leaseflow_engine::Config::new(profile)
         };
+        // By Little's law, the same rate then needs more jobs gathering at once.
+        if shell.store.has_durable_claims() {
+            config.window_jobs *= DURABLE_CLAIMS_WINDOW_FACTOR;
+        }
         Ok(Self {
             engine: Engine::new(config, shell.store.layout().clone(), rand::random()),
             origin: Instant::now(),

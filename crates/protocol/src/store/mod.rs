@@ -30,6 +30,11 @@ pub trait Store: Send + Sync + 'static {
     /// How this store is sharded.
     fn layout(&self) -> &Layout;
 
+    /// Whether each claim waits for a durable write, and so takes many times as long as a read.
+    fn has_durable_claims(&self) -> bool {
+        false
+    }
+
     /// Sends `request` now, whether or not the future is polled, and fails
     /// rather than wait long. Requests to one shard normally arrive in the
     /// order of these calls, which is what lets appends be pipelined.
