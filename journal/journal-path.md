@@ -23,12 +23,26 @@ writers, each appending every 0.5 ms, 485 bytes a settle, and nothing else. CPU 
 | **One group, paced, and a checkpoint for each 128 MiB rather than 32** | **1.3** | **2.0** | **8.2** |
 
 In the real benchmark at 130,000 a second, the journals' threads took 14.0 µs a settle with no pacing, 11.7 at 0.5 ms, and 10.9 at 1 ms.
-The leader's thread was 62% busy.
+The leader's thread is about 60% busy at any rate from 15,000 a second to 180,000, where the journals took 9.1 µs. Two fifths of that thread is the kernel's:
+it reads and answers each worker's append on a socket of its own.
 
 **The goal was under 1 ms for 5 µs, and neither is met.** They pull against each other. An entry costs about 0.5 ms of CPU
 however small it is. Half is the kernel's, for some ten sleeps of about 25 µs on this machine, and the rest is spread over
 openraft and tokio with no function above 2%. Bytes cost about 3 µs a settle, of which compression and copying are each a third.
 Compression pays for itself in the copies after it, and more than halves what the disk and the network carry.
+
+## Light load
+
+The aim was half a core for three nodes at 500 settles a second, from 2.1. **It is 0.84.** With no load at all they take 0.24, for heartbeats,
+probes and eight workers' renewals.
+
+| Cores | Journals and roster | Record groups | Claims |
+|---|---|---|---|
+| Idle | 0.08 | 0.15 | 0 |
+| 500 a second | 0.45 | 0.28 | 0.10 |
+
+At that rate each settle is an entry and a claim of its own, which come to 0.47 with nothing else. Only making a lone request wait would lower that.
+Write-backs, which nobody waits for, already do. Slower heartbeats would save some 0.04, and make failover slower or less sure.
 
 ## Zeros
 
