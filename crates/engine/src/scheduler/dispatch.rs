@@ -25,6 +25,8 @@ const PARTS_PER_BATCH_MAX: usize = 8;
 const PATIENCE_MS: u64 = 2;
 /// With fewer jobs waiting than this, a chain is keeping up, and more parts would only cost more.
 const FOLLOWING_JOBS_MIN: usize = 8;
+/// A chain loses nothing by short parts. Its answers, and any job that shares a key with it, wait less.
+const FOLLOWING_MS_MAX: f32 = 1.0;
 
 pub(crate) struct Scheduler {
     queue: Queue,
@@ -181,10 +183,11 @@ impl Scheduler {
         self.queue.reconsider();
         let (target, waiting) =
             (Target::Following { executor, others_before_ms }, self.queue.len());
-        let batch =
-            self.queue.choose(leases, target, cx.config.batch_jobs_max, is_eligible, cx.now_ms);
+        let jobs_max = (FOLLOWING_MS_MAX / self.pace.run_ms(cx.now_ms)) as usize;
+        let jobs_max = jobs_max.max(2 * FOLLOWING_JOBS_MIN).min(cx.config.batch_jobs_max);
+        let batch = self.queue.choose(leases, target, jobs_max, is_eligible, cx.now_ms);
         // Two chains that happen to share an executor part ways, if there is another for one of them.
-        let is_worth_two = has_idle && batch.len() >= 2 * self.part_jobs_min(cx);
+        let is_worth_two = has_idle && batch.len() == jobs_max;
         let mut parts = self.split(leases, batch, 1 + usize::from(is_worth_two)).into_iter();
         let part = parts.next().unwrap_or_default();
         parts.flatten().for_each(|job| self.queue.push(jobs[job].priority(), job));

@@ -11,7 +11,7 @@ use crate::leases::{Leases, Stage};
 
 /// Beyond this many, jobs that are set aside get no promises, and are only checked for the one key
 /// that last held them up.
-const PROMISES_MAX: usize = 1024;
+const PROMISES_MAX: usize = 32;
 
 type Rank = (Priority, JobId);
 

@@ -61,3 +61,15 @@ fn a_chain_with_no_end_lets_its_key_go_to_an_older_workflow() {
     }
     assert_eq!(world.result(elsewhere), [11]);
 }
+
+#[test]
+fn two_chains_on_one_executor_part_ways_when_another_is_idle() {
+    let mut world = World::with(|config| config.batch_jobs_max = 16);
+    ["x", "y"].into_iter().for_each(|key| world.place(A, key));
+    world.hold(A, Kind::Results);
+    world.start(A, "add", &["x", "y"]);
+    (0..100).for_each(|number| _ = world.submit(A, "add", &[["x", "y"][number % 2]], None));
+    world.settle();
+    world.let_through(A, Kind::Results);
+    assert!(world.intercept_all(A, Kind::Results).len() > 2, "one executor has two parts at most");
+}
