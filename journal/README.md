@@ -41,7 +41,8 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [Running workflows](function-runtime.md): a heap that is rolled back
 - [What a call costs](call-cost.md): our own JSON reader, and immortal objects
 - [The shell](worker-shell.md) around the engine, [its CPU and memory](worker-speed.md), [its threads and delays](worker-threads.md), and [the engine's thread and the graph](engine-thread.md)
-- [Overload](overload.md): admitting by how long work takes, and pacing refusals
+- [One thread](one-thread.md): a worker runs everything inline until it needs more, and spaces its turns
+- [Overload](overload.md): admitting by how long work takes
 - [Hundreds of workers](hundreds-of-workers.md): an overload that did not end, and what a thin worker costs
 
 **What users hold**
