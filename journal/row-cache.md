@@ -59,8 +59,15 @@ first 16 bytes. Now each slot's changes lie together, and are radix-sorted withi
 On a quiet machine, with 16.8 million accounts at 100,000 a second, the node that led most groups was killed. p99 was back
 within 44 ms after 1.3 s, against a target of 1 s. Over that run, claims' threads took 19 µs and readers 11: a cold cache is costly.
 
+## With a small cache
+
+With 256 MiB a node and 12.6 million accounts, at 30,000 a second, the books balanced, but nearly every account was a miss. Claims'
+threads took 64 µs a settle and readers 93, largely in waking each other. On an overloaded machine with 128 MiB, a node
+came to have 1,000 threads and 1.1 GB. Readers are now limited to 12 for each claims' thread. **Memory has not been measured since.**
+
 ## Left open
 
+- A claim with one or two misses could read them in place, while reads are not waiting for the disk.
 - Nothing was run for ten minutes, or with old receipts loaded. Merges should come to about 20 µs a settle in the long run.
 - Applying a fact still decodes and encodes it. That was about 4 µs a settle, and waiting for the buffer's index 4 more.
   Followers could put off indexing until a checkpoint.

@@ -25,7 +25,9 @@ use crate::metrics::Metrics;
 use crate::net::{Connection, Purpose, tuned};
 use crate::shape::Tier;
 use crate::status::NodeStatus;
-use crate::threads::{LogThreads, runtime_of_one_thread, spawn};
+use crate::threads::{
+    CLAIM_READERS_MAX, GROUP_HELPERS_MAX, LogThreads, runtime_of_one_thread, spawn,
+};
 use crate::{consensus, http};
 
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
@@ -177,11 +179,15 @@ impl Supervisor {
     /// Leaves no thread or open file behind.
     fn run_once(&mut self) -> io::Result<()> {
         let disk = self.folder.open()?;
-        let start = |count, name| -> io::Result<Vec<_>> {
-            (0..count).map(|_| runtime_of_one_thread(name)).collect()
+        let start = |count, name, helpers_max| -> io::Result<Vec<_>> {
+            (0..count).map(|_| runtime_of_one_thread(name, helpers_max)).collect()
         };
-        let runtimes = [start(1, "journals-raft")?, start(self.config.threads, "records-raft")?];
-        let claim_runtimes = start(self.config.threads.div_ceil(3), "store-claims")?;
+        let runtimes = [
+            start(1, "journals-raft", GROUP_HELPERS_MAX)?,
+            start(self.config.threads, "records-raft", GROUP_HELPERS_MAX)?,
+        ];
+        let claim_runtimes =
+            start(self.config.threads.div_ceil(3), "store-claims", CLAIM_READERS_MAX)?;
         let handles = |all: &Vec<Runtime>| all.iter().map(|one| one.handle().clone()).collect();
         let context = Context {
             name: self.config.name.clone(),

@@ -18,6 +18,11 @@ use crate::shape::Tier;
 /// A tenth of an ordinary thread's share, so that it still ends on a machine that is full.
 const BACKGROUND_NICENESS: i32 = 10;
 
+/// For each thread that answers claims. Any more reads queue, since each thread has its own heap.
+pub(crate) const CLAIM_READERS_MAX: usize = 12;
+/// A group's threads wait for each other, so theirs must never queue.
+pub(crate) const GROUP_HELPERS_MAX: usize = 512;
+
 pub(crate) fn spawn<T: Send + 'static>(
     name: &str,
     work: impl FnOnce() -> T + Send + 'static,
@@ -26,11 +31,12 @@ pub(crate) fn spawn<T: Send + 'static>(
 }
 
 /// Several of these waste less than one with several threads, which keep waking each other.
-pub(crate) fn runtime_of_one_thread(name: &'static str) -> io::Result<Runtime> {
+pub(crate) fn runtime_of_one_thread(name: &'static str, helpers_max: usize) -> io::Result<Runtime> {
     let is_first = AtomicBool::new(true);
     let name = move || if is_first.swap(false, Ordering::Relaxed) { name } else { "store-table" };
     runtime::Builder::new_multi_thread()
         .worker_threads(1)
+        .max_blocking_threads(helpers_max)
         .thread_name_fn(move || name().into())
         .enable_all()
         .build()
