@@ -29,7 +29,8 @@ it reads and answers each worker's append on a socket of its own.
 **The goal was under 1 ms for 5 µs, and neither is met.** They pull against each other. An entry costs about 0.5 ms of CPU
 however small it is. Half is the kernel's, for some ten sleeps of about 25 µs on this machine, and the rest is spread over
 openraft and tokio with no function above 2%. Bytes cost about 3 µs a settle, of which compression and copying are each a third.
-Compression pays for itself in the copies after it, and more than halves what the disk and the network carry.
+Compression pays for itself in the copies after it, and more than halves what the disk and the network carry. A leader now keeps what it packed, and
+so decompresses nothing; that was done from the profile, and not timed.
 
 ## Light load
 

@@ -1,5 +1,6 @@
 //! The types and settings that openraft runs with.
 
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -59,13 +60,17 @@ pub(crate) struct Proposal {
 pub(crate) struct Packed {
     unpacked_bytes: usize,
     bytes: Value,
+    /// Only at the leader that packed it, whose answers need not wait for it to be unpacked.
+    #[serde(skip)]
+    original: Option<Arc<Proposal>>,
 }
 
 impl Proposal {
     pub(crate) fn pack(&self) -> Packed {
         let bytes = OVERHEAD_BYTES + self.orders.iter().map(request_bytes).sum::<usize>();
         let encoded = encode_after(Vec::with_capacity(bytes), self);
-        Packed { unpacked_bytes: encoded.len(), bytes: lz4_flex::block::compress(&encoded).into() }
+        let bytes = lz4_flex::block::compress(&encoded).into();
+        Packed { unpacked_bytes: encoded.len(), bytes, original: Some(self.clone().into()) }
     }
 }
 
@@ -81,7 +86,7 @@ impl Packed {
             let bytes = Some(self.unpacked_bytes).filter(|bytes| *bytes <= FRAME_BYTES_MAX)?;
             decode(&lz4_flex::block::decompress(&self.bytes, bytes).ok()?).ok()
         };
-        unpack().unwrap_or_default()
+        self.original.as_deref().cloned().or_else(unpack).unwrap_or_default()
     }
 }
 
@@ -103,7 +108,7 @@ pub(crate) fn request_bytes(request: &Value) -> usize {
 pub(crate) fn entry_bytes(entry: &Entry) -> usize {
     match &entry.payload {
         // The larger, since it bounds the work of applying as well as the space.
-        EntryPayload::Normal(Packed { unpacked_bytes, bytes }) => {
+        EntryPayload::Normal(Packed { unpacked_bytes, bytes, .. }) => {
             OVERHEAD_BYTES + bytes.len().max(FRAME_BYTES_MAX.min(*unpacked_bytes))
         }
         EntryPayload::Blank | EntryPayload::Membership(_) => OVERHEAD_BYTES,
