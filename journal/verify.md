@@ -117,6 +117,10 @@ counts its writes, and each job reports the counts that it found. Those must be 
 step with real time, and the final count must match. That takes 8 bytes an account, whatever the length of the run.
 It looks at one key at a time, so write skew and half a workflow's *reads* are left to the recorded load, which runs beside it.
 
+Asked for 200,000 a second on the quiet 32-core machine, with 8 workers and every link through a proxy, it committed 195,000 in the second before
+a leader and a worker were killed, and 116,000 to 159,000 in each of the six after. A run of 75 s at 30,000, on a shared machine, had 2.2 million
+commits and 11 faults. Both kept every promise. No hour has been run with it.
+
 ## Planted bugs, whole
 
 With a build for each bug, `planted/run` took 34 minutes from nothing on the busy 32-core machine, and 13 with the builds of an earlier run.
@@ -124,7 +128,8 @@ The first whole run missed one bug of 74, `horizon-not-inherited`, which the see
 
 Nearly all of that was compiling. So the copy now has all the bugs at once, as *mutant schemata* (Untch, Offutt and Harrold, 1993): a function
 that a bug edits gets a second body, chosen by an environment variable. The list of bugs did not change, and the source still has no switch.
-Only an edit to SQL, or outside a function's body, needs a build of its own.
+Only an edit to SQL, or outside a function's body, needs a build of its own. On a shared machine, the 75 bugs of the engine and the state machines
+now take a minute and a half, build included, four checks at a time.
 
 ## Waits
 
