@@ -65,7 +65,8 @@ Part of the gain at 60,000 is that more workers stay inline.
 ## What else went
 
 - The pacing of refusals, since [admission control](overload.md) is now the engine's alone. A client that retries at once is
-  no longer slowed by the worker. We did not measure overload without it.
+  no longer slowed by the worker. Our one run without it **missed**: offered five times 12,000 a second, one worker
+  committed 58% of that, and had not recovered by the end. The machine was short of cores, so it needs repeating on a quiet one.
 - The hand-written histogram, for hdrhistogram and the Prometheus client's.
 - The executors' shared queue. Each has its own, so that a hot key's next part can wait behind its last.
 
