@@ -63,7 +63,8 @@ within 44 ms after 1.3 s, against a target of 1 s. Over that run, claims' thread
 
 With 256 MiB a node and 12.6 million accounts, at 30,000 a second, the books balanced, but nearly every account was a miss. Claims'
 threads took 64 µs a settle and readers 93, largely in waking each other. On an overloaded machine with 128 MiB, a node
-came to have 1,000 threads and 1.1 GB. Readers are now limited to 12 for each claims' thread. **Memory has not been measured since.**
+came to have 1,000 threads and 1.1 GB. Readers are now limited to 12 for each claims' thread. A node then had
+100 threads, but still 630 to 750 MB, where the old program had 330 to 380 in a smaller import. **We have not found out why.**
 
 ## Left open
 
