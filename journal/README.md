@@ -43,6 +43,8 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [The shell](worker-shell.md) around the engine, [its CPU and memory](worker-speed.md), [its threads and delays](worker-threads.md), and [the engine's thread and the graph](engine-thread.md)
 - [One thread](one-thread.md): a worker runs everything inline until it needs more, and spaces its turns
 - [Overload](overload.md): admitting by how long work takes
+- [One admission controller](admission.md): fair queueing with CoDel, in place of lanes and lines
+- [The engine in parts](engine-shape.md): a pipelined hot chain, streamed write-backs, and what the thread costs
 - [Hundreds of workers](hundreds-of-workers.md): an overload that did not end, and what a thin worker costs
 
 **What users hold**
