@@ -188,7 +188,7 @@ impl Driver {
                     let problem = Problem::new(Code::Unavailable, message);
                     let answer =
                         Answer::turned_away(submission.operation().id().is_some(), problem);
-                    responder.send(answer, None, &self.shell.metrics);
+                    responder.send(answer, None, &self.shell);
                 }
             }
             Input::Submissions(submissions) => {
@@ -232,7 +232,7 @@ impl Driver {
                         shell.metrics.latency.observe(latency.as_secs_f64());
                     }
                     let advice = self.advice.take_if(|(advised, _)| *advised == ticket);
-                    responder.send(answer, advice.map(|(_, advice)| advice), &shell.metrics);
+                    responder.send(answer, advice.map(|(_, advice)| advice), shell);
                 }
                 Action::Advise(ticket, advice) => self.advice = Some((ticket, advice)),
                 Action::Store(call, request) => {

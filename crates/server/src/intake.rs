@@ -29,16 +29,16 @@ impl<'a> Intake<'a> {
         Self { shell, sandbox, now_unix_ms: unix_ms(), submissions: Vec::new() }
     }
 
-    pub(crate) fn submit(&mut self, operation: Operation, timeout_ms: u32, responder: Responder) {
+    pub(crate) fn submit(&mut self, operation: Operation, responder: Responder) {
         let admitted = self.shell.room.lock().take(&operation);
         let submission = admitted.and_then(|()| {
             let (now_unix_ms, seed) = (self.now_unix_ms, rand::random());
-            Submission::new(operation, timeout_ms, now_unix_ms, seed, &mut *self.sandbox)
+            Submission::new(operation, responder.timeout_ms, now_unix_ms, seed, &mut *self.sandbox)
                 .map_err(Answer::Refused)
         });
         match submission {
             Ok(submission) => self.submissions.push((submission, responder)),
-            Err(answer) => responder.send(answer, None, &self.shell.metrics),
+            Err(answer) => responder.send(answer, None, self.shell),
         }
     }
 }

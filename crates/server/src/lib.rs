@@ -31,6 +31,7 @@ mod outbox;
 mod overview;
 mod peers;
 mod records;
+mod refusals;
 mod responder;
 mod sample;
 mod sandboxes;

@@ -44,6 +44,12 @@ impl Metrics {
         counter.inc();
     }
 
+    /// How many answers did not turn their requests away.
+    pub(crate) fn served(&self) -> u64 {
+        let [committed, aborted, read, ..] = &self.by_status;
+        committed.get() + aborted.get() + read.get()
+    }
+
     /// How many have been given, by status.
     pub(crate) fn answer_counts(&self) -> [(&'static str, u64); STATUSES.len()] {
         std::array::from_fn(|index| (STATUSES[index], self.by_status[index].get()))

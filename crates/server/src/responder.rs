@@ -11,11 +11,14 @@ use tokio::sync::oneshot;
 use crate::limits::Reservation;
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
+use crate::refusals;
+use crate::shell::Shell;
 
 /// Answers a request that has memory reserved, once.
 pub(crate) struct Responder {
     pub(crate) reply_to: ReplyTo,
     pub(crate) received: Instant,
+    pub(crate) timeout_ms: u32,
     pub(crate) reservation: Reservation,
     /// Whether the client may see the outcomes of requests other than its own.
     pub(crate) may_read: bool,
@@ -35,11 +38,15 @@ impl Responder {
         }
     }
 
-    pub(crate) fn send(self, mut answer: Answer, advice: Option<Advice>, metrics: &Metrics) {
+    pub(crate) fn send(self, mut answer: Answer, advice: Option<Advice>, shell: &Shell) {
         if !self.may_read && matches!(answer, Answer::IdReused { .. }) {
             answer = Answer::Refused(Problem::id_reused());
         }
-        self.reply_to.send(answer, advice, metrics);
+        if answer.is_overloaded() {
+            refusals::send(shell, self.reply_to, answer, self.received, self.timeout_ms);
+        } else {
+            self.reply_to.send(answer, advice, &shell.metrics);
+        }
         // Only now, so that a worker that has drained has no answer left to give.
         drop(self.reservation);
     }

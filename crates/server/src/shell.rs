@@ -18,6 +18,7 @@ use crate::limits::{ConcurrencyLimits, MemoryBudget};
 use crate::metrics::Metrics;
 use crate::offload::Offload;
 use crate::outbox::Backlog;
+use crate::refusals::Refusals;
 use crate::sample::Sample;
 use crate::sandboxes::Sandboxes;
 use crate::tasks::Tasks;
@@ -34,6 +35,7 @@ pub(crate) struct Shell {
     pub(crate) limits: ConcurrencyLimits,
     /// What the engine's admission control has room for, as of its last turn.
     pub(crate) room: Mutex<Room>,
+    pub(crate) refusals: Refusals,
     /// Of the answers that clients have not read.
     pub(crate) backlog: Backlog,
     pub(crate) metrics: Metrics,

@@ -23,7 +23,7 @@ use crate::outbox::Backlog;
 use crate::sandboxes::Sandboxes;
 use crate::shell::Shell;
 use crate::tasks::Tasks;
-use crate::{deployments, http, overview, peers, records};
+use crate::{deployments, http, overview, peers, records, refusals};
 
 const BACKLOG_CONNECTIONS_MAX: u32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -101,6 +101,7 @@ impl Worker {
             memory: MemoryBudget::new(),
             limits: ConcurrencyLimits::new(),
             room: Default::default(),
+            refusals: Default::default(),
             backlog: Backlog::default(),
             metrics: Metrics::new(),
             sample: watch::Sender::default(),
@@ -113,6 +114,7 @@ impl Worker {
         shell.tasks.spawn(deployments::follow(shell.clone()));
         shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
         shell.tasks.spawn(overview::keep_sampling(shell.clone()));
+        shell.tasks.spawn(refusals::keep_releasing(shell.clone()));
         shell.tasks.spawn(http::serve(shell.clone(), http_listener));
         Ok(Self { shell, profile, _intake })
     }
@@ -136,6 +138,7 @@ impl Worker {
             timeout(DRAIN_TIMEOUT, shell.memory.drain()),
             timeout(HAND_OVER_TIMEOUT, fall_quiet(&shell)),
         );
+        refusals::release_all(&shell);
         if drained.is_err() {
             tracing::warn!("stopping with requests unanswered; their clients will retry");
         }

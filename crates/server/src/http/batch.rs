@@ -24,6 +24,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::spelling;
 use crate::intake::Intake;
 use crate::outbox::Outbox;
+use crate::refusals;
 use crate::responder::{ReplyTo, Responder};
 use crate::shell::Shell;
 
@@ -93,15 +94,19 @@ fn submit_group(
         let allowed = rights.check(Need::of(&operation));
         match allowed.and_then(|()| shell.memory.reserve(operation.size_bytes())) {
             Ok(reservation) => {
-                let responder = Responder { reply_to, received, reservation, may_read };
-                intake.submit(operation, timeout_ms, responder);
+                let responder = Responder { reply_to, received, timeout_ms, reservation, may_read };
+                intake.submit(operation, responder);
             }
             Err(problem) if matches!(problem.code, Code::Unauthenticated | Code::Forbidden) => {
                 reply_to.send(Answer::Refused(problem), None, &shell.metrics);
             }
             Err(problem) => {
                 let answer = Answer::turned_away(operation.id().is_some(), problem);
-                reply_to.send(answer, None, &shell.metrics);
+                if answer.is_overloaded() {
+                    refusals::send(shell, reply_to, answer, received, timeout_ms);
+                } else {
+                    reply_to.send(answer, None, &shell.metrics);
+                }
             }
         }
         if received.elapsed() >= GROUP_TIME_MAX {

@@ -110,8 +110,8 @@ async fn perform(
 ) -> Answer {
     let (sender, receiver) = oneshot::channel();
     let (reply_to, received) = (ReplyTo::Http(sender), Instant::now());
-    let responder = Responder { reply_to, received, reservation, may_read };
-    Intake::new(shell).submit(operation, timeout_ms, responder);
+    let responder = Responder { reply_to, received, timeout_ms, reservation, may_read };
+    Intake::new(shell).submit(operation, responder);
     let stopped = |_| Problem::new(Code::Unavailable, "this worker stopped; ask another");
     receiver.await.map_err(stopped).unwrap_or_else(Answer::Unknown)
 }

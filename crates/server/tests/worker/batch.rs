@@ -1,6 +1,7 @@
 //! The batched protocol, under more work than one connection's buffers hold.
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use leaseflow_client::{Answer, Code, Connection, Operation, Outcome, Problem, Value};
@@ -95,6 +96,33 @@ async fn a_flood_is_answered_in_full_and_what_was_refused_is_counted_and_did_not
     let refused = join_all(answers).await.into_iter().filter(Answer::is_overloaded).count();
     assert_eq!(node.add(&["x"]).await, [(CALLS - refused + 1) as u64]);
     eventually(async || node.metric("leaseflow_overloaded_total").await >= refused as f64).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_that_retry_at_once_are_slowed_while_nothing_is_served() {
+    const CALLS: usize = 30_000;
+    const CLIENTS: usize = 20;
+    const LENGTH: Duration = Duration::from_secs(2);
+    let (store, [node]) = cluster().await;
+    let connection = Connection::open(node.worker.url()).await.unwrap();
+    store.journals_stuck.store(true, SeqCst);
+    let add = Operation::Run { workflow: "add".into(), arguments: r#"["x"]"#.into(), id: None };
+    let _flood: Vec<_> = (0..CALLS).map(|_| connection.call(add.clone(), PATIENCE)).collect();
+    let refused = async || node.metric(r#"leaseflow_answers_total{status="refused"}"#).await;
+    eventually(async || refused().await > 0.0).await;
+
+    let until = Instant::now() + LENGTH;
+    let retry = async |_| {
+        let mut attempts = 0;
+        while Instant::now() < until {
+            assert!(connection.call(add.clone(), PATIENCE).await.is_overloaded());
+            attempts += 1;
+        }
+        attempts
+    };
+    // The first few thousand refusals leave at once, but the flood has had those.
+    let attempts: usize = join_all((0..CLIENTS).map(retry)).await.into_iter().sum();
+    assert!(attempts < 10 * CLIENTS, "{attempts} attempts");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
