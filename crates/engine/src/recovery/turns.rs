@@ -107,19 +107,22 @@ mod tests {
 
     const WORKERS: u32 = 100;
 
-    /// The tenures that every worker has begun to recover by `now_ms`, after a full restart.
-    fn begun_by(now_ms: u64) -> Vec<Tenure> {
+    fn view_of(ended: u32, live: u32) -> View {
         let (name, url, peer_address) = Default::default();
         let profile = Profile { name, url, peer_address, lease_timeout_ms: 2000 };
         let member = |number| Member {
             tenure: Tenure(number),
             profile: profile.clone(),
-            verdict: (number <= WORKERS).then_some(Verdict::Replaced),
+            verdict: (number <= ended).then_some(Verdict::Replaced),
             serving: DeploymentId::default(),
         };
-        let members = (1..=2 * WORKERS).map(member).collect();
-        let view = View { members, tenures_begun: 2 * WORKERS, ..View::default() };
-        let layout = Layout::even(1);
+        let members = (1..=ended + live).map(member).collect();
+        View { members, tenures_begun: ended + live, ..View::default() }
+    }
+
+    /// The tenures that every worker has begun to recover by `now_ms`, after a full restart.
+    fn begun_by(now_ms: u64) -> Vec<Tenure> {
+        let (view, layout) = (view_of(WORKERS, WORKERS), Layout::even(1));
         let begun_at = |own: &Member| {
             let mut recoveries = Recoveries::default();
             recoveries.handle_view(0, &view, Some(own.tenure));
@@ -137,6 +140,17 @@ mod tests {
         assert_eq!(at_once.len(), WORKERS as usize);
         assert_eq!(BTreeSet::from_iter(at_once).len(), WORKERS as usize);
         assert!(begun_by(RECOVERY_STAGGER_MS).len() > WORKERS as usize);
+    }
+
+    #[test]
+    fn in_the_end_every_worker_steps_in_for_one_tenure() {
+        const LIVE: u32 = 8;
+        let (view, layout) = (view_of(1, LIVE), Layout::even(1));
+        for own in view.live() {
+            let mut recoveries = Recoveries::default();
+            recoveries.handle_view(0, &view, Some(own.tenure));
+            assert!(recoveries.poll(RECOVERY_STAGGER_MS << (LIVE - 1), &layout).is_some());
+        }
     }
 
     #[test]

@@ -173,6 +173,26 @@ fn a_long_queue_of_appends_stops_admission_however_few_bytes_it_has() {
 }
 
 #[test]
+fn what_waits_behind_a_stuck_journal_is_bounded_and_the_rest_is_refused() {
+    for stuck in [Kind::WriteBack, Kind::Append] {
+        let mut world = World::with(|config| {
+            (config.entry_bytes_max, config.job_bytes_max) = (1, 400_000);
+            if stuck == Kind::WriteBack {
+                config.journal_bytes_max = 1;
+            }
+        });
+        world.hold(A, stuck);
+        let adds = [(); 1000].map(|()| world.start(A, "add", &["x"]));
+        let is_refused = |add: &&_| matches!(world.answer(**add), Some(Answer::Refused(why)) if why.code == Code::Overloaded);
+        let refused = adds.iter().filter(is_refused).count() as u64;
+        assert!(refused > 500, "only {refused} were refused");
+        world.release(A, stuck);
+        world.wait(2000);
+        assert_eq!(world.run(A, "read", &["x"]), [1000 - refused]);
+    }
+}
+
+#[test]
 fn a_workflow_that_runs_away_lets_the_others_go_first() {
     let mut world = World::with(|config| config.executors = 1);
     world.place(A, "x");

@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use super::faults::{FAULTS, Run, Story};
 use super::rivals::{KEYS, Rival, Truth};
 use super::runtime::BLOCKING_MS_MAX;
-use super::spreading::{await_end, is_amid_a_handover, operate};
+use super::spreading::{await_handovers, is_amid_a_handover, operate};
 use super::world::World;
 
 const RIVALS: u64 = 4;
@@ -47,7 +47,7 @@ pub(super) fn run(seed: u64) -> Story {
         run.pass_time();
     }
     is_healed.set(true);
-    operator.into_iter().for_each(|operator| await_end(&mut run.world, operator));
+    operator.into_iter().for_each(|operator| await_handovers(&mut run.world, operator));
     run.world.run_until("became ready", World::is_ready);
     truth.borrow_mut().granted.clear();
     run.world.run_until("granted every key again", |_| truth.borrow().granted.len() == KEYS);

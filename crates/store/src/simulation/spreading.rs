@@ -57,7 +57,8 @@ pub(super) fn run(seed: u64) -> Story {
     }
     is_healed.set(true);
     run.mend(&everyone);
-    await_end(&mut run.world, operator);
+    let wait = if super::SPREADING_SEEDS.contains(&seed) { await_end } else { await_handovers };
+    wait(&mut run.world, operator);
     is_over.set(true);
     clients.into_iter().for_each(|client| await_end(&mut run.world, client));
     run.audit(seed);
@@ -95,9 +96,18 @@ pub(super) fn is_amid_a_handover(world: &World) -> bool {
     groups.any(|group| group.handover.is_some_and(|handover| handover.percent.is_some()))
 }
 
-/// A client may take long, so long as it is not stuck. It has 60 s in all, not counting each
-/// tenth of a second in which a handover got further than ever before.
-pub(super) fn await_end(world: &mut World, client: usize) {
+/// A client has 60 s.
+fn await_end(world: &mut World, client: usize) {
+    await_end_counting(world, client, true);
+}
+
+/// On a rare seed, slow disks and pages of one key need longer. So this does not count any tenth
+/// of a second in which a handover got further than ever before.
+pub(super) fn await_handovers(world: &mut World, operator: usize) {
+    await_end_counting(world, operator, false);
+}
+
+fn await_end_counting(world: &mut World, client: usize, counts_progress: bool) {
     let (mut progress, mut idle_tenths) = (BTreeSet::new(), 0);
     while idle_tenths < 600 {
         if !world.sim.is_host_running(world.names[client].as_str()) {
@@ -108,7 +118,7 @@ pub(super) fn await_end(world: &mut World, client: usize) {
             world.statuses().flat_map(|status| status.groups).filter_map(|it| it.handover);
         let before = progress.len();
         progress.extend(handovers.map(|handover| (handover.to, handover.percent)));
-        idle_tenths += u32::from(progress.len() == before);
+        idle_tenths += u32::from(counts_progress || progress.len() == before);
     }
     panic!("client {client} is stuck: {:#?}", world.statuses().collect::<Vec<_>>());
 }
