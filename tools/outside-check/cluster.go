@@ -1,0 +1,182 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// Node is an entry of cluster.json.
+type Node struct {
+	Name, Role, URL, Dir, Log string
+	Pid                       int
+	Command                   []string
+	MarkerDir                 string `json:"marker_dir"`
+	PeerAddress               string `json:"peer_address"`
+	isDown                    bool   // by our doing
+}
+
+// Cluster is a set of real processes on loopback. Only one goroutine uses it.
+type Cluster struct {
+	binary, dir     string
+	isPostgres      bool
+	workers, stores []*Node
+	problems        []string
+}
+
+func (c *Cluster) leaseflow(args ...string) ([]byte, error) {
+	var stderr bytes.Buffer
+	command := exec.Command(c.binary, args...)
+	command.Stderr = &stderr
+	out, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("leaseflow %v: %w: %s", args, err, &stderr)
+	}
+	return out, err
+}
+
+func (c *Cluster) up(flags ...string) {
+	must(c.leaseflow(append([]string{"cluster", "up", "--dir", c.dir}, flags...)...))
+	var file struct{ Nodes []*Node }
+	try(json.Unmarshal(must(os.ReadFile(filepath.Join(c.dir, "cluster.json"))), &file))
+	for _, node := range file.Nodes {
+		if node.Role == "worker" {
+			c.workers = append(c.workers, node)
+		} else {
+			c.stores = append(c.stores, node)
+		}
+	}
+}
+
+func (c *Cluster) nodes() []*Node { return slices.Concat(c.stores, c.workers) }
+
+func (c *Cluster) down() {
+	c.stop(syscall.SIGKILL, c.nodes()...)
+	for _, node := range c.stores {
+		os.RemoveAll(node.MarkerDir)
+	}
+}
+
+func (n *Node) isRunning() bool {
+	// A zombie's threads may still hold its ports and locks.
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", n.Pid))
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.Pid))
+	return err == nil && (len(threads) > 1 || !bytes.Contains(stat, []byte(") Z ")))
+}
+
+func (c *Cluster) signal(signal syscall.Signal, nodes ...*Node) {
+	for _, node := range nodes {
+		if node.isDown {
+			continue
+		}
+		if !node.isRunning() {
+			c.problems = append(c.problems, node.Name+" ended by itself")
+			node.isDown = true
+		} else if c.isPostgres && node.Role == "store" && signal == syscall.SIGKILL {
+			syscall.Kill(node.Pid, syscall.SIGQUIT) // its crash, which takes its children too
+		} else {
+			syscall.Kill(node.Pid, signal)
+		}
+	}
+}
+
+func (c *Cluster) stop(signal syscall.Signal, nodes ...*Node) {
+	c.signal(signal, nodes...)
+	for _, node := range nodes {
+		if !node.isDown && !await(time.Minute, func() bool { return !node.isRunning() }) {
+			c.problems = append(c.problems, node.Name+" would not stop")
+			syscall.Kill(node.Pid, syscall.SIGKILL)
+		}
+		node.isDown = true
+	}
+}
+
+// start brings back every node that is down.
+func (c *Cluster) start() {
+	for _, node := range c.nodes() {
+		if !node.isDown {
+			continue
+		}
+		log := must(os.OpenFile(node.Log, os.O_APPEND|os.O_WRONLY, 0))
+		command := exec.Command(node.Command[0], node.Command[1:]...)
+		command.Stdout, command.Stderr = log, log
+		if c.isPostgres && node.Role == "store" && os.Getuid() == 0 {
+			owner := must(os.Stat(node.Dir)).Sys().(*syscall.Stat_t)
+			command.Dir = node.Dir
+			command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: owner.Uid, Gid: owner.Gid}}
+		}
+		try(command.Start())
+		log.Close()
+		go command.Wait()
+		node.Pid, node.isDown = command.Process.Pid, false
+	}
+}
+
+func (n *Node) fetch(path string) (string, bool) {
+	response, err := (&http.Client{Timeout: 300 * time.Millisecond}).Get(n.URL + path)
+	if err != nil {
+		return "", false
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return string(body), response.StatusCode == 200
+}
+
+// heal starts what is down, and waits until every node is ready and, under load, commits flow.
+func (c *Cluster) heal(commits *atomic.Int64) bool {
+	c.signal(0, c.nodes()...)
+	c.start()
+	for _, node := range c.nodes() {
+		if c.isPostgres && node.Role == "store" {
+			continue
+		}
+		if !await(time.Minute, func() bool { _, ok := node.fetch("/readyz"); return ok }) {
+			c.problems = append(c.problems, node.Name+" was not ready a minute after the fault")
+			return false
+		}
+	}
+	if commits != nil {
+		enough := commits.Load() + 500
+		if !await(time.Minute, func() bool { return commits.Load() > enough }) {
+			c.problems = append(c.problems, "commits did not resume")
+			return false
+		}
+	}
+	return true
+}
+
+var leadsRecords = regexp.MustCompile(`leaseflow_store_leader\{group="records-\d+"\} 1`)
+
+// leader is a running store node that leads a record group, or on PostgreSQL any server.
+func (c *Cluster) leader() (found *Node) {
+	await(10*time.Second, func() bool {
+		found = pick(c.stores...)
+		metrics, _ := found.fetch("/metrics")
+		return c.isPostgres || leadsRecords.MatchString(metrics)
+	})
+	return found
+}
+
+func (c *Cluster) export() map[string]string {
+	values := map[string]string{}
+	lines := json.NewDecoder(bytes.NewReader(must(c.leaseflow("export", "--url", c.workers[0].URL))))
+	for lines.More() {
+		var line struct {
+			Key   string
+			Value json.RawMessage
+		}
+		try(lines.Decode(&line))
+		values[line.Key] = string(line.Value)
+	}
+	return values
+}

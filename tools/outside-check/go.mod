@@ -1,0 +1,3 @@
+module outside-check
+
+go 1.23

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"bufio"
+	"encoding/gob"
+	"encoding/json"
+	"math"
+	"os"
+	"time"
+)
+
+// Times are nanoseconds on this process's monotonic clock.
+var began = time.Now()
+
+const never = math.MaxInt64
+
+func now() int64 { return int64(time.Since(began)) }
+
+// Step is one access to a key. See workflows.js for the verbs.
+type Step struct {
+	Key    string `json:"key"`
+	Verb   string `json:"verb"`
+	Amount int64  `json:"amount,omitempty"`
+	Hidden bool   `json:"hidden,omitempty"` // left out of the `keys` hint
+}
+
+func (s Step) isOnCounter() bool { return s.Verb == "add" || s.Verb == "take" || s.Verb == "count" }
+func (s Step) writes() bool      { return s.Verb == "write" || s.Verb == "receipt" || s.Verb == "delete" }
+
+// Value is what a key holds. The zero value stands for an absent key.
+type Value struct {
+	By  int     `json:"by"`
+	N   int64   `json:"n"`
+	Saw []Value `json:"saw"` // in a receipt, which so tells of a job whose answer was lost
+}
+
+// Job is one transaction, with every call that was made about it.
+type Job struct {
+	Number int    `json:"job"` // from 1
+	Steps  []Step `json:"steps"`
+	Aborts bool   `json:"aborts,omitempty"`
+	Posts  bool   `json:"posts,omitempty"` // emits an event and sets a timer
+	ID     string `json:"-"`
+	Calls  []Call `json:"-"`
+}
+
+// Call is one HTTP request and its answer. Code is 0 if none came.
+type Call struct {
+	Kind       string // run, get, cancel, lookup, or reuse (the id with other arguments)
+	Worker     int
+	Start, End int64
+	Code       int
+	Replayed   bool
+	Body       string
+}
+
+type answer struct {
+	Status, Code, Message string
+	Result                []Value
+	Value                 Value
+	Original              json.RawMessage
+}
+
+func (c Call) answer() (a answer) {
+	_ = json.Unmarshal([]byte(c.Body), &a) // a malformed body is caught as one that saw nothing
+	return a
+}
+
+func (c Call) isFinal() bool {
+	return c.Code == 200 || c.Code == 409 || c.Kind == "get" && c.Code == 404
+}
+
+// Delivery is one event as a consumer got it. Acked is 0 unless its acknowledgement was answered.
+type Delivery struct {
+	ID           string
+	Job          int
+	Asked, Acked int64
+	Dropped      bool // no acknowledgement was sent, so it must come again
+}
+
+// History is all that the clients saw. Jobs[i] has number i+1.
+type History struct {
+	Jobs       []*Job
+	Deliveries []Delivery
+	Export     map[string]string // taken last, after a full restart
+}
+
+func (h *History) save(path string) {
+	file := must(os.Create(path))
+	defer file.Close()
+	out := bufio.NewWriter(file)
+	try(gob.NewEncoder(out).Encode(h))
+	try(out.Flush())
+}
+
+func loadHistory(path string) *History {
+	file := must(os.Open(path))
+	defer file.Close()
+	h := new(History)
+	try(gob.NewDecoder(bufio.NewReader(file)).Decode(h))
+	return h
+}

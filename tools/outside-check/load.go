@@ -1,0 +1,167 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	accounts       = 20000
+	hotAccounts    = 8
+	openingBalance = 100
+	maxJobsAtOnce  = 4000
+)
+
+// Load makes jobs. A key's prefix says how it is used:
+//
+//	account/  transfers, of which half are between a few hot accounts
+//	new/      born in a moving window, where several workers race to create it or find it absent
+//	flicker/  deleted and made again, at once or after its tombstone has been dropped
+//	counter/  added to, taken from and counted
+//	receipt/  written once, by the job that it is named after
+type Load struct {
+	*Client
+	posts  bool
+	serial atomic.Int64
+}
+
+func (l *Load) steps() (steps []Step, needsID bool) {
+	serial := int(l.serial.Add(1))
+	key := func(prefix string, n int) string { return fmt.Sprint(prefix, "/", n) }
+	account := func() string { return key("account", rand.IntN(pick(hotAccounts, accounts))) }
+	// Just born, or untouched for some seconds.
+	fresh := func() string { return key("new", max(0, serial/3-rand.IntN(pick(4, 4, 300, 20000)))) }
+	flicker := func() string {
+		return key("flicker", pick(rand.IntN(5000), 5000+serial/40, 5000+rand.IntN(serial/40+1)))
+	}
+	add := func(key, verb string, amount int64) {
+		if !slices.ContainsFunc(steps, func(s Step) bool { return s.Key == key }) {
+			steps = append(steps, Step{key, verb, amount, oneIn(8)})
+		}
+	}
+	switch dice := rand.IntN(100); {
+	case dice < 22:
+		from, to, amount := account(), account(), rand.Int64N(60)
+		if from == to {
+			amount = 0
+		}
+		add(from, "write", -amount)
+		add(to, "write", amount)
+	case dice < 48:
+		for range 1 + rand.IntN(4) {
+			add(fresh(), pick("write", "write", "read"), 0)
+		}
+	case dice < 68:
+		needsID = true // a lost answer would leave too many orders to try
+		add(flicker(), pick("write", "delete"), 0)
+		add(pick(flicker, fresh)(), "read", 0)
+	case dice < 78:
+		add("counter/fees", "add", 1+rand.Int64N(5))
+		if oneIn(1500) {
+			add("counter/budget", "add", 3000)
+		}
+		add("counter/budget", "take", 3)
+		add(fresh(), "write", 0)
+	case dice < 79 && oneIn(20):
+		add(pick("counter/fees", "counter/budget"), "count", 0)
+	default:
+		receipt := func() string { return key("receipt", serial+accounts/50-rand.IntN(pick(20, 20000))) }
+		for range pick(1, 1, 2, 5) {
+			add(pick(account, fresh, flicker, receipt)(), "read", 0)
+		}
+	}
+	return steps, needsID
+}
+
+func (l *Load) oneJob() {
+	steps, needsID := l.steps()
+	readsOnly := !slices.ContainsFunc(steps, func(s Step) bool { return s.Verb != "read" && s.Verb != "count" })
+	if readsOnly {
+		kind := "run"
+		if len(steps) == 1 && steps[0].Verb == "read" {
+			kind = "get"
+		}
+		l.call(l.record(&Job{Steps: steps}, false), kind, l.anyWorker())
+		return
+	}
+	job := l.record(&Job{Aborts: oneIn(15), Posts: l.posts && oneIn(8)}, needsID || !oneIn(4))
+	job.Steps = append(steps, Step{Key: fmt.Sprint("receipt/", job.Number), Verb: "receipt", Amount: 1})
+	worker := l.anyWorker()
+	if job.ID == "" {
+		l.call(job, "run", worker)
+		return
+	}
+	var rival sync.WaitGroup
+	if oneIn(3) {
+		spawn(&rival, func() {
+			time.Sleep(time.Duration(rand.IntN(pick(1, 4000))) * time.Microsecond)
+			other := (worker + 1 + rand.IntN(len(l.urls)-1)) % len(l.urls)
+			l.call(job, pick("run", "run", "cancel", "lookup"), other)
+		})
+	}
+	if l.call(job, "run", worker) || l.insist(job, pick("run", "run", "run", "cancel")) {
+		if oneIn(6) {
+			time.Sleep(time.Duration(rand.IntN(pick(1, 1500))) * time.Millisecond)
+			l.call(job, pick("run", "lookup", "cancel", "reuse"), l.anyWorker())
+		}
+	}
+	rival.Wait()
+}
+
+// run starts jobs at a steady rate until told to stop, and waits for them.
+func (l *Load) run(rate int, stop *atomic.Bool) {
+	var jobs sync.WaitGroup
+	var running atomic.Int32
+	ticker := time.NewTicker(2 * time.Millisecond)
+	defer ticker.Stop()
+	for due := 0; !stop.Load(); <-ticker.C {
+		for due += rate; due >= 500; due -= 500 {
+			if running.Load() < maxJobsAtOnce {
+				running.Add(1)
+				spawn(&jobs, func() { l.oneJob(); running.Add(-1) })
+			}
+		}
+	}
+	jobs.Wait()
+}
+
+func (l *Load) openAccounts() {
+	inParallel(accounts/50, func(batch int) {
+		job := new(Job)
+		for i := range 50 {
+			job.Steps = append(job.Steps, Step{Key: fmt.Sprint("account/", batch*50+i), Verb: "write", Amount: openingBalance})
+		}
+		l.insist(l.record(job, true), "run")
+	})
+}
+
+// audit asks again for every id's outcome, and reads every key that any job named.
+func (l *Load) audit() {
+	jobs := l.history.Jobs
+	inParallel(len(jobs), func(i int) {
+		// If the outcome was lost, this runs the job again or gives it another, and either shows.
+		if jobs[i].ID != "" {
+			l.insist(jobs[i], pick("run", "cancel"))
+		}
+	})
+	var reads []Step
+	seen := map[string]bool{}
+	for _, job := range jobs {
+		for _, step := range job.Steps {
+			if !seen[step.Key] {
+				seen[step.Key] = true
+				read := Step{Key: step.Key, Verb: "read"}
+				if step.isOnCounter() {
+					read.Verb = "count"
+				}
+				reads = append(reads, read)
+			}
+		}
+	}
+	batches := slices.Collect(slices.Chunk(reads, 40))
+	inParallel(len(batches), func(i int) { l.insist(l.record(&Job{Steps: batches[i]}, true), "run") })
+}
