@@ -61,6 +61,7 @@ impl Contents {
             match reader.section().with_context(|| unusable(path))? {
                 Section::Keys(pairs) => keys += pairs.len(),
                 Section::Ids(pairs) => ids += pairs.len(),
+                Section::Queues(_) => {}
                 Section::End(ending) => return Ok(Self { keys, ids, ending }),
             }
         }

@@ -63,33 +63,49 @@ async fn restore(
     ending: &Ending,
     progress: &ProgressBar,
 ) -> Result<()> {
-    let mut reader = backup::open(&args.file)?;
-    let batches = (0_u64..).map_while(|place| {
-        let id = id_of(ending, &place.to_string());
-        match reader.section() {
-            Ok(Section::Keys(pairs)) => Some(Ok((pairs.len(), Operation::Import { id, pairs }))),
-            Ok(Section::Ids(pairs)) => Some(Ok((pairs.len(), Operation::Restore { id, pairs }))),
-            Ok(Section::End(_)) => None,
-            Err(error) => Some(Err(error)),
-        }
-    });
-    let load = |(count, batch)| async move {
-        client.load(batch).await?;
-        progress.inc(count as u64);
-        anyhow::Ok(())
-    };
-    let batches = stream::iter(batches).map(|batch| Ok(batch?));
-    batches.try_for_each_concurrent(usize::from(args.parallel), load).await?;
+    let is_queues = |batch: &Operation| matches!(batch, Operation::RestoreQueues { .. });
+    load(args, client, ending, progress, |batch| !is_queues(batch)).await?;
 
-    // The code comes last, so that a new cluster runs nothing until all else is there.
+    // The code comes after those, so that a new cluster runs nothing until they are there.
     if ending.id_window.is_in_force() {
         client.set_id_window(ending.id_window.length_ms, ending.id_window.horizon_ms).await?;
     }
     if let Some(code) = &ending.code {
         client.deploy(code.to_vec()).await?;
     }
+    // And a timer that is due runs at once.
+    load(args, client, ending, &ProgressBar::hidden(), is_queues).await?;
     client.cancel(id_of(ending, "end")).await?;
     Ok(())
+}
+
+/// Commits each of the file's batches that `is_wanted`.
+async fn load(
+    args: &Args,
+    client: &Client,
+    ending: &Ending,
+    progress: &ProgressBar,
+    is_wanted: impl Fn(&Operation) -> bool,
+) -> Result<()> {
+    let mut reader = backup::open(&args.file)?;
+    let batches = (0_u64..).map_while(|place| {
+        let id = id_of(ending, &place.to_string());
+        Some(match reader.section() {
+            Ok(Section::Keys(pairs)) => Ok((pairs.len(), Operation::Import { id, pairs })),
+            Ok(Section::Ids(pairs)) => Ok((pairs.len(), Operation::Restore { id, pairs })),
+            Ok(Section::Queues(pairs)) => Ok((pairs.len(), Operation::RestoreQueues { id, pairs })),
+            Ok(Section::End(_)) => return None,
+            Err(error) => Err(error),
+        })
+    });
+    let load = |(count, batch)| async move {
+        client.load(batch).await?;
+        progress.inc(count as u64);
+        anyhow::Ok(())
+    };
+    let wanted = batches.filter(|batch| batch.as_ref().map_or(true, |(_, batch)| is_wanted(batch)));
+    let batches = stream::iter(wanted).map(|batch| Ok(batch?));
+    batches.try_for_each_concurrent(usize::from(args.parallel), load).await
 }
 
 fn id_of(backup: &Ending, step: &str) -> Id {

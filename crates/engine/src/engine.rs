@@ -257,6 +257,11 @@ impl Engine {
         self.current.as_ref()?.share_of(key)
     }
 
+    /// A bit for each of this tenure's outboxes that has been written since the last call.
+    pub(crate) fn take_written_outboxes(&mut self) -> u64 {
+        self.current.as_mut().map_or(0, Coordinator::take_written_outboxes)
+    }
+
     /// The hottest keys whose home is here, hottest first.
     pub fn hot_keys(&self, count_max: usize) -> Vec<HotKey> {
         let mut keys: Vec<_> = self.current.iter().flat_map(Coordinator::hot_keys).collect();

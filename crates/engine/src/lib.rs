@@ -22,6 +22,7 @@
 //! | `peers` | Messages to other workers, and who can be reached |
 //! | `placement` | Advice on where keys and work should meet |
 //! | `execute` | Running workflows on copies of their keys, on any thread |
+//! | `queues` | Events and timers: what a run posts, and the clients of the engine that deliver that |
 //! | `recovery`, `membership` | Other tenures' journals, and our own standing. They outlast a tenure. |
 //!
 //! Comments cite the safety rules by their numbers in `docs/architecture.md`.
@@ -45,6 +46,7 @@ mod membership;
 mod message;
 mod peers;
 mod placement;
+mod queues;
 mod recovery;
 mod scheduler;
 #[cfg(test)]
@@ -62,6 +64,7 @@ pub use execute::{Executed, Part, Split};
 pub use ids::Ticket;
 pub use message::Envelope;
 pub use placement::HotKey;
+pub use queues::{Event, Host, Queues, Receive, is_backed_up, messages_in};
 pub use recovery::Settlement;
 pub use stats::{Counter, Gauges, Stats};
 pub use submission::Submission;

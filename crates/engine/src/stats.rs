@@ -69,6 +69,13 @@ counters! {
     TenuresBegun "tenures_begun" "Tenures that this worker began",
     TenuresEnded "tenures_ended" "Tenures of this worker that were fenced",
     Recoveries "recoveries" "Ended tenures that this worker recovered",
+    EventsQueued "events_queued" "Events that this worker put in their topics",
+    EventsDelivered "events_delivered" "Events given to consumers here, repeats included",
+    EventsAcknowledged "events_acknowledged" "Events that consumers here removed",
+    TimersQueued "timers_queued" "Timers that this worker put in their queue",
+    TimersRun "timers_run" "Timers that came due here and have an outcome",
+    TimersDeferred "timers_deferred" "Tries of a timer that got no outcome, and will be made again",
+    TimersExpired "timers_expired" "Timers dropped for being later than the id window is long",
 }
 
 /// A value for each [`Counter`].

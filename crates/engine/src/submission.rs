@@ -1,5 +1,6 @@
 //! A client's request, checked and ready for the engine.
 
+use leaseflow_protocol::id::is_id;
 use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
     VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX,
@@ -12,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::decision::Decision;
 use crate::ids::Priority;
+use crate::queues::{self, Step};
 
 /// An id dated further ahead than this is surely a mistake, and would outstay the window.
 const FIRST_SENT_LEAD_MS_MAX: u64 = 24 * 3600 * 1000;
@@ -77,7 +79,17 @@ impl Submission {
                 fingerprint = Some(Fingerprint::of_pairs(pairs));
                 keys.extend(pairs.iter().map(|(name, _)| Key::id(name)));
             }
-            Operation::Outcome { .. } | Operation::Cancel { .. } => {}
+            Operation::RestoreQueues { pairs, .. } => {
+                check_batch(pairs)?;
+                let unfit = pairs.iter().find(|(name, value)| !queues::check_restored(name, value));
+                unfit.map_or(Ok(()), |(name, _)| Err(damaged(&format!("the key {name:?}"))))?;
+                fingerprint = Some(Fingerprint::of_pairs(pairs));
+            }
+            Operation::Queue(step) => {
+                keys = Step::decode(step).ok_or_else(|| damaged("the step"))?.keys();
+            }
+            Operation::Cancel { id } => keys.push(queues::marker_key(&id.name)),
+            Operation::Outcome { .. } => {}
         }
         let priority = Priority { unix_ms: now_unix_ms, seed };
         let key_bytes: usize =
@@ -119,23 +131,22 @@ pub(crate) fn workflow_hash(operation: &Operation) -> u64 {
     match operation {
         Operation::Run { workflow, .. } => xxh3_64(workflow.as_bytes()),
         Operation::Get { .. } | Operation::Outcome { .. } | Operation::Cancel { .. } => 1,
-        Operation::Import { .. } | Operation::Restore { .. } => 2,
+        Operation::Import { .. } | Operation::Restore { .. } | Operation::RestoreQueues { .. } => 2,
+        Operation::Queue(_) => 3,
     }
 }
 
 fn check_outcome(id: &str, stored: &[u8]) -> Result<(), Problem> {
     check_id(id)?;
-    let unreadable = || {
-        Problem::new(
-            Code::BadRequest,
-            format!("the outcome of {id:?} is damaged, or in a newer format"),
-        )
-    };
-    Decision::decode(stored).map(drop).ok_or_else(unreadable)
+    Decision::decode(stored).map(drop).ok_or_else(|| damaged(&format!("the outcome of {id:?}")))
+}
+
+fn damaged(what: &str) -> Problem {
+    Problem::new(Code::BadRequest, format!("{what} is damaged, or in a newer format"))
 }
 
 fn check_id(id: &str) -> Result<(), Problem> {
-    if (1..=ID_BYTES_MAX).contains(&id.len()) && id.bytes().all(|byte| byte.is_ascii_graphic()) {
+    if is_id(id) {
         return Ok(());
     }
     let message = format!("an id must be 1 to {ID_BYTES_MAX} visible ASCII characters");

@@ -59,6 +59,7 @@ impl Meta {
                 Reply::Changes(self.roster.changes_since(renewal.revision))
             }
             MetaRequest::View => Reply::View(self.view()),
+            MetaRequest::Clock => Reply::Clock(wall_ms),
             MetaRequest::Resign(tenure) => {
                 self.roster.give_up_on(tenure, Verdict::Resigned);
                 Reply::Done

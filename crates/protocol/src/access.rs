@@ -9,8 +9,10 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::request::Operation;
+use crate::workflow::is_topic;
 
-/// One thing that a token allows. In text: `monitor`, `read`, `run:NAME`, `run`, `deploy`, `admin`.
+/// One thing that a token allows. In text: `monitor`, `read`, `run:NAME`, `run`,
+/// `consume:TOPIC`, `consume`, `deploy`, `admin`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Scope {
@@ -26,6 +28,10 @@ pub enum Scope {
     Deploy,
     /// Everything.
     Admin,
+    /// Receiving and acknowledging one topic's events.
+    Consume(String),
+    /// The same for any topic.
+    ConsumeAny,
 }
 
 /// What a call asks of its caller.
@@ -39,6 +45,8 @@ pub enum Need<'a> {
     Read,
     /// The right to run this workflow.
     Run(&'a str),
+    /// The right to consume this topic.
+    Consume(&'a str),
     /// Cancelling can stop any workflow, and shows its outcome.
     Cancel,
     /// See [`Scope::Deploy`].
@@ -54,7 +62,10 @@ impl<'a> Need<'a> {
             Operation::Run { workflow, .. } => Self::Run(workflow),
             Operation::Get { .. } | Operation::Outcome { .. } => Self::Read,
             Operation::Cancel { .. } => Self::Cancel,
-            Operation::Import { .. } | Operation::Restore { .. } => Self::Admin,
+            Operation::Import { .. }
+            | Operation::Restore { .. }
+            | Operation::RestoreQueues { .. }
+            | Operation::Queue(_) => Self::Admin,
         }
     }
 
@@ -68,6 +79,10 @@ impl<'a> Need<'a> {
             Self::Run(workflow) => {
                 let names_it = |scope: &_| matches!(scope, Scope::Run(name) if name == workflow);
                 has(Scope::RunAny) || scopes.iter().any(names_it)
+            }
+            Self::Consume(topic) => {
+                let names_it = |scope: &_| matches!(scope, Scope::Consume(name) if name == topic);
+                has(Scope::ConsumeAny) || scopes.iter().any(names_it)
             }
             Self::Cancel => has(Scope::RunAny) && has(Scope::Read),
             Self::Deploy => has(Scope::Deploy),
@@ -84,6 +99,7 @@ impl fmt::Display for Need<'_> {
             Self::Monitor => write!(formatter, "the scope monitor"),
             Self::Read => write!(formatter, "the scope read"),
             Self::Run(workflow) => write!(formatter, "the scope run:{workflow:.128}"),
+            Self::Consume(topic) => write!(formatter, "the scope consume:{topic:.128}"),
             Self::Cancel => write!(formatter, "the scopes run and read"),
             Self::Deploy => write!(formatter, "the scope deploy"),
             Self::Admin => write!(formatter, "the scope admin"),
@@ -95,14 +111,22 @@ impl FromStr for Scope {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if let Some(topic) = text.strip_prefix("consume:").filter(|topic| is_topic(topic)) {
+            return Ok(Self::Consume(topic.to_owned()));
+        }
         Ok(match (text, text.strip_prefix("run:")) {
             ("monitor", _) => Self::Monitor,
             ("read", _) => Self::Read,
             ("run", _) => Self::RunAny,
+            ("consume", _) => Self::ConsumeAny,
             ("deploy", _) => Self::Deploy,
             ("admin", _) => Self::Admin,
             (_, Some(workflow)) if !workflow.is_empty() => Self::Run(workflow.to_owned()),
-            _ => return Err("a scope is monitor, read, run:WORKFLOW, run, deploy or admin"),
+            _ => {
+                return Err(
+                    "a scope is monitor, read, run:WORKFLOW, run, consume:TOPIC, consume, deploy or admin",
+                );
+            }
         })
     }
 }
@@ -122,6 +146,8 @@ impl From<Scope> for String {
             Scope::Read => "read".into(),
             Scope::Run(workflow) => format!("run:{workflow}"),
             Scope::RunAny => "run".into(),
+            Scope::Consume(topic) => format!("consume:{topic}"),
+            Scope::ConsumeAny => "consume".into(),
             Scope::Deploy => "deploy".into(),
             Scope::Admin => "admin".into(),
         }

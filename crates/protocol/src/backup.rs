@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::limits::{DEPLOYMENT_BYTES_MAX, IMPORT_BYTES_MAX};
 use crate::{IdWindow, Value};
 
-/// The first line. Its number rises with any change to the sections or to an id's value.
+/// The first line. Its number rises with any change to a kind of section or to an id's value.
 const FORMAT: &[u8; 19] = b"leaseflow backup 2\n";
 const SECTION_BYTES_MAX: usize = DEPLOYMENT_BYTES_MAX + IMPORT_BYTES_MAX;
 
@@ -26,6 +26,8 @@ pub enum Section {
     Ids(Vec<(String, Value)>),
     /// All the rest.
     End(Ending),
+    /// As many of the keys that hold events and timers.
+    Queues(Vec<(String, Value)>),
 }
 
 /// What a backup has besides keys and ids.

@@ -8,6 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::ID_BYTES_MAX;
 use crate::{Key, Record, Space};
 
 /// A client's name for one request, the same on every retry.
@@ -17,6 +18,11 @@ pub struct Id {
     pub name: String,
     /// In Unix milliseconds, by the client's clock. Required once there is an [`IdWindow`].
     pub first_sent_ms: Option<u64>,
+}
+
+/// Whether an id can be called this.
+pub fn is_id(name: &str) -> bool {
+    (1..=ID_BYTES_MAX).contains(&name.len()) && name.bytes().all(|byte| byte.is_ascii_graphic())
 }
 
 impl From<String> for Id {

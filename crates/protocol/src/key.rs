@@ -29,11 +29,13 @@ pub enum Space {
     Id = b'i',
     /// Workers' portions of counters that are split.
     Portion = b'p',
+    /// Events and timers, and the queues that they wait in.
+    Queue = b'q',
 }
 
 impl Space {
     /// Every space.
-    pub const ALL: [Self; 3] = [Self::User, Self::Id, Self::Portion];
+    pub const ALL: [Self; 4] = [Self::User, Self::Id, Self::Portion, Self::Queue];
 
     fn from_tag(tag: u8) -> Option<Self> {
         Self::ALL.into_iter().find(|space| *space as u8 == tag)

@@ -24,3 +24,13 @@ pub const DEPLOYMENT_BYTES_MAX: usize = 4 << 20;
 pub const TIMEOUT_MS_DEFAULT: u32 = 10_000;
 /// The shortest id window.
 pub const ID_WINDOW_MS_MIN: u64 = 1000;
+/// Events and timers that one workflow may make.
+pub const WORKFLOW_MESSAGES_MAX: usize = 256;
+/// Their values and arguments together, as JSON. Each is limited as a value is.
+pub const WORKFLOW_MESSAGE_BYTES_MAX: usize = 256 << 10;
+/// The length of a topic's name.
+pub const TOPIC_BYTES_MAX: usize = 128;
+/// How far ahead a timer may be: ten years. Anything more is surely in the wrong unit.
+pub const TIMER_DELAY_MS_MAX: u64 = 3653 * 24 * 3600 * 1000;
+/// Events that one call may receive or acknowledge.
+pub const EVENTS_PER_CALL_MAX: usize = 10_000;

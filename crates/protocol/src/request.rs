@@ -47,6 +47,16 @@ pub enum Operation {
         /// Ids and their values, from a backup.
         pairs: Vec<(String, Value)>,
     },
+    /// And for events and timers.
+    RestoreQueues {
+        /// The batch's own id.
+        id: Id,
+        /// The queues' keys and their values, from a backup.
+        pairs: Vec<(String, Value)>,
+    },
+    /// One step in the delivery of events and timers, which only a worker itself asks for.
+    /// Answered by [`Answer::Found`].
+    Queue(Value),
 }
 
 impl Operation {
@@ -59,17 +69,18 @@ impl Operation {
     pub fn dated_id(&self) -> Option<&Id> {
         match self {
             Self::Run { id, .. } => id.as_ref(),
-            Self::Get { .. } => None,
+            Self::Get { .. } | Self::Queue(_) => None,
             Self::Outcome { id }
             | Self::Cancel { id }
             | Self::Import { id, .. }
-            | Self::Restore { id, .. } => Some(id),
+            | Self::Restore { id, .. }
+            | Self::RestoreQueues { id, .. } => Some(id),
         }
     }
 
     /// Whether running it twice is as good as running it once.
     pub fn is_repeatable(&self) -> bool {
-        !matches!(self, Self::Run { id: None, .. })
+        !matches!(self, Self::Run { id: None, .. } | Self::Queue(_))
     }
 
     /// About what it takes up in a queue, and no less than it takes up in a frame.
@@ -78,8 +89,11 @@ impl Operation {
         let contents = match self {
             Self::Run { workflow, arguments, .. } => workflow.len() + arguments.len(),
             Self::Get { key } => key.len(),
+            Self::Queue(step) => step.len(),
             Self::Outcome { .. } | Self::Cancel { .. } => 0,
-            Self::Import { pairs, .. } | Self::Restore { pairs, .. } => {
+            Self::Import { pairs, .. }
+            | Self::Restore { pairs, .. }
+            | Self::RestoreQueues { pairs, .. } => {
                 pairs.iter().map(|(key, value)| OVERHEAD_BYTES + key.len() + value.len()).sum()
             }
         };

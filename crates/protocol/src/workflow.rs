@@ -1,6 +1,7 @@
 //! The boundary between the engine and user code.
 
 use crate::Value;
+use crate::limits::TOPIC_BYTES_MAX;
 use crate::request::Outcome;
 
 /// One call of a workflow. Running it again on the same values touches the same keys.
@@ -49,6 +50,41 @@ pub trait Transaction {
         }
         Ok(Ok(taken as u64))
     }
+
+    /// The id of the request, if it has one.
+    fn id(&self) -> Option<&str> {
+        None
+    }
+
+    /// Adds a JSON value to a [topic](is_topic), if the workflow commits. A transaction with no
+    /// queues behind it stops.
+    fn emit(&mut self, _topic: &str, _value: Value) -> Result<(), Stop> {
+        Err(Stop)
+    }
+
+    /// The same for a timer. Gives its id.
+    fn schedule(&mut self, _timer: Schedule<'_>) -> Result<String, Stop> {
+        Err(Stop)
+    }
+}
+
+/// A workflow to run later.
+#[derive(Clone, Debug)]
+pub struct Schedule<'a> {
+    /// The name that it is exported under.
+    pub workflow: &'a str,
+    /// JSON text.
+    pub arguments: Value,
+    /// In Unix milliseconds. A time that has passed means now.
+    pub at_ms: u64,
+    /// It must be [well formed](crate::id::is_id). Without one it is given one.
+    pub id: Option<&'a str>,
+}
+
+/// Whether a topic can be called this.
+pub fn is_topic(name: &str) -> bool {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte);
+    (1..=TOPIC_BYTES_MAX).contains(&name.len()) && name.bytes().all(is_allowed)
 }
 
 /// The key's value is something other than a whole number.

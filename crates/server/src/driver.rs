@@ -31,7 +31,7 @@ use crate::executors::Executors;
 use crate::inbox::{Input, Report, Standing};
 use crate::metrics::Latencies;
 use crate::peers::Peers;
-use crate::responder::Responder;
+use crate::responder::{ReplyTo, Responder};
 use crate::shell::Shell;
 use crate::tally::{Tally, WorkflowSlot};
 
@@ -226,7 +226,7 @@ impl Driver {
                 Action::Answer(ticket, answer) => {
                     let (responder, slot) = self.requests.remove(ticket.0 as usize);
                     self.tally.count(slot, &answer);
-                    if !answer.is_overloaded() {
+                    if !answer.is_overloaded() && !matches!(responder.reply_to, ReplyTo::Step(_)) {
                         let latency = now.saturating_duration_since(responder.received);
                         self.latencies.record(latency);
                         shell.metrics.latency.observe(latency.as_secs_f64());
@@ -244,6 +244,9 @@ impl Driver {
         }
         if self.has_code() {
             self.executors.dispatch();
+        }
+        if shell.queues.observe(&mut self.engine) {
+            shell.queue_news.notify_waiters();
         }
         // The engine waits for no intake thread, and its next poll is never far off.
         if let Some(mut room) = shell.room.try_lock() {
@@ -272,8 +275,10 @@ impl Driver {
             held_ms: hot.held_ms,
             reason: hot.reason.to_owned(),
         });
+        let mut stats = self.engine.stats();
+        stats.merge(&self.shell.queues.stats());
         Report {
-            stats: self.engine.stats(),
+            stats,
             gauges: self.engine.gauges(),
             hot_keys: hot_keys.collect(),
             workflows: self.tally.counts(),

@@ -6,12 +6,12 @@
 use std::mem;
 
 use leaseflow_engine::Submission;
-use leaseflow_protocol::request::{Answer, Operation};
+use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use parking_lot::MutexGuard;
 
 use crate::clock::unix_ms;
 use crate::inbox::Input;
-use crate::responder::Responder;
+use crate::responder::{ReplyTo, Responder};
 use crate::sandboxes::Loaded;
 use crate::shell::Shell;
 
@@ -25,11 +25,21 @@ pub(crate) struct Intake<'a> {
 
 impl<'a> Intake<'a> {
     pub(crate) fn new(shell: &'a Shell) -> Self {
+        Self::at(shell, unix_ms())
+    }
+
+    pub(crate) fn at(shell: &'a Shell, now_unix_ms: u64) -> Self {
         let sandbox = shell.sandboxes.any_shared();
-        Self { shell, sandbox, now_unix_ms: unix_ms(), submissions: Vec::new() }
+        Self { shell, sandbox, now_unix_ms, submissions: Vec::new() }
     }
 
     pub(crate) fn submit(&mut self, operation: Operation, responder: Responder) {
+        if matches!(operation, Operation::Queue(_))
+            && !matches!(responder.reply_to, ReplyTo::Step(_))
+        {
+            let problem = Problem::new(Code::Forbidden, "only a worker moves its queues' messages");
+            return responder.send(Answer::Refused(problem), None, self.shell);
+        }
         let admitted = self.shell.room.lock().take(&operation);
         let submission = admitted.and_then(|()| {
             let (now_unix_ms, seed) = (self.now_unix_ms, rand::random());

@@ -30,6 +30,7 @@ mod offload;
 mod outbox;
 mod overview;
 mod peers;
+mod queues;
 mod records;
 mod refusals;
 mod responder;

@@ -26,14 +26,19 @@ pub(crate) struct Responder {
 
 pub(crate) enum ReplyTo {
     Http(oneshot::Sender<Answer>),
-    Batch { outbox: Arc<Outbox>, number: u64 },
+    Batch {
+        outbox: Arc<Outbox>,
+        number: u64,
+    },
+    /// The worker itself asked, for its queues. That counts as no client's request.
+    Step(oneshot::Sender<Answer>),
 }
 
 impl Responder {
     /// Whether the client has hung up.
     pub(crate) fn is_abandoned(&self) -> bool {
         match &self.reply_to {
-            ReplyTo::Http(sender) => sender.is_closed(),
+            ReplyTo::Http(sender) | ReplyTo::Step(sender) => sender.is_closed(),
             ReplyTo::Batch { outbox, .. } => outbox.is_closed(),
         }
     }
@@ -42,7 +47,7 @@ impl Responder {
         if !self.may_read && matches!(answer, Answer::IdReused { .. }) {
             answer = Answer::Refused(Problem::id_reused());
         }
-        if answer.is_overloaded() {
+        if answer.is_overloaded() && !matches!(self.reply_to, ReplyTo::Step(_)) {
             refusals::send(shell, self.reply_to, answer, self.received, self.timeout_ms);
         } else {
             self.reply_to.send(answer, advice, &shell.metrics);
@@ -59,9 +64,11 @@ impl ReplyTo {
             let message = "answers are not being read; read them faster";
             answer = Answer::Unknown(Problem::new(Code::Overloaded, message));
         }
-        metrics.count_answer(&answer);
+        if !matches!(self, Self::Step(_)) {
+            metrics.count_answer(&answer);
+        }
         match self {
-            Self::Http(sender) => drop(sender.send(answer)),
+            Self::Http(sender) | Self::Step(sender) => drop(sender.send(answer)),
             Self::Batch { outbox, number } => {
                 outbox.push(&Return { number, answer, advice });
             }

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leaseflow_access::Caller;
-use leaseflow_engine::Room;
+use leaseflow_engine::{Queues, Room};
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::roster::View;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request as StoreRequest, Store};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::config::Config;
 use crate::inbox::{Deployment, Input, Report, Standing};
@@ -39,6 +39,9 @@ pub(crate) struct Shell {
     /// Of the answers that clients have not read.
     pub(crate) backlog: Backlog,
     pub(crate) metrics: Metrics,
+    pub(crate) queues: Queues,
+    /// Wakes the queues' loops.
+    pub(crate) queue_news: Notify,
     /// The latest, unless the engine has stopped answering.
     pub(crate) sample: watch::Sender<Option<Arc<Sample>>>,
     pub(crate) standing: watch::Sender<Standing>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use leaseflow_engine::{Counter, Settlement};
+use leaseflow_engine::{Counter, Queues, Settlement};
 use leaseflow_protocol::roster::Profile;
 use leaseflow_protocol::store::{MetaRequest, Request, Store};
 use tokio::net::{TcpListener, TcpSocket};
@@ -23,7 +23,7 @@ use crate::outbox::Backlog;
 use crate::sandboxes::Sandboxes;
 use crate::shell::Shell;
 use crate::tasks::Tasks;
-use crate::{deployments, http, overview, peers, records, refusals};
+use crate::{deployments, http, overview, peers, queues, records, refusals};
 
 const BACKLOG_CONNECTIONS_MAX: u32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -95,6 +95,8 @@ impl Worker {
         let shell = Arc::new(Shell {
             offload: Arc::new(Offload::new(on_intake, tasks.clone())),
             sandboxes: Arc::new(Sandboxes::new(config.intake_threads + 1, config.executors)),
+            queues: Queues::new(store.layout().clone()),
+            queue_news: Default::default(),
             config,
             store,
             tasks,
@@ -115,6 +117,7 @@ impl Worker {
         shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
         shell.tasks.spawn(overview::keep_sampling(shell.clone()));
         shell.tasks.spawn(refusals::keep_releasing(shell.clone()));
+        queues::start(&shell);
         shell.tasks.spawn(http::serve(shell.clone(), http_listener));
         Ok(Self { shell, profile, _intake })
     }

@@ -131,7 +131,12 @@ impl Coordinator {
         let (task, cx) = (&self.jobs[id].task, &self.cx);
         let mut only = None;
         let pull = match (&task.submission.operation, &anchor) {
-            (Operation::Import { .. } | Operation::Restore { .. }, _) => Pull::FIXED,
+            (
+                Operation::Import { .. }
+                | Operation::Restore { .. }
+                | Operation::RestoreQueues { .. },
+                _,
+            ) => Pull::FIXED,
             _ if task.hops.saturating_add(task.setbacks) >= DETOURS_MAX => {
                 Pull::of_rally(cx.tenure)
             }

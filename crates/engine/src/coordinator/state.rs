@@ -102,6 +102,10 @@ impl Coordinator {
         self.cx.placement.hot_keys(self.cx.now_ms)
     }
 
+    pub(crate) fn take_written_outboxes(&mut self) -> u64 {
+        self.leases.take_written_outboxes()
+    }
+
     pub(crate) fn share_of(&self, key: &Key) -> Option<&Record> {
         self.leases.share_of(key)
     }

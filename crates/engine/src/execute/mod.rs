@@ -21,3 +21,4 @@ pub use self::part::{Executed, Part};
 pub(crate) use self::perform::passed_a_limit;
 pub(crate) use self::split::Owner;
 pub use self::split::Split;
+pub(crate) use self::transaction::Transaction;

@@ -97,7 +97,7 @@ impl Part {
     ) -> Executed {
         let mut carry = self.carry.lock().expect("a panic stops the process");
         carry.pass_to(self.number, &mut self.cells);
-        let mut journaled_bytes = 0;
+        let (mut journaled_bytes, setting) = (0, (self.tenure, self.id_window));
         let mut neighbours = Neighbours::default();
         let mut chain = Chain::new();
         for run in &mut self.runs {
@@ -120,7 +120,7 @@ impl Part {
             run.end = loop {
                 let mut transaction = Transaction::new(&mut self.cells, &indexes, run.guest)
                     .scouting(run.scouts, None);
-                match perform(&run.submission, self.id_window, &mut transaction, runner) {
+                match perform(&run.submission, setting, &mut transaction, runner) {
                     Ok(answer) if !transaction.has_missed() => {
                         journaled_bytes += transaction.commit();
                         break RunEnd::Answered(answer);
@@ -151,7 +151,7 @@ impl Part {
             }
         }
         if !chain.is_empty() {
-            rehearse(chain, &self.cells, self.id_window, runner);
+            rehearse(chain, &self.cells, setting, runner);
         }
         carry.take_from(self.number, &self.cells);
         drop(carry);

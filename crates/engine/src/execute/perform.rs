@@ -3,11 +3,12 @@
 use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
-use leaseflow_protocol::{Id, IdWindow, Space};
+use leaseflow_protocol::{Id, IdWindow, Space, Tenure};
 
 use super::transaction::Transaction;
 use crate::decision::Decision;
 use crate::ids::Priority;
+use crate::queues::{self, Posting, Step};
 use crate::submission::Submission;
 
 const LIMIT_EXCEEDED: &str = "limit_exceeded";
@@ -39,7 +40,7 @@ fn refuse_if_expired(operation: &Operation, window: IdWindow) -> Option<Answer> 
 
 pub(super) fn perform(
     submission: &Submission,
-    id_window: IdWindow,
+    (tenure, id_window): (Tenure, IdWindow),
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
@@ -52,10 +53,16 @@ pub(super) fn perform(
     if let Some(refusal) = refuse_if_expired(operation, id_window) {
         return Ok(refusal);
     }
+    let (mut has_room, mut kept_until_ms) = (true, 0);
     let outcome = match operation {
+        Operation::Queue(step) => {
+            let step = Step::decode(step).expect("a submission has been checked");
+            return Ok(Answer::Found(Some(step.run(transaction, submission.priority)?)));
+        }
         Operation::Get { key } => return Ok(Answer::Found(transaction.read_whole(key)?)),
         Operation::Outcome { .. } => return Ok(Answer::Undecided),
-        Operation::Cancel { .. } => {
+        Operation::Cancel { id } => {
+            kept_until_ms = queues::timer_due_ms(transaction, &id.name)?;
             aborted("cancelled", "the id was cancelled before it ran".into())
         }
         Operation::Import { pairs, .. } => {
@@ -73,10 +80,19 @@ pub(super) fn perform(
             }
             Outcome::Committed { result: "null".into() }
         }
+        Operation::RestoreQueues { pairs, .. } => {
+            has_room = queues::restore(transaction, tenure, submission.priority, pairs)?;
+            Outcome::Committed { result: "null".into() }
+        }
         Operation::Run { workflow, arguments, .. } => {
             let Priority { unix_ms: now_unix_ms, seed } = submission.priority;
             let invocation = Invocation { workflow, arguments, now_unix_ms, seed };
-            match runner.run(invocation, transaction) {
+            let mut posting = Posting::new(transaction, submission);
+            match runner.run(invocation, &mut posting) {
+                Ending::Finished(outcome @ Outcome::Committed { .. }) => {
+                    has_room = posting.finish(tenure)?;
+                    outcome
+                }
                 Ending::Finished(outcome) => outcome,
                 Ending::Stopped => aborted(LIMIT_EXCEEDED, transaction.passed_limit().ok_or(Stop)?),
                 Ending::UnknownWorkflow => {
@@ -86,13 +102,18 @@ pub(super) fn perform(
             }
         }
     };
+    if !has_room {
+        transaction.discard_writes();
+        let reason = "events and timers are made faster than they can be queued; slow down";
+        return Ok(submission.not_run(Code::Overloaded, reason));
+    }
     if matches!(outcome, Outcome::Aborted { .. }) {
         transaction.discard_writes();
     }
     let decision = Decision { fingerprint: *fingerprint, outcome };
     if let Some(id) = operation.dated_id() {
         let mut date = Vec::with_capacity(USUAL_OUTCOME_BYTES);
-        date.extend(encode_date(date_ms(id, submission, id_window)));
+        date.extend(encode_date(date_ms(id, submission, id_window).max(kept_until_ms)));
         let stored = postcard::to_extend(&decision, date).expect("an outcome can be encoded");
         transaction.write(Space::Id, &id.name, Some(stored.into()));
     }

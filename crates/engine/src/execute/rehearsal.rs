@@ -8,8 +8,8 @@
 //!
 //! A rehearsal gives nothing but keys to gather. If it guessed wrong, the real run misses again.
 
-use leaseflow_protocol::IdWindow;
 use leaseflow_protocol::workflow::Runner;
+use leaseflow_protocol::{IdWindow, Tenure};
 
 use super::cell::{Cell, Numbering, Run, RunEnd};
 use super::perform::{passed_a_limit, perform};
@@ -26,7 +26,7 @@ pub(super) type Chain<'a> = Vec<(&'a mut Run, Vec<usize>)>;
 pub(super) fn rehearse(
     chain: Chain<'_>,
     cells: &[Cell],
-    window: IdWindow,
+    setting: (Tenure, IdWindow),
     runner: &mut dyn Runner,
 ) {
     let mut copies = cells.to_vec();
@@ -34,7 +34,7 @@ pub(super) fn rehearse(
         let numbering = numbering_among(cells, &indexes);
         let mut transaction =
             Transaction::new(&mut copies, &indexes, run.guest).scouting(true, numbering);
-        let answer = perform(&run.submission, window, &mut transaction, runner);
+        let answer = perform(&run.submission, setting, &mut transaction, runner);
         if answer.as_ref().is_ok_and(passed_a_limit) {
             // A wrong guess may be what made it endless.
             return;

@@ -35,7 +35,7 @@ enum Access {
     Wrote(Option<Value>),
 }
 
-pub(super) struct Transaction<'a> {
+pub(crate) struct Transaction<'a> {
     cells: &'a mut [Cell],
     /// The cells of the keys that were gathered for this run.
     gathered: &'a [usize],
@@ -123,6 +123,16 @@ impl<'a> Transaction<'a> {
         self.gathered.iter().map(|index| &self.cells[*index].key)
     }
 
+    /// The last of the gathered keys that is writable, and that `suits` as it was before this run.
+    pub(crate) fn find_gathered(
+        &self,
+        suits: impl Fn(&Key, Option<&Value>) -> bool,
+    ) -> Option<Key> {
+        let mut cells = self.gathered.iter().rev().map(|index| &self.cells[*index]);
+        let cell = cells.find(|cell| cell.writable && suits(&cell.key, cell.value.as_ref()))?;
+        Some(cell.key.clone())
+    }
+
     /// Notes that a key is used as a counter, and says who should have a portion of it, if anyone.
     pub(super) fn begin_count(&mut self, name: &str) -> Option<Owner> {
         let guest = self.guest;
@@ -171,7 +181,7 @@ impl<'a> Transaction<'a> {
         self.cursor
     }
 
-    pub(super) fn read(&mut self, space: Space, name: &str) -> Result<Option<Value>, Stop> {
+    pub(crate) fn read(&mut self, space: Space, name: &str) -> Result<Option<Value>, Stop> {
         let place = self.touch(space, name);
         let value = self.value_at(place);
         self.read_a_stray |= value.is_none();
@@ -192,7 +202,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Succeeds even without the lease, so that one run discovers many keys.
-    pub(super) fn write(&mut self, space: Space, name: &str, value: Option<Value>) {
+    pub(crate) fn write(&mut self, space: Space, name: &str, value: Option<Value>) {
         let place = self.touch(space, name);
         self.accesses[place] = Access::Wrote(value);
     }
@@ -208,7 +218,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Whether the run needs a lease that it was not given.
-    pub(super) fn has_missed(&self) -> bool {
+    pub(crate) fn has_missed(&self) -> bool {
         self.read_a_stray
             || self.accesses.iter().enumerate().any(|(place, access)| {
                 matches!(access, Access::Wrote(_))
@@ -226,6 +236,7 @@ impl<'a> Transaction<'a> {
                 .filter(move |(_, access)| matches!(access, Access::Untouched) != is_touched)
                 .map(|(index, _)| *index)
                 .filter(|index| self.cells[*index].writes > 0)
+                .filter(|index| self.cells[*index].key.space() != Space::Queue)
         };
         // Where keys are only changed, and read, runs are chasing pointers that no guess foretells.
         let taken = changed(false)
@@ -285,7 +296,7 @@ impl<'a> Transaction<'a> {
             .collect()
     }
 
-    fn check(&mut self, what: &str, amount: usize, limit: usize) -> Result<(), Stop> {
+    pub(crate) fn check(&mut self, what: &str, amount: usize, limit: usize) -> Result<(), Stop> {
         if amount > limit {
             self.passed_limit = Some(format!("{what}: {amount} is over the limit of {limit}"));
             return Err(Stop);

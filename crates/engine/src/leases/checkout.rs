@@ -11,6 +11,7 @@ use crate::execute::{Cell, Counting, Owner, Split};
 use crate::ids::{JobId, Slot};
 use crate::message::{Message, Task};
 use crate::placement::Role;
+use crate::queues;
 
 /// The most passes of the clock hand that frequent use can earn a key.
 const CREDIT_MAX: u8 = 3;
@@ -61,47 +62,59 @@ impl Leases {
         cells: &mut Vec<Cell>,
         indexes: &mut Vec<usize>,
     ) {
-        let request = &mut self.requests[job];
-        request.stage = Stage::Running;
-        for &Need { slot, exclusive } in &request.needs {
-            let entry = &mut self.cache[slot];
-            assert!(entry.is_usable(exclusive), "a job runs only with the leases that it needs");
-            if cells.get(entry.cell as usize).is_some_and(|cell| cell.slot == slot) {
-                indexes.push(entry.cell as usize);
-                continue;
-            }
-            let (writable, carried_from) =
-                (entry.is_writable(), (entry.running > 0).then_some(entry.cell));
-            if writable {
-                let is_free = entry.running == 0 || usize::from(entry.executor) == executor;
-                assert!(is_free, "two executors never have one key that they may write");
-                (entry.running, entry.executor) = (entry.running + 1, executor as u16);
-            }
-            entry.cell = cells.len() as u32;
-            let numbering = entry.if_contended().and_then(|contention| {
-                contention.numbering.take_if(|(_, until_ms)| cx.now_ms >= *until_ms);
-                contention.numbering.clone().map(|(numbering, _)| numbering)
-            });
-            let value = entry.record.value.clone();
-            let is_contended = entry.key.space() == Space::User
-                && (cx.placement.is_contended(&entry.key, cx.now_ms)
-                    || entry.is_borrowed() && value.as_deref().is_some_and(Split::is_split));
-            indexes.push(cells.len());
-            cells.push(Cell {
-                slot,
-                key: entry.key.clone(),
-                value,
-                original: None,
-                writable,
-                carried_from,
-                is_contended,
-                numbering,
-                is_numbering_news: false,
-                counting: Counting::default(),
-                writes: 0,
-                record_bytes: if writable { entry.record.value_bytes() as u32 } else { 0 },
-            });
+        self.requests[job].stage = Stage::Running;
+        for place in 0..self.requests[job].needs.len() {
+            let Need { slot, exclusive } = self.requests[job].needs[place];
+            let is_usable = self.cache[slot].is_usable(exclusive);
+            assert!(is_usable, "a job runs only with the leases that it needs");
+            indexes.push(self.check_out_key(cx, slot, executor, cells));
         }
+    }
+
+    /// Gives the key's place in `cells`.
+    #[inline]
+    pub(super) fn check_out_key(
+        &mut self,
+        cx: &Context,
+        slot: Slot,
+        executor: usize,
+        cells: &mut Vec<Cell>,
+    ) -> usize {
+        let entry = &mut self.cache[slot];
+        if cells.get(entry.cell as usize).is_some_and(|cell| cell.slot == slot) {
+            return entry.cell as usize;
+        }
+        let (writable, carried_from) =
+            (entry.is_writable(), (entry.running > 0).then_some(entry.cell));
+        if writable {
+            let is_free = entry.running == 0 || usize::from(entry.executor) == executor;
+            assert!(is_free, "two executors never have one key that they may write");
+            (entry.running, entry.executor) = (entry.running + 1, executor as u16);
+        }
+        entry.cell = cells.len() as u32;
+        let numbering = entry.if_contended().and_then(|contention| {
+            contention.numbering.take_if(|(_, until_ms)| cx.now_ms >= *until_ms);
+            contention.numbering.clone().map(|(numbering, _)| numbering)
+        });
+        let value = entry.record.value.clone();
+        let is_contended = entry.key.space() == Space::User
+            && (cx.placement.is_contended(&entry.key, cx.now_ms)
+                || entry.is_borrowed() && value.as_deref().is_some_and(Split::is_split));
+        cells.push(Cell {
+            slot,
+            key: entry.key.clone(),
+            value,
+            original: None,
+            writable,
+            carried_from,
+            is_contended,
+            numbering,
+            is_numbering_news: false,
+            counting: Counting::default(),
+            writes: 0,
+            record_bytes: if writable { entry.record.value_bytes() as u32 } else { 0 },
+        });
+        cells.len() - 1
     }
 
     /// The worker that should have a portion of a contended key, going by a use of it from `entry`.
@@ -114,14 +127,17 @@ impl Leases {
         cx.view.member(worker).map(Owner::from)
     }
 
-    /// Tells placement of a job that has run. An id is used once, so it teaches nothing.
+    /// Tells placement of a job that has run. An id is used once, so it teaches nothing. Of a
+    /// queue's keys only the index has a home, and the rest come to the work.
     pub(crate) fn record_uses(&mut self, cx: &mut Context, job: JobId, task: &Task) {
         let request = &self.requests[job];
         for (need, role) in
             request.needs.iter().zip(Role::all(task.submission.workflow, request.needs.len()))
         {
             let entry = &mut self.cache[need.slot];
-            if entry.key.space() == Space::Id {
+            if entry.key.space() == Space::Id
+                || entry.key.space() == Space::Queue && !queues::is_index(&entry.key)
+            {
                 continue;
             }
             entry.heat.add(1.0, cx.now_ms);
@@ -177,6 +193,7 @@ impl Leases {
                             .keeps(&cell.key, entry.role, is_newborn, cx.now_ms)
                 }
                 Space::Portion => false,
+                Space::Queue => queues::is_marker(&cell.key),
             };
         if cell.key.space() != Space::Id {
             cx.placement.record_value(
@@ -191,6 +208,7 @@ impl Leases {
             self.mark_dirty(cell.slot);
         }
         if cell.writes > 0 {
+            self.notice_if_outbox(cx, cell);
             self.write(cx, cell, cut, is_done_with);
         }
         if is_done_with {

@@ -33,6 +33,7 @@ mod entry;
 mod evict;
 mod gather;
 mod hand_off;
+mod outboxes;
 mod pages;
 mod reconcile;
 mod share;

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::cache::Cache;
 use super::claims::Claims;
 use super::entry::{Courtesy, Lease};
+use super::outboxes::Outboxes;
 use crate::commit::Waiter;
 use crate::context::Context;
 use crate::ids::{JobId, Priority, Slot};
@@ -31,6 +32,7 @@ pub(crate) struct Leases {
     /// The priority of the youngest job so far.
     pub(super) youngest: Priority,
     pub(super) events: VecDeque<Event>,
+    pub(super) outboxes: Outboxes,
 }
 
 /// News of a job, for whoever is in charge of it.
@@ -92,6 +94,7 @@ impl Leases {
             turns: 0,
             youngest: Priority::default(),
             events: VecDeque::new(),
+            outboxes: Outboxes::default(),
         }
     }
 

@@ -225,6 +225,7 @@ impl Scheduler {
         let keys: usize = batch.iter().map(|job| leases.key_count(*job)).sum();
         let (mut cells, mut cell_indexes) = (Vec::with_capacity(keys), Vec::with_capacity(keys));
         let mut runs = Vec::with_capacity(batch.len());
+        let outbox = leases.check_out_outbox(cx, executor, &mut cells);
         for &id in batch {
             let Some(Stage::Ready { since_ms, .. }) = leases.stage(id) else {
                 unreachable!("only a ready job is dispatched, and only once");
@@ -232,6 +233,7 @@ impl Scheduler {
             cx.placement.loads.record_run(cx.now_ms - since_ms);
             let (job, first) = (&jobs[id], cell_indexes.len());
             leases.check_out(cx, id, executor, &mut cells, &mut cell_indexes);
+            cell_indexes.extend(outbox);
             let own_cells = cell_indexes[first..].iter().map(|index| &cells[*index]);
             runs.push(Run {
                 job: id,

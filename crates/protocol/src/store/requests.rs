@@ -86,6 +86,8 @@ pub enum MetaRequest {
         /// For how long. Zero if most of its clients are awaited, since the fault is then its own.
         waited_ms: u64,
     },
+    /// → [`Reply::Clock`]
+    Clock,
 }
 
 /// A position in a journal. The first entry is number 1.
@@ -278,4 +280,6 @@ pub enum Reply {
     Heard(bool),
     /// Those of the tenures named that are retired.
     Retired(Vec<Tenure>),
+    /// The store's wall clock, in Unix milliseconds.
+    Clock(u64),
 }

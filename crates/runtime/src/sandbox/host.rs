@@ -7,8 +7,9 @@ use std::ffi::{CStr, c_int, c_void};
 use std::{array, ptr, str};
 
 use leaseflow_protocol::Value;
-use leaseflow_protocol::limits::KEY_BYTES_MAX;
-use leaseflow_protocol::workflow::{NotACounter, Stop, Transaction};
+use leaseflow_protocol::id::is_id;
+use leaseflow_protocol::limits::{KEY_BYTES_MAX, TIMER_DELAY_MS_MAX};
+use leaseflow_protocol::workflow::{NotACounter, Schedule, Stop, Transaction, is_topic};
 use rquickjs_sys as sys;
 
 use super::call::{Call, Failure, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
@@ -26,12 +27,15 @@ const AMOUNT_MAX: f64 = ((1_u64 << f64::MANTISSA_DIGITS) - 1) as f64;
 type Arguments<'a> = [&'a Handle; 2];
 type Function = fn(&Call<'_>, Context, Arguments<'_>) -> Result<Handle, Thrown>;
 
-const FUNCTIONS: [(&CStr, Function); 12] = [
+const FUNCTIONS: [(&CStr, Function); 15] = [
     (c"get", get),
     (c"put", put),
     (c"delete", delete),
     (c"add", add),
     (c"take", take),
+    (c"emit", emit),
+    (c"schedule", schedule),
+    (c"id", id),
     (c"step", step),
     (c"abort", abort),
     (c"now", |call, context, _| Ok(context.number(call.now_unix_ms as f64))),
@@ -115,15 +119,70 @@ fn get(call: &Call<'_>, context: Context, [key, _]: Arguments<'_>) -> Result<Han
 }
 
 fn put(call: &Call<'_>, context: Context, [key, value]: Arguments<'_>) -> Result<Handle, Thrown> {
+    access_with(call, context, [key, value], |transaction, key, value| {
+        transaction.set(key, Some(value))
+    })?;
+    Ok(context.undefined())
+}
+
+fn emit(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Result<Handle, Thrown> {
+    let is_named = arguments[0].kind() == Kind::String
+        && access_with(call, context, arguments, |transaction, topic, value| {
+            is_topic(topic).then(|| transaction.emit(topic, value)).transpose()
+        })?
+        .is_some();
+    if !is_named {
+        let rule = c"a topic's name must be 1 to 128 letters, digits and the marks - _ . :";
+        return Err(context.throw_type_error(rule));
+    }
+    Ok(context.undefined())
+}
+
+/// The prelude has checked the options, and joined them as "TIME ID WORKFLOW". ID may be empty.
+fn schedule(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Result<Handle, Thrown> {
+    let is_near = |at_ms: &u64| *at_ms <= call.now_unix_ms.saturating_add(TIMER_DELAY_MS_MAX);
+    let scheduled = access_with(call, context, arguments, |transaction, options, arguments| {
+        let mut options = options.splitn(3, ' ');
+        let at_ms = options.next().and_then(|at_ms| at_ms.parse().ok()).filter(is_near);
+        let id = options.next().filter(|id| !id.is_empty());
+        let (Some(at_ms), true, Some(workflow)) = (at_ms, id.is_none_or(is_id), options.next())
+        else {
+            return Ok(false);
+        };
+        let id = transaction.schedule(Schedule { workflow, arguments, at_ms, id })?;
+        *call.progress.value_read.borrow_mut() = id.into();
+        Ok(true)
+    })?;
+    if !scheduled {
+        let rule = c"a timer may be at most ten years ahead; its time is in milliseconds";
+        return Err(context.throw_type_error(rule));
+    }
+    Ok(context.string(&call.progress.value_read.borrow()))
+}
+
+fn id(call: &Call<'_>, context: Context, _: Arguments<'_>) -> Result<Handle, Thrown> {
+    let id = call.transaction.borrow().as_ref().and_then(|it| it.id().map(Value::from));
+    let Some(id) = id else { return Ok(context.undefined()) };
+    *call.progress.value_read.borrow_mut() = id;
+    Ok(context.string(&call.progress.value_read.borrow()))
+}
+
+/// Does as [`access`] does, and gives `operation` the JSON of `value`.
+fn access_with<T>(
+    call: &Call<'_>,
+    context: Context,
+    [key, value]: Arguments<'_>,
+    operation: impl FnOnce(&mut dyn Transaction, &str, Value) -> Result<T, Stop>,
+) -> Result<T, Thrown> {
     let start = call.buffers.borrow().json.len();
-    let stored = json::write(call, value, Purpose::Value).and_then(|()| {
+    let done = json::write(call, value, Purpose::Value).and_then(|()| {
         access(call, context, key, |transaction, key, json| {
             call.allow_for(json.len() - start);
-            transaction.set(key, Some(Value::from(&json[start..])))
+            operation(transaction, key, Value::from(&json[start..]))
         })
     });
     call.buffers.borrow_mut().json.truncate(start);
-    stored.map(|()| context.undefined())
+    done
 }
 
 fn delete(call: &Call<'_>, context: Context, [key, _]: Arguments<'_>) -> Result<Handle, Thrown> {

@@ -21,15 +21,35 @@ export function workflow(definition) {
 
 export const abort = host.abort;
 
-host.listWorkflows = (module) =>
-  Object.entries(module)
-    .filter(([, exported]) => definitions.has(exported))
-    .map(([name, definition]) => [name, definition, definition.keys, definition.run]);
+let workflowNames = [];
 
-host.tx = Object.defineProperty(
-  { get: host.get, put: host.put, delete: host.delete, add: host.add, take: host.take, step: host.step },
-  "now",
-  { get: host.now, enumerable: true },
+host.listWorkflows = (module) => {
+  const workflows = Object.entries(module).filter(([, exported]) => definitions.has(exported));
+  workflowNames = workflows.map(([name]) => name);
+  return workflows.map(([name, definition]) => [name, definition, definition.keys, definition.run]);
+};
+
+const ID = /^[!-~]{1,256}$/;
+
+function schedule(name, args, options) {
+  const { afterMs, atMs, id } = options ?? {};
+  if (!workflowNames.includes(name)) {
+    throw new TypeError(`cannot schedule ${show(name)}: no workflow of that name is exported`);
+  }
+  if ((afterMs === undefined) === (atMs === undefined) || !Number.isFinite(afterMs ?? atMs)) {
+    throw new TypeError("tx.schedule needs either afterMs or atMs, as a number of milliseconds");
+  }
+  if (id !== undefined && !(typeof id === "string" && ID.test(id))) {
+    throw new TypeError("a timer's id must be 1 to 256 visible ASCII characters");
+  }
+  const time = Math.max(0, Math.ceil(atMs ?? host.now() + afterMs));
+  return host.schedule(`${time} ${id ?? ""} ${name}`, args ?? null);
+}
+
+const { get, put, add, take, emit, step } = host;
+host.tx = Object.defineProperties(
+  { get, put, delete: host.delete, add, take, emit, schedule, step },
+  { now: { get: host.now, enumerable: true }, id: { get: host.id, enumerable: true } },
 );
 
 // Errors

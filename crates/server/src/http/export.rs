@@ -11,6 +11,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use leaseflow_engine::is_backed_up;
 use leaseflow_protocol::Space;
 use leaseflow_protocol::backup::{Ending, Section, Writer};
 use leaseflow_protocol::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX};
@@ -47,13 +48,17 @@ pub(super) async fn backup(
     };
     let keys = snapshot.clone().scan(Space::User).map_ok(|page| sections(page, Section::Keys));
     let ids = snapshot.clone().scan(Space::Id).map_ok(|page| sections(page, Section::Ids));
+    let queues = snapshot.clone().scan(Space::Queue).map_ok(|mut page| {
+        page.retain(|(name, _)| is_backed_up(name));
+        sections(page, Section::Queues)
+    });
     let end = stream::once(async move {
         // As it is after the scan, since ids were being forgotten all the while.
         let id_window = snapshot.confirm().await?.id_window;
         Ok(vec![Section::End(Ending { nonce: rand::random(), taken_unix_ms, code, id_window })])
     });
     let mut writer = Writer::default();
-    let chunks = keys.chain(ids).chain(end).map_ok(move |sections| {
+    let chunks = keys.chain(ids).chain(queues).chain(end).map_ok(move |sections| {
         let mut bytes = Vec::new();
         sections.iter().for_each(|section| writer.write(section, &mut bytes));
         bytes

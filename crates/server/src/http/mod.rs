@@ -14,6 +14,7 @@ mod prometheus;
 mod reading;
 mod spelling;
 mod tokens;
+mod topics;
 
 use std::io;
 use std::sync::Arc;
@@ -80,9 +81,12 @@ async fn converse(
 
 fn router(shell: Arc<Shell>) -> Router {
     let survey = Arc::<Mutex<Survey>>::default();
+    let waiting = Arc::<topics::Waiting>::default();
     Router::new()
         .route("/v1/workflows/{*name}", post(operations::run))
         .route("/v1/outcomes/{*id}", get(operations::outcome).post(operations::cancel))
+        .route("/v1/topics/{topic}/receive", post(topics::receive).layer(Extension(waiting)))
+        .route("/v1/topics/{topic}/ack", post(topics::acknowledge))
         .route("/v1/keys", get(admin::keys))
         .route("/v1/keys/{*key}", get(operations::get))
         .route("/v1/leases/{*key}", get(admin::lease))

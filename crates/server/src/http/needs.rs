@@ -22,6 +22,10 @@ pub(super) fn of<'a>(head: &Parts, path: &'a str) -> Option<Need<'a>> {
         "/v1/workflows/{*name}" => Need::Run(path.strip_prefix("/v1/workflows/").unwrap_or(path)),
         "/v1/outcomes/{*id}" if only_reads => Need::Read,
         "/v1/outcomes/{*id}" => Need::Cancel,
+        "/v1/topics/{topic}/receive" | "/v1/topics/{topic}/ack" => {
+            let named = path.strip_prefix("/v1/topics/").and_then(|rest| rest.rsplit_once('/'));
+            Need::Consume(named.map_or(path, |(topic, _)| topic))
+        }
         "/v1/keys" | "/v1/keys/" | "/v1/keys/{*key}" | "/v1/export" if only_reads => Need::Read,
         "/v1/leases/" | "/v1/leases/{*key}" if only_reads => Need::Read,
         "/metrics" | "/v1/status" | "/v1/overview" | "/v1/deployments" if only_reads => {

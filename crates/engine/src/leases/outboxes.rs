@@ -1,0 +1,58 @@
+//! Giving each part an outbox, so that a run which emits or schedules seldom misses one.
+//!
+//! No job waits for it, so it joins no chains. This is only for speed: a run with no outbox
+//! gathers one as it would any key. Until a run has done that, parts are given none.
+
+use leaseflow_protocol::Key;
+
+use super::table::Leases;
+use crate::context::Context;
+use crate::execute::Cell;
+use crate::queues::{OUTBOXES, outbox_key, outbox_of};
+
+/// An outbox is journaled whole each time, so above this an emptier one is looked for.
+const SMALL_BYTES_MAX: usize = 1 << 10;
+
+#[derive(Default)]
+pub(super) struct Outboxes {
+    /// Empty until one has been written.
+    keys: Vec<Key>,
+    /// A bit for each that has been written since this was last taken.
+    written: u64,
+}
+
+impl Leases {
+    /// Adds an outbox that nobody is using to a part's `cells`, if one is here, and gives its place.
+    pub(crate) fn check_out_outbox(
+        &mut self,
+        cx: &Context,
+        executor: usize,
+        cells: &mut Vec<Cell>,
+    ) -> Option<usize> {
+        let mut emptiest = None;
+        for slot in self.outboxes.keys.iter().filter_map(|key| self.cache.find(key)) {
+            let entry = &self.cache[slot];
+            let bytes = entry.record.value_bytes();
+            if entry.is_writable() && entry.is_idle() && emptiest.is_none_or(|(it, _)| bytes < it) {
+                emptiest = Some((bytes, slot));
+                if bytes <= SMALL_BYTES_MAX {
+                    break;
+                }
+            }
+        }
+        Some(self.check_out_key(cx, emptiest?.1, executor, cells))
+    }
+
+    pub(super) fn notice_if_outbox(&mut self, cx: &Context, cell: &Cell) {
+        let Some(number) = outbox_of(&cell.key, cx.tenure) else { return };
+        let has_posts = cell.value.as_ref().is_some_and(|value| value.len() > 1);
+        self.outboxes.written |= u64::from(has_posts) << number;
+        if self.outboxes.keys.is_empty() {
+            self.outboxes.keys = (0..OUTBOXES).map(|it| outbox_key(cx.tenure, it)).collect();
+        }
+    }
+
+    pub(crate) fn take_written_outboxes(&mut self) -> u64 {
+        std::mem::take(&mut self.outboxes.written)
+    }
+}

@@ -1,0 +1,235 @@
+//! The loops that take messages from outboxes to their queues.
+//!
+//! They are clients of the engine like any other, written as futures that wait only for their
+//! [`Host`]. So a server, the simulator and the testbed all run the same ones. Any may stop at any
+//! point, or run beside a copy of itself. Where no workflow emits or schedules, all that they do
+//! is for a few workers to read one record when a tenure is retired.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_protocol::roster::View;
+use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request};
+use leaseflow_protocol::{Tenure, Value};
+use serde::de::DeserializeOwned;
+
+use super::format::{Name, TIMERS, decode, encode, registry_key};
+use super::index::{Due, Pointer};
+use super::steps::{Sorted, Step};
+use crate::engine::Engine;
+use crate::stats::{Counter, Stats};
+
+/// The pause between rounds of sorting, which is what makes chunks large under load.
+const SORT_PAUSE_MS: u64 = 5;
+pub(super) const RETRY_PAUSE_MS: u64 = 50;
+const STEP_TIMEOUT_MS: u32 = 1000;
+/// So many workers, the oldest, look after the outboxes of retired tenures.
+const SWEEPERS: usize = 3;
+
+/// A worker, as its queues see it.
+pub trait Host {
+    /// The wall clock, in Unix milliseconds. It may be wrong, and may jump.
+    fn unix_ms(&self) -> u64;
+
+    /// Gives the engine these requests, as if they came at `unix_ms`, each with a new random
+    /// seed. The answers are in the same order.
+    fn perform(
+        &self,
+        operations: Vec<Operation>,
+        unix_ms: u64,
+        timeout_ms: u32,
+    ) -> impl Future<Output = Vec<Answer>>;
+
+    /// Calls the store once. `None` if there is no reply.
+    fn call_store(&self, request: Request) -> impl Future<Output = Option<Reply>>;
+
+    /// Waits until `is_over`, which it asks again after each [`Self::wake`], or for `timeout_ms`.
+    fn wait(&self, timeout_ms: Option<u64>, is_over: impl Fn() -> bool)
+    -> impl Future<Output = ()>;
+
+    /// Says that something has changed.
+    fn wake(&self);
+}
+
+/// One worker's part in events and timers. Nothing here needs to outlast its process.
+pub struct Queues {
+    layout: Layout,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    tenure: Option<Tenure>,
+    view: Arc<View>,
+    /// That tenure's outboxes that have been written since they were sorted.
+    written: u64,
+    /// When to look for timers that are due. While there are any, some worker has such a time.
+    pub timers_due_ms: Option<u64>,
+    /// When the store's clock was last read, and how far ours was ahead of it.
+    pub clock: Option<(u64, u64)>,
+    pub stats: Stats,
+}
+
+impl State {
+    /// How many tenures are retired, if it is for this worker to look after them.
+    fn retirements(&self) -> Option<usize> {
+        let mut sweepers = self.view.live().take(SWEEPERS);
+        let count = self.view.tenures_begun as usize - self.view.members.len();
+        sweepers.any(|member| Some(member.tenure) == self.tenure).then_some(count)
+    }
+}
+
+impl Queues {
+    /// With nothing to do yet.
+    pub fn new(layout: Layout) -> Self {
+        Self { layout, state: Mutex::default() }
+    }
+
+    pub(super) fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic stops the process")
+    }
+
+    /// What has happened here. None of it is among the engine's own counts.
+    pub fn stats(&self) -> Stats {
+        self.state().stats.clone()
+    }
+
+    /// Call it after each poll of the engine. Says whether to [wake](Host::wake) the host.
+    pub fn observe(&self, engine: &mut Engine) -> bool {
+        let (state, written) = (&mut *self.state(), engine.take_written_outboxes());
+        let mut has_news = written != 0 && state.written == 0;
+        if state.tenure != engine.tenure() || state.view.revision != engine.view().revision {
+            state.written &= if state.tenure == engine.tenure() { u64::MAX } else { 0 };
+            (state.tenure, state.view) = (engine.tenure(), Arc::clone(engine.view()));
+            has_news = true;
+        }
+        state.written |= written;
+        has_news
+    }
+
+    /// Empties this worker's outboxes, for ever.
+    pub async fn deliver(&self, host: &impl Host) {
+        loop {
+            host.wait(None, || self.state().written != 0).await;
+            let Some(tenure) = self.state().tenure else { continue };
+            let mut round = Round { tenure, outboxes: 0, linked: Vec::new(), is_retired: false };
+            // What an ended tenure leaves is for the sweepers.
+            while self.state().tenure == Some(tenure) {
+                round.outboxes |= mem::take(&mut self.state().written);
+                if self.sort_and_link(host, &mut round).await {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Empties the outboxes of tenures as they are retired, for ever.
+    pub async fn sweep(&self, host: &impl Host) {
+        let mut swept = Some(0);
+        loop {
+            host.wait(None, || self.state().retirements().is_some_and(|it| Some(it) != swept))
+                .await;
+            let (retirements, view) = {
+                let state = self.state();
+                (state.retirements(), Arc::clone(&state.view))
+            };
+            // A retired tenure's journal is written back, so the record has whatever it wrote.
+            let Some(registry) = self.read_registry(host).await else {
+                sleep(host, RETRY_PAUSE_MS).await;
+                continue;
+            };
+            if let Some(registry) = registry {
+                // It may have been the only one that was watching the timers.
+                self.look_for_timers(host, 0);
+                let tenures: Vec<Tenure> = decode(&registry);
+                for tenure in tenures.into_iter().filter(|tenure| view.is_retired(*tenure)) {
+                    let (outboxes, linked) = (u64::MAX, Vec::new());
+                    let mut round = Round { tenure, outboxes, linked, is_retired: true };
+                    while !self.sort_and_link(host, &mut round).await {
+                        round.outboxes = u64::MAX;
+                    }
+                }
+            }
+            swept = retirements;
+        }
+    }
+
+    async fn read_registry(&self, host: &impl Host) -> Option<Option<Value>> {
+        let key = registry_key();
+        let request = Request::Records(self.layout.shard_of(&key), RecordRequest::Read(vec![key]));
+        let Reply::Records(mut records) = host.call_store(request).await? else { return None };
+        Some(records.pop()?.value)
+    }
+
+    /// Says whether there is nothing left to do.
+    async fn sort_and_link(&self, host: &impl Host, round: &mut Round) -> bool {
+        let Round { tenure, outboxes, is_retired, .. } = *round;
+        let sort = Step::Sort { tenure, outboxes, linked: round.linked.clone(), is_retired };
+        let Ok(Sorted { links, left, events, timers }) = step(host, sort, host.unix_ms()).await
+        else {
+            sleep(host, RETRY_PAUSE_MS).await;
+            return false;
+        };
+        self.state().stats.add(Counter::EventsQueued, events);
+        self.state().stats.add(Counter::TimersQueued, timers);
+        (round.outboxes, round.linked) = (left, Vec::new());
+        if links.is_empty() {
+            return left == 0;
+        }
+        let mut queues = BTreeMap::<String, Vec<Pointer>>::new();
+        links
+            .into_iter()
+            .for_each(|(queue, pointer)| queues.entry(queue).or_default().push(pointer));
+        let link = |(queue, pointers): (&String, &Vec<_>)| Step::Link {
+            queue: queue.clone(),
+            pointers: pointers.clone(),
+            emptied: Vec::new(),
+        };
+        let replies = steps::<()>(host, queues.iter().map(link).collect(), host.unix_ms()).await;
+        for ((queue, pointers), _) in queues.iter().zip(replies).filter(|(_, it)| it.is_ok()) {
+            round.linked.extend(pointers.iter().map(|pointer| pointer.name));
+            if let Some(due) = pointers.iter().map(|it| it.due).min().filter(|_| queue == TIMERS) {
+                self.look_for_timers(host, if let Due::At(due_ms) = due { due_ms } else { 0 });
+            }
+        }
+        sleep(host, if round.linked.is_empty() { RETRY_PAUSE_MS } else { SORT_PAUSE_MS }).await;
+        false
+    }
+}
+
+/// How far the emptying of one tenure's outboxes has got.
+struct Round {
+    tenure: Tenure,
+    outboxes: u64,
+    linked: Vec<Name>,
+    is_retired: bool,
+}
+
+pub(super) async fn sleep(host: &impl Host, duration_ms: u64) {
+    host.wait(Some(duration_ms), || false).await;
+}
+
+pub(super) async fn step<T: DeserializeOwned>(
+    host: &impl Host,
+    step: Step,
+    unix_ms: u64,
+) -> Result<T, Problem> {
+    steps(host, vec![step], unix_ms).await.pop().expect("each request is answered")
+}
+
+/// A step that fails may have taken effect, or may yet.
+pub(super) async fn steps<T: DeserializeOwned>(
+    host: &impl Host,
+    steps: Vec<Step>,
+    unix_ms: u64,
+) -> Vec<Result<T, Problem>> {
+    let operations = steps.iter().map(|step| Operation::Queue(encode(step))).collect();
+    let reply = |answer| match answer {
+        Answer::Found(Some(reply)) => Ok(decode(&reply)),
+        Answer::Refused(problem) | Answer::Unknown(problem) => Err(problem),
+        _ => Err(Problem::new(Code::Unavailable, "a queue's step got an answer that does not fit")),
+    };
+    host.perform(operations, unix_ms, STEP_TIMEOUT_MS).await.into_iter().map(reply).collect()
+}

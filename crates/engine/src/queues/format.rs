@@ -1,0 +1,180 @@
+//! The keys of [`Space::Queue`], and what they hold.
+//!
+//! | Name | Holds |
+//! |---|---|
+//! | `r` | The registry: the tenures that have outboxes |
+//! | `o/TENURE/N` | An outbox: [`Post`]s, end to end |
+//! | `l/TENURE` | The [`Link`]s that may not have reached their indexes |
+//! | `c/QUEUE/NAME` | A chunk: [`Message`]s |
+//! | `i/QUEUE`, `p/QUEUE/NAME` | A queue's index, and a page that it has spilled |
+//! | `t/ID` | A marker: the time of the timer that a workflow gave this id |
+
+use leaseflow_protocol::{Key, Space, Tenure, Value};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::index::{Due, Pointer};
+use crate::ids::Priority;
+
+/// Each tenure has this many, so that parts run in parallel, and go on while some are sorted.
+pub(crate) const OUTBOXES: u32 = u64::BITS;
+/// The timers' queue. No topic can have this name.
+pub(super) const TIMERS: &str = "#timers";
+/// Every value starts with this. A new format has a new one.
+pub(super) const FORMAT: u8 = 1;
+/// Timers this close together are as good as due at once.
+pub(super) const TOGETHER_MS: u64 = 50;
+
+/// Names a chunk or a page. None is ever used twice.
+pub(super) type Name = u128;
+
+/// The names that one request may give out: its time, its random seed, and a count.
+pub(super) struct Names(Name);
+
+impl Names {
+    pub(super) fn of(Priority { unix_ms, seed }: Priority) -> Self {
+        Self(u128::from(unix_ms) << 80 | u128::from(seed) << 16)
+    }
+
+    pub(super) fn next(&mut self) -> Name {
+        self.0 += 1;
+        self.0
+    }
+}
+
+/// One item of an outbox.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Post<'a> {
+    Message {
+        queue: &'a str,
+        due_ms: u64,
+        body: Value,
+    },
+    /// For a chunk that a restore has made.
+    Link(Link),
+}
+
+/// A pointer, and the queue whose index should have it.
+pub(super) type Link = (String, Pointer);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Message {
+    /// Its first place in its chunk. With the chunk's name, that is its id.
+    pub number: u16,
+    /// It is not given out before this.
+    pub due_ms: u64,
+    /// An event's JSON, or a [`Timer`].
+    pub body: Value,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Timer {
+    pub id: String,
+    pub has_marker: bool,
+    pub at_ms: u64,
+    pub workflow: String,
+    pub arguments: Value,
+}
+
+/// What an index should know of a chunk, unless that is empty.
+pub(super) fn pointer_to(name: Name, messages: &[Message]) -> Option<Pointer> {
+    let due_ms = messages.iter().map(|message| message.due_ms).min()?;
+    let count = messages.iter().filter(|message| message.due_ms - due_ms <= TOGETHER_MS).count();
+    Some(Pointer { due: Due::At(due_ms), name, height: 0, count: count as u16 })
+}
+
+pub(super) fn encode(contents: &impl Serialize) -> Value {
+    postcard::to_extend(contents, vec![FORMAT]).expect("it is plain data").into()
+}
+
+pub(super) fn try_decode<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
+    postcard::from_bytes(value.strip_prefix(&[FORMAT])?).ok()
+}
+
+pub(super) fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
+    try_decode(value).expect("only this module writes a queue's keys, and it checks a backup's")
+}
+
+/// Takes the first post off `rest`. `None` if it has no whole one.
+pub(super) fn next_post<'a>(rest: &mut &'a [u8]) -> Option<Post<'a>> {
+    let (post, after) = postcard::take_from_bytes(rest).ok()?;
+    *rest = after;
+    Some(post)
+}
+
+fn key(name: &str) -> Key {
+    Key::new(Space::Queue, name)
+}
+
+pub(super) fn registry_key() -> Key {
+    key("r")
+}
+
+pub(crate) fn outbox_key(tenure: Tenure, number: u32) -> Key {
+    key(&format!("o/{}/{number}", tenure.0))
+}
+
+pub(super) fn links_key(tenure: Tenure) -> Key {
+    key(&format!("l/{}", tenure.0))
+}
+
+pub(super) fn chunk_key(queue: &str, name: Name) -> Key {
+    key(&format!("c/{queue}/{name:x}"))
+}
+
+pub(super) fn index_key(queue: &str) -> Key {
+    key(&format!("i/{queue}"))
+}
+
+pub(super) fn page_key(queue: &str, name: Name) -> Key {
+    key(&format!("p/{queue}/{name:x}"))
+}
+
+pub(crate) fn marker_key(id: &str) -> Key {
+    key(&format!("t/{id}"))
+}
+
+fn name_after<'a>(key: &'a Key, prefix: &str) -> Option<&'a str> {
+    (key.space() == Space::Queue).then(|| key.name().strip_prefix(prefix))?
+}
+
+/// Which of `tenure`'s outboxes this is, if any.
+pub(crate) fn outbox_of(key: &Key, tenure: Tenure) -> Option<u32> {
+    let (owner, number) = name_after(key, "o/")?.split_once('/')?;
+    number.parse().ok().filter(|_| owner.parse() == Ok(tenure.0))
+}
+
+pub(crate) fn is_index(key: &Key) -> bool {
+    name_after(key, "i/").is_some()
+}
+
+pub(crate) fn is_marker(key: &Key) -> bool {
+    name_after(key, "t/").is_some()
+}
+
+/// The queue and the name in a chunk's key.
+pub(super) fn parse_chunk(name: &str) -> Option<(&str, Name)> {
+    let (queue, name) = name.strip_prefix("c/")?.split_once('/')?;
+    Some((queue, Name::from_str_radix(name, 16).ok()?))
+}
+
+/// Whether a backup needs this key of [`Space::Queue`]. A restore makes the rest anew.
+pub fn is_backed_up(name: &str) -> bool {
+    ["o/", "c/", "t/"].iter().any(|prefix| name.starts_with(prefix))
+}
+
+/// The queue, time and body of each message in a key of [`Space::Queue`], unless it is damaged.
+pub fn messages_in<'a>(name: &'a str, value: &'a [u8]) -> Option<Vec<(&'a str, u64, Value)>> {
+    if name.starts_with("c/") {
+        let (queue, _) = parse_chunk(name)?;
+        let messages: Vec<Message> = try_decode(value)?;
+        return Some(messages.into_iter().map(|it| (queue, it.due_ms, it.body)).collect());
+    }
+    let (mut messages, mut rest) = (Vec::new(), value.strip_prefix(&[FORMAT])?);
+    while name.starts_with("o/") && !rest.is_empty() {
+        if let Post::Message { queue, due_ms, body } = next_post(&mut rest)? {
+            messages.push((queue, due_ms, body));
+        }
+    }
+    Some(messages)
+}

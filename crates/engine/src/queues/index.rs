@@ -1,0 +1,128 @@
+//! A queue's index: a priority queue of pointers to chunks, which spills to other keys.
+//!
+//! When it has too many pointers of one height, a run of neighbours moves into a *page*, and one
+//! pointer of the next height takes their place. A page is due no later than anything in it, and
+//! is read back when it comes to the front. So the index grows with the logarithm of the backlog.
+//!
+//! A pointer is only a hint. One too many, or too early, costs a look at its chunk.
+
+use serde::{Deserialize, Serialize};
+
+use super::format::Name;
+
+/// Pointers in a page. Tests have small pages, so that short queues spill.
+const PAGE_POINTERS: usize = if cfg!(test) { 4 } else { 64 };
+/// Pointers of one height in the index.
+const HEIGHT_POINTERS_MAX: usize = 3 * PAGE_POINTERS;
+
+/// A pointer's place in line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Due {
+    /// Its time has come, and this is its turn. So no clock can hold back a new event.
+    Ready(u64),
+    /// In Unix milliseconds.
+    At(u64),
+}
+
+impl Due {
+    fn position(self) -> f64 {
+        match self {
+            Self::Ready(turn) => turn as f64 - (1_u64 << 48) as f64,
+            Self::At(unix_ms) => unix_ms as f64,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pointer {
+    pub(super) due: Due,
+    pub(super) name: Name,
+    /// Zero for a chunk. Otherwise it is a page of pointers that are one lower.
+    pub(super) height: u8,
+    /// About how many messages a chunk has that are due then.
+    pub(super) count: u16,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Index {
+    turns: u64,
+    /// In order of when they are due, after [`Self::advance`].
+    pub pointers: Vec<Pointer>,
+}
+
+impl Index {
+    /// Puts whatever is due by `now_ms` at the back of the line of those that are ready.
+    pub(super) fn advance(&mut self, now_ms: u64) {
+        self.pointers.sort_by_key(|pointer| pointer.due);
+        for pointer in &mut self.pointers {
+            if matches!(pointer.due, Due::At(due_ms) if due_ms <= now_ms) {
+                self.turns += 1;
+                pointer.due = Due::Ready(self.turns);
+            }
+        }
+    }
+
+    /// Takes out the contents of a new page, if one is needed.
+    pub(super) fn spill(&mut self, name: Name) -> Option<Vec<Pointer>> {
+        self.pointers.sort_by_key(|pointer| pointer.due);
+        let tallest = self.pointers.iter().map(|pointer| pointer.height).max()?;
+        let places_at = |height| {
+            (0..self.pointers.len()).filter(|at| self.pointers[*at].height == height).collect()
+        };
+        let places: Vec<usize> =
+            (0..=tallest).map(places_at).find(|it: &Vec<_>| it.len() > HEIGHT_POINTERS_MAX)?;
+        // A page should be far off for its width, so that by the time that any of it is
+        // wanted, most of it is. That sorts timers as the levels of a timing wheel do.
+        let position = |place: usize| self.pointers[place].due.position();
+        let worth = |run: &&[usize]| {
+            let (first, last) = (position(run[0]), position(run[PAGE_POINTERS - 1]));
+            (first - position(places[0]) + 1.0) / (last - first + 1.0)
+        };
+        let runs = places[PAGE_POINTERS..].windows(PAGE_POINTERS);
+        let run = runs.max_by(|one, other| worth(one).total_cmp(&worth(other)))?;
+        let page: Vec<_> = run.iter().map(|place| self.pointers[*place]).collect();
+        for place in run[1..].iter().rev() {
+            self.pointers.remove(*place);
+        }
+        self.pointers[run[0]] = Pointer { name, height: page[0].height + 1, count: 0, ..page[0] };
+        Some(page)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    #[test]
+    fn pointers_come_out_in_order_and_the_index_stays_small() {
+        let (mut index, mut pages, mut names) = (Index::default(), BTreeMap::new(), 0..);
+        let mut spill = |index: &mut Index, pages: &mut BTreeMap<_, _>| {
+            while let Some(name) = names.next()
+                && let Some(page) = index.spill(name)
+            {
+                pages.insert(name, page);
+            }
+            assert!(index.pointers.len() <= 8 * HEIGHT_POINTERS_MAX);
+        };
+        let mut dues: Vec<_> =
+            (0..20_000_u32).map(|it| Due::At(xxh3_64(&it.to_le_bytes()) >> 40)).collect();
+        for due in &dues {
+            index.pointers.push(Pointer { due: *due, name: 0, height: 0, count: 1 });
+            spill(&mut index, &mut pages);
+        }
+        let mut taken = Vec::new();
+        while !index.pointers.is_empty() {
+            match index.pointers.remove(0) {
+                Pointer { height: 0, due, .. } => taken.push(due),
+                Pointer { name, .. } => index.pointers.extend(pages.remove(&name).unwrap()),
+            }
+            spill(&mut index, &mut pages);
+        }
+        dues.sort();
+        assert!(taken == dues && pages.is_empty());
+    }
+}

@@ -1,0 +1,46 @@
+//! Events and timers: durable queues, made of ordinary keys and ordinary transactions.
+//!
+//! ```text
+//!  emit, schedule      sort              link            take, open         remove
+//!  ─────────────▶ outbox ───▶ chunk ───────────▶ index ───────────▶ consumer ───▶ (gone)
+//! ```
+//!
+//! A workflow's commit appends its messages to an *outbox*, a key of its own tenure, so it waits
+//! for nobody. Every few milliseconds one transaction *sorts* the outboxes into *chunks*, each of
+//! one queue. A queue's [`index`] says when each of its chunks is next worth opening. Opening one
+//! leases the messages that are due, as SQS's visibility timeout does, and an acknowledgement
+//! removes them. A topic is a queue. So are the timers, whose consumer is the workers themselves.
+//!
+//! These always hold:
+//!
+//! - A message is in exactly one outbox or chunk, from its commit until it is removed.
+//! - A chunk is made once. After that it only loses messages, and their times only rise. So
+//!   whatever was once seen of it stays a safe thing to tell its index, however late or often.
+//! - Every chunk is in its queue's index, or in its maker's list of chunks to link.
+//! - Only its own tenure appends to an outbox, and only once the *registry* names that tenure.
+//!   So when it is retired, others can find its outboxes and empty them for good.
+//! - A timer runs under an id, so however often it is delivered, it takes effect once.
+//!
+//! Nothing is ever scanned, so removed messages cost nothing, and a backlog rests in the store.
+//!
+//! | Module | Is |
+//! |---|---|
+//! | `format` | The keys, and what they hold |
+//! | `index` | A priority queue that spills to keys |
+//! | `posting` | What a workflow's commit adds |
+//! | `steps` | Each transaction after that |
+//! | `courier`, `consumer` | The loops that ask for those, through any [`Host`] |
+
+mod consumer;
+mod courier;
+mod format;
+mod index;
+mod posting;
+mod steps;
+
+pub use self::consumer::{Event, Receive};
+pub use self::courier::{Host, Queues};
+pub(crate) use self::format::{OUTBOXES, is_index, is_marker, marker_key, outbox_key, outbox_of};
+pub use self::format::{is_backed_up, messages_in};
+pub(crate) use self::posting::{Posting, check_restored, restore, timer_due_ms};
+pub(crate) use self::steps::Step;

@@ -1,0 +1,205 @@
+//! What a workflow's commit adds to the queues, and what a restore does.
+//!
+//! Messages are collected while the workflow runs, and reach an outbox only if it commits.
+
+use leaseflow_protocol::id::is_id;
+use leaseflow_protocol::limits::{
+    KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_MESSAGE_BYTES_MAX, WORKFLOW_MESSAGES_MAX,
+};
+use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Stop, is_topic};
+use leaseflow_protocol::{Key, Space, Tenure, Value, check_json};
+
+use super::format::{
+    FORMAT, Message, Names, OUTBOXES, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up,
+    links_key, marker_key, messages_in, next_post, outbox_key, outbox_of, parse_chunk, pointer_to,
+    registry_key, try_decode,
+};
+use super::steps::{Sorting, read, write};
+use crate::execute::Transaction;
+use crate::ids::Priority;
+use crate::submission::Submission;
+
+/// An outbox takes no more once it has this much. When all are full, workflows are refused.
+const OUTBOX_BYTES_MAX: usize = 256 << 10;
+const MADE_UP_ID_PREFIX: &str = "timer-";
+
+/// A workflow's transaction, with the events and timers that it has made so far.
+pub(crate) struct Posting<'a, 'b> {
+    transaction: &'a mut Transaction<'b>,
+    submission: &'a Submission,
+    /// Encoded [`Post`]s.
+    events: Vec<u8>,
+    timers: Vec<Timer>,
+    count: usize,
+    bytes: usize,
+}
+
+impl<'a, 'b> Posting<'a, 'b> {
+    pub(crate) fn new(transaction: &'a mut Transaction<'b>, submission: &'a Submission) -> Self {
+        Self { transaction, submission, events: Vec::new(), timers: Vec::new(), count: 0, bytes: 0 }
+    }
+
+    fn admit(&mut self, body: &Value) -> Result<(), Stop> {
+        (self.count, self.bytes) = (self.count + 1, self.bytes + body.len());
+        let transaction = &mut *self.transaction;
+        transaction.check("bytes in an event or a timer", body.len(), VALUE_BYTES_MAX)?;
+        transaction.check("events and timers in a workflow", self.count, WORKFLOW_MESSAGES_MAX)?;
+        transaction.check("bytes of events and timers", self.bytes, WORKFLOW_MESSAGE_BYTES_MAX)
+    }
+
+    /// For a run that commits: adds its messages to its writes. Says whether there was room.
+    pub(crate) fn finish(self, tenure: Tenure) -> Result<bool, Stop> {
+        let Self { transaction, submission, events: mut posts, timers, .. } = self;
+        for timer in timers {
+            if timer.has_marker {
+                // Both are touched before either stops the run, so that one miss finds them all.
+                let marker = marker_key(&timer.id);
+                let outcome = transaction.read(Space::Id, &timer.id);
+                let (Ok(None), Ok(None)) = (outcome, read::<u64>(transaction, &marker)) else {
+                    continue;
+                };
+                write(transaction, &marker, Some(&timer.at_ms));
+            }
+            let (due_ms, body) = (timer.at_ms, encode(&timer));
+            push(&mut posts, &Post::Message { queue: TIMERS, due_ms, body });
+        }
+        // A run that has missed has no effects, and need not gather this outbox for its next try.
+        if posts.is_empty() || transaction.has_missed() {
+            return Ok(true);
+        }
+        append(transaction, tenure, submission.priority, &posts)
+    }
+}
+
+impl workflow::Transaction for Posting<'_, '_> {
+    fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
+        self.transaction.get(key)
+    }
+
+    fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
+        self.transaction.set(key, value)
+    }
+
+    fn add(&mut self, key: &str, amount: u64) -> Result<Result<(), NotACounter>, Stop> {
+        self.transaction.add(key, amount)
+    }
+
+    fn take(&mut self, key: &str, amount: u64) -> Result<Result<u64, NotACounter>, Stop> {
+        self.transaction.take(key, amount)
+    }
+
+    fn id(&self) -> Option<&str> {
+        self.submission.operation.id()
+    }
+
+    fn emit(&mut self, topic: &str, body: Value) -> Result<(), Stop> {
+        assert!(is_topic(topic), "the runner checks a topic's name");
+        self.admit(&body)?;
+        push(&mut self.events, &Post::Message { queue: topic, due_ms: 0, body });
+        Ok(())
+    }
+
+    /// An id that is made up here says when it is due, and needs no marker.
+    fn schedule(&mut self, timer: Schedule<'_>) -> Result<String, Stop> {
+        let Schedule { workflow, arguments, at_ms, id } = timer;
+        assert!(id.is_none_or(is_id), "the runner checks an id");
+        self.admit(&arguments)?;
+        let Priority { unix_ms, seed } = self.submission.priority;
+        let (at_ms, workflow) = (at_ms.max(unix_ms), workflow.to_owned());
+        let made_up = || format!("{MADE_UP_ID_PREFIX}{at_ms}-{seed:016x}-{}", self.count);
+        let (has_marker, id) = (id.is_some(), id.map_or_else(made_up, str::to_owned));
+        self.timers.push(Timer { id: id.clone(), has_marker, at_ms, workflow, arguments });
+        Ok(id)
+    }
+}
+
+fn push(posts: &mut Vec<u8>, post: &Post<'_>) {
+    postcard::to_io(post, posts).expect("a post is plain data");
+}
+
+/// Uses any of the tenure's outboxes that is at hand. With none, the run misses one.
+fn append(
+    transaction: &mut Transaction<'_>,
+    tenure: Tenure,
+    priority: Priority,
+    posts: &[u8],
+) -> Result<bool, Stop> {
+    let has_room = |value: Option<&Value>| value.is_none_or(|it| it.len() < OUTBOX_BYTES_MAX);
+    let at_hand = transaction.find_gathered(|key, value| {
+        key.space() == Space::Queue && outbox_of(key, tenure).is_some() && has_room(value)
+    });
+    let key = at_hand.unwrap_or_else(|| outbox_key(tenure, priority.seed as u32 % OUTBOXES));
+    let outbox = transaction.read(Space::Queue, key.name())?;
+    if !has_room(outbox.as_ref()) {
+        return Ok(false);
+    }
+    if outbox.is_none() {
+        register(transaction, tenure)?;
+    }
+    let value = [outbox.as_deref().unwrap_or(&[FORMAT]), posts].concat();
+    transaction.write(Space::Queue, key.name(), Some(value.into()));
+    Ok(true)
+}
+
+/// A tenure has a list of links for just as long as the registry names it.
+fn register(transaction: &mut Transaction<'_>, tenure: Tenure) -> Result<(), Stop> {
+    let links = links_key(tenure);
+    if transaction.read(Space::Queue, links.name())?.is_none() {
+        let mut tenures: Vec<Tenure> = read(transaction, &registry_key())?.unwrap_or_default();
+        tenures.push(tenure);
+        write(transaction, &registry_key(), Some(&tenures));
+        write(transaction, &links, Some(&Vec::<()>::new()));
+    }
+    Ok(())
+}
+
+/// When the timer with this id is due, or zero if there is none. If it is cancelled, that must be
+/// remembered until then, whatever the id window.
+pub(crate) fn timer_due_ms(transaction: &mut Transaction<'_>, id: &str) -> Result<u64, Stop> {
+    let made_up = || id.strip_prefix(MADE_UP_ID_PREFIX)?.split_once('-')?.0.parse().ok();
+    Ok(read(transaction, &marker_key(id))?.or_else(made_up).unwrap_or(0))
+}
+
+/// Whether a key from a backup is fit to [`restore`].
+pub(crate) fn check_restored(name: &str, value: &[u8]) -> bool {
+    let is_fit = |(queue, due_ms, body): &(&str, u64, Value)| match *queue {
+        TIMERS => try_decode::<Timer>(body).is_some_and(|timer| timer.at_ms <= *due_ms),
+        _ => is_topic(queue) && body.len() <= VALUE_BYTES_MAX && check_json(body).is_ok(),
+    };
+    is_backed_up(name)
+        && name.len() <= KEY_BYTES_MAX
+        && messages_in(name, value).is_some_and(|messages| messages.iter().all(is_fit))
+        && (!name.starts_with("t/") || try_decode::<u64>(value).is_some())
+}
+
+/// Chunks keep their names, and so events their ids. Says whether there was room.
+pub(crate) fn restore(
+    transaction: &mut Transaction<'_>,
+    tenure: Tenure,
+    priority: Priority,
+    pairs: &[(String, Value)],
+) -> Result<bool, Stop> {
+    let (mut sorting, mut links) = (Sorting::default(), Vec::new());
+    for (name, value) in pairs {
+        if let Some((queue, name)) = parse_chunk(name) {
+            let messages: Vec<Message> = decode(value);
+            if let Some(pointer) = pointer_to(name, &messages) {
+                write(transaction, &chunk_key(queue, name), Some(&messages));
+                links.push((queue.to_owned(), pointer));
+            }
+        } else if name.starts_with("o/") {
+            let mut rest = &value[1..];
+            while let Some(post) = next_post(&mut rest) {
+                if let Post::Message { queue, due_ms, body } = post {
+                    sorting.add(queue, due_ms, body);
+                }
+            }
+        } else {
+            write(transaction, &Key::new(Space::Queue, name), Some(&decode::<u64>(value)));
+        }
+    }
+    links.extend(sorting.write_chunks(transaction, &mut Names::of(priority)));
+    let mut posts = Vec::new();
+    links.into_iter().for_each(|link| push(&mut posts, &Post::Link(link)));
+    Ok(posts.is_empty() || append(transaction, tenure, priority, &posts)?)
+}

@@ -1,0 +1,363 @@
+//! The transactions that move messages. Any worker may ask for any of them, at any time.
+//!
+//! Those on an index carry only pointers. That key is hot, so they go to its home. Those on
+//! chunks run where they are asked for, so a message goes straight from producer to consumer.
+
+use std::collections::BTreeMap;
+
+use leaseflow_protocol::workflow::Stop;
+use leaseflow_protocol::{Key, Space, Tenure, Value};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::format::{
+    FORMAT, Link, Message, Name, Names, OUTBOXES, Post, TIMERS, TOGETHER_MS, Timer, chunk_key,
+    decode, encode, index_key, links_key, marker_key, next_post, outbox_key, page_key, pointer_to,
+    registry_key, try_decode,
+};
+use super::index::{Due, Index, Pointer};
+use crate::execute::Transaction;
+use crate::ids::{Priority, Set};
+
+/// A chunk is written again whenever some of it is leased or removed, so it must be small.
+const CHUNK_MESSAGES_MAX: usize = 256;
+const CHUNK_BYTES_MAX: usize = 32 << 10;
+/// Timers that are far apart share a chunk only up to this many.
+const CHUNK_SCATTERED_MAX: usize = 16;
+/// What one step sorts or opens.
+const STEP_BYTES_MAX: usize = 1 << 20;
+const SORTED_QUEUES_MAX: usize = 256;
+const SORTED_MESSAGES_MAX: usize = 8192;
+pub(super) const STEP_CHUNKS_MAX: usize = 64;
+const STEP_PAGES_MAX: usize = 8;
+/// With this many chunks not yet linked, sorting waits, and so in the end do workflows.
+const LINKS_MAX: usize = 2048;
+/// Whoever takes a pointer has this long to open its chunk and link it again.
+const TAKEN_MS: u64 = 2000;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// Moves messages from the outboxes in a bit set to new chunks. → [`Sorted`]
+    Sort {
+        tenure: Tenure,
+        outboxes: u64,
+        /// Chunks that are now known to be in their indexes.
+        linked: Vec<Name>,
+        /// The tenure is retired, so once it has nothing left, its keys go.
+        is_retired: bool,
+    },
+    /// Tells an index what has been seen of some chunks. → `()`
+    Link { queue: String, pointers: Vec<Pointer>, emptied: Vec<Name> },
+    /// Picks chunks that should have about `max` messages due, and hides them for a while.
+    /// → [`Taken`]
+    Take { queue: String, max: usize },
+    /// Leases up to `max` messages that are due. → [`Opened`]
+    Open { queue: String, chunks: Vec<Name>, max: usize, lease_ms: u64 },
+    /// Removes messages, by chunk and number. `timers` are the ids that have markers. → [`Removed`]
+    Remove { queue: String, messages: Vec<(Name, Vec<u16>)>, timers: Vec<String> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Sorted {
+    /// All that may not be in their indexes, old and new.
+    pub links: Vec<Link>,
+    /// The outboxes that still have something.
+    pub left: u64,
+    pub events: usize,
+    pub timers: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Taken {
+    pub pointers: Vec<Pointer>,
+    /// When to look again, unless the queue is empty.
+    pub next: Option<Due>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Opened {
+    pub messages: Vec<(Name, Message)>,
+    /// For each chunk, what is left of it.
+    pub pointers: Vec<Option<Pointer>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Removed {
+    pub count: usize,
+    pub emptied: Vec<Name>,
+}
+
+impl Step {
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        try_decode(bytes)
+    }
+
+    /// Those that are known before it runs.
+    pub(crate) fn keys(&self) -> Vec<Key> {
+        match self {
+            Self::Sort { tenure, outboxes, .. } => {
+                let outboxes = numbers(*outboxes).map(|number| outbox_key(*tenure, number));
+                outboxes.chain([links_key(*tenure)]).collect()
+            }
+            Self::Link { queue, .. } | Self::Take { queue, .. } => vec![index_key(queue)],
+            Self::Open { queue, chunks, .. } => {
+                chunks.iter().map(|name| chunk_key(queue, *name)).collect()
+            }
+            Self::Remove { queue, messages, timers } => {
+                let chunks = messages.iter().map(|(name, _)| chunk_key(queue, *name));
+                chunks.chain(timers.iter().map(|id| marker_key(id))).collect()
+            }
+        }
+    }
+
+    /// Gives its reply. One request must not commit twice, since it names new keys after itself.
+    pub(crate) fn run(self, keys: &mut Transaction<'_>, priority: Priority) -> Result<Value, Stop> {
+        let (names, now_ms) = (&mut Names::of(priority), priority.unix_ms);
+        Ok(match self {
+            Self::Sort { tenure, outboxes, linked, is_retired } => {
+                let sorted = sort(keys, names, tenure, outboxes, &linked)?;
+                if is_retired && sorted.left == 0 && sorted.links.is_empty() {
+                    assert_eq!(outboxes, u64::MAX, "outboxes go only once all are seen empty");
+                    unregister(keys, tenure)?;
+                }
+                encode(&sorted)
+            }
+            Self::Link { queue, pointers, emptied } => {
+                encode(&change_index(keys, names, &queue, |_, index| {
+                    let stale: Set<_> = pointers.iter().map(|it| it.name).chain(emptied).collect();
+                    index.pointers.retain(|it| it.height > 0 || !stale.contains(&it.name));
+                    index.pointers.extend(pointers);
+                    index.advance(0);
+                    Ok(())
+                })?)
+            }
+            Self::Take { queue, max } => {
+                encode(&change_index(keys, names, &queue, |keys, index| {
+                    take(keys, &queue, index, max, now_ms)
+                })?)
+            }
+            Self::Open { queue, chunks, max, lease_ms } => {
+                encode(&open(keys, &queue, &chunks, max, (now_ms, now_ms + lease_ms))?)
+            }
+            Self::Remove { queue, messages, .. } => encode(&remove(keys, &queue, &messages)?),
+        })
+    }
+}
+
+pub(super) fn read<T: DeserializeOwned>(
+    keys: &mut Transaction<'_>,
+    key: &Key,
+) -> Result<Option<T>, Stop> {
+    Ok(keys.read(Space::Queue, key.name())?.map(|value| decode(&value)))
+}
+
+pub(super) fn write(keys: &mut Transaction<'_>, key: &Key, contents: Option<&impl Serialize>) {
+    keys.write(Space::Queue, key.name(), contents.map(encode));
+}
+
+fn delete(keys: &mut Transaction<'_>, key: &Key) {
+    keys.write(Space::Queue, key.name(), None);
+}
+
+fn numbers(outboxes: u64) -> impl Iterator<Item = u32> {
+    (0..OUTBOXES).filter(move |number| outboxes >> number & 1 == 1)
+}
+
+/// Messages on their way into chunks.
+#[derive(Default)]
+pub(super) struct Sorting {
+    queues: BTreeMap<String, Vec<Message>>,
+    count: usize,
+    bytes: usize,
+}
+
+impl Sorting {
+    pub(super) fn add(&mut self, queue: &str, due_ms: u64, body: Value) {
+        (self.count, self.bytes) = (self.count + 1, self.bytes + body.len());
+        let message = Message { number: 0, due_ms, body };
+        match self.queues.get_mut(queue) {
+            Some(messages) => messages.push(message),
+            None => drop(self.queues.insert(queue.to_owned(), vec![message])),
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.bytes >= STEP_BYTES_MAX
+            || self.count >= SORTED_MESSAGES_MAX
+            || self.queues.len() >= SORTED_QUEUES_MAX
+    }
+
+    pub(super) fn write_chunks(self, keys: &mut Transaction<'_>, names: &mut Names) -> Vec<Link> {
+        let mut links = Vec::new();
+        for (queue, mut messages) in self.queues {
+            messages.sort_by_key(|message| message.due_ms);
+            let mut messages = messages.into_iter().peekable();
+            while let Some(first_ms) = messages.peek().map(|message| message.due_ms) {
+                let (mut chunk, mut bytes) = (Vec::new(), 0);
+                while let Some(message) = messages.next_if(|next| {
+                    let is_close = next.due_ms - first_ms <= TOGETHER_MS;
+                    let count_max = if is_close { CHUNK_MESSAGES_MAX } else { CHUNK_SCATTERED_MAX };
+                    chunk.len() < count_max && bytes < CHUNK_BYTES_MAX
+                }) {
+                    bytes += message.body.len();
+                    chunk.push(Message { number: chunk.len() as u16, ..message });
+                }
+                let name = names.next();
+                write(keys, &chunk_key(&queue, name), Some(&chunk));
+                links.extend(pointer_to(name, &chunk).map(|pointer| (queue.clone(), pointer)));
+            }
+        }
+        links
+    }
+}
+
+fn sort(
+    keys: &mut Transaction<'_>,
+    names: &mut Names,
+    tenure: Tenure,
+    outboxes: u64,
+    linked: &[Name],
+) -> Result<Sorted, Stop> {
+    let Some(mut links) = read::<Vec<Link>>(keys, &links_key(tenure))? else {
+        return Ok(Sorted { links: Vec::new(), left: 0, events: 0, timers: 0 });
+    };
+    let linked: Set<_> = linked.iter().collect();
+    links.retain(|(_, pointer)| !linked.contains(&pointer.name));
+    let (mut sorting, mut left) = (Sorting::default(), 0);
+    for number in numbers(outboxes) {
+        let key = outbox_key(tenure, number);
+        let Some(outbox) = keys.read(Space::Queue, key.name())? else { continue };
+        let mut rest = &outbox[1..];
+        while !rest.is_empty() && !sorting.is_full() && links.len() < LINKS_MAX {
+            match next_post(&mut rest).expect("an outbox has whole posts") {
+                Post::Message { queue, due_ms, body } => sorting.add(queue, due_ms, body),
+                Post::Link(link) => links.push(link),
+            }
+        }
+        left |= u64::from(!rest.is_empty()) << number;
+        if 1 + rest.len() < outbox.len() {
+            keys.write(Space::Queue, key.name(), Some([&[FORMAT], rest].concat().into()));
+        }
+    }
+    let timers = sorting.queues.get(TIMERS).map_or(0, Vec::len);
+    let events = sorting.count - timers;
+    links.extend(sorting.write_chunks(keys, names));
+    write(keys, &links_key(tenure), Some(&links));
+    Ok(Sorted { links, left, events, timers })
+}
+
+/// The registry keeps a value even so, which says that the cluster has used queues.
+fn unregister(keys: &mut Transaction<'_>, tenure: Tenure) -> Result<(), Stop> {
+    let mut tenures: Vec<Tenure> = read(keys, &registry_key())?.unwrap_or_default();
+    tenures.retain(|other| *other != tenure);
+    write(keys, &registry_key(), Some(&tenures));
+    delete(keys, &links_key(tenure));
+    numbers(u64::MAX).for_each(|number| delete(keys, &outbox_key(tenure, number)));
+    Ok(())
+}
+
+fn change_index<T>(
+    keys: &mut Transaction<'_>,
+    names: &mut Names,
+    queue: &str,
+    change: impl FnOnce(&mut Transaction<'_>, &mut Index) -> Result<T, Stop>,
+) -> Result<T, Stop> {
+    let key = index_key(queue);
+    let mut index: Index = read(keys, &key)?.unwrap_or_default();
+    let before = index.pointers.clone();
+    let reply = change(keys, &mut index)?;
+    while let name = names.next()
+        && let Some(page) = index.spill(name)
+    {
+        write(keys, &page_key(queue, name), Some(&page));
+    }
+    if index.pointers != before {
+        write(keys, &key, Some(&index));
+    }
+    Ok(reply)
+}
+
+fn take(
+    keys: &mut Transaction<'_>,
+    queue: &str,
+    index: &mut Index,
+    max: usize,
+    now_ms: u64,
+) -> Result<Taken, Stop> {
+    let (mut pointers, mut count, mut pages_left) = (Vec::new(), 0, STEP_PAGES_MAX);
+    index.advance(now_ms);
+    while count < max
+        && pointers.len() < STEP_CHUNKS_MAX
+        && let Some(&first @ Pointer { due: Due::Ready(_), .. }) = index.pointers.first()
+        && (first.height == 0 || pages_left > 0)
+    {
+        index.pointers.remove(0);
+        if first.height == 0 {
+            count += usize::from(first.count);
+            pointers.push(first);
+            continue;
+        }
+        let key = page_key(queue, first.name);
+        let page: Option<Vec<Pointer>> = read(keys, &key)?;
+        index.pointers.extend(page.expect("a page has one pointer, and goes with it"));
+        delete(keys, &key);
+        index.advance(now_ms);
+        pages_left -= 1;
+    }
+    let hidden = |pointer: &Pointer| Pointer { due: Due::At(now_ms + TAKEN_MS), ..*pointer };
+    index.pointers.extend(pointers.iter().map(hidden));
+    Ok(Taken { pointers, next: index.pointers.iter().map(|pointer| pointer.due).min() })
+}
+
+fn open(
+    keys: &mut Transaction<'_>,
+    queue: &str,
+    chunks: &[Name],
+    max: usize,
+    (now_ms, until_ms): (u64, u64),
+) -> Result<Opened, Stop> {
+    let (mut messages, mut pointers, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for name in chunks.iter().copied() {
+        let key = chunk_key(queue, name);
+        let mut chunk: Vec<Message> = read(keys, &key)?.unwrap_or_default();
+        let count_before = messages.len();
+        for message in chunk.iter_mut().filter(|message| message.due_ms <= now_ms) {
+            if messages.len() < max && bytes < STEP_BYTES_MAX {
+                (message.due_ms, bytes) = (until_ms, bytes + message.body.len());
+                messages.push((name, message.clone()));
+            }
+        }
+        if messages.len() > count_before {
+            write(keys, &key, Some(&chunk));
+        }
+        pointers.push(pointer_to(name, &chunk));
+    }
+    Ok(Opened { messages, pointers })
+}
+
+fn remove(
+    keys: &mut Transaction<'_>,
+    queue: &str,
+    messages: &[(Name, Vec<u16>)],
+) -> Result<Removed, Stop> {
+    let mut removed = Removed { count: 0, emptied: Vec::new() };
+    for (name, numbers) in messages {
+        let key = chunk_key(queue, *name);
+        let mut chunk: Vec<Message> = read(keys, &key)?.unwrap_or_default();
+        let count_before = removed.count;
+        for message in chunk.extract_if(.., |it| numbers.binary_search(&it.number).is_ok()) {
+            removed.count += 1;
+            // From now on it is the id's outcome that keeps it from being scheduled again.
+            if queue == TIMERS
+                && let Timer { id, has_marker: true, .. } = decode(&message.body)
+            {
+                delete(keys, &marker_key(&id));
+            }
+        }
+        if removed.count > count_before {
+            write(keys, &key, Some(&chunk).filter(|chunk| !chunk.is_empty()));
+            removed.emptied.extend(chunk.is_empty().then_some(*name));
+        }
+    }
+    Ok(removed)
+}

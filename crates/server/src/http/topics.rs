@@ -1,0 +1,142 @@
+//! Receiving a topic's events, and acknowledging them.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::{Request as HttpRequest, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use leaseflow_engine::{Event, Receive};
+use leaseflow_protocol::limits::{ARGUMENTS_BYTES_MAX, EVENTS_PER_CALL_MAX};
+use leaseflow_protocol::request::Problem;
+use leaseflow_protocol::workflow::is_topic;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::hangup::Socket;
+use super::reading::{self, decode, malformed, path_tail};
+use super::spelling::{self, Failure};
+use crate::shell::Shell;
+
+const WAIT_MS_MAX: u64 = 60_000;
+const LEASE_MS_MAX: u64 = 12 * 3600 * 1000;
+/// How often an empty topic is looked at, while a consumer waits.
+const POLL_INTERVAL: Duration = Duration::from_millis(15);
+
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "camelCase")]
+struct Receiving {
+    max: u64,
+    wait_ms: u64,
+    lease_ms: u64,
+}
+
+impl Default for Receiving {
+    fn default() -> Self {
+        Self { max: 100, wait_ms: 0, lease_ms: 30_000 }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Acknowledging {
+    ids: Vec<String>,
+}
+
+/// The line of consumers that wait for each topic. Only the first looks, however many there are.
+#[derive(Default)]
+pub(super) struct Waiting(parking_lot::Mutex<HashMap<String, Weak<tokio::sync::Mutex<()>>>>);
+
+impl Waiting {
+    fn line(&self, topic: &str) -> Arc<tokio::sync::Mutex<()>> {
+        let mut lines = self.0.lock();
+        lines.get(topic).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let line = Arc::default();
+            lines.retain(|_, line| line.strong_count() > 0);
+            lines.insert(topic.to_owned(), Arc::downgrade(&line));
+            line
+        })
+    }
+}
+
+pub(super) async fn receive(
+    State(shell): State<Arc<Shell>>,
+    Extension(socket): Extension<Socket>,
+    Extension(waiting): Extension<Arc<Waiting>>,
+    request: HttpRequest,
+) -> Result<Response, Failure> {
+    let (topic, Receiving { max, wait_ms, lease_ms }) = read(&shell, request).await?;
+    check("max", max, 1..=EVENTS_PER_CALL_MAX as u64)?;
+    check("waitMs", wait_ms, 0..=WAIT_MS_MAX)?;
+    check("leaseMs", lease_ms, 1..=LEASE_MS_MAX)?;
+    let deadline = Instant::now() + Duration::from_millis(wait_ms);
+    let (ask, line) = (Receive { max: max as usize, lease_ms }, waiting.line(&topic));
+    let mut turn = None;
+    let events = loop {
+        let (events, has_more) =
+            shell.queues.receive(&*shell, &topic, ask).await.map_err(Failure::Unknown)?;
+        if !events.is_empty() {
+            break events;
+        } else if has_more {
+            continue;
+        }
+        let pause = async {
+            let due = Instant::now() + POLL_INTERVAL;
+            if turn.is_none() {
+                turn = Some(line.lock().await);
+            }
+            sleep_until(due).await;
+        };
+        tokio::select! {
+            paused = timeout_at(deadline, pause) => if paused.is_err() { break events },
+            () = socket.hung_up() => break events,
+        }
+    };
+    Ok(spelling::json(StatusCode::OK, spell(&events)))
+}
+
+pub(super) async fn acknowledge(
+    State(shell): State<Arc<Shell>>,
+    request: HttpRequest,
+) -> Result<Response, Failure> {
+    let (topic, Acknowledging { ids }) = read(&shell, request).await?;
+    check("the number of ids", ids.len() as u64, 0..=EVENTS_PER_CALL_MAX as u64)?;
+    shell.queues.acknowledge(&*shell, &topic, &ids).await.map_err(Failure::Unknown)?;
+    Ok(spelling::json(StatusCode::OK, b"{}".to_vec()))
+}
+
+/// The topic, and the body. An empty one stands for `{}`.
+async fn read<T: DeserializeOwned>(
+    shell: &Shell,
+    request: HttpRequest,
+) -> Result<(String, T), Problem> {
+    let (head, body) = request.into_parts();
+    let (body, _reservation) = reading::body(body, ARGUMENTS_BYTES_MAX, &shell.memory).await?;
+    let topic = decode(path_tail(&head.uri).split('/').next().unwrap_or_default())?;
+    if !is_topic(&topic) {
+        return Err(malformed("a topic's name is 1 to 128 letters, digits and the marks - _ . :"));
+    }
+    let parsed = serde_json::from_slice(if body.is_empty() { b"{}" } else { &body });
+    Ok((topic, parsed.map_err(|error| malformed(format!("the body is refused: {error}")))?))
+}
+
+fn check(what: &str, number: u64, range: RangeInclusive<u64>) -> Result<(), Problem> {
+    let refusal = || malformed(format!("{what} must be from {} to {}", range.start(), range.end()));
+    range.contains(&number).then_some(()).ok_or_else(refusal)
+}
+
+fn spell(events: &[Event]) -> Vec<u8> {
+    let mut body = br#"{"events":["#.to_vec();
+    for (place, Event { id, value }) in events.iter().enumerate() {
+        let start: &[u8] = if place == 0 { br#"{"id":""# } else { br#",{"id":""# };
+        for piece in [start, id.as_bytes(), br#"","value":"#, value, b"}"] {
+            body.extend_from_slice(piece);
+        }
+    }
+    body.extend_from_slice(b"]}");
+    body
+}
