@@ -46,6 +46,24 @@ export interface RunOptions extends IdOptions {
   id?: string;
 }
 
+export interface Event<T = any> {
+  /** The same each time that this event is delivered. */
+  id: string;
+  value: T;
+}
+
+export interface ReceiveOptions extends CallOptions {
+  /** The most events to take at once. The default is 100. */
+  max?: number;
+  /** One that is not acknowledged in this time is offered again. The default is 30,000. */
+  leaseMs?: number;
+}
+
+export interface EventsOptions extends ReceiveOptions {
+  /** Ends the loop, within a second. */
+  signal?: AbortSignal;
+}
+
 /** A client of a whole cluster. Make one, and share it. */
 export class Client<Module = AnyWorkflows> {
   constructor(options?: ClientOptions);
@@ -77,6 +95,18 @@ export class Client<Module = AnyWorkflows> {
    * A cluster with an id window needs `firstSentMs`.
    */
   cancel(id: string, options?: IdOptions): Promise<Outcome>;
+
+  /**
+   * A topic's events, as they come, through any outage. One is acknowledged only if the loop
+   * goes on to the next, so after `break` or an exception it is offered again.
+   */
+  events<T = any>(topic: string, options?: EventsOptions): AsyncGenerator<Event<T>, void>;
+
+  /** Leases some events. If there are none, it first waits for up to half a second. */
+  receive<T = any>(topic: string, options?: ReceiveOptions): Promise<Event<T>[]>;
+
+  /** Removes events for good. A repeat or an unknown id is no error. */
+  ack(topic: string, ids: readonly string[], options?: CallOptions): Promise<void>;
 }
 
 export abstract class LeaseflowError extends Error {

@@ -1,13 +1,13 @@
 // Types for "leaseflow/testing". README.md is the guide.
 
-import type { AnyWorkflows, ArgumentsOf, NameIn, ResultOf } from "./client.js";
+import type { AnyWorkflows, ArgumentsOf, Event, NameIn, ResultOf } from "./client.js";
 
 /** A private Leaseflow for one test: the real engine and runtime, on a store in memory. */
 export class Testbed<Module = AnyWorkflows> {
   /** Serves the workflows in `file`, with no keys. A fault in it fails the first call. */
   constructor(file: string | URL);
 
-  /** What workflows see as `tx.now`. It changes only when it is set. */
+  /** What workflows see as `tx.now`. It changes only when it is set, or advanced. */
   now: number;
 
   /** Each line that workflows have passed to `console.log`. */
@@ -25,6 +25,12 @@ export class Testbed<Module = AnyWorkflows> {
 
   /** As a client's. */
   get<T = any>(key: string): Promise<NoInfer<T> | undefined>;
+
+  /** Moves `now` on, and runs each timer at its time, with those that they schedule in turn. */
+  advance(ms: number): Promise<void>;
+
+  /** The events that a topic has been given since the last call, in order. */
+  events<T = any>(topic: string): Promise<Event<T>[]>;
 
   /** Frees its process now, rather than when the tests end. */
   close(): void;

@@ -16,11 +16,22 @@ export interface Transaction {
   add(key: string, amount: number): void;
   /** Takes as much of `amount` as a counter has above zero, and returns what it took. */
   take(key: string, amount: number): number;
+  /** Adds an event to a topic, if the workflow commits. */
+  emit(topic: string, value: string | number | boolean | object | null): void;
+  /** Has a workflow run once at a later time, if this one commits. Returns its id. */
+  schedule(workflow: string, args: unknown, options: ScheduleOptions): string;
   /** Calls `body`, and names it in errors. */
   step<T>(name: string, body: () => Synchronous<T>): T;
   /** The time in Unix milliseconds. It does not advance during a run. */
   readonly now: number;
+  /** The id of the request or the timer, if it has one. */
+  readonly id: string | undefined;
 }
+
+/** Milliseconds from now, or Unix milliseconds. Scheduling an `id` again changes nothing. */
+export type ScheduleOptions = { id?: string } & (
+  { afterMs: number; atMs?: never } | { atMs: number; afterMs?: never }
+);
 
 export interface Workflow<Arguments = any, Result = unknown> {
   /** The keys that `run` expects to touch. Only a hint: `run` may touch others. */

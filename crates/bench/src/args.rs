@@ -86,6 +86,9 @@ pub(crate) struct LoadArgs {
     /// Keep fees and budgets as counters, with tx.add and tx.take
     #[arg(long)]
     pub(crate) counters: bool,
+    /// Emit an event from each settle, and consume those at every worker
+    #[arg(long, conflicts_with_all = ["counters", "compare", "systems"])]
+    pub(crate) events: bool,
     /// Set the cluster's id window to this, which cannot be undone [default: leave it alone]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
     pub(crate) id_window: Option<u32>,

@@ -30,6 +30,7 @@ pub(crate) struct Backup {
 impl World {
     pub(crate) fn plan_backup(&mut self, delay_us: u64) {
         let shards = self.store.layout().shards();
+        let queues = self.store.layout().shards().filter(|_| self.queue_log.is_some());
         let backup = Backup {
             nonce: self.dice.seed(),
             pause_us_max: self.dice.magnitude(MS..=500 * MS),
@@ -37,6 +38,7 @@ impl World {
             unsettled: None,
             unread: shards
                 .flat_map(|shard| [(shard, Space::User, None), (shard, Space::Id, None)])
+                .chain(queues.map(|shard| (shard, Space::Queue, None)))
                 .collect(),
             values: BTreeMap::new(),
         };

@@ -88,6 +88,9 @@ impl World {
 
     pub(crate) fn new_request(&mut self) {
         self.clients.planned -= 1;
+        if let Some(log) = self.queue_log.clone().filter(|_| self.dice.chance(0.8)) {
+            return self.post(&log);
+        }
         let (request, mischief) = (self.history.requests.len(), self.clients.mischief);
         let recent = request.checked_sub(1 + self.dice.below(8));
         let reused_id = recent.filter(|_| self.dice.chance(mischief / 2.0));

@@ -152,6 +152,23 @@ impl Ledger {
         Ok(())
     }
 
+    /// What the key truly holds.
+    pub(crate) fn value(&self, key: &Key) -> Option<&[u8]> {
+        self.latest(key)?.value.as_deref()
+    }
+
+    /// The same for each of the queues' keys that has a value, by name, in no order.
+    pub(crate) fn queue_values(&self) -> impl Iterator<Item = (&str, &[u8])> {
+        let keys = self.states.keys().filter(|key| key.space() == Space::Queue);
+        keys.filter_map(|key| Some((key.name(), self.value(key)?)))
+    }
+
+    /// How many of the queues' keys that start with `prefix` have ever had a value.
+    pub(crate) fn queue_keys_ever(&self, prefix: &str) -> u64 {
+        let is_wanted = |key: &&Key| key.space() == Space::Queue && key.name().starts_with(prefix);
+        self.states.keys().filter(is_wanted).filter(|key| self.has_had_a_value(key)).count() as u64
+    }
+
     fn latest(&self, key: &Key) -> Option<&Record> {
         self.states.get(key)?.last()
     }

@@ -11,6 +11,7 @@
 //! | `group`, `failovers`, `store_client` | Soft claims: leaders that grant from memory, and clients that replay |
 //! | `clients`, `workload`, `workflows`, `counting` | Who asks for what |
 //! | `backups`, `id_window` | What operators do meanwhile |
+//! | `queues` | Events and timers, with their own clients and checks |
 //! | `history`, `check` | What clients saw, judged against the five promises |
 //! | `ledger` | What the store saw, judged as it happens |
 //!
@@ -31,6 +32,7 @@ mod id_window;
 mod ledger;
 mod network;
 mod phases;
+mod queues;
 mod store_client;
 #[cfg(test)]
 mod tests;

@@ -7,6 +7,7 @@
 //! 4. Every worker and every leader dies in the middle of a last burst. Once they are back,
 //!    every key is read and every id is sent again.
 //! 5. Some seeds go on to set an id window, and suffer again.
+//! 6. Some go on to emit events and schedule timers, and suffer once more.
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -63,6 +64,9 @@ impl World {
         if self.dice.chance(0.25) {
             self.run_with_id_window()?;
         }
+        if self.dice.chance(0.3) {
+            self.run_with_queues()?;
+        }
         (0..self.workers.len()).for_each(|worker| self.stop(worker));
         Ok((self.history, self.tally))
     }
@@ -117,7 +121,7 @@ impl World {
         burst_us
     }
 
-    fn restart_everything(&mut self) -> Checked {
+    pub(crate) fn restart_everything(&mut self) -> Checked {
         for worker in 0..self.workers.len() {
             self.stop(worker);
             self.agenda.after(self.dice.magnitude(MS..=500 * MS), Event::Start(worker));

@@ -17,7 +17,7 @@ const SEEDS: u64 = 400;
 const THREADS: u64 = 4;
 
 /// What the simulator counts for itself, besides faults and answers.
-const RARE_EVENTS: [&str; 22] = [
+const RARE_EVENTS: [&str; 23] = [
     "ambushes",
     "appends_after_seal",
     "claims_after_removal",
@@ -36,6 +36,7 @@ const RARE_EVENTS: [&str; 22] = [
     "hints",
     "ids_expired",
     "pasts_read",
+    "queue_pages",
     "replies_of_earlier_epochs",
     "splits_read",
     "tombstones_dropped",

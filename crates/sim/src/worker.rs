@@ -5,7 +5,7 @@
 
 use std::mem;
 
-use leaseflow_engine::{Action, Config, Counter, Engine, Envelope, Executed, Submission, Ticket};
+use leaseflow_engine::{Action, Config, Engine, Envelope, Executed, Submission, Ticket};
 use leaseflow_machines::Epoch;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::roster::Profile;
@@ -15,6 +15,7 @@ use tracing::debug;
 use crate::agenda::MS;
 use crate::dice::Dice;
 use crate::network::Node;
+use crate::queues::{self, Tasks};
 use crate::store_client::{Response, StoreClient};
 use crate::violation::Checked;
 use crate::workflows::passed_a_limit;
@@ -54,6 +55,7 @@ struct Process {
     engine: Engine,
     inbox: Vec<Input>,
     store: StoreClient,
+    tasks: Option<Tasks>,
     poll_us: u64,
 }
 
@@ -87,6 +89,15 @@ impl Worker {
     /// `None` while it is down.
     pub(crate) fn engine(&self) -> Option<&Engine> {
         self.process.as_ref().map(|process| &process.engine)
+    }
+
+    pub(crate) fn tasks(&mut self) -> Option<&mut Tasks> {
+        self.process.as_mut()?.tasks.as_mut()
+    }
+
+    pub(crate) fn engine_and_tasks(&mut self) -> (&mut Engine, &mut Option<Tasks>) {
+        let process = self.process.as_mut().expect("it is being polled");
+        (&mut process.engine, &mut process.tasks)
     }
 
     pub(crate) fn store_client(&mut self) -> &mut StoreClient {
@@ -137,7 +148,7 @@ impl World {
             let engine = Engine::new(config, layout, self.dice.seed());
             let (inbox, mut store) = <(_, StoreClient)>::default();
             store.replay_bytes_max = self.dice.pick(&[0, 200, 1 << 20]);
-            worker.process = Some(Process { engine, inbox, store, poll_us: u64::MAX });
+            worker.process = Some(Process { engine, inbox, store, tasks: None, poll_us: u64::MAX });
             worker.paused_until_us = 0;
             self.poll_by(index, now_us);
         }
@@ -147,8 +158,9 @@ impl World {
     pub(crate) fn stop(&mut self, index: usize) {
         let Some(process) = self.workers[index].process.take() else { return };
         debug!("{} worker {index} stops", self.now_us());
-        let stats = process.engine.stats();
-        Counter::ALL.iter().for_each(|counter| self.tally.add(counter.name(), stats.get(*counter)));
+        for (counter, count) in queues::counts(&process.engine, process.tasks.as_ref()) {
+            self.tally.add(counter.name(), count);
+        }
         self.drop_calls_to(index);
     }
 
@@ -232,6 +244,10 @@ impl World {
                 Input::Executed(executed) => engine.handle_executed(now_ms, executed),
             }
         }
+        if self.poll_tasks(index, now_ms, unix_ms)? {
+            self.poll_by(index, now_us + MS);
+        }
+        let (engine, _) = self.workers[index].engine_and_tasks();
         let actions: Vec<Action> = engine.poll_actions(now_ms).collect();
         let timeout_us = now_us + engine.poll_timeout().saturating_sub(now_ms).max(1) * MS;
         self.poll_by(index, timeout_us);
@@ -243,6 +259,10 @@ impl World {
         let (worker, now_us) = (&self.workers[index], self.now_us());
         debug!("{now_us} worker {index} gives {action:?}");
         match action {
+            Action::Answer(ticket, answer) if queues::is_own(ticket) => {
+                self.workers[index].tasks().expect("they asked").answer(ticket, answer);
+                self.poll_by(index, now_us + 1);
+            }
             Action::Answer(Ticket(call), answer) => return self.answer(call as usize, answer),
             Action::Store(call, request) => {
                 self.workers[index].store_client().handle_call(call, request)

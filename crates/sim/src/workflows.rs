@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::counting::Step;
 use crate::history::{Cell, History, Receipt, Run, Writer};
+use crate::queues;
 
 const WORKFLOW: &str = "program";
 const LIMIT_EXCEEDED: &str = "limit_exceeded";
@@ -166,10 +167,14 @@ pub(crate) fn passed_a_limit(run: &Run) -> bool {
 
 impl Runner for History {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
-        Arguments::parse(invocation.arguments).declared
+        queues::workflows::keys(invocation)
+            .unwrap_or_else(|| Arguments::parse(invocation.arguments).declared)
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
+        if let Some(ended) = queues::workflows::run(invocation, transaction) {
+            return ended.map_or(Ending::Stopped, Ending::Finished);
+        }
         let Arguments { request, program, padding_bytes, .. } =
             Arguments::parse(invocation.arguments);
         let at = self.next_moment();

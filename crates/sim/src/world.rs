@@ -17,6 +17,7 @@ use crate::group::{Entry, Group, UPKEEP_INTERVAL_US};
 use crate::history::History;
 use crate::ledger::Ledger;
 use crate::network::{Network, Node};
+use crate::queues::SharedLog;
 use crate::store_client::{Order, Response};
 use crate::violation::{Checked, require};
 use crate::worker::{Input, Worker};
@@ -72,6 +73,8 @@ pub(crate) struct World {
     pub(crate) faults: Faults,
     pub(crate) history: History,
     pub(crate) tally: Tally,
+    /// There is one once workflows emit and schedule.
+    pub(crate) queue_log: Option<SharedLog>,
     store_timeout_us: u64,
     store_calls: u64,
     events: u64,
@@ -100,6 +103,7 @@ impl World {
             faults: Faults::draw(&mut dice),
             history: History::default(),
             tally: Tally::default(),
+            queue_log: None,
             store_timeout_us: dice.magnitude(100 * MS..=2000 * MS),
             store_calls: 0,
             events: 0,

@@ -33,7 +33,7 @@ pub(crate) enum Event {
         from_us: u64,
         committed: u64,
     },
-    /// All that was wrong with them.
+    /// All that was wrong with them, or with events and timers.
     BulkFindings(Findings),
     /// A node crashed by itself, or the cluster did not come back.
     Trouble {

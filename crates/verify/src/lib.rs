@@ -56,6 +56,9 @@ pub struct Args {
     /// not recorded, so they may be many and go on for hours
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=10_000_000))]
     bulk_rate: u32,
+    /// Further jobs each second that emit an event and schedule a timer
+    #[arg(long, default_value_t = 100, value_parser = value_parser!(u32).range(..=1000))]
+    post_rate: u32,
     /// How many workers to start
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(2..))]
     workers: u8,

@@ -17,7 +17,7 @@ use rustix::process::{Resource, getrlimit};
 use crate::deploy::Deployer;
 use crate::faults::{Nemesis, Testbed};
 use crate::history::{Event, Recorder};
-use crate::load::{Bulk, Load};
+use crate::load::{Bulk, Load, Posts};
 use crate::workload::Mix;
 use crate::{Args, Report};
 
@@ -92,6 +92,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     let load = &Load::new(&urls, &args.credentials, recorder.clone())?;
     load.open_banks().await?;
     let bulk = Bulk::new(&urls, &args.credentials, args.bulk_rate)?;
+    let posts = Posts::new(&urls, &args.credentials, args.post_rate)?;
 
     let mut mix = Mix::new(seed, urls.len());
     let random = StdRng::seed_from_u64(seed);
@@ -124,6 +125,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         harmed = faults => harmed,
         never = load.generate(&mut mix, args.rate) => never,
         never = bulk.generate(recorder) => never,
+        never = posts.generate() => never,
     };
     if !recorder.note(harmed).await {
         load.give_up();
@@ -138,10 +140,12 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     if is_up {
         recorder.note(load.read_everything(&mix).await).await;
         recorder.note(bulk.read_everything().await).await;
+        recorder.note(posts.drain().await).await;
     }
     if let Some(nemesis) = nemesis.filter(|_| is_up) {
         nemesis.report_crashes(&[]).await;
     }
     bulk.record_findings(recorder).await;
+    posts.record_findings(recorder).await;
     Ok(())
 }

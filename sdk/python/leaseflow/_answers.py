@@ -22,6 +22,14 @@ class Aborted:
 Outcome = Committed | Aborted
 
 
+@dataclass(frozen=True)
+class Event:
+    """One delivery. `id` is the same each time that this event is delivered."""
+
+    id: str
+    value: Any
+
+
 def outcome_of(body: dict[str, Any]) -> Outcome:
     if body["status"] == "committed":
         return Committed(body["result"])

@@ -10,13 +10,17 @@ from collections.abc import Iterable
 from typing import Any
 from urllib.parse import quote, urlencode
 
-from ._answers import AbortedError, Outcome, RefusedError, outcome_of
+from ._answers import AbortedError, Event, LeaseflowError, Outcome, RefusedError, outcome_of
 from ._http import Body, Request
-from ._workers import Plan, Workers
+from ._workers import PASSING_CODES, Plan, T, Workers
 
 URL_DEFAULT = "http://127.0.0.1:7400"
 TIMEOUT_S_DEFAULT = 10.0
 PAGE_KEYS = 1000
+EVENTS_MAX_DEFAULT = 100
+LEASE_S_DEFAULT = 30.0
+# Within the time that a worker is given to answer.
+RECEIVE_WAIT_S = 0.5
 VISIBLE_ASCII = re.compile("[!-~]+")
 
 Urls = str | Iterable[str] | None
@@ -81,6 +85,16 @@ class Calls:
         request = Request("POST", f"/v1/outcomes/{_encode(id)}/cancel", _dated(first_sent_ms))
         return outcome_of((yield from self._settle(request, timeout_s, id, first_sent_ms)))
 
+    def receive(
+        self, topic: str, max: int, lease_s: float, timeout_s: float | None
+    ) -> Plan[list[Event]]:
+        ask = {"max": max, "leaseMs": round(lease_s * 1000), "waitMs": round(RECEIVE_WAIT_S * 1000)}
+        body = yield from self._settle(_to_topic(topic, "receive", ask), timeout_s)
+        return [Event(event["id"], event["value"]) for event in body["events"]]
+
+    def ack(self, topic: str, ids: Iterable[str], timeout_s: float | None) -> Plan[None]:
+        yield from self._settle(_to_topic(topic, "ack", {"ids": list(ids)}), timeout_s)
+
     def _settle(
         self,
         request: Request,
@@ -90,6 +104,22 @@ class Calls:
     ) -> Plan[Body]:
         timeout_s = self._timeout_s if timeout_s is None else timeout_s
         return self.workers.settle(request, timeout_s, id, first_sent_ms)
+
+
+def outlast(plan: Plan[T]) -> Plan[T | None]:
+    """Pauses and gives `None` after an error that will pass."""
+    try:
+        return (yield from plan)
+    except LeaseflowError as error:
+        if error.code not in PASSING_CODES:
+            raise
+    yield RECEIVE_WAIT_S
+    return None
+
+
+def _to_topic(topic: str, verb: str, body: Body) -> Request:
+    path, headers = f"/v1/topics/{_encode(topic)}/{verb}", {"content-type": "application/json"}
+    return Request("POST", path, headers, json.dumps(body).encode())
 
 
 def _dated(first_sent_ms: int | None) -> dict[str, str]:

@@ -2,11 +2,19 @@
 
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Generator, Iterable, Iterator
 from typing import Any
 
-from ._answers import Outcome
-from ._calls import TIMEOUT_S_DEFAULT, Calls, File, Urls
+from ._answers import Event, Outcome
+from ._calls import (
+    EVENTS_MAX_DEFAULT,
+    LEASE_S_DEFAULT,
+    TIMEOUT_S_DEFAULT,
+    Calls,
+    File,
+    Urls,
+    outlast,
+)
 from ._http import READ_BYTES, Body, Exchange, Pool
 from ._workers import Plan, T
 
@@ -72,6 +80,41 @@ class Client:
         A cluster with an id window needs `first_sent_ms`.
         """
         return self._follow(self._calls.cancel(id, first_sent_ms, timeout_s))
+
+    def events(
+        self, topic: str, *, max: int = EVENTS_MAX_DEFAULT, lease_s: float = LEASE_S_DEFAULT
+    ) -> Generator[Event, None, None]:
+        """A topic's events, as they come, through any outage.
+
+        One is acknowledged only if the loop goes on to the next, so after `break` or an
+        exception it is offered again.
+        """
+        while True:
+            done: list[str] = []
+            try:
+                receiving = outlast(self._calls.receive(topic, max, lease_s, None))
+                for event in self._follow(receiving) or []:
+                    yield event
+                    done.append(event.id)
+            finally:
+                # If this is lost, they are only offered again.
+                if done:
+                    self._follow(outlast(self._calls.ack(topic, done, None)))
+
+    def receive(
+        self,
+        topic: str,
+        *,
+        max: int = EVENTS_MAX_DEFAULT,
+        lease_s: float = LEASE_S_DEFAULT,
+        timeout_s: float | None = None,
+    ) -> list[Event]:
+        """Leases some events. If there are none, it first waits for up to half a second."""
+        return self._follow(self._calls.receive(topic, max, lease_s, timeout_s))
+
+    def ack(self, topic: str, ids: Iterable[str], *, timeout_s: float | None = None) -> None:
+        """Removes events for good. A repeat or an unknown id is no error."""
+        self._follow(self._calls.ack(topic, ids, timeout_s))
 
     def close(self) -> None:
         """Closes the idle connections."""

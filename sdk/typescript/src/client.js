@@ -2,9 +2,10 @@
 
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
-import { AddressError, RefusedError, resultOf, toJson } from "./answers.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { AddressError, RefusedError, UnknownError, resultOf, toJson } from "./answers.js";
 import { Worker } from "./worker.js";
-import { Workers } from "./workers.js";
+import { PASSING_CODES, Workers } from "./workers.js";
 
 export {
   AbortedError,
@@ -17,6 +18,8 @@ export {
 const URL_DEFAULT = "http://127.0.0.1:7400";
 const TIMEOUT_MS_DEFAULT = 10_000;
 const PAGE_KEYS = 1000;
+/** Within the time that a worker is given to answer. */
+const RECEIVE_WAIT_MS = 500;
 
 /** @typedef {import("../client.js").CallOptions} CallOptions */
 /** @typedef {import("../client.js").IdOptions} IdOptions */
@@ -82,6 +85,41 @@ export class Client {
     return this.#call("POST", `/v1/outcomes/${encodeURIComponent(id)}/cancel`, options, id);
   }
 
+  /** @param {string} topic @param {import("../client.js").EventsOptions} options */
+  async *events(topic, { signal, ...options } = {}) {
+    while (!signal?.aborted) {
+      const done = [];
+      try {
+        for (const event of (await this.receive(topic, options).catch(outlast)) ?? []) {
+          if (signal?.aborted) break;
+          yield event;
+          done.push(event.id);
+        }
+      } finally {
+        // If this is lost, they are only offered again.
+        if (done.length > 0) await this.ack(topic, done, options).catch(outlast);
+      }
+    }
+  }
+
+  /** @param {string} topic @param {import("../client.js").ReceiveOptions} options */
+  async receive(topic, { max, leaseMs, timeoutMs } = {}) {
+    const body = { max, leaseMs, waitMs: RECEIVE_WAIT_MS };
+    return (await this.#callTopic(topic, "receive", body, timeoutMs)).events;
+  }
+
+  /** @param {string} topic @param {readonly string[]} ids @param {CallOptions} options */
+  async ack(topic, ids, { timeoutMs } = {}) {
+    await this.#callTopic(topic, "ack", { ids }, timeoutMs);
+  }
+
+  /** @param {string} topic @param {string} verb @param {object} body */
+  #callTopic(topic, verb, body, timeoutMs = this.#timeoutMs) {
+    const path = `/v1/topics/${encodeURIComponent(topic)}/${verb}`;
+    const headers = { "content-type": "application/json" };
+    return this.#workers.settle({ method: "POST", path, headers, body: toJson(body) }, timeoutMs);
+  }
+
   /** @param {string} method @param {string} path @param {IdOptions} options @param {string} [id] */
   #call(method, path, { firstSentMs, timeoutMs = this.#timeoutMs } = {}, id) {
     const headers = firstSentMs ? firstSentHeader(firstSentMs) : undefined;
@@ -92,4 +130,10 @@ export class Client {
 /** @param {number} firstSentMs */
 function firstSentHeader(firstSentMs) {
   return { "leaseflow-first-sent": String(Math.floor(firstSentMs)) };
+}
+
+/** Pauses after an error that will pass, and throws any other. @param {any} error */
+async function outlast(error) {
+  if (!(error instanceof UnknownError || PASSING_CODES.includes(error.code))) throw error;
+  await sleep(RECEIVE_WAIT_MS);
 }

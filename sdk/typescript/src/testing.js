@@ -52,6 +52,20 @@ export class Testbed {
     return body.status ? resultOf(body) : body.value && fromJson(body.value);
   }
 
+  /** @param {number} ms */
+  async advance(ms) {
+    const from = Math.floor(this.now);
+    this.now += ms;
+    await this.#ask({ advance: { from, to: Math.floor(this.now) } });
+  }
+
+  /** @param {string} topic */
+  async events(topic) {
+    /** @type {{ events: { id: string, value: string }[] }} */
+    const { events } = await this.#ask({ events: { topic } });
+    return events.map(({ id, value }) => ({ id, value: fromJson(value) }));
+  }
+
   close() {
     this.#child.stdin.end();
   }

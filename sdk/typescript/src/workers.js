@@ -21,7 +21,7 @@ const OVERLOAD_PAUSE_MAX_MS = 2000;
  * moving all of its keys is more work for a cluster that has too much.
  */
 const OVERLOAD_TRIES = 3;
-const PASSING_CODES = ["overloaded", "unavailable", "timeout"];
+export const PASSING_CODES = ["overloaded", "unavailable", "timeout"];
 
 /** @typedef {import("./worker.js").Worker} Worker */
 /** @typedef {import("./worker.js").Request} Request */

@@ -58,7 +58,7 @@ pub(crate) enum Measured {
 #[derive(Debug, Serialize)]
 pub(crate) struct Figures {
     warm_up_s: u32,
-    seconds: u32,
+    pub(crate) seconds: u32,
     event_s: [u32; 2],
     /// Distinct settles committed.
     settles_per_second: f64,
@@ -75,7 +75,7 @@ pub(crate) struct Figures {
     unsent: u64,
     local_share: f64,
     lease_moves_per_second: f64,
-    findings: Vec<Finding>,
+    pub(crate) findings: Vec<Finding>,
     /// Every rate that a search tried, in order.
     curve: Vec<Point>,
     course: Vec<Moment>,

@@ -20,7 +20,7 @@ use self::search::Search;
 use crate::args::{Args, ClusterArgs, LoadArgs};
 use crate::report::{Figures, Measured, Report};
 use crate::system::{Subject, System};
-use crate::testbed::Testbed;
+use crate::testbed::{Consumers, Testbed};
 use crate::workload::Workload;
 
 /// Below this, an event and the calm on each side of it do not fit in whole seconds.
@@ -139,7 +139,14 @@ impl Scenario {
         );
         let measure = async |workload: &mut Workload<'_>, plans: &Plans<'_>| match self {
             Self::Transfer => Ok(Measured::Moves(transfer::measure(workload).await?)),
-            _ => Ok(Measured::Load(Box::new(self.measure(workload, plans, args.rate).await?))),
+            _ => {
+                let consumers = args.events.then(|| Consumers::start(testbed)).transpose()?;
+                let mut figures = self.measure(workload, plans, args.rate).await?;
+                if let Some(consumers) = consumers {
+                    figures.findings.extend(consumers.finish(figures.seconds).await);
+                }
+                Ok(Measured::Load(Box::new(figures)))
+            }
         };
         self.take_course(args, testbed, measure).await
     }

@@ -5,6 +5,7 @@
 
 mod books;
 mod clients;
+mod consumers;
 mod floors;
 mod history;
 mod http;
@@ -24,15 +25,17 @@ use tempfile::TempDir;
 use tokio::process::Command;
 
 pub(crate) use self::clients::{Clients, Protocol};
+pub(crate) use self::consumers::Consumers;
 pub(crate) use self::floors::{Floor, Floors};
 pub(crate) use self::meter::{Meter, Metric, Reading};
 pub(crate) use self::threads::{ThreadCpu, ThreadWatch};
-use crate::args::ClusterArgs;
+use crate::args::{ClusterArgs, LoadArgs};
 use crate::postgres_tuning;
 use crate::traffic::Share;
 
 /// The example's modules.
-const SOURCES: [(&str, &str); 4] = [
+const SOURCES: [(&str, &str); 5] = [
+    ("events.ts", include_str!("../../../../examples/kestrel/events.ts")),
     ("counters.ts", include_str!("../../../../examples/kestrel/counters.ts")),
     ("index.ts", include_str!("../../../../examples/kestrel/index.ts")),
     ("settle.ts", include_str!("../../../../examples/kestrel/settle.ts")),
@@ -92,12 +95,16 @@ impl Testbed {
     }
 
     /// Deploys the Kestrel example with `leaseflow deploy`, in place of whatever is deployed.
-    async fn deploy(&self, with_counters: bool) -> Result<()> {
+    async fn deploy(&self, args: &LoadArgs) -> Result<()> {
         for (name, source) in SOURCES {
             std::fs::write(self.folder.path().join(name), source)?;
         }
         let mut command = Command::new(env::current_exe()?);
-        let entry = if with_counters { "counters.ts" } else { "index.ts" };
+        let entry = match (args.counters, args.events) {
+            (true, _) => "counters.ts",
+            (_, true) => "events.ts",
+            _ => "index.ts",
+        };
         command
             .arg("deploy")
             .arg(self.folder.path().join(entry))

@@ -75,7 +75,7 @@ impl Subject for Testbed {
         }
         self.check_run_is_new(names).await?;
         if self.part.index == 0 {
-            self.deploy(args.counters).await?;
+            self.deploy(args).await?;
             self.open_accounts(names, population, progress).await?;
             if let Some(image) = self.image.as_ref().filter(|image| !Cluster::has_image(image)) {
                 self.cluster()?.save_image(image).await?;

@@ -4,6 +4,7 @@
 //! same order. Answers are spelled as HTTP's are, but a value or a result is JSON text
 //! in a string. A line with `log` is a workflow's console. It ends with its input.
 
+mod queues;
 mod solo;
 
 use std::collections::BTreeMap;
@@ -12,10 +13,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use leaseflow_client::{Answer, Operation, Outcome, Problem, Value, new_id};
+use leaseflow_engine::Event;
 use leaseflow_runtime::{Console, Limits, Sandbox, compile};
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 
+use self::queues::Testbed;
 use self::solo::Solo;
 
 #[derive(Debug, clap::Args)]
@@ -31,13 +34,15 @@ enum Question {
     Run { workflow: String, arguments: String, id: Option<String>, now: u64 },
     Get { key: String },
     Put { values: BTreeMap<String, String> },
+    Advance { from: u64, to: u64 },
+    Events { topic: String },
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    let mut solo = Solo::start(load(&args.file)?);
+    let testbed = Testbed::new(Solo::start(load(&args.file)?));
     for line in io::stdin().lines() {
         let question = serde_json::from_str(&line?).context("the question is malformed")?;
-        writeln!(io::stdout(), "{}", spell(ask(&mut solo, question))?)?;
+        writeln!(io::stdout(), "{}", ask(&testbed, question)?)?;
     }
     Ok(())
 }
@@ -48,18 +53,25 @@ fn load(file: &Path) -> Result<Sandbox> {
     Ok(Sandbox::load_with_console(&compile(file)?, Limits::default(), Some(console))?)
 }
 
-fn ask(solo: &mut Solo, question: Question) -> Answer {
-    match question {
+fn ask(testbed: &Testbed, question: Question) -> Result<Json> {
+    spell(match question {
         Question::Run { workflow, arguments, id, now } => {
             let id = id.map(Into::into);
-            solo.perform(Operation::Run { workflow, arguments: arguments.into(), id }, now)
+            testbed.run(Operation::Run { workflow, arguments: arguments.into(), id }, now)
         }
-        Question::Get { key } => solo.perform(Operation::Get { key }, 0),
+        Question::Get { key } => testbed.run(Operation::Get { key }, 0),
         Question::Put { values } => {
             let pairs = values.into_iter().map(|(key, value)| (key, value.into())).collect();
-            solo.perform(Operation::Import { id: new_id(), pairs }, 0)
+            testbed.run(Operation::Import { id: new_id(), pairs }, 0)
         }
-    }
+        Question::Advance { from, to } => return testbed.advance(from, to).map(|()| json!({})),
+        Question::Events { topic } => {
+            let spell =
+                |event: &Event| Ok(json!({"id": event.id, "value": verbatim(&event.value)?}));
+            let events: Result<Vec<_>> = testbed.take_events(&topic)?.iter().map(spell).collect();
+            return Ok(json!({"events": events?}));
+        }
+    })
 }
 
 fn spell(answer: Answer) -> Result<Json> {

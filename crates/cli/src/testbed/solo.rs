@@ -12,8 +12,8 @@ use leaseflow_protocol::store::Layout;
 use leaseflow_runtime::Sandbox;
 
 pub(super) struct Solo {
-    engine: Engine,
-    store: MemoryStore,
+    pub(super) engine: Engine,
+    pub(super) store: MemoryStore,
     sandbox: Sandbox,
     now_ms: u64,
     /// Also seeds each request, so that `Math.random` is the same in every run of a test.

@@ -152,21 +152,27 @@ impl Queues {
                 continue;
             }
             self.state().timers_due_ms = None;
-            let ask = Receive { max: TIMER_BATCH_MAX, lease_ms: TIMER_LEASE_MS };
-            let Ok((messages, now_ms, next)) = self.lease(host, TIMERS, ask).await else {
+            if self.run_due_timers(host).await.is_err() {
                 sleep(host, RETRY_PAUSE_MS).await;
                 self.look_for_timers(host, 0);
-                continue;
-            };
-            match next {
-                Some(Due::At(due_ms)) => {
-                    self.look_for_timers(host, due_ms.max(now_ms + TIMER_PAUSE_MS_MIN));
-                }
-                Some(Due::Ready(_)) => self.look_for_timers(host, 0),
-                None => {}
             }
-            self.run_batch(host, messages, now_ms).await;
         }
+    }
+
+    /// Runs one batch. Says when more may be due, unless there are none at all.
+    pub async fn run_due_timers(&self, host: &impl Host) -> Result<Option<u64>, Problem> {
+        let ask = Receive { max: TIMER_BATCH_MAX, lease_ms: TIMER_LEASE_MS };
+        let (messages, now_ms, next) = self.lease(host, TIMERS, ask).await?;
+        let next_ms = next.map(Due::unix_ms);
+        if let Some(next_ms) = next_ms {
+            let soonest_ms = if next_ms > now_ms { now_ms + TIMER_PAUSE_MS_MIN } else { 0 };
+            self.look_for_timers(host, next_ms.max(soonest_ms));
+        }
+        if messages.is_empty() {
+            return Ok(next_ms);
+        }
+        self.run_batch(host, messages, now_ms).await;
+        Ok(Some(now_ms))
     }
 
     /// Those that get no outcome are left, and come again when their lease is over.

@@ -3,12 +3,13 @@
 //! They are clients of the engine like any other, written as futures that wait only for their
 //! [`Host`]. So a server, the simulator and the testbed all run the same ones. Any may stop at any
 //! point, or run beside a copy of itself. Where no workflow emits or schedules, all that they do
-//! is for a few workers to read one record when a tenure is retired.
+//! is for one worker to read one record when a tenure is retired.
 
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use leaseflow_protocol::roster::View;
 use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request};
@@ -16,7 +17,7 @@ use leaseflow_protocol::{Tenure, Value};
 use serde::de::DeserializeOwned;
 
 use super::format::{Name, TIMERS, decode, encode, registry_key};
-use super::index::{Due, Pointer};
+use super::index::Pointer;
 use super::steps::{Sorted, Step};
 use crate::engine::Engine;
 use crate::stats::{Counter, Stats};
@@ -24,9 +25,8 @@ use crate::stats::{Counter, Stats};
 /// The pause between rounds of sorting, which is what makes chunks large under load.
 const SORT_PAUSE_MS: u64 = 5;
 pub(super) const RETRY_PAUSE_MS: u64 = 50;
-const STEP_TIMEOUT_MS: u32 = 1000;
-/// So many workers, the oldest, look after the outboxes of retired tenures.
-const SWEEPERS: usize = 3;
+/// A step on an index is forwarded, and may be lost on the way. Any other only waits for its keys.
+const INDEX_TIMEOUT_MS: u32 = 1000;
 
 /// A worker, as its queues see it.
 pub trait Host {
@@ -73,11 +73,10 @@ pub(super) struct State {
 }
 
 impl State {
-    /// How many tenures are retired, if it is for this worker to look after them.
+    /// How many tenures are retired, if this worker is the *sweeper*: the oldest that is live.
     fn retirements(&self) -> Option<usize> {
-        let mut sweepers = self.view.live().take(SWEEPERS);
         let count = self.view.tenures_begun as usize - self.view.members.len();
-        sweepers.any(|member| Some(member.tenure) == self.tenure).then_some(count)
+        (Some(self.view.live().next()?.tenure) == self.tenure).then_some(count)
     }
 }
 
@@ -113,14 +112,18 @@ impl Queues {
     pub async fn deliver(&self, host: &impl Host) {
         loop {
             host.wait(None, || self.state().written != 0).await;
-            let Some(tenure) = self.state().tenure else { continue };
-            let mut round = Round { tenure, outboxes: 0, linked: Vec::new(), is_retired: false };
-            // What an ended tenure leaves is for the sweepers.
-            while self.state().tenure == Some(tenure) {
-                round.outboxes |= mem::take(&mut self.state().written);
-                if self.sort_and_link(host, &mut round).await {
-                    break;
-                }
+            self.flush(host).await;
+        }
+    }
+
+    /// Empties them until they stay empty. What an ended tenure leaves is for the sweeper.
+    pub async fn flush(&self, host: &impl Host) {
+        let Some(tenure) = self.state().tenure else { return };
+        let mut round = Round { tenure, outboxes: 0, linked: Vec::new(), is_retired: false };
+        while self.state().tenure == Some(tenure) {
+            round.outboxes |= mem::take(&mut self.state().written);
+            if self.sort_and_link(host, &mut round).await {
+                break;
             }
         }
     }
@@ -191,7 +194,7 @@ impl Queues {
         for ((queue, pointers), _) in queues.iter().zip(replies).filter(|(_, it)| it.is_ok()) {
             round.linked.extend(pointers.iter().map(|pointer| pointer.name));
             if let Some(due) = pointers.iter().map(|it| it.due).min().filter(|_| queue == TIMERS) {
-                self.look_for_timers(host, if let Due::At(due_ms) = due { due_ms } else { 0 });
+                self.look_for_timers(host, due.unix_ms());
             }
         }
         sleep(host, if round.linked.is_empty() { RETRY_PAUSE_MS } else { SORT_PAUSE_MS }).await;
@@ -225,11 +228,14 @@ pub(super) async fn steps<T: DeserializeOwned>(
     steps: Vec<Step>,
     unix_ms: u64,
 ) -> Vec<Result<T, Problem>> {
+    let is_on_index = |step: &Step| matches!(step, Step::Link { .. } | Step::Take { .. });
+    let timeout_ms =
+        if steps.iter().all(is_on_index) { INDEX_TIMEOUT_MS } else { TIMEOUT_MS_DEFAULT };
     let operations = steps.iter().map(|step| Operation::Queue(encode(step))).collect();
     let reply = |answer| match answer {
         Answer::Found(Some(reply)) => Ok(decode(&reply)),
         Answer::Refused(problem) | Answer::Unknown(problem) => Err(problem),
         _ => Err(Problem::new(Code::Unavailable, "a queue's step got an answer that does not fit")),
     };
-    host.perform(operations, unix_ms, STEP_TIMEOUT_MS).await.into_iter().map(reply).collect()
+    host.perform(operations, unix_ms, timeout_ms).await.into_iter().map(reply).collect()
 }

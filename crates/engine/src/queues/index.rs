@@ -25,6 +25,10 @@ pub(crate) enum Due {
 }
 
 impl Due {
+    pub(super) fn unix_ms(self) -> u64 {
+        if let Self::At(unix_ms) = self { unix_ms } else { 0 }
+    }
+
     fn position(self) -> f64 {
         match self {
             Self::Ready(turn) => turn as f64 - (1_u64 << 48) as f64,

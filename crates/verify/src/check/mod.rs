@@ -12,6 +12,7 @@ mod counters;
 mod cycles;
 mod ids;
 mod lists;
+mod posts;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +23,7 @@ use serde::Deserialize;
 pub use self::anomaly::Promise;
 pub(crate) use self::anomaly::{Anomaly, Findings};
 pub(crate) use self::bulk::BulkLedger;
+pub(crate) use self::posts::{Notice, PostLedger};
 use crate::history::{Call, Number, Outcome, Purpose, Reply, Request};
 use crate::workload::{Glimpse, ON_PURPOSE, Testimony};
 

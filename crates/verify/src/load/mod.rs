@@ -6,6 +6,7 @@
 
 mod bulk;
 mod caller;
+mod posts;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
@@ -22,6 +23,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, tim
 
 pub(crate) use self::bulk::Bulk;
 use self::caller::{Caller, Envelope};
+pub(crate) use self::posts::Posts;
 use crate::history::{Number, Purpose, Recorder, Request};
 use crate::workload::{BANK_COUNT, Errand, HOT_KEYS, Job, Manner, Mix, Step};
 

@@ -127,3 +127,25 @@ export const verify_bulk = workflow({
       return count;
     }),
 });
+
+/** Emits an event and schedules a timer. Some name the timer, and then try to take its name. */
+export const verify_post = workflow({
+  run(tx, job: Job & { afterMs: number }) {
+    const timer = { prefix: job.prefix, number: job.number, atMs: tx.now + job.afterMs };
+    const id = job.number % 2 === 0 ? `${tx.id}-timer` : undefined;
+    tx.emit(`${job.prefix}events`, { post: job.number, runs: 0, late_ms: 0 });
+    tx.schedule("verify_timer", timer, { afterMs: job.afterMs, id });
+    if (id) tx.schedule("verify_timer", timer, { afterMs: 0, id });
+    if (job.number % 7 === 0) abort("on_purpose");
+  },
+});
+
+export const verify_timer = workflow({
+  keys: (job: Job & { atMs: number }) => [`${job.prefix}timer/${job.number}`],
+  run(tx, job) {
+    const key = `${job.prefix}timer/${job.number}`;
+    const runs = (tx.get(key) ?? 0) + 1;
+    tx.put(key, runs);
+    tx.emit(`${job.prefix}events`, { post: job.number, runs, late_ms: tx.now - job.atMs });
+  },
+});

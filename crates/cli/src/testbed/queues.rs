@@ -1,0 +1,90 @@
+//! The testbed's events and timers. The real loops run, but only when asked, and never wait.
+
+use std::cell::{Cell, RefCell};
+
+use anyhow::{Result, anyhow, bail};
+use futures::FutureExt;
+use leaseflow_client::{Answer, Operation, Problem};
+use leaseflow_engine::{Event, Host, Queues, Receive};
+use leaseflow_protocol::limits::EVENTS_PER_CALL_MAX;
+use leaseflow_protocol::store::{Reply, Request};
+
+use super::solo::Solo;
+
+/// More than a test means to run, unless a timer schedules itself with no delay.
+const TIMER_BATCHES_MAX: usize = 100_000;
+
+pub(super) struct Testbed {
+    solo: RefCell<Solo>,
+    queues: Queues,
+    unix_ms: Cell<u64>,
+}
+
+impl Testbed {
+    pub(super) fn new(solo: Solo) -> Self {
+        let queues = Queues::new(solo.store.layout().clone());
+        Self { solo: RefCell::new(solo), queues, unix_ms: Cell::new(0) }
+    }
+
+    /// `now_unix_ms` is what a workflow sees as `tx.now`.
+    pub(super) fn run(&self, operation: Operation, now_unix_ms: u64) -> Answer {
+        let answer = self.solo.borrow_mut().perform(operation, now_unix_ms);
+        self.flush();
+        answer
+    }
+
+    /// Runs each timer that is due by `to_ms`, at its own time or else at `from_ms`.
+    pub(super) fn advance(&self, from_ms: u64, to_ms: u64) -> Result<()> {
+        self.unix_ms.set(from_ms);
+        for _ in 0..TIMER_BATCHES_MAX {
+            match finish(self.queues.run_due_timers(self))? {
+                Some(next_ms) if next_ms <= to_ms => self.unix_ms.update(|it| it.max(next_ms)),
+                _ => return Ok(()),
+            }
+            self.flush();
+        }
+        bail!("timers keep coming due; does one schedule itself with no delay?")
+    }
+
+    pub(super) fn take_events(&self, topic: &str) -> Result<Vec<Event>> {
+        let (mut all, ask) = (Vec::new(), Receive { max: EVENTS_PER_CALL_MAX, lease_ms: 1 });
+        loop {
+            let (events, has_more) = finish(self.queues.receive(self, topic, ask))?;
+            let ids: Vec<_> = events.iter().map(|event| event.id.clone()).collect();
+            finish(self.queues.acknowledge(self, topic, &ids))?;
+            all.extend(events);
+            if !has_more {
+                return Ok(all);
+            }
+        }
+    }
+
+    fn flush(&self) {
+        self.queues.observe(&mut self.solo.borrow_mut().engine);
+        self.queues.flush(self).now_or_never().expect("nothing here waits");
+    }
+}
+
+fn finish<T>(work: impl Future<Output = Result<T, Problem>>) -> Result<T> {
+    work.now_or_never().expect("nothing here waits").map_err(|problem| anyhow!(problem.message))
+}
+
+impl Host for Testbed {
+    fn unix_ms(&self) -> u64 {
+        self.unix_ms.get()
+    }
+
+    async fn perform(&self, operations: Vec<Operation>, unix_ms: u64, _: u32) -> Vec<Answer> {
+        let mut solo = self.solo.borrow_mut();
+        operations.into_iter().map(|operation| solo.perform(operation, unix_ms)).collect()
+    }
+
+    /// With no other tenure to look after, all that is ever asked is the time.
+    async fn call_store(&self, _: Request) -> Option<Reply> {
+        Some(Reply::Clock(self.unix_ms.get()))
+    }
+
+    async fn wait(&self, _: Option<u64>, _: impl Fn() -> bool) {}
+
+    fn wake(&self) {}
+}

@@ -1,0 +1,140 @@
+//! Judging what became of events and timers. The ledger says which posts committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use leaseflow_engine::messages_in;
+use leaseflow_protocol::request::Operation;
+use leaseflow_protocol::{Key, Space, Tenure};
+
+use super::Log;
+use super::workflows::{POST, Place, Posted, TOPICS, fired_key, parse, posted_key};
+use crate::agenda::MS;
+use crate::history::Snapshot;
+use crate::violation::{Checked, require};
+use crate::world::World;
+
+/// A worker notices that its clock has jumped only if that is by a second or so.
+const EARLINESS_MS_MAX: u64 = 1200;
+/// Longer than any timer's delay, lease or retry, and the time for a retirement.
+const STANDSTILL_US_MAX: u64 = 20_000 * MS;
+
+impl Log {
+    /// `tx.now` comes from the worker's own clock, so it cannot show a timer run by a fast one.
+    pub(super) fn notice_if_early(&mut self, operation: &Operation, true_ms: u64) {
+        let latest_ms = true_ms.saturating_add_signed(self.store_lead_ms) + EARLINESS_MS_MAX;
+        if let Operation::Run { workflow, id: Some(id), .. } = operation
+            && workflow != POST
+            && id.first_sent_ms > Some(latest_ms)
+        {
+            self.early = Some(id.name.clone());
+        }
+    }
+}
+
+impl World {
+    /// A long backlog may take its time, but must keep shrinking until nothing at all is left.
+    pub(super) fn await_empty_queues(&mut self) -> Checked {
+        let (mut least, mut since_us) = (usize::MAX, self.now_us());
+        loop {
+            let left: BTreeMap<_, _> = (self.ledger.queue_values())
+                .filter(|(name, _)| !name.starts_with(['r', 'i']))
+                .map(|(name, value)| (name, value.len()))
+                // The lists and outboxes of live tenures stay, empty.
+                .filter(|(name, bytes)| *bytes > 2 || self.is_of_a_retired_tenure(name))
+                .collect();
+            let bytes = left.values().sum();
+            if bytes == 0 {
+                return Ok(());
+            } else if bytes < least {
+                (least, since_us) = (bytes, self.now_us());
+            }
+            let is_moving = self.now_us() < since_us + STANDSTILL_US_MAX;
+            require!(is_moving, Progress, "the queues never emptied: {left:?}");
+            self.run_for(200 * MS)?;
+        }
+    }
+
+    fn is_of_a_retired_tenure(&self, name: &str) -> bool {
+        let number = name.split('/').nth(1).and_then(|number| number.parse().ok());
+        number.is_some_and(|it| self.store.meta().view().is_retired(Tenure(it)))
+    }
+
+    pub(super) fn check_queues(&self, log: &Log) -> Checked {
+        let posted =
+            |number| self.ledger.value(&Key::user(&posted_key(number))).map(parse::<Posted>);
+        let (mut ids, mut places) = (BTreeMap::new(), BTreeMap::new());
+        for (topic, asked_us, id, place @ (number, event)) in &log.deliveries {
+            require!(
+                posted(*number).is_some(),
+                NoEffects,
+                "{id} is of a post that never committed"
+            );
+            require!(log.posts[*number].topics[*event] == *topic, Invariant, "{id} went astray");
+            let has_one_id = *ids.entry(place).or_insert(id) == id;
+            require!(has_one_id, ExactlyOnce, "event {place:?} is both {} and {id}", ids[place]);
+            require!(*places.entry(id).or_insert(place) == place, ExactlyOnce, "{id} names two");
+            let acknowledged_us = log.acknowledged.get(place).copied().flatten();
+            let is_late = acknowledged_us.is_some_and(|at_us| at_us < *asked_us);
+            require!(!is_late, Durability, "{id} was delivered after it was acknowledged");
+        }
+        require!(log.early.is_none(), Invariant, "{:?} ran early by the store's clock", log.early);
+        for post in &log.posts {
+            let timers = posted(post.number);
+            for place in (0..post.topics.len()).map(|event| (post.number, event)) {
+                let is_lost = timers.is_some() && !log.acknowledged.contains_key(&place);
+                require!(!is_lost, Durability, "event {place:?} went without being acknowledged");
+            }
+            for timer in 0..post.timers.len() {
+                let scheduled = timers.as_ref().and_then(|timers| timers[timer].as_ref());
+                self.check_timer(log, (post.number, timer), scheduled)?;
+            }
+        }
+        let has_window = self.clients.id_window_ms.is_some();
+        self.history.snapshots.iter().try_for_each(|snapshot| check_cut(log, has_window, snapshot))
+    }
+
+    fn check_timer(&self, log: &Log, place: Place, scheduled: Option<&(String, u64)>) -> Checked {
+        let fired = self.ledger.value(&Key::user(&fired_key(place)));
+        let times: Vec<u64> = fired.map(parse).unwrap_or_default();
+        let Some((id, at_ms)) = scheduled.filter(|(id, _)| !log.cancelled.contains(id)) else {
+            require!(times.is_empty(), NoEffects, "timer {place:?} ran, as {scheduled:?}");
+            return Ok(());
+        };
+        require!(times.len() <= 1, ExactlyOnce, "{id} ran at {times:?}");
+        require!(times.iter().all(|now_ms| now_ms >= at_ms), Invariant, "{id} ran at {times:?}");
+        let is_excused =
+            log.cancelling.contains(id) || *at_ms < self.store.meta().view().id_window.horizon_ms;
+        require!(!times.is_empty() || is_excused, Durability, "{id} never ran");
+        Ok(())
+    }
+}
+
+/// A cut has each event of just the posts that it has, once, unless that was acknowledged.
+/// And it has each of their timers, unless it has that timer's outcome, or may have forgotten that.
+fn check_cut(log: &Log, has_window: bool, Snapshot { values, .. }: &Snapshot) -> Checked {
+    let posted = |number| values.get(&Key::user(&posted_key(number))).map(|it| parse::<Posted>(it));
+    let (mut events, mut timers) = (BTreeSet::new(), Vec::new());
+    for (key, value) in values.iter().filter(|(key, _)| key.space() == Space::Queue) {
+        for (queue, _, body) in messages_in(key.name(), value).expect("the engine wrote it") {
+            if TOPICS.contains(&queue) {
+                let (place, _) = parse::<(Place, String)>(&body);
+                require!(events.insert(place), Cut, "it has event {place:?} twice");
+                require!(posted(place.0).is_some(), Cut, "it has event {place:?} without its post");
+            } else {
+                timers.push(String::from_utf8_lossy(&body).into_owned());
+            }
+        }
+    }
+    for (post, scheduled) in log.posts.iter().filter_map(|it| Some((it, posted(it.number)?))) {
+        for place in (0..post.topics.len()).map(|event| (post.number, event)) {
+            let is_kept = events.contains(&place) || log.acknowledged.contains_key(&place);
+            require!(is_kept, Cut, "it lacks event {place:?}");
+        }
+        for (id, _) in scheduled.iter().flatten().filter(|_| !has_window) {
+            let is_kept =
+                values.contains_key(&Key::id(id)) || timers.iter().any(|it| it.contains(id));
+            require!(is_kept, Cut, "it lacks the timer {id}");
+        }
+    }
+    Ok(())
+}

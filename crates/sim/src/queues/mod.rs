@@ -1,0 +1,207 @@
+//! A last phase, in which workflows emit events and schedule timers while faults strike.
+//!
+//! Consumers use any worker, are slow to acknowledge or never do, and die with their worker.
+//! On some seeds there are none until the end, so that the backlog spills out of its index.
+
+mod check;
+mod host;
+pub(crate) mod workflows;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use leaseflow_engine::{Counter, Engine, Event, Host, Receive, Submission, Ticket};
+use leaseflow_protocol::Id;
+use leaseflow_protocol::request::{Answer, Operation, Outcome};
+use tracing::debug;
+
+use self::host::Mailbox;
+pub(crate) use self::host::{Tasks, is_own};
+use self::workflows::{POST, Place, Post, Posted, TOPICS, json, parse};
+use crate::agenda::MS;
+use crate::dice::Dice;
+use crate::violation::Checked;
+use crate::world::World;
+
+const TIMEOUT_MS: u32 = 3000;
+
+/// What this phase's clients have asked and seen.
+#[derive(Default)]
+pub(crate) struct Log {
+    posts: Vec<Post>,
+    /// Each delivery: its topic, when it was asked for, its id, and which event it was.
+    deliveries: Vec<(usize, u64, String, Place)>,
+    /// The events that a consumer has tried to acknowledge, and when it first heard that it had.
+    acknowledged: BTreeMap<Place, Option<u64>>,
+    /// The timers that a client has tried to cancel, and those for which it heard that it had.
+    cancelling: BTreeSet<String>,
+    cancelled: BTreeSet<String>,
+    /// The chance that a consumer is there at all, and that it acknowledges what it is given.
+    presence: f64,
+    diligence: f64,
+    /// The furthest that the store's clock has been ahead, and any clock.
+    store_lead_ms: i64,
+    lead_ms: i64,
+    /// A timer that was run before its time by the store's clock.
+    early: Option<String>,
+}
+
+pub(crate) type SharedLog = Rc<RefCell<Log>>;
+
+impl World {
+    pub(crate) fn run_with_queues(&mut self) -> Checked {
+        debug!("{} phase: events and timers", self.now_us());
+        let presence = self.dice.pick(&[0.0, 1.0, 1.0]);
+        let diligence = self.dice.pick(&[0.5, 0.9, 1.0]);
+        let log = Rc::new(RefCell::new(Log { presence, diligence, ..Log::default() }));
+        (self.queue_log, self.history.snapshots) = (Some(Rc::clone(&log)), Vec::new());
+        self.suffer()?;
+        if self.dice.chance(0.3) {
+            self.restart_everything()?;
+        }
+        self.await_clients()?;
+
+        // What was scheduled or leased by a fast clock is due only when the others catch up.
+        let lead_ms = log.borrow().lead_ms;
+        self.store_clock_error_ms = lead_ms;
+        self.workers.iter_mut().for_each(|worker| worker.wall_clock_error_ms = lead_ms);
+        (log.borrow_mut().presence, log.borrow_mut().diligence) = (1.0, 1.0);
+        self.run_for(u64::from(TIMEOUT_MS) * MS)?;
+        self.await_empty_queues()?;
+        log.borrow_mut().presence = 0.0;
+        self.await_rest()?;
+        self.tally.add("queue_pages", self.ledger.queue_keys_ever("p/"));
+        self.check_queues(&log.borrow())
+    }
+
+    /// Has a client send a workflow that posts. One with an id goes to two workers at once.
+    pub(crate) fn post(&mut self, log: &SharedLog) {
+        let (dice, has_window) = (&mut self.dice, self.clients.id_window_ms.is_some());
+        let number = log.borrow().posts.len();
+        let is_bulky = dice.chance(0.01);
+        let topics = (0..dice.within(0..=3)).map(|_| dice.below(TOPICS.len())).collect();
+        let timer = |place| {
+            // An id that has been forgotten may well be scheduled again.
+            let owner = if has_window { number } else { number - dice.below(3).min(number) };
+            let id = (place < 2 && dice.chance(0.5)).then(|| format!("alarm-{owner}-{place}"));
+            (dice.magnitude(1..=6000) - 1, id)
+        };
+        let timers = (0..if is_bulky { 40 } else { number % 3 }).map(timer).collect();
+        let padding_bytes = if is_bulky { 60_000 } else { dice.below(40) };
+        let (is_hot, commits) = (dice.chance(0.3), dice.chance(0.9));
+        let post = Post { number, topics, padding_bytes, timers, is_hot, commits };
+        let (has_id, cancels, arguments) = (dice.chance(0.7), dice.chance(0.2), json(&post));
+        log.borrow_mut().posts.push(post);
+        let first_sent_ms = Some(self.unix_ms());
+        let id = has_id.then(|| Id { name: format!("post-{number}"), first_sent_ms });
+        let run = Operation::Run { workflow: POST.into(), arguments, id };
+        for _ in 0..=u8::from(has_id) {
+            let (worker, run, log) =
+                (self.dice.below(self.workers.len()), run.clone(), log.clone());
+            if let Some(tasks) = self.workers[worker].tasks() {
+                tasks.spawn(async move |host| produce(host, run, cancels, &log).await);
+            }
+        }
+    }
+
+    /// Gives a worker's tasks their turn. Says whether they should soon have another.
+    pub(crate) fn poll_tasks(&mut self, index: usize, now_ms: u64, unix_ms: u64) -> Checked<bool> {
+        let Some(log) = self.queue_log.clone() else { return Ok(false) };
+        let (now_us, true_ms, worker) = (self.now_us(), self.unix_ms(), &mut self.workers[index]);
+        {
+            let log = &mut *log.borrow_mut();
+            log.store_lead_ms = log.store_lead_ms.max(self.store_clock_error_ms);
+            log.lead_ms = log.lead_ms.max(log.store_lead_ms).max(worker.wall_clock_error_ms);
+        }
+        let (engine, tasks) = worker.engine_and_tasks();
+        let tasks = tasks.get_or_insert_with(|| {
+            let mut tasks = Tasks::new(self.store.layout().clone());
+            for topic in 0..TOPICS.len() {
+                let (dice, log) = (Dice::new(self.dice.seed()), Rc::clone(&log));
+                tasks.spawn(async move |host| consume(host, topic, dice, &log).await);
+            }
+            tasks
+        });
+        let host = Rc::clone(&tasks.host);
+        host.now_us.set(now_us);
+        host.unix_ms.set(unix_ms);
+        if host.queues.observe(engine) {
+            host.wake();
+        }
+        tasks.poll();
+        for (ticket, operation, unix_ms, timeout_ms) in host.requests.take() {
+            debug!("{now_us} worker {index} asks itself {ticket:?}, {operation:?}");
+            log.borrow_mut().notice_if_early(&operation, true_ms);
+            let (seed, runner) = (self.dice.seed(), &mut self.history);
+            let submission = Submission::new(operation, timeout_ms, unix_ms, seed, runner);
+            engine.handle_request(now_ms, ticket, submission.expect("it is within the limits"));
+        }
+        let calls = host.calls.take();
+        for (ticket, request) in &calls {
+            let is_lost = self.faults.are_on && self.dice.chance(0.1);
+            let reply = if is_lost { None } else { Some(self.apply(request.clone())?) };
+            host.replies.borrow_mut().insert(*ticket, reply);
+        }
+        Ok(!calls.is_empty())
+    }
+}
+
+impl Tasks {
+    pub(crate) fn answer(&self, ticket: Ticket, answer: Answer) {
+        self.host.answers.borrow_mut().insert(ticket, answer);
+    }
+}
+
+/// All of a process's counts.
+pub(crate) fn counts(engine: &Engine, tasks: Option<&Tasks>) -> Vec<(Counter, u64)> {
+    let mut stats = engine.stats();
+    tasks.iter().for_each(|tasks| stats.merge(&tasks.host.queues.stats()));
+    Counter::ALL.iter().map(|counter| (*counter, stats.get(*counter))).collect()
+}
+
+async fn produce(host: &Mailbox, run: Operation, cancels: bool, log: &SharedLog) {
+    let answer = host.perform(vec![run], host.unix_ms(), TIMEOUT_MS).await.pop();
+    if let Some(Answer::Decided { outcome: Outcome::Committed { result }, .. }) = answer
+        && let Some((name, at_ms)) = parse::<Posted>(&result).pop().flatten().filter(|_| cancels)
+    {
+        log.borrow_mut().cancelling.insert(name.clone());
+        let id = Id { name: name.clone(), first_sent_ms: Some(host.unix_ms().min(at_ms)) };
+        let answer = host.perform(vec![Operation::Cancel { id }], host.unix_ms(), TIMEOUT_MS).await;
+        if let [Answer::Decided { outcome: Outcome::Aborted { .. }, .. }] = answer[..] {
+            log.borrow_mut().cancelled.insert(name);
+        }
+    }
+}
+
+async fn consume(host: &Mailbox, topic: usize, mut dice: Dice, log: &SharedLog) {
+    loop {
+        host.wait(Some(dice.magnitude(10..=400)), || false).await;
+        let mut has_more = dice.chance(log.borrow().presence);
+        while has_more {
+            let ask = Receive { max: dice.pick(&[1, 5, 1000]), lease_ms: dice.magnitude(1..=2000) };
+            let asked_us = host.now_us.get();
+            let Ok((events, more)) = host.queues.receive(host, TOPICS[topic], ask).await else {
+                break;
+            };
+            assert!(events.len() <= ask.max, "a consumer gets no more than it asks for");
+            let (mut ids, mut places) = (Vec::new(), Vec::new());
+            for Event { id, value } in events {
+                let (log, (place, _)) = (&mut *log.borrow_mut(), parse::<(Place, String)>(&value));
+                log.deliveries.push((topic, asked_us, id.clone(), place));
+                if dice.chance(log.diligence) {
+                    log.acknowledged.entry(place).or_default();
+                    ids.push(id);
+                    places.push(place);
+                }
+            }
+            if host.queues.acknowledge(host, TOPICS[topic], &ids).await.is_ok() {
+                for place in places {
+                    let acknowledged = &mut log.borrow_mut().acknowledged;
+                    acknowledged.entry(place).or_default().get_or_insert(host.now_us.get());
+                }
+            }
+            has_more = more;
+        }
+    }
+}
