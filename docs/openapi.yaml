@@ -62,6 +62,65 @@ paths:
         "409": { $ref: "#/components/responses/Aborted" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/topics/{topic}/receive:
+    post:
+      operationId: receive
+      x-scope: consume:{topic}
+      summary: Lease some of a topic's events, as soon as there are any
+      parameters:
+        - $ref: "#/components/parameters/Topic"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                max: { type: integer, minimum: 1, maximum: 10000, default: 100 }
+                waitMs: { type: integer, minimum: 0, maximum: 60000, default: 0 }
+                leaseMs: { type: integer, minimum: 1, maximum: 43200000, default: 30000 }
+      responses:
+        "200":
+          description: Each is offered again, with the same id, unless it is acknowledged within `leaseMs`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events]
+                properties:
+                  events:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, value]
+                      properties:
+                        id: { type: string }
+                        value: {}
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/topics/{topic}/ack:
+    post:
+      operationId: acknowledge
+      x-scope: consume:{topic}
+      summary: Remove events for good
+      parameters:
+        - $ref: "#/components/parameters/Topic"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids]
+              properties:
+                ids: { type: array, maxItems: 10000, items: { type: string } }
+      responses:
+        "200":
+          description: It is durable. A repeat or an unknown id is no error.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/keys:
     get:
       operationId: keys
@@ -323,6 +382,11 @@ components:
     token: { type: http, scheme: bearer }
 
   parameters:
+    Topic:
+      name: topic
+      in: path
+      required: true
+      schema: { type: string, pattern: "^[A-Za-z0-9_.:-]{1,128}$" }
     Id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Id" } }
     Key:
       name: key
@@ -450,7 +514,7 @@ components:
         scopes:
           type: array
           minItems: 1
-          items: { type: string, pattern: "^(monitor|read|run|run:.+|deploy|admin)$" }
+          items: { type: string, pattern: "^(monitor|read|run|run:.+|consume|consume:.+|deploy|admin)$" }
     Pair:
       type: object
       required: [key, value]

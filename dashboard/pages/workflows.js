@@ -1,6 +1,8 @@
 // How each workflow's requests ended, and what its last aborts said.
 
+import { chart } from "../chart.js";
 import { element } from "../dom.js";
+import { rate } from "../feed.js";
 import { ago, count, sum } from "../format.js";
 import { badge, card, column, hint, link, name, numeric, table } from "../parts.js";
 
@@ -11,7 +13,9 @@ export const icon = "M8 6l-6 6 6 6M16 6l6 6-6 6";
 const isError = (code) => code === "exception" || code === "limit_exceeded";
 const codeBadge = (code, text = code) => badge(isError(code) ? "bad" : "warn", text);
 
-export function draw({ overview: { workflows, latest_aborts, gathered_unix_ms } }) {
+const series = (label, tone, counter) => [label, tone, (traffic) => rate(traffic, counter)];
+
+export function draw({ overview: { workflows, latest_aborts, gathered_unix_ms }, history }) {
   const latest = (aborts, ifEmpty) => abortTable(aborts, gathered_unix_ms, ifEmpty);
   const errors = latest_aborts.filter(({ code }) => isError(code));
   const others = latest_aborts.filter(({ code }) => !isError(code));
@@ -25,6 +29,19 @@ export function draw({ overview: { workflows, latest_aborts, gathered_unix_ms } 
         numeric("No outcome", ({ undecided }) => count(undecided)),
         column("Aborts by code", ({ aborted }) => element("div.wrap", byCode(aborted))),
       ),
+    ),
+    element(
+      "div.columns",
+      chart("Events, a second", history, [
+        series("emitted", "accent", "events_queued"),
+        series("delivered", "blue", "events_delivered"),
+        series("acknowledged", "violet", "events_acknowledged"),
+      ]),
+      chart("Timers, a second", history, [
+        series("set", "accent", "timers_queued"),
+        series("run", "blue", "timers_run"),
+        series("put off", "warn", "timers_deferred"),
+      ]),
     ),
     card("Latest errors", false, latest(errors, "No error to show.")),
     card("Latest aborts", hint("The last of each kind"), latest(others, "No abort to show.")),

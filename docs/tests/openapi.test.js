@@ -105,6 +105,10 @@ test("answers fit their descriptions", async () => {
   await expect(200, "POST /v1/outcomes/first/cancel");
   await expect(409, "POST /v1/outcomes/second/cancel");
   await expect(409, "GET /v1/outcomes/second");
+  await expect(200, "POST /v1/workflows/announce", { body: '{"topic": "news", "values": [1]}' });
+  await expect(200, "POST /v1/topics/news/receive", { body: '{"waitMs": 60000}' });
+  await expect(400, "POST /v1/topics/news/receive", { body: '{"max": 0}' });
+  await expect(200, "POST /v1/topics/news/ack", { body: '{"ids": ["unknown"]}' });
   await expect(200, "GET /v1/keys/a");
   await expect(404, "GET /v1/keys/absent");
   await expect(200, "GET /v1/keys");

@@ -48,3 +48,14 @@ export const misbehave = workflow({
     tx.put("value", how === "bloat" ? "x".repeat(1 << 16) : NaN);
   },
 });
+
+export const announce = workflow({
+  run(tx, { topic, values }: { topic: string; values: any[] }) {
+    values.forEach((value) => tx.emit(topic, value));
+  },
+});
+
+export const later = workflow({
+  run: (tx, { name, args, options }: { name: string; args?: unknown; options: any }) =>
+    tx.schedule(name, args, options),
+});

@@ -58,6 +58,7 @@ impl World {
         (self.queue_log, self.history.snapshots) = (Some(Rc::clone(&log)), Vec::new());
         self.suffer()?;
         if self.dice.chance(0.3) {
+            self.clients.expect_service = false;
             self.restart_everything()?;
         }
         self.await_clients()?;
