@@ -82,6 +82,18 @@ class Waiting:
 
         return self.wait(collect())
 
+    def events(self, topic, **options):
+        events = self.client.events(topic, **options)
+
+        async def finish(step):
+            return await step
+
+        try:
+            while True:
+                yield self.wait(finish(anext(events)))
+        finally:
+            self.wait(finish(events.aclose()))
+
     def wait(self, call):
         return asyncio.run_coroutine_threadsafe(call, self.loop).result()
 

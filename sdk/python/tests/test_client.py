@@ -48,6 +48,18 @@ def relay():
         server.server_close()
 
 
+def test_a_loop_acknowledges_only_the_events_that_it_went_past(client):
+    client.run("announce", {"topic": "news", "values": [1, 2]})
+    with closing(client.events("news", lease_s=0.001)) as events:
+        first, second = next(events), next(events)
+    assert (first.value, second.value) == (1, 2)
+    while not (left := client.receive("news", lease_s=0.001)):
+        pass
+    assert left == [second]
+    client.ack("news", [second.id])
+    assert client.receive("news") == []
+
+
 def test_a_result_an_abort_and_a_refusal_are_told_apart(client):
     assert client.run("increment", {"keys": ["told"]}) == [1]
     with pytest.raises(AbortedError, match="declined: not today"):

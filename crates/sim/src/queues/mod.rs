@@ -56,6 +56,9 @@ impl World {
         let diligence = self.dice.pick(&[0.5, 0.9, 1.0]);
         let log = Rc::new(RefCell::new(Log { presence, diligence, ..Log::default() }));
         (self.queue_log, self.history.snapshots) = (Some(Rc::clone(&log)), Vec::new());
+        // A steady trickle makes the most chunks.
+        let trickle = if presence == 0.0 && self.dice.chance(0.5) { 600 } else { 0 };
+        (0..trickle).for_each(|place| self.plan_new_request(place * 10 * MS));
         self.suffer()?;
         if self.dice.chance(0.3) {
             self.clients.expect_service = false;

@@ -11,15 +11,21 @@ use crate::harness::{Api, Reply, TestCluster, eventually};
 const DESCRIPTION: &str = include_str!("../../../../../docs/openapi.yaml");
 const WRONG: &str = "leaseflow_0123456789abcdef";
 /// A token's scopes, and each `x-scope` that it meets.
-const TOKENS: [(&str, &[&str]); 8] = [
+const TOKENS: [(&str, &[&str]); 11] = [
     ("monitor", &["any", "monitor"]),
     ("read", &["any", "monitor", "read"]),
     ("run:other", &["any"]),
     ("run:example", &["any", "run:{name}"]),
     ("run", &["any", "run:{name}"]),
     ("run,read", &["any", "monitor", "read", "run:{name}", "run,read"]),
+    ("consume:other", &["any"]),
+    ("consume:example", &["any", "consume:{topic}"]),
+    ("consume", &["any", "consume:{topic}"]),
     ("deploy", &["any", "monitor", "deploy"]),
-    ("admin", &["any", "monitor", "read", "run:{name}", "run,read", "deploy", "admin"]),
+    (
+        "admin",
+        &["any", "monitor", "read", "run:{name}", "run,read", "consume:{topic}", "deploy", "admin"],
+    ),
 ];
 
 #[derive(Debug)]
