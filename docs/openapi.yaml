@@ -118,7 +118,11 @@ paths:
           description: It is durable. A repeat or an unknown id is no error.
           content:
             application/json:
-              schema: { type: object }
+              schema:
+                type: object
+                required: [status]
+                properties:
+                  status: { const: committed }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/keys:

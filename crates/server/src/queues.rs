@@ -48,7 +48,8 @@ impl Host for Shell {
                     _ => ReplyTo::Http(sender),
                 };
                 let received = Instant::now();
-                let responder = Responder { reply_to, received, timeout_ms, reservation, may_read: true };
+                let responder =
+                    Responder { reply_to, received, timeout_ms, reservation, may_read: true };
                 intake.submit(operation, responder);
                 Ok(receiver)
             };

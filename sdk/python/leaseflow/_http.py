@@ -107,7 +107,7 @@ class Exchange:
 def _is_from_worker(status: int, body: Body) -> bool:
     """A proxy's error page says nothing about effects, even in JSON."""
     if status == 200:
-        return body.get("status") == "committed" or "value" in body or "keys" in body
+        return body.get("status") == "committed" or bool(body.keys() & {"value", "keys", "events"})
     if "status" not in body:
         return status == 404 and body.get("code") == "not_found"
     return body["status"] in ("aborted", "refused", "unknown")

@@ -125,7 +125,8 @@ function parse(text) {
 /** A proxy's error page says nothing about effects, even in JSON. @param {number | undefined} status @param {any} body */
 function isFromWorker(status, body) {
   if (typeof body !== "object" || body === null) return false;
-  if (status === 200) return body.status === "committed" || "value" in body || "keys" in body;
+  if (status === 200)
+    return body.status === "committed" || ["value", "keys", "events"].some((name) => name in body);
   if (body.status === undefined) return status === 404 && body.code === "not_found";
   return ["aborted", "refused", "unknown"].includes(body.status);
 }

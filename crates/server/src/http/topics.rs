@@ -106,7 +106,7 @@ pub(super) async fn acknowledge(
     let (topic, Acknowledging { ids }) = read(&shell, request).await?;
     check("the number of ids", ids.len() as u64, 0..=EVENTS_PER_CALL_MAX as u64)?;
     shell.queues.acknowledge(&*shell, &topic, &ids).await.map_err(Failure::Unknown)?;
-    Ok(spelling::json(StatusCode::OK, b"{}".to_vec()))
+    Ok(spelling::json(StatusCode::OK, br#"{"status":"committed"}"#.to_vec()))
 }
 
 /// The topic, and the body. An empty one stands for `{}`.
