@@ -286,6 +286,13 @@ fn take(
 ) -> Result<Taken, Stop> {
     let (mut pointers, mut count, mut pages_left) = (Vec::new(), 0, STEP_PAGES_MAX);
     index.advance(now_ms);
+    if queue == TIMERS {
+        // Scattered timers come from many pages at once. This finds them all with one miss.
+        let is_wanted = |it: &&Pointer| it.height > 0 && matches!(it.due, Due::Ready(_));
+        for page in index.pointers.iter().filter(is_wanted).take(STEP_PAGES_MAX) {
+            keys.read(Space::Queue, page_key(queue, page.name).name()).ok();
+        }
+    }
     while count < max
         && pointers.len() < STEP_CHUNKS_MAX
         && let Some(&first @ Pointer { due: Due::Ready(_), .. }) = index.pointers.first()

@@ -40,11 +40,19 @@ pub(crate) struct Log {
     /// The chance that a consumer is there at all, and that it acknowledges what it is given.
     presence: f64,
     diligence: f64,
+    flood: Option<Flood>,
     /// The furthest that the store's clock has been ahead, and any clock.
     store_lead_ms: i64,
     lead_ms: i64,
     /// A timer that was run before its time by the store's clock.
     early: Option<String>,
+}
+
+/// The first posts make so many chunks that an index must spill.
+#[derive(Clone, Copy)]
+enum Flood {
+    Events,
+    Timers,
 }
 
 pub(crate) type SharedLog = Rc<RefCell<Log>>;
@@ -56,9 +64,9 @@ impl World {
         let diligence = self.dice.pick(&[0.5, 0.9, 1.0]);
         let log = Rc::new(RefCell::new(Log { presence, diligence, ..Log::default() }));
         (self.queue_log, self.history.snapshots) = (Some(Rc::clone(&log)), Vec::new());
-        // A steady trickle makes the most chunks.
-        let trickle = if presence == 0.0 && self.dice.chance(0.5) { 600 } else { 0 };
-        (0..trickle).for_each(|place| self.plan_new_request(place * 10 * MS));
+        if presence == 0.0 && self.dice.chance(0.4) {
+            log.borrow_mut().flood = Some(self.dice.pick(&[Flood::Events, Flood::Timers]));
+        }
         self.suffer()?;
         if self.dice.chance(0.3) {
             self.clients.expect_service = false;
@@ -83,16 +91,20 @@ impl World {
     pub(crate) fn post(&mut self, log: &SharedLog) {
         let (dice, has_window) = (&mut self.dice, self.clients.id_window_ms.is_some());
         let number = log.borrow().posts.len();
-        let is_bulky = dice.chance(0.01);
-        let topics = (0..dice.within(0..=3)).map(|_| dice.below(TOPICS.len())).collect();
+        let (event_count, padding_bytes, timer_count) = match log.borrow().flood {
+            Some(Flood::Events) if number < 100 => (7, 33_000, 0),
+            Some(Flood::Timers) if number < 24 => (0, 0, 200),
+            _ if dice.chance(0.01) => (3, 60_000, 40),
+            _ => (dice.within(0..=3), dice.below(40), number % 3),
+        };
+        let topics = (0..event_count).map(|_| dice.below(TOPICS.len())).collect();
         let timer = |place| {
             // An id that has been forgotten may well be scheduled again.
             let owner = if has_window { number } else { number - dice.below(3).min(number) };
             let id = (place < 2 && dice.chance(0.5)).then(|| format!("alarm-{owner}-{place}"));
             (dice.magnitude(1..=6000) - 1, id)
         };
-        let timers = (0..if is_bulky { 40 } else { number % 3 }).map(timer).collect();
-        let padding_bytes = if is_bulky { 60_000 } else { dice.below(40) };
+        let timers = (0..timer_count).map(timer).collect();
         let (is_hot, commits) = (dice.chance(0.3), dice.chance(0.9));
         let post = Post { number, topics, padding_bytes, timers, is_hot, commits };
         let (has_id, cancels, arguments) = (dice.chance(0.7), dice.chance(0.2), json(&post));

@@ -1,0 +1,59 @@
+# Events and timers
+
+## The problem
+
+A rides application could not be finished: a top-up could not send its email, and a hold could not expire. We wanted both
+inside the commit, at an event for every settle, with no broker, and at no cost to workflows that use neither.
+
+The store rules out the usual answer, a table that is scanned in order. It orders keys only within a hash slot, and drops
+tombstones only when it merges a whole table, so a scan for the next event would slow down with every acknowledgement.
+
+## Options
+
+Only the last was built. The others lost on paper, so their figures are estimates.
+
+| Option | Why not |
+|---|---|
+| A key for each event | A claim and two more facts for each settle, and finding them needs a scan. |
+| Consumers read the journals | They are trimmed within a second, and a backlog would make recovery long. |
+| The commit appends to its topic's key | Every settle in the cluster takes turns on one key. |
+| The commit appends to its worker's key, as one of the job's keys | That joins all of a worker's chains into one, on one executor. |
+| One transaction moves outboxes into the topic | The topic's key visits every worker in turn, about 4 ms each. |
+| A FIFO of numbered pages for topics, and a timing wheel for timers | Two mechanisms, and each next page is a contended sequence. |
+| **Outboxes, chunks, and an index of hints** | Built: [how it works](../docs/events.md#how-it-works) |
+
+Three things keep it small.
+
+- **A part is handed an outbox that nobody is using**, and no job waits for it. If there is none, the run misses a key, as any may.
+- **Chunks hold all the truth, and only ever shrink.** So an index may be told of one late, or twice, and no transaction needs
+  both. The index is a hot key that work goes to, and carries only pointers. Messages go straight from producer to consumer.
+- **A timer is an event with a time, consumed by a worker under an id.** Exactly once is then promise 4.
+
+The loops are futures over a small `Host` trait, so the simulator and the testbed run the very ones that a worker does.
+
+## What it costs
+
+The machine was shared, with two to four times as many runnable threads as cores, so the delays are upper bounds.
+
+| `bench steady --rate 30000 --workers 4 --scale 0.01` | p99 of a settle | CPU a settle, workers + store | Request to consumer |
+|---|---|---|---|
+| Without events | 47 ms | 107 + 92 µs | |
+| `--events` | 36 ms | 143 + 108 µs | p50 50 ms, p99 141 ms |
+
+With 2 million timers pending, each at a random time in 12 minutes, which is the worst order for the index, they ran late
+by p50 44 ms and p99 1.6 s. Three workers set them at 94,000 a second. Neither 140,000 events a second, nor 10 million timers,
+nor 300 workers has been measured.
+
+## What went wrong
+
+- Three workers swept a retired tenure's outboxes at once, with a timeout of a second. On the simulator's slowest network they took
+  its 65 keys from each other for ever (1 seed in 300). Now only the oldest worker sweeps, and only a step that is forwarded has a short timeout.
+- A worker whose clock jumped ahead would have run every timer up to then, each with a `tx.now` that looked right. So a
+  message is due only by the store's clock too. That took the one addition to the store: a request for its time.
+- With an id window, a cancellation would have been forgotten before its timer came due. It is now dated at the timer's time.
+
+## What is left
+
+- There is no gauge of a topic's backlog or age, only counters, and no way to drop a topic but to consume it.
+- Nothing but the sweeper looks at a dead worker's outboxes, so its last few milliseconds of events wait for its recovery.
+- A waiting consumer polls its topic's index every 15 ms, once for each worker. Nothing pushes.
