@@ -74,18 +74,21 @@ async fn shortage_of_files() -> Error {
     )
 }
 
+async fn start_unless_given(args: &Args, binary: &Path, dir: &Path) -> Result<Option<Testbed>> {
+    if !args.url.is_empty() {
+        return Ok(None);
+    }
+    let (workers, spare_stores) = (args.workers.into(), usize::from(args.spare_stores));
+    let stores = usize::from(args.stores) + spare_stores;
+    let base_port = args.base_port.unwrap_or(0);
+    let spec = Spec::new(binary, dir.join("cluster"), workers, stores, base_port);
+    let spec = Spec { spare_stores, ..spec }.on_postgres(args.postgres);
+    Ok(Some(Testbed::start(Spec { worker_flags: args.worker_flags.clone(), ..spec }).await?))
+}
+
 async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Result<()> {
     let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
-    let testbed = if args.url.is_empty() {
-        let (workers, spare_stores) = (args.workers.into(), usize::from(args.spare_stores));
-        let stores = usize::from(args.stores) + spare_stores;
-        let base_port = args.base_port.unwrap_or(0);
-        let spec = Spec::new(&binary, dir.join("cluster"), workers, stores, base_port);
-        let spec = Spec { spare_stores, ..spec }.on_postgres(args.postgres);
-        Some(Testbed::start(Spec { worker_flags: args.worker_flags.clone(), ..spec }).await?)
-    } else {
-        None
-    };
+    let testbed = start_unless_given(args, &binary, dir).await?;
     let urls = testbed.as_ref().map_or_else(|| args.url.clone(), Testbed::worker_urls);
     let deployer = &Deployer::new(&binary, dir, args.credentials.clone())?;
     deployer.deploy(&urls[0]).await?;

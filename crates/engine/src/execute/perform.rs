@@ -3,7 +3,7 @@
 use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
-use leaseflow_protocol::{Id, IdWindow, Space, Tenure};
+use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
 
 use super::transaction::Transaction;
 use crate::decision::Decision;
@@ -72,12 +72,7 @@ pub(super) fn perform(
             Outcome::Committed { result: "null".into() }
         }
         Operation::Restore { pairs, .. } => {
-            for (name, value) in pairs {
-                // An outcome is final, whatever a backup says.
-                if transaction.read(Space::Id, name)?.is_none() {
-                    transaction.write(Space::Id, name, Some(value.clone()));
-                }
-            }
+            restore_ids(transaction, pairs)?;
             Outcome::Committed { result: "null".into() }
         }
         Operation::RestoreQueues { pairs, .. } => {
@@ -118,6 +113,16 @@ pub(super) fn perform(
         transaction.write(Space::Id, &id.name, Some(stored.into()));
     }
     Ok(Answer::Decided { outcome: decision.outcome, replayed: false })
+}
+
+fn restore_ids(transaction: &mut Transaction<'_>, pairs: &[(String, Value)]) -> Result<(), Stop> {
+    for (name, value) in pairs {
+        // An outcome is final, whatever a backup says.
+        if transaction.read(Space::Id, name)?.is_none() {
+            transaction.write(Space::Id, name, Some(value.clone()));
+        }
+    }
+    Ok(())
 }
 
 fn aborted(code: &str, message: String) -> Outcome {
