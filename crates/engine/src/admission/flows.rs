@@ -9,6 +9,7 @@ use slab::Slab;
 
 use super::codel::{Codel, INTERVAL_MS};
 use super::room::{KEY_IS_FULL, MEMORY_IS_FULL, Room, Sign, TOO_SLOW, WORKER_IS_FULL};
+use super::window::Window;
 use crate::config::Config;
 use crate::ids::{JobId, Map};
 
@@ -98,7 +99,7 @@ impl Flow {
 
 pub(crate) struct Admission {
     tenure: Tenure,
-    window: usize,
+    window: Window,
     bytes_max: usize,
     delay_target_ms: f32,
     limit_min: usize,
@@ -117,7 +118,7 @@ impl Admission {
     pub(crate) fn new(tenure: Tenure, config: &Config) -> Self {
         Self {
             tenure,
-            window: config.window_jobs.max(1),
+            window: Window::new(config),
             bytes_max: config.job_bytes_max,
             delay_target_ms: config.delay_target_ms as f32,
             limit_min: config.flow_jobs_min.max(1),
@@ -235,7 +236,8 @@ impl Admission {
     }
 
     fn has_room_in_window(&self, flow: &Flow) -> bool {
-        flow.started < self.window.saturating_sub(self.started).max(self.window / SPARSE_SHARE)
+        let window = self.window.jobs();
+        flow.started < window.saturating_sub(self.started).max(window.div_ceil(SPARSE_SHARE))
     }
 
     /// Whether a new job may start at once. If not, it is queued until [`Self::poll`] gives it.
@@ -276,6 +278,16 @@ impl Admission {
     /// Notes that a job is queued, or has been forwarded.
     pub(crate) fn wait(&mut self, place: &mut Place) {
         self.set_state(place, State::Waiting);
+    }
+
+    /// How long a job may gather before it is excused.
+    pub(crate) fn excuse_after_ms(&self) -> u64 {
+        self.window.excuse_after_ms()
+    }
+
+    /// Notes how long a job that has run here took to gather its keys.
+    pub(crate) fn record_round(&mut self, round_ms: u64) {
+        self.window.record_round(round_ms);
     }
 
     /// Notes that a job's keys are slow to come.
@@ -323,6 +335,7 @@ impl Admission {
             return dropped;
         }
         self.reviewed_ms = now_ms;
+        self.window.review(self.started > 0);
         self.flows.retain(|_, flow| {
             while flow.queue.pop_front_if(|id| !is_queued(*id)).is_some() {}
             flow.forwarded_by.retain(|_, jobs| *jobs > 0);

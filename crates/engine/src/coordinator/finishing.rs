@@ -53,6 +53,7 @@ impl Coordinator {
     fn hold_answer(&mut self, id: JobId, answer: Answer, run_ms: f32) {
         let (job, cx) = (&mut self.jobs[id], &mut self.cx);
         let (_, round_ms) = self.leases.round(id);
+        self.admission.record_round(round_ms);
         self.admission.finish(&mut job.place, round_ms as f32 + run_ms, cx.now_ms);
         self.leases.record_uses(cx, id, &job.task);
         job.crossed_workers |= self.leases.let_go(id);
@@ -132,7 +133,7 @@ impl Coordinator {
                 }
                 // Otherwise a slow shard or a lost worker would leave the executors idle behind it.
                 (_, Some(Stage::Gathering { .. }))
-                    if now_ms >= self.leases.round(id).0 + self.cx.config.patience_ms =>
+                    if now_ms >= self.leases.round(id).0 + self.admission.excuse_after_ms() =>
                 {
                     // One that has missed before may be taking turns with others, which is a queue.
                     if job.task.discovered.is_empty() {

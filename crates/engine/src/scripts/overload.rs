@@ -1,8 +1,9 @@
 //! Too much work is turned away, a stall is waited out, and neither harms bystanders.
 
 use leaseflow_protocol::request::Operation;
+use leaseflow_protocol::store::Reply;
 
-use super::packet::Kind;
+use super::packet::{Body, Kind};
 use super::world::World;
 use super::{A, B, C};
 use crate::config::TICK_MS;
@@ -181,6 +182,48 @@ fn a_slow_store_is_not_taken_for_overload() {
     offer(&mut world, Kind::AppendReply, 100, [(A, "x", 1)]);
     let [fates] = offer(&mut world, Kind::AppendReply, 100, [(A, "x", 64)]);
     assert_eq!(fates.refused, 0);
+}
+
+/// Each tick `A` is sent `count` requests for new keys, and its network brings it ten keys.
+/// Gives the waits of those that were served.
+fn offer_through_a_bottleneck(world: &mut World, ticks: usize, count: usize) -> Vec<u64> {
+    let (mut open, mut waits_ms, mut credit) = (Vec::new(), Vec::new(), 0);
+    world.hold(A, Kind::ClaimReply);
+    for _ in 0..ticks {
+        for index in 0..count {
+            let key = format!("{}-{index}", world.now_ms);
+            open.push((world.submit(A, "add", &[&key], None), world.now_ms));
+        }
+        world.wait(TICK_MS);
+        credit = credit.min(0) + 10;
+        while credit > 0 && world.is_in_flight(A, Kind::ClaimReply) {
+            let packet = world.intercept(A, Kind::ClaimReply);
+            let Body::Reply(_, Reply::Claimed(keys)) = &packet.body else { unreachable!() };
+            credit -= keys.len() as isize;
+            world.inject(packet);
+        }
+        open.retain(|(ticket, sent_ms)| {
+            let answer = world.answer(*ticket);
+            if answer.is_some_and(|answer| !answer.is_overloaded()) {
+                assert_eq!(world.result(*ticket), [1]);
+                waits_ms.push(world.now_ms - sent_ms);
+            }
+            answer.is_none()
+        });
+    }
+    waits_ms
+}
+
+#[test]
+fn a_congested_network_is_kept_busy_and_is_given_no_backlog() {
+    let mut world = World::new();
+    offer_through_a_bottleneck(&mut world, 500, 20);
+    let waits_ms = offer_through_a_bottleneck(&mut world, 200, 20);
+    let (served, longest_ms) = (waits_ms.len(), waits_ms.into_iter().max().unwrap_or(u64::MAX));
+    assert!(served >= 1700 && longest_ms <= 300, "{served} were served, within {longest_ms} ms");
+
+    offer_through_a_bottleneck(&mut world, 100, 5);
+    assert_eq!(offer_through_a_bottleneck(&mut world, 100, 5).len(), 500);
 }
 
 #[test]

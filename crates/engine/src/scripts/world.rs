@@ -217,6 +217,10 @@ impl World {
         self.packets.extract_if(.., |it| (it.worker, it.kind) == (worker, kind)).collect()
     }
 
+    pub(super) fn is_in_flight(&self, worker: usize, kind: Kind) -> bool {
+        self.packets.iter().any(|packet| (packet.worker, packet.kind) == (worker, kind))
+    }
+
     /// Takes the oldest such packet out of the network.
     #[track_caller]
     pub(super) fn intercept(&mut self, worker: usize, kind: Kind) -> Packet {
