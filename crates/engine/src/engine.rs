@@ -236,8 +236,8 @@ impl Engine {
 
     /// Counts what the shell has turned away, and tells it how much room there is now.
     pub fn renew(&mut self, room: &mut Room) {
-        let refused = room.renew(self.current.as_ref().map(Coordinator::room).unwrap_or_default());
-        self.stats.add(Counter::Overloaded, refused);
+        self.stats.add(Counter::Overloaded, room.refused());
+        *room = self.current.as_mut().map(|current| current.renew(room)).unwrap_or_default();
     }
 
     /// What has happened since the engine was made.

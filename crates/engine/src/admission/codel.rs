@@ -56,6 +56,11 @@ impl Codel {
         self.interval.was_limit_reached |= self.limit.is_some_and(|limit| jobs >= limit);
     }
 
+    /// Notes that the limit turned a request away, though jobs may have ended since.
+    pub(super) fn record_refusal(&mut self) {
+        self.interval.was_limit_reached = true;
+    }
+
     /// Notes a job that has ended. Its `service_ms` is what it would have taken by itself.
     pub(super) fn record_finish(&mut self, delay_ms: f32, service_ms: f32) {
         let interval = &mut self.interval;

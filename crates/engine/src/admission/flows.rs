@@ -8,8 +8,8 @@ use leaseflow_protocol::advice::Clue;
 use slab::Slab;
 
 use super::codel::{Codel, INTERVAL_MS};
-use super::room::{KEY_IS_FULL, MEMORY_IS_FULL, Room, Sign, TOO_SLOW, WORKER_IS_FULL};
 use super::window::Window;
+use super::room::{KEY_IS_FULL, MEMORY_IS_FULL, Quota, Room, Sign, TOO_SLOW, WORKER_IS_FULL};
 use crate::config::Config;
 use crate::ids::{JobId, Map};
 
@@ -19,8 +19,9 @@ const FLOWS_MAX: usize = 256;
 const BACKLOG_JOBS_MAX: usize = 1 << 14;
 /// A flow may always have this part of the window, though a backlog of others' has overfilled it.
 const SPARSE_SHARE: usize = 64;
-/// The shell compares each request with all of them.
-const SIGNS_MAX: usize = 16;
+/// Flows beyond this many that are limited at once share their floors, or the floors alone would
+/// make a long queue.
+const FULL_FLOORS_MAX: usize = 4;
 
 /// Each is a hash of the name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -152,7 +153,7 @@ impl Admission {
         }
         if flow.room_for(Some(entry).filter(|entry| *entry != self.tenure)) == 0 {
             let is_key = matches!(flow.name, FlowName::Key(_));
-            if flow.sign.is_none() && self.flooded.len() < SIGNS_MAX {
+            if flow.sign.is_none() {
                 flow.sign = if is_key {
                     clue().map(Sign::Clue)
                 } else {
@@ -336,10 +337,12 @@ impl Admission {
         }
         self.reviewed_ms = now_ms;
         self.window.review(self.started > 0);
+        let limited = self.flows.iter().filter(|(_, flow)| flow.codel.limit().is_some()).count();
+        let limit_min = (self.limit_min * FULL_FLOORS_MAX).div_ceil(limited.max(FULL_FLOORS_MAX));
         self.flows.retain(|_, flow| {
             while flow.queue.pop_front_if(|id| !is_queued(*id)).is_some() {}
             flow.forwarded_by.retain(|_, jobs| *jobs > 0);
-            flow.codel.review(flow.jobs, self.delay_target_ms, self.limit_min, now_ms);
+            flow.codel.review(flow.jobs, self.delay_target_ms, limit_min, now_ms);
             let (kept, reason) =
                 (flow.queue.len().saturating_sub(flow.codel.excess(flow.jobs)), flow.reason());
             dropped.extend(flow.queue.drain(kept..).map(|job| (job, reason)));
@@ -355,9 +358,17 @@ impl Admission {
         dropped
     }
 
-    /// For the requests that enter at this worker.
-    pub(crate) fn room(&self) -> Room {
-        let flooded = self.flooded.iter().map(|index| &self.flows[*index]);
-        Room::new(flooded.filter_map(|flow| Some((flow.sign?, flow.room_for(None)))).collect())
+    /// The room for requests that enter at this worker, in place of what is left of the last.
+    pub(crate) fn renew(&mut self, last: &Room) -> Room {
+        let mut room = Room::default();
+        for index in &self.flooded {
+            let flow = &mut self.flows[*index];
+            let Some(sign) = flow.sign else { continue };
+            if last.by_sign.get(&sign).is_some_and(|quota| quota.refused > 0) {
+                flow.codel.record_refusal();
+            }
+            room.by_sign.entry(sign).or_insert(Quota { left: flow.room_for(None), refused: 0 });
+        }
+        room
     }
 }

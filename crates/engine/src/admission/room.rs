@@ -4,11 +4,10 @@
 //! each poll. A request's keys are not known that early, so a flooded key's requests are
 //! told by their [`Clue`]. This only saves work: the engine still judges all that get past.
 
-use std::mem;
-
 use leaseflow_protocol::advice::{Clue, clues};
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 
+use crate::ids::Map;
 use crate::submission::workflow_hash;
 
 pub(super) const WORKER_IS_FULL: &str = "this worker cannot keep up; slow down";
@@ -17,7 +16,7 @@ pub(super) const MEMORY_IS_FULL: &str = "too many requests are in progress; try 
 pub(super) const TOO_SLOW: &str = "it would not run in the time allowed; try again shortly";
 
 /// What a flow's requests have in common, as far as can be seen without their keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Sign {
     Clue(Clue),
     Workflow(u64),
@@ -27,44 +26,43 @@ pub(super) enum Sign {
 #[derive(Debug, Default)]
 pub struct Room {
     /// For each flow that is at its limit. The others have room for any number.
-    by_sign: Vec<(Sign, usize)>,
-    refused: usize,
+    pub(super) by_sign: Map<Sign, Quota>,
+}
+
+#[derive(Debug)]
+pub(super) struct Quota {
+    pub left: usize,
+    pub refused: usize,
 }
 
 impl Room {
-    pub(super) fn new(by_sign: Vec<(Sign, usize)>) -> Self {
-        Self { by_sign, refused: 0 }
-    }
-
-    /// Takes on the figures of `newer`, and says how many were refused since the last time.
-    pub(crate) fn renew(&mut self, newer: Self) -> usize {
-        mem::replace(self, newer).refused
+    pub(crate) fn refused(&self) -> usize {
+        self.by_sign.values().map(|quota| quota.refused).sum()
     }
 
     /// Takes up room for `operation`, or gives the answer that turns it away.
     pub fn take(&mut self, operation: &Operation) -> Result<(), Answer> {
-        let Some(place) = self.place_of(operation) else { return Ok(()) };
-        let (sign, room) = &mut self.by_sign[place];
-        if let Some(left) = room.checked_sub(1) {
-            *room = left;
+        let Some(sign) = self.sign_of(operation) else { return Ok(()) };
+        let Some(quota) = self.by_sign.get_mut(&sign) else { return Ok(()) };
+        if let Some(left) = quota.left.checked_sub(1) {
+            quota.left = left;
             return Ok(());
         }
-        self.refused += 1;
+        quota.refused += 1;
         let reason = if matches!(sign, Sign::Clue(_)) { KEY_IS_FULL } else { WORKER_IS_FULL };
         Err(Answer::turned_away(operation.id().is_some(), Problem::new(Code::Overloaded, reason)))
     }
 
-    fn place_of(&self, operation: &Operation) -> Option<usize> {
+    fn sign_of(&self, operation: &Operation) -> Option<Sign> {
         if self.by_sign.is_empty() {
             return None;
         }
-        let place_of = |sign| self.by_sign.iter().position(|(flooded, _)| *flooded == sign);
         let by_clue = match operation {
-            Operation::Run { workflow, arguments, .. } => {
-                clues(workflow, arguments).find_map(|(clue, _)| place_of(Sign::Clue(clue)))
-            }
+            Operation::Run { workflow, arguments, .. } => clues(workflow, arguments)
+                .map(|(clue, _)| Sign::Clue(clue))
+                .find(|sign| self.by_sign.contains_key(sign)),
             _ => None,
         };
-        by_clue.or_else(|| place_of(Sign::Workflow(workflow_hash(operation))))
+        by_clue.or_else(|| Some(Sign::Workflow(workflow_hash(operation))))
     }
 }

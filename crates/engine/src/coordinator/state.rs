@@ -80,8 +80,8 @@ impl Coordinator {
         !self.cx.peers.is_on_probation()
     }
 
-    pub(crate) fn room(&self) -> Room {
-        self.admission.room()
+    pub(crate) fn renew(&mut self, last: &Room) -> Room {
+        self.admission.renew(last)
     }
 
     pub(crate) fn stats(&self) -> &Stats {
