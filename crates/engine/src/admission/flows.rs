@@ -8,8 +8,8 @@ use leaseflow_protocol::advice::Clue;
 use slab::Slab;
 
 use super::codel::{Codel, INTERVAL_MS};
-use super::window::Window;
 use super::room::{KEY_IS_FULL, MEMORY_IS_FULL, Quota, Room, Sign, TOO_SLOW, WORKER_IS_FULL};
+use super::window::Window;
 use crate::config::Config;
 use crate::ids::{JobId, Map};
 
@@ -76,6 +76,8 @@ struct Flow {
     finished: usize,
     bytes: usize,
     is_idle: bool,
+    /// The least start tag that its next job may have.
+    next_tag: u64,
     /// How to tell its requests before they are parsed, once one has been refused.
     sign: Option<Sign>,
 }
@@ -201,6 +203,7 @@ impl Admission {
                     finished: 0,
                     bytes: 0,
                     is_idle: false,
+                    next_tag: 0,
                     sign: None,
                 });
                 self.by_name.insert(name, index);
@@ -274,6 +277,19 @@ impl Admission {
     /// Notes that a job has begun a round of gathering.
     pub(crate) fn start(&mut self, place: &mut Place) {
         self.set_state(place, State::Started);
+    }
+
+    /// A job's start tag: after the rest of its flow, and no earlier than what is running now.
+    pub(crate) fn tag(&mut self, place: &Place, virtual_time: u64) -> u64 {
+        let flow = &mut self.flows[place.flow];
+        let tag = flow.next_tag.max(virtual_time);
+        flow.next_tag = tag + 1;
+        tag
+    }
+
+    /// Whether work that runs here is being limited.
+    pub(crate) fn is_full(&self) -> bool {
+        self.flooded.iter().any(|index| self.flows[*index].started > 0)
     }
 
     /// Notes that a job is queued, or has been forwarded.

@@ -67,6 +67,7 @@ impl Coordinator {
             deadline_ms: self.cx.now_ms + u64::from(timeout_ms),
             place,
             phase: Phase::Queued,
+            tag: None,
             patience_ms: self.cx.config.patience_ms,
             has_anchor: anchor.is_some(),
             has_turn: false,
@@ -172,8 +173,14 @@ impl Coordinator {
             Wish { task: &job.task, only, anchor: pull, escort, patience_ms: job.patience_ms };
         self.leases.gather(&mut self.cx, id, wish);
         if job.reserves {
-            self.scheduler.push(id, job);
+            self.schedule(id);
         }
+    }
+
+    fn schedule(&mut self, id: JobId) {
+        let (job, virtual_time) = (&mut self.jobs[id], self.scheduler.virtual_time());
+        job.tag.get_or_insert_with(|| self.admission.tag(&job.place, virtual_time));
+        self.scheduler.push(id, job);
     }
 
     fn is_store_behind(&self) -> bool {
@@ -204,6 +211,9 @@ impl Coordinator {
                 self.give_up(id, Code::Overloaded, reason);
             }
         }
+        if self.admission.is_full() {
+            self.cx.placement.loads.record_full(self.cx.now_ms);
+        }
     }
 
     pub(super) fn handle_gathered(&mut self, id: JobId) {
@@ -212,7 +222,7 @@ impl Coordinator {
             return;
         };
         self.admission.start(&mut job.place);
-        self.scheduler.push(id, job);
+        self.schedule(id);
     }
 
     pub(super) fn forward(&mut self, id: JobId, to: Tenure) {

@@ -47,6 +47,11 @@ impl Loads {
         self.waited_ms += waited_ms;
     }
 
+    /// Notes that work is being turned away. That keeps waits short, but leaves no room for more.
+    pub(crate) fn record_full(&mut self, now_ms: u64) {
+        self.busy_until_ms = self.busy_until_ms.max(now_ms + NEWS_MS_MAX);
+    }
+
     pub(crate) fn handle_report(&mut self, worker: Tenure, load: Load, now_ms: u64) {
         self.others.insert(worker, (load, now_ms));
     }

@@ -23,6 +23,8 @@ const PART_MS_MIN: f32 = 1.0;
 const PARTS_PER_BATCH_MAX: usize = 8;
 /// or the latest part has been out for this long. That is noticed by the next tick.
 const PATIENCE_MS: u64 = 2;
+/// A batch of slow workflows is smaller, since all that comes after it must wait.
+const BATCH_MS_MAX: f32 = 5.0;
 /// With fewer jobs waiting than this, a chain is keeping up, and more parts would only cost more.
 const FOLLOWING_JOBS_MIN: usize = 8;
 /// A chain loses nothing by short parts. Its answers, and any job that shares a key with it, wait less.
@@ -30,6 +32,8 @@ const FOLLOWING_MS_MAX: f32 = 1.0;
 
 pub(crate) struct Scheduler {
     queue: Queue,
+    /// The greatest start tag that has been dispatched.
+    virtual_time: u64,
     /// Something has happened that may let a job run on an idle executor.
     has_news: bool,
     executors: Vec<Executor>,
@@ -48,6 +52,7 @@ impl Scheduler {
         let (queue, pace, graph, runaways, parts) = Default::default();
         Self {
             queue,
+            virtual_time: 0,
             has_news: false,
             executors,
             patient_until_ms: 0,
@@ -63,8 +68,12 @@ impl Scheduler {
         if job.reserves {
             self.queue.reconsider();
         }
-        self.queue.push(job.priority(), id);
+        self.queue.push(id, job);
         self.has_news = true;
+    }
+
+    pub(crate) fn virtual_time(&self) -> u64 {
+        self.virtual_time
     }
 
     /// How long a job would wait behind so many others, as far as they are ready.
@@ -150,6 +159,11 @@ impl Scheduler {
         jobs.min(cx.config.batch_jobs_max / PARTS_PER_BATCH_MAX).max(1)
     }
 
+    fn jobs_within(&self, time_ms: f32, cx: &Context) -> usize {
+        let jobs = (time_ms / self.pace.run_ms(cx.now_ms)) as usize;
+        jobs.max(2 * FOLLOWING_JOBS_MIN).min(cx.config.batch_jobs_max)
+    }
+
     fn start_batch(
         &mut self,
         cx: &mut Context,
@@ -158,7 +172,7 @@ impl Scheduler {
         of_suspects: bool,
     ) {
         let is_eligible = |job| self.runaways.is_suspect(&jobs[job].task.submission) == of_suspects;
-        let jobs_max = cx.config.batch_jobs_max;
+        let jobs_max = self.jobs_within(BATCH_MS_MAX, cx);
         let batch =
             self.queue.choose(leases, Target::IdleExecutors, jobs_max, is_eligible, cx.now_ms);
         if batch.is_empty() {
@@ -183,14 +197,13 @@ impl Scheduler {
         self.queue.reconsider();
         let (target, waiting) =
             (Target::Following { executor, others_before_ms }, self.queue.len());
-        let jobs_max = (FOLLOWING_MS_MAX / self.pace.run_ms(cx.now_ms)) as usize;
-        let jobs_max = jobs_max.max(2 * FOLLOWING_JOBS_MIN).min(cx.config.batch_jobs_max);
+        let jobs_max = self.jobs_within(FOLLOWING_MS_MAX, cx);
         let batch = self.queue.choose(leases, target, jobs_max, is_eligible, cx.now_ms);
         // Two chains that happen to share an executor part ways, if there is another for one of them.
         let is_worth_two = has_idle && batch.len() == jobs_max;
         let mut parts = self.split(leases, batch, 1 + usize::from(is_worth_two)).into_iter();
         let part = parts.next().unwrap_or_default();
-        parts.flatten().for_each(|job| self.queue.push(jobs[job].priority(), job));
+        parts.flatten().for_each(|job| self.queue.push(job, &jobs[job]));
         self.has_news = true;
         if part.is_empty() {
             self.executors[executor].follow_at_jobs = Some(2 * waiting);
@@ -232,6 +245,7 @@ impl Scheduler {
             };
             cx.placement.loads.record_run(cx.now_ms - since_ms);
             let (job, first) = (&jobs[id], cell_indexes.len());
+            self.virtual_time = self.virtual_time.max(job.tag.unwrap_or_default());
             leases.check_out(cx, id, executor, &mut cells, &mut cell_indexes);
             cell_indexes.extend(outbox);
             let own_cells = cell_indexes[first..].iter().map(|index| &cells[*index]);

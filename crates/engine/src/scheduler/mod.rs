@@ -1,8 +1,8 @@
 //! Which of the ready jobs run next, and on which executor.
 //!
-//! Jobs are taken oldest first. One that needs a key which an executor still has is passed over, and
-//! so is every younger job that it shares a key with, so that each key sees its jobs in order. There is
-//! no barrier between batches: a slow workflow delays only its own part and its own keys.
+//! Flows take turns, as [`queue`] says. A job that needs a key which an executor still has is passed
+//! over, and so is every later job that it shares a key with, so that each key sees its jobs in order.
+//! There is no barrier between batches: a slow workflow delays only its own part and its own keys.
 //!
 //! An executor with jobs waiting for its keys is given a second part, so that a hot key's chain never
 //! idles. Only those jobs join it, so no other work queues in front of the chain.

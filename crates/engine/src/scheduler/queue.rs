@@ -1,5 +1,8 @@
 //! The ready jobs, and the search among them for a batch.
 //!
+//! Jobs are ranked by start-time fair queueing (Goyal, Vin and Cheng): each flow's are in the order
+//! in which they came here, and flows take turns. So a job never waits out another key's backlog.
+//!
 //! A job that cannot run is set aside, and its keys are promised to it. It is looked at again only
 //! when one of those comes back, so a long backlog costs nothing while other work goes past it. Nobody
 //! tells the queue of a job that has left: that is found out when its turn comes.
@@ -7,13 +10,14 @@
 use std::mem;
 
 use crate::ids::{JobId, Map, Priority, Slot};
+use crate::job::Job;
 use crate::leases::{Leases, Stage};
 
 /// Beyond this many, jobs that are set aside get no promises, and are only checked for the one key
 /// that last held them up.
 const PROMISES_MAX: usize = 32;
 
-type Rank = (Priority, JobId);
+type Rank = (u64, Priority, JobId);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Item {
@@ -45,7 +49,7 @@ enum Verdict {
 pub(super) struct Queue {
     unexamined: Vec<Item>,
     set_aside: Vec<Item>,
-    /// The oldest of those jobs for each of their keys.
+    /// The first of those jobs for each of their keys.
     promised: Map<Slot, Rank>,
     spare: Vec<Item>,
     /// Jobs that turned out to have lost a key.
@@ -63,8 +67,9 @@ impl Queue {
     }
 
     /// Adds a job that is ready, or one that reserves its keys while it gathers the rest.
-    pub(super) fn push(&mut self, priority: Priority, job: JobId) {
-        self.unexamined.push(Item { rank: (priority, job), blocker: None });
+    pub(super) fn push(&mut self, id: JobId, job: &Job) {
+        let tag = job.tag.expect("a job is tagged before it is scheduled");
+        self.unexamined.push(Item { rank: (tag, job.priority(), id), blocker: None });
     }
 
     pub(super) fn is_any_promised(&self, mut slots: impl Iterator<Item = Slot>) -> bool {
@@ -77,7 +82,7 @@ impl Queue {
         self.promised.clear();
     }
 
-    /// Takes out the oldest jobs that can run, of those that `is_eligible`.
+    /// Takes out the first jobs that can run, of those that `is_eligible`.
     pub(super) fn choose(
         &mut self,
         leases: &Leases,
@@ -90,7 +95,7 @@ impl Queue {
         items.sort();
         items.dedup_by_key(|item| item.rank);
         let mut batch = Vec::with_capacity(items.len().min(jobs_max));
-        for item @ Item { rank: rank @ (_, job), .. } in items.drain(..) {
+        for item @ Item { rank: rank @ (.., job), .. } in items.drain(..) {
             let verdict = match item.blocker {
                 _ if batch.len() == jobs_max => Verdict::PassedOver,
                 Some(slot)
@@ -128,7 +133,7 @@ impl Queue {
         is_eligible: impl Fn(JobId) -> bool,
         now_ms: u64,
     ) -> Verdict {
-        let job = rank.1;
+        let job = rank.2;
         let since_ms = match leases.stage(job) {
             Some(Stage::Gathering { pins_until_ms, .. }) if now_ms < pins_until_ms => {
                 return Verdict::Blocked(None);
@@ -168,7 +173,7 @@ impl Queue {
     }
 
     fn promise(&mut self, leases: &Leases, rank: Rank) {
-        for key in leases.keys_of(rank.1).filter(|key| key.is_writable) {
+        for key in leases.keys_of(rank.2).filter(|key| key.is_writable) {
             let promised = self.promised.entry(key.slot).or_insert(rank);
             *promised = rank.min(*promised);
         }

@@ -105,6 +105,38 @@ fn a_flood_on_one_key_is_turned_away_where_it_enters_and_other_keys_are_served()
 }
 
 #[test]
+fn any_number_of_flooded_keys_are_turned_away_before_they_are_parsed_and_share_a_short_queue() {
+    const KEYS: usize = 24;
+    let mut world = small_world();
+    let keys: [String; KEYS] = std::array::from_fn(|index| format!("hot{index:02}"));
+    for key in &keys {
+        offer(&mut world, Kind::Results, 20, [(A, key, 2)]);
+    }
+    let flood = keys.each_ref().map(|key| (A, key.as_str(), 2));
+    offer(&mut world, Kind::Results, 300, flood);
+    let fates = offer(&mut world, Kind::Results, 50, flood);
+    assert!(fates.iter().all(|it| it.served > 0 && it.longest_ms <= 150), "{fates:?}");
+
+    let mut room = world.room(A);
+    for key in keys {
+        let arguments = serde_json::to_vec(&[&key]).unwrap().into();
+        let add = Operation::Run { workflow: "add".into(), arguments, id: None };
+        assert!((0..BACKLOG_MAX).any(|_| room.take(&add).is_err()), "{key}");
+    }
+}
+
+#[test]
+fn other_keys_go_past_a_backlog_though_there_is_only_one_executor() {
+    let mut world = World::with(|config| {
+        (config.executors, config.batch_jobs_max, config.rebalances) = (1, BATCH_JOBS / 2, false);
+    });
+    offer(&mut world, Kind::Results, 100, [(A, "hot", 2), (A, "warm", 1)]);
+    offer(&mut world, Kind::Results, 1, [(A, "hot", BACKLOG_MAX)]);
+    let [warm] = offer(&mut world, Kind::Results, 20, [(A, "warm", 1)]);
+    assert!(warm.served >= 16 && warm.longest_ms <= 4 * TICK_MS, "{warm:?}");
+}
+
+#[test]
 fn a_flooded_key_serves_other_workers_clients_as_well_as_its_holders() {
     let mut world = small_world();
     offer(&mut world, Kind::Results, 100, [(A, "hot", 2)]);
