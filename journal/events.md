@@ -40,7 +40,7 @@ The machine was shared, with two to four times as many runnable threads as cores
 | Without events | 47 ms | 107 + 92 µs | |
 | `--events` | 36 ms | 143 + 108 µs | p50 50 ms, p99 141 ms |
 
-With 2 million timers pending, each at a random time in 12 minutes, which is the worst order for the index, they ran late
+That was before the change to sorting below. With 2 million timers pending, each at a random time in 12 minutes, which is the worst order for the index, they ran late
 by p50 44 ms and p99 1.6 s. Three workers set them at 94,000 a second. Neither 140,000 events a second, nor 10 million timers,
 nor 300 workers has been measured.
 
@@ -50,10 +50,15 @@ nor 300 workers has been measured.
   its 65 keys from each other for ever (1 seed in 300). Now only the oldest worker sweeps, and only a step that is forwarded has a short timeout.
 - A worker whose clock jumped ahead would have run every timer up to then, each with a `tx.now` that looked right. So a
   message is due only by the store's clock too. That took the one addition to the store: a request for its time.
+- A run with no outbox asked for any of the 64, and a round sorted all that were written. Near saturation that kept every one busy,
+  so more runs missed: at 50,000 a second on a starved machine, 37% were run twice, the journal was four times its usual size, and
+  15,000 a second committed. Now misses ask for four, a round takes half at most, and it goes ahead of other jobs: 10%, twice, and 26,000.
+  Without events that machine just held the 50,000.
 - With an id window, a cancellation would have been forgotten before its timer came due. It is now dated at the timer's time.
 
 ## What is left
 
+- An outbox is journaled whole each time that it is written, so events cost more just when sorting falls behind.
 - There is no gauge of a topic's backlog or age, only counters, and no way to drop a topic but to consume it.
 - Nothing but the sweeper looks at a dead worker's outboxes, so its last few milliseconds of events wait for its recovery.
 - A waiting consumer polls its topic's index every 15 ms, once for each worker. Nothing pushes.

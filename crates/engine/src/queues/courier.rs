@@ -16,7 +16,7 @@ use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request};
 use leaseflow_protocol::{Tenure, Value};
 use serde::de::DeserializeOwned;
 
-use super::format::{Name, TIMERS, decode, encode, registry_key};
+use super::format::{Name, OUTBOXES, TIMERS, decode, encode, registry_key};
 use super::index::Pointer;
 use super::steps::{Sorted, Step};
 use crate::engine::Engine;
@@ -24,6 +24,13 @@ use crate::stats::{Counter, Stats};
 
 /// The pause between rounds of sorting, which is what makes chunks large under load.
 const SORT_PAUSE_MS: u64 = 5;
+/// No part is given an outbox that is being sorted, so a round takes only so many,
+const SORTED_OUTBOXES_MAX: usize = 16;
+/// and these besides, in turn, which brings all of them into the cache.
+const WARMED_OUTBOXES: u64 = 0xffff;
+/// Older jobs go first, and sorting is dated back by this. When it waits, outboxes grow, and
+/// each is journaled whole whenever it is written.
+const HEAD_START_MS: u64 = 1000;
 pub(super) const RETRY_PAUSE_MS: u64 = 50;
 /// A step on an index is forwarded, and may be lost on the way. Any other only waits for its keys.
 const INDEX_TIMEOUT_MS: u32 = 1000;
@@ -65,6 +72,8 @@ pub(super) struct State {
     view: Arc<View>,
     /// That tenure's outboxes that have been written since they were sorted.
     written: u64,
+    /// The outbox that the next round starts from.
+    turn: u32,
     /// When to look for timers that are due. While there are any, some worker has such a time.
     pub timers_due_ms: Option<u64>,
     /// When the store's clock was last read, and how far ours was ahead of it.
@@ -120,9 +129,21 @@ impl Queues {
     pub async fn flush(&self, host: &impl Host) {
         let Some(tenure) = self.state().tenure else { return };
         let mut round = Round { tenure, outboxes: 0, linked: Vec::new(), is_retired: false };
+        let mut written = 0;
         while self.state().tenure == Some(tenure) {
-            round.outboxes |= mem::take(&mut self.state().written);
-            if self.sort_and_link(host, &mut round).await {
+            let turn = {
+                let mut state = self.state();
+                written |= mem::take(&mut state.written);
+                state.turn = (state.turn + WARMED_OUTBOXES.count_ones()) % OUTBOXES;
+                state.turn
+            };
+            let in_turn = (0..OUTBOXES).map(|step| 1 << ((turn + step) % OUTBOXES));
+            let chosen: u64 =
+                in_turn.filter(|bit| written & bit != 0).take(SORTED_OUTBOXES_MAX).sum();
+            round.outboxes = chosen | WARMED_OUTBOXES << turn;
+            let is_done = self.sort_and_link(host, &mut round).await;
+            written = written & !chosen | round.outboxes;
+            if is_done && written == 0 {
                 break;
             }
         }
@@ -169,9 +190,9 @@ impl Queues {
     /// Says whether there is nothing left to do.
     async fn sort_and_link(&self, host: &impl Host, round: &mut Round) -> bool {
         let Round { tenure, outboxes, is_retired, .. } = *round;
+        let dated_ms = host.unix_ms().saturating_sub(HEAD_START_MS);
         let sort = Step::Sort { tenure, outboxes, linked: round.linked.clone(), is_retired };
-        let Ok(Sorted { links, left, events, timers }) = step(host, sort, host.unix_ms()).await
-        else {
+        let Ok(Sorted { links, left, events, timers }) = step(host, sort, dated_ms).await else {
             sleep(host, RETRY_PAUSE_MS).await;
             return false;
         };
@@ -190,7 +211,7 @@ impl Queues {
             pointers: pointers.clone(),
             emptied: Vec::new(),
         };
-        let replies = steps::<()>(host, queues.iter().map(link).collect(), host.unix_ms()).await;
+        let replies = steps::<()>(host, queues.iter().map(link).collect(), dated_ms).await;
         for ((queue, pointers), _) in queues.iter().zip(replies).filter(|(_, it)| it.is_ok()) {
             round.linked.extend(pointers.iter().map(|pointer| pointer.name));
             if let Some(due) = pointers.iter().map(|it| it.due).min().filter(|_| queue == TIMERS) {

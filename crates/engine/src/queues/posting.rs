@@ -10,7 +10,7 @@ use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Stop, is_topic};
 use leaseflow_protocol::{Key, Space, Tenure, Value, check_json};
 
 use super::format::{
-    FORMAT, Message, Names, OUTBOXES, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up,
+    FORMAT, Message, Names, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up,
     links_key, marker_key, messages_in, next_post, outbox_key, outbox_of, parse_chunk, pointer_to,
     registry_key, try_decode,
 };
@@ -21,6 +21,9 @@ use crate::submission::Submission;
 
 /// An outbox takes no more once it has this much. When all are full, workflows are refused.
 const OUTBOX_BYTES_MAX: usize = 256 << 10;
+/// Runs with no outbox ask for one of the first few. If they asked for any, their backlog would
+/// keep every one busy, and so all later runs would miss too.
+const MISSED_OUTBOXES: u32 = 4;
 const MADE_UP_ID_PREFIX: &str = "timer-";
 
 /// A workflow's transaction, with the events and timers that it has made so far.
@@ -128,7 +131,7 @@ fn append(
     let at_hand = transaction.find_gathered(|key, value| {
         key.space() == Space::Queue && outbox_of(key, tenure).is_some() && has_room(value)
     });
-    let key = at_hand.unwrap_or_else(|| outbox_key(tenure, priority.seed as u32 % OUTBOXES));
+    let key = at_hand.unwrap_or_else(|| outbox_key(tenure, priority.seed as u32 % MISSED_OUTBOXES));
     let outbox = transaction.read(Space::Queue, key.name())?;
     if !has_room(outbox.as_ref()) {
         return Ok(false);

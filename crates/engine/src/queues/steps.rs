@@ -226,7 +226,11 @@ fn sort(
     let (mut sorting, mut left) = (Sorting::default(), 0);
     for number in numbers(outboxes) {
         let key = outbox_key(tenure, number);
-        let Some(outbox) = keys.read(Space::Queue, key.name())? else { continue };
+        let Some(outbox) = keys.read(Space::Queue, key.name())? else {
+            // With a value it stays in the cache, where a part can be given it.
+            keys.write(Space::Queue, key.name(), Some([FORMAT][..].into()));
+            continue;
+        };
         let mut rest = &outbox[1..];
         while !rest.is_empty() && !sorting.is_full() && links.len() < LINKS_MAX {
             match next_post(&mut rest).expect("an outbox has whole posts") {
