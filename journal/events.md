@@ -41,7 +41,7 @@ The machine was shared, with two to four times as many runnable threads as cores
 | `--events` | 36 ms | 143 + 108 µs | p50 50 ms, p99 141 ms |
 
 That was before the change to sorting below. With 2 million timers pending, each at a random time in 12 minutes, which is the worst order for the index, they ran late
-by p50 44 ms and p99 1.6 s. Three workers set them at 94,000 a second. Neither 140,000 events a second, nor 10 million timers,
+by p50 44 ms and p99 1.6 s. Three workers set them at 94,000 a second. Of 400,000 that were due at one instant, each ran once, within 30 s, in workers of 50 MB. Neither 140,000 events a second, nor 10 million timers,
 nor 300 workers has been measured.
 
 ## What went wrong
