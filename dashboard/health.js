@@ -33,7 +33,16 @@ export function clusterState({ overview, problem }) {
   const troubled = states.filter(([tone]) => tone !== "good").length;
   if (stores.some((store) => store.is_awaited)) return ["bad", "The store is waiting"];
   if (troubled > 0) return ["warn", `${plural(troubled, "node")} not ready`];
+  const links = brokenLinks(workers).length;
+  if (links > 0) return ["warn", `${plural(links, "link")} broken`];
   return ["good", "All nodes ready"];
+}
+
+/** Each once, though both of its ends may report it. */
+function brokenLinks(workers) {
+  const linksOf = ({ name, vitals }) =>
+    (vitals?.broken_links ?? []).map((other) => [name, other].sort().join(" and "));
+  return [...new Set(workers.flatMap(linksOf))];
 }
 
 /** What must be said on every page. */
@@ -46,6 +55,10 @@ export function notices({ overview, problem }) {
   return [
     awaited.length > 0 && ["bad", `The store is waiting for ${awaited.join(" and ")}.`],
     ...[...advice].map((words) => ["warn", `The store says: ${words}.`]),
+    ...brokenLinks(workers).map((ends) => [
+      "warn",
+      `The link between ${ends} is broken; work goes round it.`,
+    ]),
     silent > 0 && [
       "warn",
       `The figures leave out ${plural(silent, "worker")} that did not answer.`,

@@ -665,6 +665,10 @@ components:
             resident_bytes: { type: integer }
             cached_keys: { type: integer }
             journal_bytes: { type: integer }
+            broken_links:
+              type: array
+              items: { type: string }
+              description: The workers that it reaches only through a third, by name.
     StoreHealth:
       type: object
       required: [name, address, is_ready, state, is_awaited, advice]

@@ -104,6 +104,11 @@ async fn a_worker_cut_off() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_link_between_workers_cut() {
+    others_take_over_in("broken-link", "--reboots never").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_store_leader_cut_off() {
     let faults =
         "isolate-store-leader,deaf-store-leader,mute-store-leader,store-from-stores,split-cluster";

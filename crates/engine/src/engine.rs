@@ -252,6 +252,11 @@ impl Engine {
         self.current.as_ref().map(Coordinator::gauges).unwrap_or_default()
     }
 
+    /// The names of the workers that it reaches only through a third.
+    pub fn broken_links(&self) -> Vec<String> {
+        self.current.as_ref().map(Coordinator::broken_links).unwrap_or_default()
+    }
+
     /// The state of `key` that workflows here would read under a read lease, if there is one.
     pub fn share_of(&self, key: &Key) -> Option<&Record> {
         self.current.as_ref()?.share_of(key)

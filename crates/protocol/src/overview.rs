@@ -92,6 +92,8 @@ pub struct Vitals {
     pub cached_keys: u64,
     /// The part of its journal that is not written back.
     pub journal_bytes: u64,
+    /// The workers that it reaches only through a third, by name.
+    pub broken_links: Vec<String>,
 }
 
 /// One store node.

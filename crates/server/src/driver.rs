@@ -281,6 +281,7 @@ impl Driver {
             stats,
             gauges: self.engine.gauges(),
             hot_keys: hot_keys.collect(),
+            broken_links: self.engine.broken_links(),
             workflows: self.tally.counts(),
             latest_aborts: self.tally.latest_aborts(),
             latencies: self.latencies.clone(),

@@ -34,6 +34,7 @@ pub(crate) struct Report {
     pub(crate) gauges: Gauges,
     /// Hottest first.
     pub(crate) hot_keys: Vec<HotKey>,
+    pub(crate) broken_links: Vec<String>,
     pub(crate) workflows: Vec<WorkflowCounts>,
     pub(crate) latest_aborts: Vec<LatestAbort>,
     pub(crate) latencies: Latencies,

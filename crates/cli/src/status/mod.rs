@@ -5,6 +5,7 @@
 
 mod text;
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ struct Report {
     worker: Option<Status>,
     /// Of the whole cluster, hottest first.
     hot_keys: Vec<HeldKey>,
+    /// Pairs of workers that reach each other only through a third.
+    broken_links: BTreeSet<[String; 2]>,
     stores: Vec<StoreReport>,
     /// The store nodes that some replica cannot go on without.
     awaiting: Vec<String>,
@@ -70,16 +73,16 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 async fn gather(remote: &Remote) -> Result<Report> {
     let asking = remote.urls.iter().map(|url| ask(remote, url).boxed());
     let ((url, answer), _) = select_ok(asking).await?;
-    let (worker, hot_keys, stores) = match answer {
+    let (worker, overview, stores) = match answer {
         Answer::Worker(worker) => {
             let stores = ask_stores(&worker.store_addresses, url, &remote.credentials);
             let (overview, stores) = join(overview(remote, url), stores).await;
             // The rest matters most when a worker is too ill to give this.
             let overview = overview.inspect_err(|error| eprintln!("note: no hot keys: {error}"));
-            (Some(worker), overview.unwrap_or_default().hot_keys, stores?)
+            (Some(worker), overview.unwrap_or_default(), stores?)
         }
         Answer::Store(status) => {
-            (None, Vec::new(), vec![StoreReport::new(status.index, url, Some(status))])
+            (None, Overview::default(), vec![StoreReport::new(status.index, url, Some(status))])
         }
         Answer::Waiting(problem) if problem.code == Code::Unavailable => {
             bail!("{url} is {}", problem.message)
@@ -94,7 +97,18 @@ async fn gather(remote: &Remote) -> Result<Report> {
         Some(store) => store.name.clone(),
         None => default_name(index),
     };
-    Ok(Report { worker, hot_keys, awaiting: awaited.into_iter().map(name).collect(), stores })
+    let (awaiting, broken_links) =
+        (awaited.into_iter().map(name).collect(), broken_links(&overview));
+    Ok(Report { worker, hot_keys: overview.hot_keys, broken_links, awaiting, stores })
+}
+
+/// Each once, though both of its ends may report it.
+fn broken_links(overview: &Overview) -> BTreeSet<[String; 2]> {
+    let links = overview.workers.iter().flat_map(|worker| {
+        let others = worker.vitals.iter().flat_map(|vitals| &vitals.broken_links);
+        others.map(|other| [other.min(&worker.name).clone(), other.max(&worker.name).clone()])
+    });
+    links.collect()
 }
 
 async fn ask<'a>(remote: &Remote, url: &'a str) -> Result<(&'a str, Answer)> {

@@ -18,6 +18,9 @@ impl Display for Report {
         if let Some(worker) = &self.worker {
             write_workers(out, worker)?;
         }
+        for [one, other] in &self.broken_links {
+            writeln!(out, "The link between {one} and {other} is broken; work goes round it.\n")?;
+        }
         if !self.hot_keys.is_empty() {
             write_hot_keys(out, &self.hot_keys)?;
         }

@@ -98,6 +98,10 @@ impl Coordinator {
         }
     }
 
+    pub(crate) fn broken_links(&self) -> Vec<String> {
+        self.cx.peers.broken_links(&self.cx.view)
+    }
+
     pub(crate) fn hot_keys(&self) -> impl Iterator<Item = HotKey> {
         self.cx.placement.hot_keys(self.cx.now_ms)
     }

@@ -71,6 +71,11 @@ impl Peers {
         self.reach.relay_to(tenure).is_none() && self.reach.silent().any(|silent| silent == tenure)
     }
 
+    /// The names of the workers that answer only through a third.
+    pub(crate) fn broken_links(&self, view: &View) -> Vec<String> {
+        self.reach.relayed().map(|tenure| name_of(tenure, view).to_owned()).collect()
+    }
+
     pub(crate) fn next_forward(&mut self) -> u64 {
         self.forwards_sent += 1;
         self.forwards_sent

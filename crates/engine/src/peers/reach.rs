@@ -105,6 +105,11 @@ impl Reach {
         self.those(|probe| probe.pings > PINGS_IGNORED_MAX)
     }
 
+    /// Those that answer only through a relay.
+    pub(super) fn relayed(&self) -> impl Iterator<Item = Tenure> {
+        self.those(|probe| probe.relay.is_some())
+    }
+
     pub(super) fn gone(&self) -> impl Iterator<Item = Tenure> {
         self.those(|probe| probe.refused)
     }

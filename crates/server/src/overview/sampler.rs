@@ -81,6 +81,7 @@ impl Reading {
             resident_bytes: self.usage.resident_bytes,
             cached_keys: gauges.cached_keys as u64,
             journal_bytes: gauges.journal_bytes as u64,
+            broken_links: self.report.broken_links.clone(),
         };
         let (hot_keys, latest_aborts) = (hot_keys.clone(), latest_aborts.clone());
         Sample {

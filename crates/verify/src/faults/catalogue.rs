@@ -37,6 +37,8 @@ pub enum Fault {
     WorkerFromStore,
     /// Cut a holder off from the other workers only
     WorkerFromWorkers,
+    /// Cut the link between a holder and one other worker
+    BrokenLink,
     /// Cut a leader off from the other store nodes only
     StoreFromStores,
     /// Cut a leader off from the workers only
@@ -105,7 +107,8 @@ impl Fault {
         use Fault::*;
         match self {
             KillWorker | PauseWorker | IsolateWorker | DeafWorker | MuteWorker => true,
-            WorkerFromStore | WorkerFromWorkers | RestartAll | CrashInRestart => true,
+            WorkerFromStore | WorkerFromWorkers | BrokenLink => true,
+            RestartAll | CrashInRestart => true,
             KillStandby | RestartPrimary | PromoteStandby | DeposePrimary => {
                 store == StoreKind::Postgres
             }
@@ -129,6 +132,7 @@ impl<'a> Nemesis<'a> {
             Fault::DeafStoreLeader | Fault::MuteStoreLeader => self.cut_one_way(Store, fault).await,
             Fault::WorkerFromStore => self.cut_off(&[Worker], &[Store]).await,
             Fault::WorkerFromWorkers => self.cut_off(&[Worker], &[Worker]).await,
+            Fault::BrokenLink => self.cut_one_link().await,
             Fault::StoreFromStores => self.cut_off(&[Store], &[Store]).await,
             Fault::StoreFromWorkers => self.cut_off(&[Store], &[Worker]).await,
             Fault::LossyStoreLeader => self.degrade(Store, Degradation::Lossy).await,

@@ -77,6 +77,16 @@ impl<'a> Nemesis<'a> {
         Ok(Injury::to(victims, description))
     }
 
+    /// Neither end is a victim: both must go on serving.
+    pub(super) async fn cut_one_link(&mut self) -> Result<Injury<'a>> {
+        let holder = self.aim(Role::Worker).await?;
+        let others = self.others(Role::Worker, &[holder]);
+        let other = others.choose(&mut self.random).unwrap_or(&holder);
+        self.testbed.network.cut(&holder.name, &other.name);
+        self.testbed.network.cut(&other.name, &holder.name);
+        Ok(Injury::to(Vec::new(), format!("cut the link between {}", names(&[holder, other]))))
+    }
+
     pub(super) async fn cut_one_way(&mut self, role: Role, fault: Fault) -> Result<Injury<'a>> {
         let victim = self.aim(role).await?;
         let is_deaf = matches!(fault, Fault::DeafWorker | Fault::DeafStoreLeader);
