@@ -29,8 +29,34 @@ One run each, of 10 to 16 s, on a quiet 32-core machine with a small scale. The 
 | A small key offered 180,000 a second, likewise | 96% | **471 ms**, from 4.0 | 2 s |
 | Twice 45,000 rides a second, on 2 workers | 105% | | 2 s |
 
-In the second, the generator sent each request five times and ran 168 ms late at p99, which counts in the waits. Refusals are no
-longer paced, so a client that retries at once makes that much work. It is not known how much of the 471 ms is the workers'.
+In the second, the generator sent each request five times and ran 168 ms late at p99, which counts in the waits. Refusals were
+not paced then.
+
+## On small machines
+
+Three workers with one executor each and three store nodes shared five cores, and the generator had three. Other work kept the
+machine at a load near 100, so only runs made side by side compare. One run each, of 18 to 30 s. The books were not read.
+
+| Fault | Change | Before | After |
+|---|---|---|---|
+| Retries were most of the load | [Refusals are paced](overload.md#refusals) again. Removing that was a mistake: equal goodput in one pair of runs had hidden what it does. | 5 attempts a request, in the run above | 2 |
+| A bystander waited out a flooded key's backlog, since ready jobs ran oldest first | Start-time fair queueing in the scheduler, and batches of at most 5 ms | Beside a 60 KB key, p99 64 ms, and 150 in the worst second | 27 and 40 ms. It was 8 before the flood. |
+| A worker that refuses has short queues, so it looked idle and was shed keys | It counts as busy | At five times the rate, up to 50,000 forwards a second, and 9,000 afterwards | 1,300, and 170 |
+| Only 16 flows were refused before parsing, and 200 flows' floors of 64 made a long queue | Any number are, and they share the floor. Such refusals also keep a limit from lapsing. | | Not measured alone |
+
+With all four, and 30,000 a second given as the peak:
+
+| Run | Result |
+|---|---|
+| Twice that | 39,200 served. Waits were normal after 2 s. |
+| Five times | 22,500 served, and 24,200 in a second run: **about 60%** of the line above. The generator ran 0.6 to 0.8 s late, of its 2 s of patience. Normal after 4 s. The three workers grew from 176 to 461 MiB. |
+| One small key, 75,000 to 90,000 a second | 35,000 to 38,000 served. Bystanders' p99 was **55 to 90 ms** in most seconds, from 7 to 13, and over 200 in the worst. |
+| Spikes of 5,000 orders a second | p99 **35 ms**, where the rides between spikes had 13 to 20 |
+
+The bench's own finding for the return to normal was 7 and 8 s in the first two, as it counts any later noisy second.
+
+A small key saturates its holder's engine thread, and a turn there is as long as the jobs in flight make it. Letting a limited key start only 96
+jobs at once halved bystanders' p99, but cost the key 23% of its goodput, and would cost more on a slower network. It was left out.
 
 ## What we got wrong
 

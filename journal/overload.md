@@ -3,7 +3,7 @@
 Admission used fixed counts. Goodput held under an even overload, but admitted work waited for
 seconds, waits were slow to return to normal, and too much work on one key cut that key's goodput
 to a third and shut out every other key. [The guide](../docs/operations/overload.md) says how it
-behaves now.
+behaves now. The lanes below have since given way to [one controller](admission.md), and the figures are theirs.
 
 All figures are from an 8-core virtual machine that ran three workers, three store nodes and the
 generator. Its speed drifted by up to a factor of two from minute to minute, so compare only
@@ -51,8 +51,8 @@ disk would be taken for overload.
 
 ## Refusals
 
-Prompt refusals brought prompt retries. So a worker paced
-them, up to `20c8640`: beyond two for each request served, they wait, for up to a second. A `Retry-After` would have
+Prompt refusals brought prompt retries. So a worker paces
+them: beyond two for each request served, they wait, for up to a second. A `Retry-After` would have
 helped only the clients that obey it. In one pair of runs, refusals fell from 500,000 to 120,000 a
 second, and the generator's lateness from 88 to 25 ms. Goodput in that pair was the same, 29,300.
 

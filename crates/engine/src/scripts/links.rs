@@ -17,9 +17,11 @@ fn keys_and_work_go_through_a_third_worker_until_the_link_is_mended() {
         world.wait(3000);
         assert_eq!([world.run(B, "add", &["cold"]), world.run(B, "add", &["hot"])], [[2], [201]]);
         assert_eq!(world.count(Counter::TenuresEnded), 0);
+        assert_eq!(world.links_reported_by(B), [A.to_string()]);
 
         world.broken_links.clear();
         world.wait(300);
+        assert!(world.links_reported_by(B).is_empty());
         let relayed = world.count(Counter::Relayed);
         assert_eq!(world.run(B, "add", &["later"]), [2]);
         assert_eq!(world.count(Counter::Relayed), relayed);

@@ -175,6 +175,10 @@ impl World {
         self.engines.iter().map(|engine| engine.stats().get(counter)).sum()
     }
 
+    pub(super) fn links_reported_by(&self, worker: usize) -> Vec<String> {
+        self.engines[worker].broken_links()
+    }
+
     /// What the worker's shell would be told now.
     pub(super) fn room(&mut self, worker: usize) -> Room {
         let mut room = Room::default();
