@@ -35,7 +35,7 @@ not paced then.
 ## On small machines
 
 Three workers with one executor each and three store nodes shared five cores, and the generator had three. Other work kept the
-machine at a load near 100, so only runs made side by side compare. One run each, of 18 to 30 s. The books were not read.
+machine at a load near 100, and some cores were busier than others, so the figures are rough. One run each, of 18 to 30 s. The books were not read.
 
 | Fault | Change | Before | After |
 |---|---|---|---|
@@ -49,14 +49,17 @@ With all four, and 30,000 a second given as the peak:
 | Run | Result |
 |---|---|
 | Twice that | 39,200 served. Waits were normal after 2 s. |
-| Five times | 22,500 served, and 24,200 in a second run: **about 60%** of the line above. The generator ran 0.6 to 0.8 s late, of its 2 s of patience. Normal after 4 s. The three workers grew from 176 to 461 MiB. |
+| Five times 25,000 or 30,000 | 41,200 served in a run where the generator kept up. **22,500 to 24,200** in three on busier cores, where it ran 0.6 to 1.4 s late, of its 2 s of patience. Normal after 2 to 4 s, but not within one noisy run. The three workers together grew to 510 MiB at most. |
 | One small key, 75,000 to 90,000 a second | 35,000 to 38,000 served. Bystanders' p99 was **55 to 90 ms** in most seconds, from 7 to 13, and over 200 in the worst. |
 | Spikes of 5,000 orders a second | p99 **35 ms**, where the rides between spikes had 13 to 20 |
 
-The bench's own finding for the return to normal was 7 and 8 s in the first two, as it counts any later noisy second.
+The bench's own finding for the return to normal was 7 and 8 s in two of these, as it counts any later noisy second.
 
 A small key saturates its holder's engine thread, and a turn there is as long as the jobs in flight make it. Letting a limited key start only 96
 jobs at once halved bystanders' p99, but cost the key 23% of its goodput, and would cost more on a slower network. It was left out.
+
+Keeping a limit for a second after it was last reached, against waves of retries, gave 37,600 and 34,100 at five times the rate, against
+41,200 and 22,500. That is within the noise here, so it was left out too.
 
 ## What we got wrong
 
