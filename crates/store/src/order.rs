@@ -56,7 +56,7 @@ pub(crate) enum Outcome {
     Reply(Reply),
     /// To a request [for the whole shard](is_for_whole_shard). It holds for this territory only.
     Partial(Reply, Box<Territory>),
-    /// To a request, this says that not all of it is this group's, and that none of it was done.
+    /// To a request, this says that not all of it is this group's, and that it must be sent again.
     Territory(Box<Territory>),
     Measured(Place),
     Parcel(Box<Parcel>),

@@ -9,6 +9,7 @@ mod applier;
 mod buffer;
 mod cache;
 mod leader;
+mod lock;
 mod records;
 mod saved;
 mod state;
@@ -21,14 +22,15 @@ use std::sync::atomic::Ordering;
 
 use futures::{Stream, TryStreamExt};
 use leaseflow_protocol::Value;
+use leaseflow_protocol::store::{RecordRequest, Request};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use parking_lot::RwLock;
 use tokio::sync::Mutex;
 
 use self::applier::Applier;
 pub(crate) use self::cache::CacheBudget;
+use self::lock::ReadersFirst;
 pub(crate) use self::records::is_obsolete_row;
 pub(crate) use self::saved::{Applied, Saved};
 use self::state::Effect;
@@ -38,12 +40,14 @@ use crate::consensus::{
 };
 use crate::disk::{Cursor, Table};
 use crate::net::MESSAGE_BYTES_MAX;
-use crate::order::{Answer, Order};
+use crate::order::{Answer, Order, Outcome};
 use crate::shape::{Group, Shape};
 use crate::territory::Territory;
 
 /// The rest of the buffer is for what is applied before a checkpoint gets under way.
 const CHECKPOINT_FILL: f64 = 0.75;
+/// The most that a claim waits to see applied.
+const SLICE_FACTS: usize = 32;
 
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Contents>;
 
@@ -62,8 +66,8 @@ pub(crate) struct Machine {
     shape: Shape,
     buffer_bytes_max: usize,
     budget: Arc<CacheBudget>,
-    /// Claims read it from other threads. So it is written to for one order at a time, in memory.
-    applier: Arc<RwLock<Applier>>,
+    /// Claims read it from other threads. So it is written to only briefly, and in memory.
+    applier: Arc<ReadersFirst<Applier>>,
     /// Held while an entry is applied, so that no checkpoint has part of one.
     entry_turn: Arc<Mutex<()>>,
     /// The buffer's idle half. Held from a freeze until the table has that, and lost if it fails to.
@@ -87,7 +91,7 @@ impl Machine {
             shape,
             buffer_bytes_max,
             budget,
-            applier: Arc::new(RwLock::new(applier)),
+            applier: Arc::new(ReadersFirst::new(applier)),
             entry_turn: Arc::default(),
             spare_half: Arc::new(Mutex::new(Some(spare_half))),
         };
@@ -118,7 +122,7 @@ impl Machine {
                     .is_some_and(|directive| self.applier.write().apply_directive(directive));
                 for order in orders {
                     let effect = match decode::<Order>(&order) {
-                        Ok(order) => self.applier.write().apply(&order, wall_ms, is_prepared),
+                        Ok(order) => self.apply_order(order, wall_ms, is_prepared),
                         Err(_) => Effect::Answer(Err("this is not a request".into())),
                     };
                     if is_awaited {
@@ -142,6 +146,23 @@ impl Machine {
             self.write_buffer().await?;
         }
         answers.into_iter().collect()
+    }
+
+    /// A write-back goes a slice at a time, as far as the first that is not all this group's. Its
+    /// sender then makes it again elsewhere, and a fact that comes twice does no harm.
+    fn apply_order(&self, order: Order, wall_ms: u64, is_prepared: bool) -> Effect {
+        let apply = |order: &Order| self.applier.write().apply(order, wall_ms, is_prepared);
+        let Order::Serve(Request::Records(shard, RecordRequest::WriteBack(facts))) = order else {
+            return apply(&order);
+        };
+        let mut facts = facts.into_iter();
+        loop {
+            let slice = RecordRequest::WriteBack(facts.by_ref().take(SLICE_FACTS).collect());
+            let effect = apply(&Order::Serve(Request::Records(shard, slice)));
+            if facts.len() == 0 || !matches!(effect, Effect::Answer(Ok(Outcome::Reply(_)))) {
+                return effect;
+            }
+        }
     }
 
     async fn answer(&self, effect: Effect) -> io::Result<Answer> {
