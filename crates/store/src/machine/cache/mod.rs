@@ -20,6 +20,7 @@ mod tests;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Instant;
 
 use futures::future::try_join_all;
 use leaseflow_protocol::{SLOT_COUNT, Space};
@@ -38,6 +39,10 @@ const BATCH_KEYS: usize = 32;
 /// A thread takes at least this many rows, which may be a wait for the disk each.
 const READER_KEYS_MIN: usize = 8;
 const READERS_MAX: usize = 8;
+/// Waking a reader costs more than reading so few rows, if they are in the page cache.
+const IN_PLACE_KEYS_MAX: usize = 3;
+/// Slower reads than this are waiting for the disk.
+const IN_PLACE_READ_NS_MAX: u64 = 75_000;
 /// One call goes on to another slot's filter only if it has read fewer keys than this.
 const BUILD_KEYS: usize = 64 << 10;
 
@@ -73,6 +78,8 @@ pub(super) struct Cache {
     slots: Box<[Mutex<Slot>]>,
     /// How many writes it has begun to absorb.
     writes: AtomicU64,
+    /// A moving average of how long a row takes to read from the table.
+    read_ns: AtomicU64,
     /// Held while filters are built.
     building: Mutex<()>,
     budget: Arc<CacheBudget>,
@@ -98,10 +105,11 @@ impl Cache {
     ) -> Self {
         let count = own_slots.iter().max().map_or(0, |last| last + 1);
         let slots = (0..count).map(|_| Mutex::default()).collect();
-        Self { table, own_slots, slots, writes: 0.into(), building: Mutex::default(), budget }
+        let (writes, read_ns, building) = Default::default();
+        Self { table, own_slots, slots, writes, read_ns, building, budget }
     }
 
-    /// The table's rows, empty where it has none. Any that must be read are, on other threads.
+    /// The table's rows, empty where it has none. Reads that may be slow are on other threads.
     pub(super) async fn read(self: &Arc<Self>, keys: &[RowKey]) -> io::Result<Vec<Vec<u8>>> {
         let (mut rows, mut missed) = (Vec::with_capacity(keys.len()), Vec::new());
         for (place, key) in keys.iter().enumerate() {
@@ -109,11 +117,14 @@ impl Cache {
             missed.extend(known.is_none().then(|| (place, key.clone())));
             rows.push(known.unwrap_or_default());
         }
+        let is_quick = missed.len() <= IN_PLACE_KEYS_MAX
+            && self.read_ns.load(Ordering::Relaxed) <= IN_PLACE_READ_NS_MAX;
         let share = missed.len().div_ceil(READERS_MAX).max(READER_KEYS_MIN);
         let readers = missed.chunks(share).map(|share| {
             let (cache, (places, keys)): (_, (Vec<_>, Vec<_>)) =
                 (self.clone(), share.iter().cloned().unzip());
-            blocking(move || Ok(places.into_iter().zip(cache.load(&keys)?)))
+            let load = move || Ok(places.into_iter().zip(cache.load(&keys)?));
+            async move { if is_quick { load() } else { blocking(load).await } }
         });
         for (place, row) in try_join_all(readers).await?.into_iter().flatten() {
             rows[place] = row;
@@ -132,10 +143,14 @@ impl Cache {
 
     fn load(&self, keys: &[RowKey]) -> io::Result<Vec<Vec<u8>>> {
         let (writes, mut rows) = (self.writes.load(Ordering::SeqCst), Vec::new());
+        let began = Instant::now();
         for batch in keys.chunks(BATCH_KEYS) {
             let batch = self.table.get_many(&Vec::from_iter(batch.iter().map(|key| &**key)))?;
             rows.extend(batch.into_iter().map(Option::unwrap_or_default));
         }
+        let read_ns = began.elapsed().as_nanos() as u64 / keys.len() as u64;
+        let average_ns = (self.read_ns.load(Ordering::Relaxed) * 31 + read_ns) / 32;
+        self.read_ns.store(average_ns, Ordering::Relaxed);
         for (key, row) in keys.iter().zip(&rows).filter(|(_, row)| !row.is_empty()) {
             // A write since the read may have passed this slot, and would never reach the row.
             if let Some(mut slot) = self.slots.get(slot_of(key)).and_then(Mutex::try_lock)
