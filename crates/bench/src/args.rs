@@ -135,7 +135,7 @@ pub(crate) struct ClusterArgs {
     /// With --url: the store nodes, so that their CPU and memory are counted
     #[arg(long, value_name = "URLS", value_delimiter = ',', requires = "url")]
     pub(crate) store_urls: Vec<String>,
-    /// Workers to start [default: one for every four cores, and at least two]
+    /// Workers to start [default: one for every five cores, and at least two]
     #[arg(long)]
     workers: Option<NonZeroUsize>,
     /// Store nodes to start
@@ -222,7 +222,7 @@ impl ClusterArgs {
     }
 
     pub(crate) fn worker_count(&self) -> usize {
-        self.workers.map_or((core_count() / 4).max(2), usize::from)
+        self.workers.map_or((core_count() / 5).max(2), usize::from)
     }
 }
 
