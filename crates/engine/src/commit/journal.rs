@@ -127,7 +127,7 @@ impl Journal {
         self.stalled_since_ms
     }
 
-    fn open_sequence(&self) -> Sequence {
+    pub(crate) fn open_sequence(&self) -> Sequence {
         Sequence(self.durable.0 + self.closed.len() as u64).next()
     }
 

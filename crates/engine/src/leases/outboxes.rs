@@ -12,6 +12,9 @@ use crate::queues::{OUTBOXES, outbox_key, outbox_of};
 
 /// An outbox is journaled whole each time, so above this an emptier one is looked for.
 const SMALL_BYTES_MAX: usize = 1 << 10;
+/// But an entry keeps only a key's last value, so one that is in the open entry counts as empty.
+/// Otherwise a slow journal would make outboxes larger, and they the journal slower.
+const REUSED_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Outboxes {
@@ -33,6 +36,8 @@ impl Leases {
         for slot in self.outboxes.keys.iter().filter_map(|key| self.cache.find(key)) {
             let entry = &self.cache[slot];
             let bytes = entry.record.value_bytes();
+            let is_in_open_entry = entry.journaled_at == cx.commit.journal.open_sequence();
+            let bytes = if is_in_open_entry && bytes <= REUSED_BYTES_MAX { 0 } else { bytes };
             if entry.is_writable() && entry.is_idle() && emptiest.is_none_or(|(it, _)| bytes < it) {
                 emptiest = Some((bytes, slot));
                 if bytes <= SMALL_BYTES_MAX {
