@@ -54,11 +54,14 @@ nor 300 workers has been measured.
   so more runs missed: at 50,000 a second on a starved machine, 37% were run twice, the journal was four times its usual size, and
   15,000 a second committed. Now misses ask for four, a round takes half at most, and it goes ahead of other jobs: 10%, twice, and 26,000.
   Without events that machine just held the 50,000.
+- A slow journal made outboxes larger, and they made it slower: one run at 30,000 a second fell to 7,000. Now a part prefers an outbox
+  that is already in the open entry. The next two runs held 30,000 and 50,000, at 97 and 86 µs in workers against 89 and 60 without events,
+  and with events arriving at p99 500 ms. But the machine was so starved that a run without events collapsed too, so this needs a quiet one.
 - With an id window, a cancellation would have been forgotten before its timer came due. It is now dated at the timer's time.
 
 ## What is left
 
-- An outbox is journaled whole each time that it is written, so events cost more just when sorting falls behind.
+- An outbox is journaled whole each time that it is written, so the journal takes two to three times the bytes, and more when sorting falls behind.
 - There is no gauge of a topic's backlog or age, only counters, and no way to drop a topic but to consume it.
 - Nothing but the sweeper looks at a dead worker's outboxes, so its last few milliseconds of events wait for its recovery.
 - A waiting consumer polls its topic's index every 15 ms, once for each worker. Nothing pushes.
