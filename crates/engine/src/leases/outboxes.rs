@@ -3,8 +3,6 @@
 //! No job waits for it, so it joins no chains. This is only for speed: a run with no outbox
 //! gathers one as it would any key. Until a run has done that, parts are given none.
 
-use leaseflow_protocol::Key;
-
 use super::table::Leases;
 use crate::context::Context;
 use crate::execute::Cell;
@@ -15,14 +13,6 @@ const SMALL_BYTES_MAX: usize = 1 << 10;
 /// But an entry keeps only a key's last value, so one that is in the open entry counts as empty.
 /// Otherwise a slow journal would make outboxes larger, and they the journal slower.
 const REUSED_BYTES_MAX: usize = 64 << 10;
-
-#[derive(Default)]
-pub(super) struct Outboxes {
-    /// Empty until one has been written.
-    keys: Vec<Key>,
-    /// A bit for each that has been written since this was last taken.
-    written: u64,
-}
 
 impl Leases {
     /// Adds an outbox that nobody is using to a part's `cells`, if one is here, and gives its place.

@@ -4,19 +4,27 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use leaseflow_protocol::store::{Layout, Sequence};
-use leaseflow_protocol::{Fact, Record, Tenure};
+use leaseflow_protocol::{Fact, Key, Record, Tenure};
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
 
 use super::cache::Cache;
 use super::claims::Claims;
 use super::entry::{Courtesy, Lease};
-use super::outboxes::Outboxes;
 use crate::commit::Waiter;
 use crate::context::Context;
 use crate::ids::{JobId, Priority, Slot};
 use crate::message::Message;
 use crate::placement::{Escort, Pull};
+
+/// This tenure's, as `outboxes` keeps track of them.
+#[derive(Default)]
+pub(super) struct Outboxes {
+    /// Empty until one has been written.
+    pub keys: Vec<Key>,
+    /// A bit for each that has been written since this was last taken.
+    pub written: u64,
+}
 
 pub(crate) struct Leases {
     pub(super) cache: Cache,

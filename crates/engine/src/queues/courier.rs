@@ -16,8 +16,8 @@ use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request};
 use leaseflow_protocol::{Tenure, Value};
 use serde::de::DeserializeOwned;
 
-use super::format::{Name, OUTBOXES, TIMERS, decode, encode, registry_key};
-use super::index::Pointer;
+use super::format::{OUTBOXES, TIMERS, decode, encode, registry_key};
+use super::index::{Name, Pointer};
 use super::steps::{Sorted, Step};
 use crate::engine::Engine;
 use crate::stats::{Counter, Stats};

@@ -13,7 +13,7 @@ use leaseflow_protocol::{Key, Space, Tenure, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::index::{Due, Pointer};
+use super::index::{Due, Name, Pointer};
 use crate::ids::Priority;
 
 /// Each tenure has this many, so that parts run in parallel, and go on while some are sorted.
@@ -24,9 +24,6 @@ pub(super) const TIMERS: &str = "#timers";
 pub(super) const FORMAT: u8 = 1;
 /// Timers this close together are as good as due at once.
 pub(super) const TOGETHER_MS: u64 = 50;
-
-/// Names a chunk or a page. None is ever used twice.
-pub(super) type Name = u128;
 
 /// The names that one request may give out: its time, its random seed, and a count.
 pub(super) struct Names(Name);

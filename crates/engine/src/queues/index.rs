@@ -8,7 +8,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::format::Name;
+/// Names a chunk or a page. None is ever used twice.
+pub(super) type Name = u128;
 
 /// Pointers in a page. Tests have small pages, so that short queues spill.
 const PAGE_POINTERS: usize = if cfg!(test) { 4 } else { 64 };

@@ -11,11 +11,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::format::{
-    FORMAT, Link, Message, Name, Names, OUTBOXES, Post, TIMERS, TOGETHER_MS, Timer, chunk_key,
-    decode, encode, index_key, links_key, marker_key, next_post, outbox_key, page_key, pointer_to,
+    FORMAT, Link, Message, Names, OUTBOXES, Post, TIMERS, TOGETHER_MS, Timer, chunk_key, decode,
+    encode, index_key, links_key, marker_key, next_post, outbox_key, page_key, pointer_to,
     registry_key, try_decode,
 };
-use super::index::{Due, Index, Pointer};
+use super::index::{Due, Index, Name, Pointer};
 use crate::execute::Transaction;
 use crate::ids::{Priority, Set};
 
