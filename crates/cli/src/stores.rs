@@ -41,7 +41,7 @@ pub(crate) enum Command {
     Balance(Access),
     /// Add groups, and spread the slots and new journals over them. Doubling keeps them even.
     Spread {
-        /// How many there are to be. Without either flag, one for each node in use.
+        /// How many there are to be. Without either flag, one for every three nodes in use.
         #[arg(long, value_name = "COUNT")]
         journal_groups: Option<u16>,
         /// How many there are to be. Without either flag, two for each node in use.
