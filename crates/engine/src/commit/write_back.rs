@@ -52,6 +52,7 @@ struct Outbox {
 pub(crate) struct WriteBack {
     tenure: Tenure,
     delay_ms_max: u64,
+    backlog_bytes_max: usize,
     call_keys: usize,
     outboxes: Vec<Outbox>,
     calls: RetriedCalls,
@@ -71,6 +72,7 @@ impl WriteBack {
         Self {
             tenure,
             delay_ms_max: config.write_back_delay_ms_max.max(1),
+            backlog_bytes_max: config.journal_bytes_max,
             call_keys: config.call_keys_max,
             outboxes: layout.shards().map(|_| Outbox::default()).collect(),
             calls: RetriedCalls::new(IN_FLIGHT_MAX),
@@ -163,8 +165,11 @@ impl WriteBack {
 
     /// Queues what has waited long enough.
     pub(crate) fn flush_due(&mut self, now_ms: u64) {
+        // No job starts until the backlog shrinks, so there is nothing more to wait for.
+        let is_stalled =
+            self.backlog_bytes >= self.backlog_bytes_max && self.unacknowledged.is_empty();
         for shard in (0..self.outboxes.len() as u16).map(Shard) {
-            if !self.is_due(shard, now_ms) || !self.calls.has_room(Some(shard)) {
+            if !(is_stalled || self.is_due(shard, now_ms)) || !self.calls.has_room(Some(shard)) {
                 continue;
             }
             let outbox = self.outbox(shard);

@@ -162,6 +162,16 @@ fn write_back_that_falls_behind_stops_admission() {
 }
 
 #[test]
+fn a_backlog_that_stops_admission_is_written_back_at_once() {
+    let mut world = World::with(|config| {
+        (config.journal_bytes_max, config.write_back_delay_ms_max) = (1, 60_000);
+    });
+    let adds = [(); 20].map(|()| world.start(A, "add", &["x"]));
+    world.wait(100);
+    assert!(adds.iter().all(|add| world.answer(*add).is_some()));
+}
+
+#[test]
 fn a_long_queue_of_appends_stops_admission_however_few_bytes_it_has() {
     let mut world = World::with(|config| config.entry_bytes_max = 1);
     world.place(A, "x");
