@@ -31,6 +31,11 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A probe is late once it has taken this much more than twice the median.
 const LATE_MARGIN: Duration = Duration::from_millis(40);
+/// Under load every node has a queue, and the busiest machine's is many times the median's. To
+/// replace that leader would only move its load, to a node with cold caches. So the margin grows
+/// to this many medians, up to a limit.
+const LOAD_MARGIN_MEDIANS: u32 = 20;
+const LOAD_MARGIN_MAX: Duration = Duration::from_millis(500);
 /// A node is suspected once it has been late in so many of the last 20 rounds.
 const LATE_ROUNDS_MIN: u32 = 5;
 const SUSPECTING_ROUNDS: u32 = 20;
@@ -111,9 +116,10 @@ impl State {
         let mut delays: Vec<_> = self.links.values().map(Link::delay).collect();
         delays.sort_unstable();
         let Some(median) = delays.get(delays.len().saturating_sub(1) / 2) else { return };
+        let margin = LATE_MARGIN.max(LOAD_MARGIN_MAX.min(LOAD_MARGIN_MEDIANS * *median));
         for (node, link) in &mut self.links {
             let was_suspect = link.is_suspect;
-            link.end_round(link.delay() > 2 * *median + LATE_MARGIN);
+            link.end_round(link.delay() > 2 * *median + margin);
             match (was_suspect, link.is_suspect) {
                 (false, true) => tracing::warn!(
                     "store node {node} answers late or not at all, unlike the other nodes"
@@ -223,5 +229,25 @@ impl Directory {
             });
             sleep(PROBE_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn suspects(round_trips_ms: [u64; 3]) -> Vec<NodeIndex> {
+        let link = |ms| Link { round_trip: Duration::from_millis(ms), ..Link::default() };
+        let links = (0..).zip(round_trips_ms.map(link)).collect();
+        let mut state = State { links, ..State::default() };
+        (0..SUSPECTING_ROUNDS).for_each(|_| state.end_round());
+        state.suspects().into_iter().collect()
+    }
+
+    #[test]
+    fn the_busiest_of_busy_nodes_is_not_suspected_but_a_slow_one_is() {
+        assert!(suspects([10, 15, 200]).is_empty());
+        assert_eq!(suspects([1, 1, 50]), [2]);
+        assert_eq!(suspects([100, 100, 800]), [2]);
     }
 }
