@@ -18,8 +18,10 @@ pub struct Config {
     pub job_bytes_max: usize,
     /// How many jobs gather and run at once. The rest wait their turn.
     pub window_jobs: usize,
-    /// Fewer do while most of them take longer than this to gather their keys.
+    /// Fewer do while most of them take longer than this to gather their keys,
     pub gather_target_ms: u64,
+    /// but no fewer than this worker's share of this many.
+    pub cluster_jobs_min: usize,
     /// A key or a workflow whose jobs all wait longer than this has its excess refused,
     pub delay_target_ms: u64,
     /// though it may always have this many.
@@ -66,6 +68,7 @@ impl Config {
             job_bytes_max: 256 << 20,
             window_jobs: 1024,
             gather_target_ms: 125,
+            cluster_jobs_min: 1 << 15,
             delay_target_ms: 30,
             flow_jobs_min: 64,
             journal_bytes_max: 32 << 20,

@@ -5,6 +5,7 @@ use std::mem;
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::advice::Clue;
+use leaseflow_protocol::roster::View;
 use slab::Slab;
 
 use super::codel::{Codel, INTERVAL_MS};
@@ -345,6 +346,7 @@ impl Admission {
     pub(crate) fn tick(
         &mut self,
         is_queued: impl Fn(JobId) -> bool,
+        view: &View,
         now_ms: u64,
     ) -> Vec<(JobId, &'static str)> {
         let mut dropped = Vec::new();
@@ -352,7 +354,7 @@ impl Admission {
             return dropped;
         }
         self.reviewed_ms = now_ms;
-        self.window.review(self.started > 0);
+        self.window.review(self.started > 0, view.live().count());
         let limited = self.flows.iter().filter(|(_, flow)| flow.codel.limit().is_some()).count();
         let limit_min = (self.limit_min * FULL_FLOORS_MAX).div_ceil(limited.max(FULL_FLOORS_MAX));
         self.flows.retain(|_, flow| {

@@ -6,6 +6,8 @@
 //! slow to gather. The excess then waits in its flow's queue, where [`super::codel`] deals with it.
 //!
 //! - Only jobs that have run count, so a lost worker or a stalled shard narrows nothing.
+//! - A slow link looks the same, and sending less does not mend it. So each worker keeps its share
+//!   of what a whole cluster can bear, and the windows of a few workers never narrow.
 //! - Jobs that are slow to gather are excused from a window that is wide open, but from a narrowed
 //!   one only when they are far slower than the rest. Otherwise it would hold nobody back.
 
@@ -22,6 +24,7 @@ const EXCUSE_TARGETS: u64 = 4;
 pub(super) struct Window {
     jobs: usize,
     jobs_max: usize,
+    cluster_jobs: usize,
     target_ms: u64,
     patience_ms: u64,
     /// Of the jobs that have run since the last review.
@@ -33,8 +36,16 @@ pub(super) struct Window {
 impl Window {
     pub(super) fn new(config: &Config) -> Self {
         let jobs = config.window_jobs.max(1);
-        let (target_ms, patience_ms) = (config.gather_target_ms, config.patience_ms);
-        Self { jobs, jobs_max: jobs, target_ms, patience_ms, quick: 0, slow: 0, slow_intervals: 0 }
+        Self {
+            jobs,
+            jobs_max: jobs,
+            cluster_jobs: config.cluster_jobs_min,
+            target_ms: config.gather_target_ms,
+            patience_ms: config.patience_ms,
+            quick: 0,
+            slow: 0,
+            slow_intervals: 0,
+        }
     }
 
     pub(super) fn jobs(&self) -> usize {
@@ -50,12 +61,13 @@ impl Window {
         *(if round_ms > self.target_ms { &mut self.slow } else { &mut self.quick }) += 1;
     }
 
-    pub(super) fn review(&mut self, is_in_use: bool) {
+    pub(super) fn review(&mut self, is_in_use: bool, workers: usize) {
         let (quick, slow) = (mem::take(&mut self.quick), mem::take(&mut self.slow));
         if slow > quick {
             self.slow_intervals = self.slow_intervals.saturating_add(1);
             if self.slow_intervals >= SLOW_INTERVALS_MIN {
-                self.jobs = (self.jobs - self.jobs / 4).max(JOBS_MIN.min(self.jobs_max));
+                let jobs_min = JOBS_MIN.max(self.cluster_jobs / workers.max(1));
+                self.jobs = (self.jobs - self.jobs / 4).max(jobs_min).min(self.jobs_max);
             }
         } else if quick > 0 || !is_in_use {
             self.slow_intervals = 0;

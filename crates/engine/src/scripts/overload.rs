@@ -248,7 +248,8 @@ fn offer_through_a_bottleneck(world: &mut World, ticks: usize, count: usize) -> 
 
 #[test]
 fn a_congested_network_is_kept_busy_and_is_given_no_backlog() {
-    let mut world = World::new();
+    // As if it were one of hundreds.
+    let mut world = World::with(|config| config.cluster_jobs_min = 0);
     offer_through_a_bottleneck(&mut world, 500, 20);
     let waits_ms = offer_through_a_bottleneck(&mut world, 200, 20);
     let (served, longest_ms) = (waits_ms.len(), waits_ms.into_iter().max().unwrap_or(u64::MAX));
@@ -256,6 +257,23 @@ fn a_congested_network_is_kept_busy_and_is_given_no_backlog() {
 
     offer_through_a_bottleneck(&mut world, 100, 5);
     assert_eq!(offer_through_a_bottleneck(&mut world, 100, 5).len(), 500);
+}
+
+#[test]
+fn one_of_a_few_workers_turns_nothing_away_for_a_link_that_is_only_slow() {
+    let mut world = World::new();
+    world.hold(A, Kind::ClaimReply);
+    let mut requests = Vec::new();
+    for tick in 0..500 {
+        let keys = (0..10).map(|index| format!("{tick}-{index}"));
+        requests.extend(keys.map(|key| world.submit(A, "add", &[&key], None)));
+        world.wait(TICK_MS);
+        if tick % 30 == 0 {
+            world.let_through(A, Kind::ClaimReply);
+        }
+    }
+    world.release(A, Kind::ClaimReply);
+    requests.into_iter().for_each(|ticket| assert_eq!(world.result(ticket), [1]));
 }
 
 #[test]
