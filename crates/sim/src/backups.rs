@@ -30,7 +30,6 @@ pub(crate) struct Backup {
 impl World {
     pub(crate) fn plan_backup(&mut self, delay_us: u64) {
         let shards = self.store.layout().shards();
-        let queues = self.store.layout().shards().filter(|_| self.queue_log.is_some());
         let backup = Backup {
             nonce: self.dice.seed(),
             pause_us_max: self.dice.magnitude(MS..=500 * MS),
@@ -38,7 +37,6 @@ impl World {
             unsettled: None,
             unread: shards
                 .flat_map(|shard| [(shard, Space::User, None), (shard, Space::Id, None)])
-                .chain(queues.map(|shard| (shard, Space::Queue, None)))
                 .collect(),
             values: BTreeMap::new(),
         };
@@ -55,6 +53,11 @@ impl World {
         };
         if backup.opened.is_none() && self.faults.are_on && self.dice.chance(0.5) {
             self.leave_stragglers(backup.pause_us_max);
+        }
+        // It may have been planned before there were queues, and have waited for its turn.
+        if backup.opened.is_none() && held.is_some() && self.queue_log.is_some() {
+            let shards = self.store.layout().shards();
+            backup.unread.extend(shards.map(|shard| (shard, Space::Queue, None)));
         }
         backup.opened = backup.opened.or_else(|| Some((held?, self.history.next_moment())));
         if backup.opened.map(|(cut, _)| cut) != held {
