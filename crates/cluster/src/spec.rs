@@ -233,6 +233,8 @@ impl Spec {
             format!("--port={}", node.peer_address.port()),
             format!("--cluster_name={}", node.name),
             format!("--shared_buffers={}MB", site.machine.store_share(self.stores).cache_mib),
+            // After a crash it would sync each of its files in turn: a minute, on a busy disk.
+            "--recovery_init_sync_method=syncfs".to_owned(),
         ])
     }
 
