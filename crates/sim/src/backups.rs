@@ -69,6 +69,7 @@ impl World {
             if backup.unread.is_empty() {
                 self.tally.add("cuts_read", 1);
                 self.history.snapshots.push(Snapshot { began, values: backup.values });
+                self.queue_log.iter().for_each(|log| log.borrow_mut().notice_cut());
                 return self.apply(Request::Meta(MetaRequest::EndCut { nonce })).map(drop);
             }
             self.read_on(&mut backup, cut)?;

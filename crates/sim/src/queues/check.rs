@@ -19,6 +19,10 @@ const EARLINESS_MS_MAX: u64 = 1200;
 const STANDSTILL_US_MAX: u64 = 20_000 * MS;
 
 impl Log {
+    pub(crate) fn notice_cut(&mut self) {
+        self.excused_from_cuts.push(self.acknowledged.keys().copied().collect());
+    }
+
     /// `tx.now` comes from the worker's own clock, so it cannot show a timer run by a fast one.
     pub(super) fn notice_if_early(&mut self, operation: &Operation, true_ms: u64) {
         let latest_ms = true_ms.saturating_add_signed(self.store_lead_ms) + EARLINESS_MS_MAX;
@@ -90,7 +94,9 @@ impl World {
             }
         }
         let has_window = self.clients.id_window_ms.is_some();
-        self.history.snapshots.iter().try_for_each(|snapshot| check_cut(log, has_window, snapshot))
+        assert_eq!(self.history.snapshots.len(), log.excused_from_cuts.len());
+        let mut cuts = self.history.snapshots.iter().zip(&log.excused_from_cuts);
+        cuts.try_for_each(|(snapshot, excused)| check_cut(log, has_window, snapshot, excused))
     }
 
     fn check_timer(&self, log: &Log, place: Place, scheduled: Option<&(String, u64)>) -> Checked {
@@ -109,9 +115,14 @@ impl World {
     }
 }
 
-/// A cut has each event of just the posts that it has, once, unless that was acknowledged.
+/// A cut has each event of just the posts that it has, once, unless that was acknowledged by then.
 /// And it has each of their timers, unless it has that timer's outcome, or may have forgotten that.
-fn check_cut(log: &Log, has_window: bool, Snapshot { values, .. }: &Snapshot) -> Checked {
+fn check_cut(
+    log: &Log,
+    has_window: bool,
+    Snapshot { values, .. }: &Snapshot,
+    excused: &BTreeSet<Place>,
+) -> Checked {
     let posted = |number| values.get(&Key::user(&posted_key(number))).map(|it| parse::<Posted>(it));
     let (mut events, mut timers) = (BTreeSet::new(), Vec::new());
     for (key, value) in values.iter().filter(|(key, _)| key.space() == Space::Queue) {
@@ -127,7 +138,7 @@ fn check_cut(log: &Log, has_window: bool, Snapshot { values, .. }: &Snapshot) ->
     }
     for (post, scheduled) in log.posts.iter().filter_map(|it| Some((it, posted(it.number)?))) {
         for place in (0..post.topics.len()).map(|event| (post.number, event)) {
-            let is_kept = events.contains(&place) || log.acknowledged.contains_key(&place);
+            let is_kept = events.contains(&place) || excused.contains(&place);
             require!(is_kept, Cut, "it lacks event {place:?}");
         }
         for (id, _) in scheduled.iter().flatten().filter(|_| !has_window) {
