@@ -200,8 +200,23 @@ below the floor. Recent ones catch one more. Two windows are too narrow for chan
 calls. The last two could not be made to show at all, so we cannot say that their guards are tested: a leader that would reuse its epoch
 after a restart, and a reply that the client has in hand just as it hears of a later epoch. The second is caught in the `Keeper` itself.
 
+## 100,000 seeds of the new design
+
+A first 15,000 seeds found that **a backlog which had stopped admission still waited for its write-back interval**, so a
+worker with a tiny journal ran one burst every 500 ms. It is now written back at once.
+
+At 7a7a810, seeds 8,000,000 to 8,099,999 took 16 minutes, and about 150 ms of CPU each. Three failed, and none showed a wrong answer.
+
+- 8010247 and 8019160 had a cut with no timers. That was the simulator's own reader: a backup that was planned before there were
+  queues, and began after, never scanned them. Both pass now.
+- 8010135 is the first item below.
+
 ## Still open
 
+- **A full table of grants is shared out by luck.** In 8010135 it has room for 15, and hundreds of jobs with ticket numbers claim
+  again after each pause. So a job seldom gets all of its keys together, and the burst outlasts the patience. A real table has 64 MiB.
+- Before events were added, 7112559 had a job wait out its 10 s in admission, at an overloaded worker with a window of three.
+  It passes now, but we did not find the cause.
 - A pace is known only once jobs have ended, so a burst that comes sooner is admitted unjudged. 61395 seems to be that: batches
   of one, about 125 answers a second, and some 1,400 requests let in within two seconds. It passes now, but nothing was aimed at it.
 - A ticket's key that many jobs keep as a spare can become hot, and anchor them. We saw that in 128957, and left it.
