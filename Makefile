@@ -25,7 +25,7 @@ test: test-rust test-typescript test-python
 test-rust: setup
 	@scripts/setup servers
 	cargo fmt --all --check
-	planted/run --check
+	tools/planted/run --check
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	cargo test $(CARGO_FLAGS)
 
@@ -55,7 +55,7 @@ $(PYTHON_READY): sdk/python/tests/requirements.txt
 
 ## Plants each known bug in a copy of the source, and checks that it is caught.
 planted: setup
-	planted/run
+	tools/planted/run
 
 ## Checks the dependencies' licences and sources, and then known advisories, which need the network.
 audit: setup

@@ -15,7 +15,7 @@ Only the last was built, so the others lost on argument and not on figures.
 | Escrow as a new kind of lease | Needs its own handoff, recovery and fencing, and a larger model. |
 | **Escrow in ordinary keys** | |
 
-A split counter is a pool, in its own key, and a portion for each worker, in a key of its own. Splitting, refilling and merging are parts of the transactions that need them. So a dead worker's portion is recovered like any key, and the lease protocol did not change. That is also why `crates/model` has no scenario for it.
+A split counter is a pool, in its own key, and a portion for each worker, in a key of its own. Splitting, refilling and merging are parts of the transactions that need them. So a dead worker's portion is recovered like any key, and the lease protocol did not change. That is also why `tools/model` has no scenario for it.
 
 A counter splits only when its uses are spread over workers ([how](#the-stall-at-scale)). A refill is a thirty-second of the pool or less, so portions shrink as the budget does. Once a refill would cover fewer than four takes the counter is merged, and only a plain number ever says "nothing left".
 

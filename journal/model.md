@@ -5,7 +5,7 @@
 The lease protocol has no clock to hide behind, and its mistakes need a pause, a late
 message and a recovery all at once. Random simulation finds those by luck. We also added
 four things to the basic protocol that interact: retirement by shard, redirections,
-removal of deleted keys, and shared read leases. `crates/model` checks them together,
+removal of deleted keys, and shared read leases. `tools/model` checks them together,
 exhaustively within small bounds.
 
 ```sh

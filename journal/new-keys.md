@@ -94,7 +94,7 @@ journals only to name a key's holder, and takes premises on trust. The taker of 
 
 The [model](model.md) has four more scenarios and six more rules, each of which breaks it when left out.
 The simulator gives forecasts, loses them, and loses their leaders, so that some are wrong.
-Besides a short script, the simulator catches each of seven [planted bugs](../planted/bugs.toml).
+Besides a short script, the simulator catches each of seven [planted bugs](../tools/planted/bugs.toml).
 
 Three sweeps of the simulator were made as the code around this changed, 120,000 seeds in all. None broke
 a promise of safety. Two seeds failed on progress: 9765 in the first, and 147574 in the third. In both, a backlog

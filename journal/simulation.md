@@ -3,7 +3,7 @@
 ## The problem
 
 The model checks the protocol, and `verify` checks real processes. Neither runs the real
-engine through thousands of rare orderings. `crates/sim` does: the engine and the store's
+engine through thousands of rare orderings. `tools/sim` does: the engine and the store's
 state machines have no I/O, so a whole cluster fits in one thread and one seed.
 
 ```sh

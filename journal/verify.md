@@ -123,7 +123,7 @@ commits and 11 faults. Both kept every promise. No hour has been run with it.
 
 ## Planted bugs, whole
 
-With a build for each bug, `planted/run` took 34 minutes from nothing on the busy 32-core machine, and 13 with the builds of an earlier run.
+With a build for each bug, `tools/planted/run` took 34 minutes from nothing on the busy 32-core machine, and 13 with the builds of an earlier run.
 The first whole run missed one bug of 74, `horizon-not-inherited`, which the seeds did not show. It now has a test of its own.
 
 Nearly all of that was compiling. So the copy now has all the bugs at once, as *mutant schemata* (Untch, Offutt and Harrold, 1993): a function
