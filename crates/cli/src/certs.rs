@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use leaseflow_tls::Authority;
+use leaseflow_net::tls::Authority;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {

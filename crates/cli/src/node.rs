@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use leaseflow_access::Hosts;
-use leaseflow_tls::Transport;
+use leaseflow_net::access::Hosts;
+use leaseflow_net::tls::Transport;
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]

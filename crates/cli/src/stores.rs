@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
+use leaseflow_net::tls::Transport;
 use leaseflow_store::{Client, GroupCounts, NodeIndex, Progress, Shape};
-use leaseflow_tls::Transport;
 
 use crate::process::stop_requested;
 

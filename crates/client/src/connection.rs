@@ -8,8 +8,8 @@ use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::batch::{FRAME_BYTES_MAX, Return};
-use leaseflow_wire::{Reader, Writer};
 use parking_lot::Mutex;
 use reqwest::Upgraded;
 use tokio::io::{ReadHalf, WriteHalf};
@@ -182,7 +182,10 @@ impl Shared {
         self.fail_if(|waiting| waiting.sent, Problem::new(Code::Unavailable, message));
     }
 
-    async fn read(&self, source: ReadHalf<Upgraded>) -> Result<Infallible, leaseflow_wire::Error> {
+    async fn read(
+        &self,
+        source: ReadHalf<Upgraded>,
+    ) -> Result<Infallible, leaseflow_net::wire::Error> {
         let mut reader = Reader::new(source, FRAME_BYTES_MAX);
         loop {
             let mut next = Some(reader.next().await?);
@@ -200,7 +203,10 @@ impl Shared {
         }
     }
 
-    async fn write(&self, sink: WriteHalf<Upgraded>) -> Result<Infallible, leaseflow_wire::Error> {
+    async fn write(
+        &self,
+        sink: WriteHalf<Upgraded>,
+    ) -> Result<Infallible, leaseflow_net::wire::Error> {
         let mut writer = Writer::new(sink);
         let mut calls = Vec::new();
         loop {

@@ -32,7 +32,7 @@ impl Credentials {
         if !url.get(..6).is_some_and(|scheme| scheme.eq_ignore_ascii_case("https:")) {
             return Ok(builder);
         }
-        let tls = leaseflow_tls::client_config(self.ca.as_deref(), self.tls_dir.as_deref());
+        let tls = leaseflow_net::tls::client_config(self.ca.as_deref(), self.tls_dir.as_deref());
         let tls = tls.map_err(|error| Error::Address(error.to_string()))?;
         let mut headers = HeaderMap::new();
         if let Some(token) = self.token.as_deref().map(str::trim).filter(|it| !it.is_empty()) {

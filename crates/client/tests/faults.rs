@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use leaseflow_client::{Answer, Client, Code, Connection, Error, Operation, Outcome, Problem};
+use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
-use leaseflow_wire::{Reader, Writer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};

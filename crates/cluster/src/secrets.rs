@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use leaseflow_client::{Client, Credentials, Scope, TokenSpec};
-use leaseflow_tls::Authority;
+use leaseflow_net::tls::Authority;
 
 use crate::{Cluster, Node};
 

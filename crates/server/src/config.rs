@@ -2,9 +2,9 @@
 
 use std::net::SocketAddr;
 
-use leaseflow_access::Hosts;
+use leaseflow_net::access::Hosts;
+use leaseflow_net::tls::Transport;
 use leaseflow_protocol::roster::Profile;
-use leaseflow_tls::Transport;
 
 /// How to start a [`Worker`](crate::Worker).
 #[derive(Clone, Debug)]

@@ -55,7 +55,7 @@ impl Frames {
 
     fn push(&mut self, message: &impl Serialize) {
         let before = self.excess_bytes();
-        leaseflow_wire::encode(message, &mut self.bytes);
+        leaseflow_net::wire::encode(message, &mut self.bytes);
         if self.excess_bytes() > 0 {
             self.backlog.0.fetch_add(self.excess_bytes() - before, Relaxed);
         }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use leaseflow_access::Caller;
 use leaseflow_engine::{Queues, Room};
+use leaseflow_net::access::Caller;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::roster::View;

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use leaseflow_access::Hosts;
-use leaseflow_tls::Transport;
+use leaseflow_net::access::Hosts;
+use leaseflow_net::tls::Transport;
 
 use crate::FORMAT;
 use crate::directory::Directory;

@@ -11,7 +11,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use itertools::Itertools;
-use leaseflow_access::{Keyring, guard};
+use leaseflow_net::access::{Keyring, guard};
 use leaseflow_protocol::access::Need;
 use tokio::net::TcpListener;
 
@@ -23,8 +23,9 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 pub(crate) async fn serve(listener: TcpListener, config: &NodeConfig, watch: Arc<Watch>) {
     let is_secured = config.transport.is_secured();
     let router = router(watch, is_secured);
-    let serve =
-        |router| leaseflow_access::serve(listener, config.transport.clone(), config.hosts, router);
+    let serve = |router| {
+        leaseflow_net::access::serve(listener, config.transport.clone(), config.hosts, router)
+    };
     if !is_secured {
         return serve(router).await;
     }

@@ -1,6 +1,6 @@
 //! What a node counts, for Prometheus.
 
-use leaseflow_access::register_process;
+use leaseflow_net::access::register_process;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;

@@ -11,8 +11,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use leaseflow_machines::Epoch;
+use leaseflow_net::tls::{Stream, Transport};
 use leaseflow_protocol::Value;
-use leaseflow_tls::{Stream, Transport};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
@@ -38,8 +38,8 @@ const MOVE_TIMEOUT: Duration = Duration::from_secs(6);
 /// Frees the connections of machines that vanished.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
-pub(crate) type Reader = leaseflow_wire::Reader<ReadHalf<Socket>>;
-pub(crate) type Writer = leaseflow_wire::Writer<WriteHalf<Socket>>;
+pub(crate) type Reader = leaseflow_net::wire::Reader<ReadHalf<Socket>>;
+pub(crate) type Writer = leaseflow_net::wire::Writer<WriteHalf<Socket>>;
 type Socket = Either<Stream, Box<dyn Pipe>>;
 
 /// Stands in for a socket, within a process or in a simulation.

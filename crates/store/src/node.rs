@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use leaseflow_tls::{Port, Transport};
+use leaseflow_net::tls::{Port, Transport};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
 

@@ -13,9 +13,9 @@ use anyhow::{Context, Result, anyhow, bail};
 use futures::FutureExt;
 use futures::future::{join, select_ok};
 use leaseflow_client::{Code, Credentials, Problem, Status};
+use leaseflow_net::tls::Transport;
 use leaseflow_protocol::overview::{HeldKey, Overview};
 use leaseflow_store::{Client, NodeIndex, NodeStatus};
-use leaseflow_tls::Transport;
 use serde::{Deserialize, Serialize};
 
 use crate::remote::Remote;

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use leaseflow_net::tls::Transport;
 use leaseflow_postgres::{Durability, Error, PostgresStore};
 use leaseflow_protocol::store::{Store, Unavailable};
 use leaseflow_store::{Client, ClusterId};
-use leaseflow_tls::Transport;
 
 /// Keeps a password out of the command line, which other users can read.
 const PASSWORD_VARIABLE: &str = "PGPASSWORD";

@@ -12,9 +12,9 @@ use axum::http::StatusCode;
 use axum::http::header::CONNECTION;
 use axum::routing::get;
 use axum::{Json, Router};
-use leaseflow_access::{Hosts, serve};
+use leaseflow_net::access::{Hosts, serve};
+use leaseflow_net::tls::Transport;
 use leaseflow_server::StartError;
-use leaseflow_tls::Transport;
 use serde_json::json;
 use tokio::net::TcpListener;
 

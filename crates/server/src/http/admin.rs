@@ -6,7 +6,7 @@ use axum::extract::{Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use leaseflow_access::Caller;
+use leaseflow_net::access::Caller;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::admin::{Deployed, Deployments, KeyPage, Lease, Status};
 use leaseflow_protocol::limits::{

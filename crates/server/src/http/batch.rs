@@ -13,11 +13,11 @@ use axum::extract::{Request as HttpRequest, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use hyper_util::rt::TokioIo;
-use leaseflow_access::Caller;
+use leaseflow_net::access::Caller;
+use leaseflow_net::wire::Reader;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, UPGRADE};
 use leaseflow_protocol::request::{Answer, Code};
-use leaseflow_wire::Reader;
 use tokio::io::AsyncRead;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -66,7 +66,7 @@ async fn read(
     caller: &Caller,
     source: impl AsyncRead + Unpin,
     outbox: &Arc<Outbox>,
-) -> Result<Infallible, leaseflow_wire::Error> {
+) -> Result<Infallible, leaseflow_net::wire::Error> {
     let mut reader = Reader::new(source, FRAME_BYTES_MAX);
     loop {
         outbox.wait_for_room().await;
@@ -85,7 +85,7 @@ fn submit_group(
     outbox: &Arc<Outbox>,
     mut call: Call,
     reader: &mut Reader<impl AsyncRead + Unpin>,
-) -> Result<ControlFlow<()>, leaseflow_wire::Error> {
+) -> Result<ControlFlow<()>, leaseflow_net::wire::Error> {
     let (received, rights, mut intake) = (Instant::now(), caller.rights(), Intake::new(shell));
     let may_read = rights.allow(Need::Read);
     loop {

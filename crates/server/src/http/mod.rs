@@ -25,8 +25,8 @@ use axum::routing::{delete, get, post, put};
 use axum::{Extension, Router};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use leaseflow_access::{Entrance, Keyring, bounded_http, guard};
-use leaseflow_tls::Port;
+use leaseflow_net::access::{Entrance, Keyring, bounded_http, guard};
+use leaseflow_net::tls::Port;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, OwnedSemaphorePermit};
 

@@ -7,7 +7,7 @@ use axum::Extension;
 use axum::extract::{Request as HttpRequest, State};
 use axum::http::{HeaderMap, Uri};
 use axum::response::Response;
-use leaseflow_access::Caller;
+use leaseflow_net::access::Caller;
 use leaseflow_protocol::Id;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::limits::ARGUMENTS_BYTES_MAX;

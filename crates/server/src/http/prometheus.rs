@@ -1,7 +1,7 @@
 //! What `/metrics` says. The engine's and the driver's plain counters are copied at each scrape.
 
-use leaseflow_access::register_process;
 use leaseflow_engine::Counter as EngineCounter;
+use leaseflow_net::access::register_process;
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::overview::WorkflowCounts;
 use prometheus_client::encoding::text::encode;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, Uri};
-use leaseflow_access::tokens;
+use leaseflow_net::access::tokens;
 use leaseflow_protocol::access::{NewToken, TokenSpecs};
 
 use super::deadlines::{STORE_IS_LATE, by, deadline};

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use leaseflow_access::Usage;
 use leaseflow_engine::Counter;
+use leaseflow_net::access::Usage;
 use leaseflow_protocol::overview::{Vitals, WorkflowCounts};
 use tokio::time::{sleep, timeout};
 

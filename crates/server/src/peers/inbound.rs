@@ -5,8 +5,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leaseflow_tls::Port;
-use leaseflow_wire::{Error, Reader, Writer};
+use leaseflow_net::tls::Port;
+use leaseflow_net::wire::{Error, Reader, Writer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use leaseflow_wire::{Error, Writer};
+use leaseflow_net::wire::{Error, Writer};
 use tokio::time::timeout;
 
 use super::frames::Frame;

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use leaseflow_client::{Answer, Code, Connection, Operation, Outcome, Problem, Value};
+use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
-use leaseflow_wire::{Reader, Writer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 

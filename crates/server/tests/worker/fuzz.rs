@@ -39,7 +39,7 @@ async fn say(mut stream: TcpStream, bytes: &[u8]) {
 
 fn frame(message: &impl serde::Serialize) -> Vec<u8> {
     let mut bytes = Vec::new();
-    leaseflow_wire::encode(message, &mut bytes);
+    leaseflow_net::wire::encode(message, &mut bytes);
     bytes
 }
 

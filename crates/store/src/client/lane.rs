@@ -211,7 +211,7 @@ impl Driver {
 async fn transmit(
     mut writer: Writer,
     mut unsent: mpsc::UnboundedReceiver<Arc<Queued>>,
-) -> Result<(), leaseflow_wire::Error> {
+) -> Result<(), leaseflow_net::wire::Error> {
     while let Some(request) = unsent.recv().await {
         writer.push(&request.call);
         while writer.queued_bytes() < FLUSH_BYTES

@@ -68,7 +68,7 @@ impl Link {
         if self.unsent.is_empty() {
             self.wake.notify_one();
         }
-        leaseflow_wire::encode(&call, &mut self.unsent);
+        leaseflow_net::wire::encode(&call, &mut self.unsent);
     }
 }
 

@@ -21,8 +21,8 @@ use std::time::Duration;
 use futures::future::{self, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use leaseflow_net::tls::Transport;
 use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, Store, Unavailable};
-use leaseflow_tls::Transport;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::rearrange::Progress;

@@ -66,7 +66,7 @@ impl Replica {
     }
 }
 
-async fn gather(reader: &mut Reader) -> Result<(Vec<Call>, usize), leaseflow_wire::Error> {
+async fn gather(reader: &mut Reader) -> Result<(Vec<Call>, usize), leaseflow_net::wire::Error> {
     let first: Call = reader.next().await?;
     let mut bytes = request_bytes(&first.order);
     let mut calls = vec![first];

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use leaseflow_client::Credentials;
 use leaseflow_cluster::{Node, Role};
-use leaseflow_tls::{NODE_NAME, client_config};
+use leaseflow_net::tls::{NODE_NAME, client_config};
 use reqwest::Method;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -18,12 +18,12 @@ use crate::harness::{Api, Place, eventually, leaseflow};
 /// Greets in a format that never was. Whoever has been let in is told so in words.
 async fn is_answered(node: &Node, stream: impl AsyncRead + AsyncWrite) -> bool {
     let (source, sink) = tokio::io::split(stream);
-    let mut writer = leaseflow_wire::Writer::new(sink);
+    let mut writer = leaseflow_net::wire::Writer::new(sink);
     match node.role {
         Role::Worker => writer.push(&(0_u32, "cluster", "sender")),
         Role::Store => writer.push(&(*b"lf-store", 0_u32)),
     }
-    let mut reader = leaseflow_wire::Reader::new(source, 4096);
+    let mut reader = leaseflow_net::wire::Reader::new(source, 4096);
     writer.flush().await.is_ok() && reader.next::<Result<(), String>>().await.is_ok()
 }
 

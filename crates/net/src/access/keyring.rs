@@ -140,7 +140,7 @@ mod tests {
     use leaseflow_protocol::store::{Layout, PendingReply, Unavailable};
 
     use super::*;
-    use crate::tokens;
+    use crate::access::tokens;
 
     /// Has nothing to answer with once it is cut off.
     struct Reachable(Layout, Mutex<Option<MemoryStore>>);

@@ -12,7 +12,7 @@ use axum::http::{Method, Request};
 use axum::response::Response;
 use leaseflow_protocol::request::{Code, Problem};
 
-use crate::guard::refusal;
+use crate::access::guard::refusal;
 
 /// The names by which a node may be called.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::{AUTHORITIES_FILE, Authority, NODE_FILE, NODE_NAME, Port, Stream, Transport};
+use crate::tls::{AUTHORITIES_FILE, Authority, NODE_FILE, NODE_NAME, Port, Stream, Transport};
 
 /// Only a test that is going to fail waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);

@@ -1,6 +1,6 @@
 //! Who may do what at a node's HTTP port.
 //!
-//! A node is *open* or *secured*, as its [`Transport`](leaseflow_tls::Transport) is.
+//! A node is *open* or *secured*, as its [`Transport`](crate::tls::Transport) is.
 //! An open node trusts whoever can reach it. A secured one asks each call for a
 //! token with the right scope, or for a node's certificate, which allows everything:
 //! its holder could write to the store directly. That is how the first token is made.

@@ -11,7 +11,7 @@
 //! A *node's certificate* is one that a trusted authority signed, that has the name
 //! [`NODE_NAME`], and that is not revoked. Only the holder of one can be at either
 //! end of a peer connection, and that stays true while the connection is open.
-//! What a client may do once connected is left to `leaseflow-access`.
+//! What a client may do once connected is left to `access`.
 
 mod authority;
 mod listener;

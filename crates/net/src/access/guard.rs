@@ -18,8 +18,8 @@ use leaseflow_protocol::access::{Need, TokenHash};
 use leaseflow_protocol::request::{Code, Problem};
 use serde_json::json;
 
-use crate::keyring::Basis;
-use crate::{Keyring, Rights, tokens};
+use crate::access::keyring::Basis;
+use crate::access::{Keyring, Rights, tokens};
 
 /// How long a refused call's body is read for. Closing a socket on unread bytes
 /// resets it, and the client would see that instead of the reason.

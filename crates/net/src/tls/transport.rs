@@ -20,9 +20,9 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
-use crate::Error;
-use crate::listener::{Probation, outside_reserve};
-use crate::trust::{Files, Trust, node_name};
+use crate::tls::Error;
+use crate::tls::listener::{Probation, outside_reserve};
+use crate::tls::trust::{Files, Trust, node_name};
 
 const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

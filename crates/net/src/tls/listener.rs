@@ -18,7 +18,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 
-use crate::{Port, Stream, Transport};
+use crate::tls::{Port, Stream, Transport};
 
 const PROBATIONS_MAX: u64 = 4096;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);

@@ -19,7 +19,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
 
-use crate::{AUTHORITIES_FILE, Error, NODE_FILE, NODE_NAME, REVOKED_FILE};
+use crate::tls::{AUTHORITIES_FILE, Error, NODE_FILE, NODE_NAME, REVOKED_FILE};
 
 /// One file, as it was at one moment.
 #[derive(Clone, PartialEq, Eq)]

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
+use crate::tls::{Port, Stream, Transport};
 use axum::Router;
 use axum::response::Response;
 use futures::StreamExt;
@@ -13,12 +14,11 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use leaseflow_tls::{Port, Stream, Transport};
 use tokio::net::TcpListener;
 
-use crate::Hosts;
-use crate::browsers::turn_away_other_origins;
-use crate::guard::FromNode;
+use crate::access::Hosts;
+use crate::access::browsers::turn_away_other_origins;
+use crate::access::guard::FromNode;
 
 const HEAD_BYTES_MAX: usize = 64 << 10;
 /// Longer than clients' pools keep a connection, so that they are the ones to close it.
