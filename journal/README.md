@@ -15,7 +15,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [Forecasts](new-keys.md), which soft claims replaced
 - [Counters](counters.md): one key that outruns one thread
 - [Learned routes](learned-routes.md): skipping the hop
-- [A consistent cut](consistent-cut.md), without stopping commits
+- [A consistent snapshot](consistent-cut.md), without stopping commits
 - [Forgetting ids](id-window.md), with no trust in clocks
 - [Events and timers](events.md): queues made of ordinary keys
 

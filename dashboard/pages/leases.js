@@ -24,7 +24,7 @@ export const draw = ({ overview, history, moves }) => [
       series("lent", "accent", "loans"),
       series("moved to their users", "violet", "affinity_moves"),
       series("shed", "bad", "sheds"),
-      series("shared", "blue", "shares"),
+      series("shared", "blue", "read_leases"),
     ]),
   ),
   moves.length > 0 &&

@@ -1,4 +1,4 @@
-//! `leaseflow backup`: one consistent cut, in one file.
+//! `leaseflow backup`: one consistent snapshot, in one file.
 //!
 //! The file gets its name only once it is on disk and has been read back, so a
 //! failed backup never takes the place of a good one.

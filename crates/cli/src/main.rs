@@ -74,7 +74,7 @@ enum Command {
     Import(import::Args),
     /// Print every key as JSON lines.
     Export(export::Args),
-    /// Save every key and id, and the deployment, at one consistent cut.
+    /// Save every key and id, and the deployment, at one consistent snapshot.
     Backup(backup::Args),
     /// Load a backup into an empty cluster of any size.
     Restore(restore::Args),

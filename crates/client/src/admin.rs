@@ -67,7 +67,7 @@ impl Client {
         parse(self.request(Method::GET, &path, Bytes::new()).await?).await
     }
 
-    /// Every user key, as JSON lines of `{"key", "value"}`, at one consistent cut
+    /// Every user key, as JSON lines of `{"key", "value"}`, at one consistent snapshot
     /// that has every write acknowledged before the call. Chunks may end in the middle
     /// of a line. The export is complete only if the stream ends without an error.
     pub async fn export(&self) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {

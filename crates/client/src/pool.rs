@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use leaseflow_protocol::advice::{Advice, Clue, clues};
+use leaseflow_protocol::advice::{Advice, ArgumentHash, argument_hashes};
 use parking_lot::RwLock;
 
 use crate::{Answer, Connection, Operation};
@@ -31,23 +31,27 @@ struct Route {
 pub(crate) struct Routes {
     /// Advice to go anywhere else is ignored.
     workers: HashMap<String, usize>,
-    learned: RwLock<HashMap<Clue, Route>>,
+    learned: RwLock<HashMap<ArgumentHash, Route>>,
 }
 
 impl Routes {
-    pub(crate) fn learn(&self, Advice { clue, url, strength }: Advice) {
+    pub(crate) fn learn(&self, Advice { argument_hash, url, strength }: Advice) {
         let Some(&worker) = self.workers.get(url.trim_end_matches('/')) else { return };
         let mut learned = self.learned.write();
         if learned.len() >= ROUTES_MAX {
             learned.clear();
         }
-        learned.insert(clue, Route { worker, strength, expires: Instant::now() + ROUTE_LIFETIME });
+        learned.insert(
+            argument_hash,
+            Route { worker, strength, expires: Instant::now() + ROUTE_LIFETIME },
+        );
     }
 
     fn choose(&self, operation: &Operation) -> Option<usize> {
         let Operation::Run { workflow, arguments, .. } = operation else { return None };
         let learned = Some(self.learned.read()).filter(|learned| !learned.is_empty())?;
-        let routes = clues(workflow, arguments).filter_map(|(clue, _)| learned.get(&clue));
+        let routes = argument_hashes(workflow, arguments)
+            .filter_map(|(argument_hash, _)| learned.get(&argument_hash));
         let fresh = routes.filter(|route| Instant::now() < route.expires);
         fresh.max_by_key(|route| route.strength).map(|route| route.worker)
     }

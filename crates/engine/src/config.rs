@@ -1,6 +1,6 @@
 //! Every bound and interval that the engine works within.
 
-use leaseflow_protocol::roster::Profile;
+use leaseflow_protocol::membership::Profile;
 
 /// How a worker is set up. Any values are safe, and change only its speed.
 #[derive(Clone, Debug)]
@@ -37,14 +37,14 @@ pub struct Config {
     pub appends_in_flight_max: usize,
     /// Keys in one claim, or in one write-back while that is keeping up.
     pub call_keys_max: usize,
-    /// The longest that a durable fact waits to be written back.
+    /// The longest that a durable after-image waits to be written back.
     pub write_back_delay_ms_max: u64,
 
     /// How long a waiting workflow keeps a key from leaving. It at least
     /// doubles each time that was not enough.
     pub patience_ms: u64,
     /// How long to wait for another worker before asking again.
-    pub ask_timeout_ms: u64,
+    pub peer_timeout_ms: u64,
     /// Hot keys that are tracked, here and elsewhere.
     pub hot_keys_max: usize,
     /// A hot key is shared only if it has this many uses for each write.
@@ -78,7 +78,7 @@ impl Config {
             call_keys_max: 128,
             write_back_delay_ms_max: 500,
             patience_ms: 20,
-            ask_timeout_ms: 250,
+            peer_timeout_ms: 250,
             hot_keys_max: 1 << 14,
             uses_per_write_min: 32,
             births_per_second_max: 100,

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::roster::View;
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::Layout;
 
 use crate::commit::Commit;
 use crate::config::Config;
-use crate::cuts::Cuts;
 use crate::message::Message;
 use crate::peers::Peers;
 use crate::placement::Placement;
+use crate::snapshots::Snapshots;
 use crate::stats::Stats;
 
 /// One tenure's surroundings, and its lower parts, none of which knows of the others' users.
@@ -23,7 +23,7 @@ pub(crate) struct Context {
     pub now_ms: u64,
     pub stats: Stats,
     pub commit: Commit,
-    pub cuts: Cuts,
+    pub snapshots: Snapshots,
     pub peers: Peers,
     pub placement: Placement,
 }

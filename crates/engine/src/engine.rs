@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::Code;
-use leaseflow_protocol::roster::{DeploymentId, View};
 use leaseflow_protocol::store::{Layout, MetaRequest, Reply, Request, Unavailable};
 use leaseflow_protocol::{Key, Record, Tenure};
 
 use crate::action::{Action, Call, Purpose};
-use crate::admission::Room;
+use crate::admission::Quotas;
 use crate::config::{Config, TICK_MS};
 use crate::coordinator::Coordinator;
 use crate::execute::Executed;
@@ -217,7 +217,7 @@ impl Engine {
         (self.now_ms / TICK_MS + 1) * TICK_MS
     }
 
-    /// The roster, as last heard. It has every tenure that a message is sent to.
+    /// The membership service, as last heard. It has every tenure that a message is sent to.
     pub fn view(&self) -> &Arc<View> {
         &self.membership.view
     }
@@ -235,7 +235,7 @@ impl Engine {
     }
 
     /// Counts what the shell has turned away, and tells it how much room there is now.
-    pub fn renew(&mut self, room: &mut Room) {
+    pub fn renew(&mut self, room: &mut Quotas) {
         self.stats.add(Counter::Overloaded, room.refused());
         *room = self.current.as_mut().map(|current| current.renew(room)).unwrap_or_default();
     }
@@ -258,8 +258,8 @@ impl Engine {
     }
 
     /// The state of `key` that workflows here would read under a read lease, if there is one.
-    pub fn share_of(&self, key: &Key) -> Option<&Record> {
-        self.current.as_ref()?.share_of(key)
+    pub fn read_lease_of(&self, key: &Key) -> Option<&Record> {
+        self.current.as_ref()?.read_lease_of(key)
     }
 
     /// A bit for each of this tenure's outboxes that has been written since the last call.

@@ -29,7 +29,7 @@ pub(crate) struct Job {
     /// For how long into a round of gathering it keeps its keys from younger jobs.
     pub patience_ms: u64,
     /// It has had a hot key, and so has its flow for good.
-    pub has_anchor: bool,
+    pub has_hot_key: bool,
     /// Admission has started it, so it does not queue again for another round.
     pub has_turn: bool,
     /// Its keys depend on values that others keep changing, so they must wait for it.

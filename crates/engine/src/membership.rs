@@ -1,13 +1,13 @@
-//! A worker's standing with the roster.
+//! A worker's standing with the membership service.
 //!
 //! This outlives any one tenure: a worker that has been fenced begins another.
 
 use std::mem;
 use std::sync::Arc;
 
-use leaseflow_protocol::roster::{Changes, DeploymentId, Renewal, Stall, View};
+use leaseflow_protocol::membership::{Changes, DeploymentId, Renewal, Stall, View};
 use leaseflow_protocol::store::MetaRequest;
-use leaseflow_protocol::{Cut, Tenure};
+use leaseflow_protocol::{SnapshotEpoch, Tenure};
 
 use crate::config::Config;
 
@@ -17,9 +17,9 @@ const EARLY_CALLS_PER_SECOND_MAX: u64 = 2000;
 /// What a renewal needs to know of the current tenure.
 pub(crate) trait Renewing {
     fn tenure(&self) -> Tenure;
-    /// The latest cut with everything before it durable.
-    fn durable_cut(&self) -> Cut;
-    /// Whether news from the roster is expected.
+    /// The latest snapshot with everything before it durable.
+    fn durable_snapshot(&self) -> SnapshotEpoch;
+    /// Whether news from the membership service is expected.
     fn awaits_view(&self) -> bool;
     /// The tenures that are silent, and those that are gone.
     fn complaints(&self) -> (Vec<Tenure>, Vec<Tenure>);
@@ -37,9 +37,9 @@ pub(crate) struct Membership {
     pub nonce: u64,
     called_ms: Option<u64>,
     is_hurried: bool,
-    /// The cut that was last reported.
-    cut: Cut,
-    /// Whether the roster has replied since the last call.
+    /// The snapshot that was last reported.
+    snapshot: SnapshotEpoch,
+    /// Whether the membership service has replied since the last call.
     is_answered: bool,
 }
 
@@ -53,7 +53,7 @@ impl Membership {
             nonce: seed,
             called_ms: None,
             is_hurried: false,
-            cut: Cut::default(),
+            snapshot: SnapshotEpoch::default(),
             is_answered: true,
         }
     }
@@ -93,8 +93,8 @@ impl Membership {
         self.is_answered = true;
     }
 
-    /// The next call to the roster. It does not wait for the last, which may be lost.
-    /// But only a roster that keeps up is called early, or hundreds of hurried workers
+    /// The next call to the membership service. It does not wait for the last, which may be lost.
+    /// But only a membership service that keeps up is called early, or hundreds of hurried workers
     /// would bury it for good.
     pub(crate) fn poll(
         &mut self,
@@ -102,8 +102,8 @@ impl Membership {
         config: &Config,
         current: Option<&dyn Renewing>,
     ) -> Option<MetaRequest> {
-        let cut = current.map_or(self.cut, Renewing::durable_cut);
-        self.is_hurried |= mem::replace(&mut self.cut, cut) < cut;
+        let snapshot = current.map_or(self.snapshot, Renewing::durable_snapshot);
+        self.is_hurried |= mem::replace(&mut self.snapshot, snapshot) < snapshot;
         let (usual_ms, workers) = (config.renew_interval_ms(), self.view.members.len() as u64);
         let interval_ms = match self.is_answered {
             true if self.is_hurried => 0,
@@ -123,18 +123,26 @@ impl Membership {
         let (silent, gone) = current.complaints();
         let revision = if self.wants_whole_view { 0 } else { self.view.revision };
         let (tenure, serving, stall) = (current.tenure(), self.serving, current.stall());
-        Some(MetaRequest::Renew(Renewal { tenure, revision, serving, cut, silent, gone, stall }))
+        Some(MetaRequest::Renew(Renewal {
+            tenure,
+            revision,
+            serving,
+            snapshot,
+            silent,
+            gone,
+            stall,
+        }))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use leaseflow_protocol::roster::Profile;
+    use leaseflow_protocol::membership::Profile;
 
     use super::*;
 
     #[test]
-    fn a_roster_that_has_not_answered_is_not_called_early() {
+    fn a_membership_that_has_not_answered_is_not_called_early() {
         let (name, url, peer_address) = Default::default();
         let profile = Profile { name, url, peer_address, lease_timeout_ms: 2000 };
         let (config, mut membership) = (Config::new(profile), Membership::new(0));

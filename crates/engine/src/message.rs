@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::request::Answer;
-use leaseflow_protocol::{Cut, Key, Record, Stamp, Tenure, Token};
+use leaseflow_protocol::{FencingToken, Key, Record, SnapshotEpoch, Stamp, Tenure};
 use serde::{Deserialize, Serialize};
 
 use crate::execute::Want;
 use crate::ids::{Attempt, JobId, Priority};
-use crate::placement::{Load, Notice, Placement, Pull, Reason, Terms, Usage};
+use crate::placement::{Load, Notice, Placement, Reason, Terms, Usage, Weight};
 use crate::submission::Submission;
 
 /// A message from one tenure to another. The shell looks only at the addresses.
@@ -20,8 +20,8 @@ pub struct Envelope {
     pub to: Tenure,
     /// How much the sender has to do.
     pub(crate) load: Load,
-    /// The latest cut that the sender has entered.
-    pub(crate) cut: Cut,
+    /// The latest snapshot that the sender has entered.
+    pub(crate) snapshot: SnapshotEpoch,
     pub(crate) message: Message,
 }
 
@@ -34,11 +34,11 @@ impl Envelope {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Ask(Key, Ask),
-    /// What became of an ask.
-    Reply(Key, Attempt, Box<AskReply>),
-    /// Stop reading the key from your cache, as of any share up to this stamp.
-    Recall(Key, Stamp),
+    LeaseRequest(Key, LeaseRequest),
+    /// What became of a lease request.
+    Reply(Key, Attempt, Box<LeaseReply>),
+    /// Stop reading the key from your cache, as of any read lease up to this stamp.
+    Revoke(Key, Stamp),
     Released(Key, Stamp),
     /// Run this. Numbers rise, so that a repeat can be dropped.
     Forward {
@@ -62,7 +62,10 @@ pub(crate) enum Message {
 impl Message {
     /// Whether the receiver is expected to say something back.
     pub(crate) fn is_question(&self) -> bool {
-        matches!(self, Self::Ask(..) | Self::Recall(..) | Self::Forward { .. } | Self::Ping)
+        matches!(
+            self,
+            Self::LeaseRequest(..) | Self::Revoke(..) | Self::Forward { .. } | Self::Ping
+        )
     }
 
     /// Whether it shows that messages get through both ways.
@@ -81,7 +84,7 @@ pub(crate) struct Task {
     /// Where the client sent it.
     pub entry: Tenure,
     pub hops: u8,
-    pub setbacks: u8,
+    pub restarts: u8,
 }
 
 impl Task {
@@ -99,15 +102,15 @@ impl Task {
 
 /// A request for a key's lease. One that is still waiting travels with the key.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Ask {
+pub(crate) struct LeaseRequest {
     pub from: Tenure,
     pub attempt: Attempt,
     /// The token under which the asker believes that the key is held.
-    pub token: Token,
+    pub token: FencingToken,
     pub terms: Terms,
 }
 
-impl Ask {
+impl LeaseRequest {
     /// The lowest goes first. A forward that is repeated leaves copies of one
     /// request at two workers, and without a tie-break each would give way for ever.
     pub(crate) fn rank(&self) -> (Priority, Tenure) {
@@ -117,21 +120,21 @@ impl Ask {
 
 /// Every record in a reply is durable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum AskReply {
+pub(crate) enum LeaseReply {
     Grant(Grant),
-    /// You may read this from your cache until it is recalled.
-    Share(Record),
+    /// You may read this from your cache until it is revoked.
+    ReadLease(Record),
     /// I do not hold the key. This is the last that I know of it.
     Moved(Record),
     /// The key stays here: send the work.
-    Stay(Pull),
+    Stay(Weight),
 }
 
 /// A lease, with all that its last holder knew about who wants it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Grant {
     pub record: Record,
-    pub asks: Vec<Ask>,
+    pub requests: Vec<LeaseRequest>,
     pub heat: f32,
     pub usage: Option<(Usage, Reason)>,
 }

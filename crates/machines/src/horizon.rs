@@ -1,7 +1,7 @@
 //! Moving the id window's horizon.
 //!
 //! The horizon trails the wall clock, but never runs much faster than the
-//! roster's own. So a wall clock that leaps ahead, and is put right, costs only
+//! membership service's own. So a wall clock that leaps ahead, and is put right, costs only
 //! a little of the window. Ids are forgotten up to a horizon only once every
 //! member has heard of it, and so refuses the requests that they belonged to.
 
@@ -24,7 +24,7 @@ pub(crate) struct Horizon {
     set_in: u64,
     /// The first with this horizon.
     moved_in: u64,
-    /// By the roster's clock.
+    /// By the membership service's clock.
     moved_ms: u64,
 }
 

@@ -5,20 +5,20 @@
 //! the same requests agree, and the simulator runs the very code that the store
 //! does. No request, however malformed, causes a panic.
 
-mod cuts;
 mod horizon;
 mod journals;
+mod membership;
 mod memory;
 mod meta;
 mod records;
-mod roster;
+mod snapshots;
 mod table;
 
 pub use journals::Journals;
 pub use memory::MemoryStore;
 pub use meta::Meta;
 pub use records::grants::{Claim, GrantLimits, Grants, SoftAnswer, SoftReply};
-pub use records::keeper::Keeper;
+pub use records::replay_queue::ReplayQueue;
 pub use records::{Directive, Epoch, Records, Replay};
 pub use table::{MemoryTable, Sink, Table};
 

@@ -1,15 +1,15 @@
-//! The meta shard: the roster, the code that has been deployed, and the access tokens.
+//! The meta shard: the membership service, the code that has been deployed, and the access tokens.
 
 use std::collections::VecDeque;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::access::TokenList;
-use leaseflow_protocol::roster::{self, DeploymentId, Verdict, View};
+use leaseflow_protocol::membership::{self, DeploymentId, ExpiryReason, View};
 use leaseflow_protocol::store::{MetaRequest, Reply};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::roster::Roster;
+use crate::membership::Membership;
 
 /// How many of the latest deployments keep their code.
 const CODES_MAX: usize = 8;
@@ -19,7 +19,7 @@ const DEPLOYMENTS_MAX: usize = 1024;
 /// The whole state of the meta shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
-    roster: Roster,
+    membership: Membership,
     /// The newest first.
     deployments: VecDeque<Deployment>,
     tokens: TokenList,
@@ -40,37 +40,37 @@ impl Meta {
     pub fn apply(&mut self, request: MetaRequest, wall_ms: u64) -> Reply {
         // That the store can reach itself does not show that any worker could have renewed.
         if !matches!(request, MetaRequest::Await { .. }) {
-            self.roster.advance_clock(wall_ms);
+            self.membership.advance_clock(wall_ms);
         }
-        // A renewal is heard before anyone is judged, and told of the verdicts.
+        // A renewal is heard before anyone is judged, and told of the expiries.
         if let MetaRequest::Renew(renewal) = &request {
-            self.roster.renew(renewal.clone());
+            self.membership.renew(renewal.clone());
         }
-        self.roster.judge();
+        self.membership.judge();
         match request {
-            MetaRequest::Begin { profile, nonce } => match self.roster.begin(profile, nonce) {
+            MetaRequest::Begin { profile, nonce } => match self.membership.begin(profile, nonce) {
                 Some(tenure) => Reply::Begun(tenure, self.view()),
                 None => Reply::Done,
             },
-            MetaRequest::Renew(renewal) if renewal.revision == self.roster.revision() => {
+            MetaRequest::Renew(renewal) if renewal.revision == self.membership.revision() => {
                 Reply::Done
             }
             MetaRequest::Renew(renewal) => {
-                Reply::Changes(self.roster.changes_since(renewal.revision))
+                Reply::Changes(self.membership.changes_since(renewal.revision))
             }
             MetaRequest::View => Reply::View(self.view()),
             MetaRequest::Clock => Reply::Clock(wall_ms),
             MetaRequest::Resign(tenure) => {
-                self.roster.give_up_on(tenure, Verdict::Resigned);
+                self.membership.give_up_on(tenure, ExpiryReason::Resigned);
                 Reply::Done
             }
             MetaRequest::Await { mut tenures, waited_ms } => {
-                self.roster.judge_awaited(&tenures, waited_ms);
-                tenures.retain(|tenure| self.roster.is_retired(*tenure));
+                self.membership.judge_awaited(&tenures, waited_ms);
+                tenures.retain(|tenure| self.membership.is_retired(*tenure));
                 Reply::Retired(tenures)
             }
             MetaRequest::Retire(tenure) => {
-                self.roster.retire(tenure);
+                self.membership.retire(tenure);
                 Reply::Done
             }
             MetaRequest::Deploy { code, nonce } => {
@@ -78,7 +78,7 @@ impl Meta {
             }
             MetaRequest::Code(id) => self.code(id),
             MetaRequest::Deployments => self.deployments(),
-            MetaRequest::Heard(revision) => Reply::Heard(self.roster.is_heard(revision)),
+            MetaRequest::Heard(revision) => Reply::Heard(self.membership.is_heard(revision)),
             MetaRequest::Tokens { known } => self.tokens_unless(known),
             MetaRequest::ReplaceTokens(list) => {
                 if list.revision == self.tokens.revision {
@@ -86,15 +86,15 @@ impl Meta {
                 }
                 self.tokens_unless(None)
             }
-            MetaRequest::HoldCut { nonce, is_stalled } => {
-                Reply::Cut(self.roster.hold_cut(nonce, is_stalled))
+            MetaRequest::HoldSnapshot { nonce, is_stalled } => {
+                Reply::Snapshot(self.membership.hold_snapshot(nonce, is_stalled))
             }
-            MetaRequest::EndCut { nonce } => {
-                self.roster.end_cut(nonce);
+            MetaRequest::EndSnapshot { nonce } => {
+                self.membership.end_snapshot(nonce);
                 Reply::Done
             }
             MetaRequest::SetIdWindow { window, revision } => {
-                self.roster.set_id_window(window, revision);
+                self.membership.set_id_window(window, revision);
                 Reply::View(self.view())
             }
         }
@@ -106,22 +106,22 @@ impl Meta {
             MetaRequest::View => Some(Reply::View(self.view())),
             MetaRequest::Code(id) => Some(self.code(*id)),
             MetaRequest::Deployments => Some(self.deployments()),
-            MetaRequest::Heard(revision) => Some(Reply::Heard(self.roster.is_heard(*revision))),
+            MetaRequest::Heard(revision) => Some(Reply::Heard(self.membership.is_heard(*revision))),
             MetaRequest::Tokens { known } => Some(self.tokens_unless(*known)),
             _ => None,
         }
     }
 
-    /// The roster as it stands.
+    /// The membership service as it stands.
     pub fn view(&self) -> View {
-        self.roster.view()
+        self.membership.view()
     }
 
     fn deploy(&mut self, code: Value, nonce: u64, wall_ms: u64) -> DeploymentId {
         if let Some(repeated) = self.deployments.iter().find(|known| known.nonce == nonce) {
             return repeated.id;
         }
-        let id = self.roster.next_deployment();
+        let id = self.membership.next_deployment();
         let digest = xxh3_64(&code);
         self.deployments.push_front(Deployment { id, nonce, wall_ms, digest, code: Some(code) });
         self.deployments.truncate(DEPLOYMENTS_MAX);
@@ -132,7 +132,7 @@ impl Meta {
     }
 
     fn deployments(&self) -> Reply {
-        let describe = |deployment: &Deployment| roster::Deployment {
+        let describe = |deployment: &Deployment| membership::Deployment {
             id: deployment.id,
             deployed_unix_ms: deployment.wall_ms,
             digest: format!("{:016x}", deployment.digest),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Bound;
 
-use leaseflow_protocol::{Fact, Key, Record, Space};
+use leaseflow_protocol::{AfterImage, Key, Record, Space};
 
 /// The records of a group, as its applied entries have left them.
 pub trait Table {
@@ -20,13 +20,13 @@ pub trait Table {
         &self,
         space: Space,
         after: Option<&Key>,
-    ) -> impl Iterator<Item = Result<Fact, Self::Error>>;
+    ) -> impl Iterator<Item = Result<AfterImage, Self::Error>>;
 
     /// The records in the space of `first`, from `first` on, in the order of their keys.
-    fn sorted_from(&self, first: &Key) -> impl Iterator<Item = Result<Fact, Self::Error>>;
+    fn sorted_from(&self, first: &Key) -> impl Iterator<Item = Result<AfterImage, Self::Error>>;
 }
 
-/// Where facts go, to show in a [`Table`] from then on.
+/// Where after-images go, to show in a [`Table`] from then on.
 ///
 /// Writes cannot fail: a table on disk gathers them, and saves them atomically together with
 /// the group's [`Records`](crate::Records).
@@ -50,19 +50,20 @@ impl Table for MemoryTable {
         &self,
         space: Space,
         after: Option<&Key>,
-    ) -> impl Iterator<Item = Result<Fact, Infallible>> {
+    ) -> impl Iterator<Item = Result<AfterImage, Infallible>> {
         let start = match after {
             Some(key) => Bound::Excluded(key.clone()),
             None => Bound::Included(Key::new(space, "")),
         };
         self.range((start, Bound::Unbounded))
             .take_while(move |(key, _)| key.space() == space)
-            .map(|(key, record)| Ok(Fact { key: key.clone(), record: record.clone() }))
+            .map(|(key, record)| Ok(AfterImage { key: key.clone(), record: record.clone() }))
     }
 
-    fn sorted_from(&self, first: &Key) -> impl Iterator<Item = Result<Fact, Infallible>> {
+    fn sorted_from(&self, first: &Key) -> impl Iterator<Item = Result<AfterImage, Infallible>> {
         let own = self.get_key_value(first);
-        let own = own.map(|(key, record)| Ok(Fact { key: key.clone(), record: record.clone() }));
+        let own =
+            own.map(|(key, record)| Ok(AfterImage { key: key.clone(), record: record.clone() }));
         own.into_iter().chain(self.scan(first.space(), Some(first)))
     }
 }

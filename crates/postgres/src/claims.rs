@@ -4,7 +4,7 @@
 //! may be passed on, and none is only a [hint](Claimed::Hint).
 
 use leaseflow_protocol::store::{Claimed, Reply};
-use leaseflow_protocol::{Fact, Key, Tenure};
+use leaseflow_protocol::{AfterImage, Key, Tenure};
 
 use crate::Error;
 use crate::records::{in_order_of, newest_by_key, sorted};
@@ -17,13 +17,13 @@ const CALL_KEYS_MAX: usize = 512;
 pub(crate) struct Claims {
     tenure: Tenure,
     keys: Vec<Key>,
-    known: Vec<Fact>,
+    known: Vec<AfterImage>,
     /// How many of `keys` each claim has, in order.
     key_counts: Vec<usize>,
 }
 
 impl Claims {
-    pub(crate) fn new(tenure: Tenure, keys: Vec<Key>, known: Vec<Fact>) -> Self {
+    pub(crate) fn new(tenure: Tenure, keys: Vec<Key>, known: Vec<AfterImage>) -> Self {
         Self { tenure, key_counts: vec![keys.len()], keys, known }
     }
 

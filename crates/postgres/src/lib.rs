@@ -1,7 +1,7 @@
 //! The [store contract](leaseflow_protocol::store), kept by replicated PostgreSQL.
 //!
 //! Each shard is one database, with some of the journals and some of the
-//! records. The first also has the roster. The rules are the procedures in
+//! records. The first also has the membership service. The rules are the procedures in
 //! `sql/`, so it is the database that fences a stale worker. These always hold:
 //!
 //! - No lock waits on a worker: a call is one statement, which commits before it replies.

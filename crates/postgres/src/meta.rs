@@ -1,4 +1,4 @@
-//! The roster and the deployments, by replaying the log in `sql/meta.sql`.
+//! The membership service and the deployments, by replaying the log in `sql/meta.sql`.
 //!
 //! The rules are [`Meta`]'s, and the database only puts requests in order. A worker
 //! that ran them under a lock could be paused with it, and workers that raced to
@@ -68,5 +68,5 @@ impl Replay {
 }
 
 fn malformed() -> Error {
-    Error::malformed("the roster's log")
+    Error::malformed("the membership service's log")
 }

@@ -11,7 +11,8 @@ use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply};
 use leaseflow_protocol::{
-    Cut, Extras, Fact, Key, Past, Record, Space, Tenure, Token, Value, Version,
+    AfterImage, BeforeImage, Extras, FencingToken, Key, Record, SnapshotEpoch, Space, Tenure,
+    Value, Version,
 };
 use postgres_types::{FromSql, ToSql};
 
@@ -36,7 +37,7 @@ pub(crate) struct Stored {
 }
 
 impl Stored {
-    fn new(Fact { key, record }: &Fact) -> Result<Self, Error> {
+    fn new(AfterImage { key, record }: &AfterImage) -> Result<Self, Error> {
         let sharers = record.sharers().iter().map(|sharer| sharer.0.into());
         Ok(Self {
             token: bigint(record.token.0)?,
@@ -45,28 +46,37 @@ impl Stored {
             key: key.encoded().to_vec(),
             value: record.value.as_deref().map(Vec::from),
             sharers: (!record.sharers().is_empty()).then(|| sharers.collect()),
-            past_cut: record.past().map(|past| bigint(past.cut.0)).transpose()?,
-            past_value: record.past().and_then(|past| past.value.as_deref()).map(Vec::from),
+            past_cut: record
+                .before_image()
+                .map(|before_image| bigint(before_image.snapshot.0))
+                .transpose()?,
+            past_value: record
+                .before_image()
+                .and_then(|before_image| before_image.value.as_deref())
+                .map(Vec::from),
         })
     }
 
-    fn into_fact(self) -> Result<Fact, Error> {
+    fn into_image(self) -> Result<AfterImage, Error> {
         let tenure = |id| unsigned(id).map(Tenure);
         let mut record = Record {
             value: self.value.map(Value::from),
             holder: self.holder.map(tenure).transpose()?,
-            token: Token(unsigned(self.token)?),
+            token: FencingToken(unsigned(self.token)?),
             version: Version(unsigned(self.version)?),
             extras: Extras::default(),
         };
         if let Some(sharers) = self.sharers {
             record.set_sharers(sharers.into_iter().map(tenure).collect::<Result<_, _>>()?);
         }
-        if let Some(cut) = self.past_cut {
+        if let Some(snapshot) = self.past_cut {
             let value = self.past_value.map(Value::from);
-            record.set_past(Some(Past { cut: Cut(unsigned(cut)?), value }));
+            record.set_before_image(Some(BeforeImage {
+                snapshot: SnapshotEpoch(unsigned(snapshot)?),
+                value,
+            }));
         }
-        Ok(Fact { key: decode_key(self.key)?, record })
+        Ok(AfterImage { key: decode_key(self.key)?, record })
     }
 }
 
@@ -76,8 +86,8 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
             let mut replies = Claims::new(tenure, keys, known).run(session).await?;
             replies.pop().ok_or_else(|| Error::malformed("a reply"))
         }
-        RecordRequest::WriteBack(facts) => {
-            session.call("call leaseflow.write_back($1)", &[&newest_by_key(facts)?]).await?;
+        RecordRequest::WriteBack(images) => {
+            session.call("call leaseflow.write_back($1)", &[&newest_by_key(images)?]).await?;
             Ok(Reply::Done)
         }
         RecordRequest::Retire(tenure) => {
@@ -98,7 +108,7 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
             let before = encode_date(before_ms);
             let row = session.call_for_row(sql, &[&first, &beyond, &before.as_slice()]).await?;
             let last: Option<&[u8]> = row.try_get(0)?;
-            Ok(Reply::Page { facts: Vec::new(), cursor: last.map(Value::from) })
+            Ok(Reply::Page { images: Vec::new(), cursor: last.map(Value::from) })
         }
     }
 }
@@ -113,11 +123,11 @@ async fn scan(session: &mut Session, space: Space, cursor: Option<Value>) -> Res
     let (first, beyond) = rest_of(space, cursor);
     let sql = "select page from leaseflow.scan($1, $2, $3) page";
     let rows = session.call(sql, &[&first, &beyond, &(PAGE_BYTES as i64)]).await?;
-    let facts = rows.iter().map(|row| row.try_get::<_, Stored>(0)?.into_fact());
-    let mut facts = facts.collect::<Result<Vec<_>, _>>()?;
-    let cursor = facts.last().map(|last| last.key.encoded().into());
-    facts.retain(|fact| fact.record.has_any_value());
-    Ok(Reply::Page { facts, cursor })
+    let images = rows.iter().map(|row| row.try_get::<_, Stored>(0)?.into_image());
+    let mut images = images.collect::<Result<Vec<_>, _>>()?;
+    let cursor = images.last().map(|last| last.key.encoded().into());
+    images.retain(|image| image.record.has_any_value());
+    Ok(Reply::Page { images, cursor })
 }
 
 async fn list(session: &mut Session, listing: &Listing) -> Result<KeyPage, Error> {
@@ -150,17 +160,17 @@ pub(crate) fn sorted(keys: &[Key]) -> Vec<&[u8]> {
     keys
 }
 
-pub(crate) fn newest_by_key(mut facts: Vec<Fact>) -> Result<Vec<Stored>, Error> {
-    let newest_first = |fact: &Fact| Reverse(fact.record.stamp());
-    facts.sort_unstable_by(|one, other| {
+pub(crate) fn newest_by_key(mut images: Vec<AfterImage>) -> Result<Vec<Stored>, Error> {
+    let newest_first = |image: &AfterImage| Reverse(image.record.stamp());
+    images.sort_unstable_by(|one, other| {
         (&one.key, newest_first(one)).cmp(&(&other.key, newest_first(other)))
     });
-    facts.dedup_by(|older, newer| older.key == newer.key);
-    facts.iter().map(Stored::new).collect()
+    images.dedup_by(|older, newer| older.key == newer.key);
+    images.iter().map(Stored::new).collect()
 }
 
 pub(crate) fn in_order_of(keys: &[Key], found: Vec<Stored>) -> Result<Vec<Record>, Error> {
-    let pair = |stored: Stored| stored.into_fact().map(|fact| (fact.key, fact.record));
+    let pair = |stored: Stored| stored.into_image().map(|image| (image.key, image.record));
     let found = found.into_iter().map(pair).collect::<Result<HashMap<_, _>, _>>()?;
     Ok(keys.iter().map(|key| found.get(key).cloned().unwrap_or_default()).collect())
 }

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use futures::TryFutureExt;
 use futures::future::try_join_all;
-use leaseflow_protocol::Fact;
+use leaseflow_protocol::AfterImage;
 use leaseflow_protocol::store::{
     JournalRequest, Layout, PendingReply, RecordRequest, Reply, Request, Store, Unavailable,
 };
@@ -26,7 +26,7 @@ const CLAIM_CONNECTIONS: usize = 4;
 /// One server process writes back only about ten thousand workflows a second.
 const BACKGROUND_CONNECTIONS: usize = 4;
 /// A larger write-back is shared among those connections.
-const WRITE_BACK_FACTS_MAX: usize = 256;
+const WRITE_BACK_IMAGES_MAX: usize = 256;
 
 /// Where the store is, and what is asked of it.
 #[derive(Clone)]
@@ -128,17 +128,17 @@ impl Store for PostgresStore {
             return Box::pin(ready(Err(Unavailable("there is no such shard".to_owned()))));
         };
         match Batch::new(request) {
-            Batch::Records(RecordRequest::WriteBack(facts)) => write_back(lane, facts),
+            Batch::Records(RecordRequest::WriteBack(images)) => write_back(lane, images),
             batch => lane.call(batch),
         }
     }
 }
 
-fn write_back(lane: &Lane, mut facts: Vec<Fact>) -> PendingReply {
+fn write_back(lane: &Lane, mut images: Vec<AfterImage>) -> PendingReply {
     // Each connection then works in its own part of the index.
-    facts.sort_unstable_by(|one, other| one.key.cmp(&other.key));
-    let slices = facts
-        .chunks(WRITE_BACK_FACTS_MAX)
+    images.sort_unstable_by(|one, other| one.key.cmp(&other.key));
+    let slices = images
+        .chunks(WRITE_BACK_IMAGES_MAX)
         .map(|slice| lane.call(Batch::Records(RecordRequest::WriteBack(slice.to_vec()))));
     Box::pin(try_join_all(slices).map_ok(|_| Reply::Done))
 }

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::roster::{Deployment, DeploymentId, View};
-use crate::{Tenure, Token};
+use crate::membership::{Deployment, DeploymentId, View};
+use crate::{FencingToken, Tenure};
 
 /// The answer to `POST /v1/deployments`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ pub struct Lease {
     /// The name of the worker that holds the key, if any does.
     pub holder: Option<String>,
     /// Rises each time the holder changes.
-    pub token: Token,
+    pub token: FencingToken,
 }
 
 /// The answer to `GET /v1/status`: one worker, and the cluster as it last saw it.

@@ -2,7 +2,7 @@
 //!
 //! A client cannot work out a workflow's keys, since that takes user code. But a
 //! hot key is nearly always named after something in the arguments, such as
-//! `"city":"oslo"`. That *clue* is what a worker's advice is about.
+//! `"city":"oslo"`. That *argument hash* is what a worker's advice is about.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -12,34 +12,34 @@ const SEARCHED_BYTES_MAX: usize = 1024;
 
 /// A digest of a workflow's name, a member's name, and a string or number under it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Clue(u64);
+pub struct ArgumentHash(u64);
 
-/// Requests with this clue run at that worker. Following it is never necessary.
+/// Requests with this argument hash run at that worker. Following it is never necessary.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advice {
     /// Which requests.
-    pub clue: Clue,
+    pub argument_hash: ArgumentHash,
     /// Which worker.
     pub url: String,
     /// Of two pieces of advice that fit one request, the stronger is right.
     pub strength: u64,
 }
 
-impl Clue {
-    /// The longest clue in `arguments` that appears in the name of `key`.
+impl ArgumentHash {
+    /// The longest argument hash in `arguments` that appears in the name of `key`.
     pub fn to(key: &str, workflow: &str, arguments: &[u8]) -> Option<Self> {
         let appears = |text: &[u8]| str::from_utf8(text).is_ok_and(|text| key.contains(text));
-        let found =
-            clues(workflow, arguments).filter(|(_, text)| !text.is_empty() && appears(text));
-        found.max_by_key(|(_, text)| text.len()).map(|(clue, _)| clue)
+        let found = argument_hashes(workflow, arguments)
+            .filter(|(_, text)| !text.is_empty() && appears(text));
+        found.max_by_key(|(_, text)| text.len()).map(|(argument_hash, _)| argument_hash)
     }
 }
 
 /// Each string and number in `arguments`, as it is spelled. Any bytes are safe to pass.
-pub fn clues<'a>(
+pub fn argument_hashes<'a>(
     workflow: &str,
     arguments: &'a [u8],
-) -> impl Iterator<Item = (Clue, &'a [u8])> + use<'a> {
+) -> impl Iterator<Item = (ArgumentHash, &'a [u8])> + use<'a> {
     let workflow = xxh3_64(workflow.as_bytes());
     let (mut member, mut rest) = (workflow, &arguments[..arguments.len().min(SEARCHED_BYTES_MAX)]);
     std::iter::from_fn(move || {
@@ -47,7 +47,7 @@ pub fn clues<'a>(
             let text;
             (text, rest) = next_scalar(rest)?;
             if !rest.trim_ascii_start().starts_with(b":") {
-                return Some((Clue(xxh3_64_with_seed(text, member)), text));
+                return Some((ArgumentHash(xxh3_64_with_seed(text, member)), text));
             }
             member = xxh3_64_with_seed(text, workflow);
         }
@@ -73,17 +73,17 @@ fn next_scalar(json: &[u8]) -> Option<(&[u8], &[u8])> {
 mod tests {
     use super::*;
 
-    fn has(clue: Clue, workflow: &str, arguments: &str) -> bool {
-        clues(workflow, arguments.as_bytes()).any(|(other, _)| other == clue)
+    fn has(argument_hash: ArgumentHash, workflow: &str, arguments: &str) -> bool {
+        argument_hashes(workflow, arguments.as_bytes()).any(|(other, _)| other == argument_hash)
     }
 
     #[test]
     fn a_clue_is_a_value_under_a_member_of_one_workflow() {
         let arguments = br#"{"note":"a \" 7","fare":1,"city" : 17}"#;
-        let clue = Clue::to("fees/17", "settle", arguments).unwrap();
-        assert!(has(clue, "settle", r#"{"city":17,"fare":9}"#));
-        assert!(!has(clue, "settle", r#"{"city":9,"fare":17}"#));
-        assert!(!has(clue, "refund", r#"{"city":17}"#));
-        assert_eq!(Clue::to("total", "settle", arguments), None);
+        let argument_hash = ArgumentHash::to("fees/17", "settle", arguments).unwrap();
+        assert!(has(argument_hash, "settle", r#"{"city":17,"fare":9}"#));
+        assert!(!has(argument_hash, "settle", r#"{"city":9,"fare":17}"#));
+        assert!(!has(argument_hash, "refund", r#"{"city":17}"#));
+        assert_eq!(ArgumentHash::to("total", "settle", arguments), None);
     }
 }

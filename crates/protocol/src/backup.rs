@@ -1,8 +1,8 @@
-//! The backup file: one consistent cut, whatever the cluster's size or store.
+//! The backup file: one consistent snapshot, whatever the cluster's size or store.
 //!
 //! A line of text names the format. Then come [`Section`]s, each as a four-byte
 //! length, its bytes in postcard, and an eight-byte checksum that is seeded with
-//! the one before. The last is [`Section::End`], and is written only once the cut
+//! the one before. The last is [`Section::End`], and is written only once the snapshot
 //! is known to have held. So a file reads to its end only if it is whole.
 
 use std::io::{self, ErrorKind, Read};
@@ -35,7 +35,7 @@ pub enum Section {
 pub struct Ending {
     /// Drawn at random, to tell backups apart.
     pub nonce: u64,
-    /// When the cut was taken, by one worker's clock.
+    /// When the snapshot was taken, by one worker's clock.
     pub taken_unix_ms: u64,
     /// The bundle that was deployed then.
     pub code: Option<Value>,

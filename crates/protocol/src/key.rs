@@ -27,15 +27,15 @@ pub enum Space {
     User = b'u',
     /// Clients' ids. An id's value is its outcome.
     Id = b'i',
-    /// Workers' portions of counters that are split.
-    Portion = b'p',
+    /// Workers' escrows of counters that are split.
+    Escrow = b'p',
     /// Events and timers, and the queues that they wait in.
     Queue = b'q',
 }
 
 impl Space {
     /// Every space.
-    pub const ALL: [Self; 4] = [Self::User, Self::Id, Self::Portion, Self::Queue];
+    pub const ALL: [Self; 4] = [Self::User, Self::Id, Self::Escrow, Self::Queue];
 
     fn from_tag(tag: u8) -> Option<Self> {
         Self::ALL.into_iter().find(|space| *space as u8 == tag)

@@ -14,11 +14,11 @@ pub mod id;
 mod json;
 mod key;
 pub mod limits;
+pub mod membership;
 pub mod number;
 pub mod overview;
 mod record;
 pub mod request;
-pub mod roster;
 pub mod store;
 mod value;
 pub mod workflow;
@@ -26,5 +26,7 @@ pub mod workflow;
 pub use id::{Id, IdWindow};
 pub use json::{Fingerprint, check_json};
 pub use key::{Key, SLOT_COUNT, Space};
-pub use record::{Cut, Extras, Fact, Past, Record, Stamp, Tenure, Token, Version};
+pub use record::{
+    AfterImage, BeforeImage, Extras, FencingToken, Record, SnapshotEpoch, Stamp, Tenure, Version,
+};
 pub use value::Value;

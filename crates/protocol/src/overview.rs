@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Tenure;
 use crate::admin::HotKey;
-use crate::roster::{DeploymentId, Verdict};
+use crate::membership::{DeploymentId, ExpiryReason};
 
 /// The cluster, as one worker last gathered it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub struct Overview {
     pub deployment: DeploymentId,
     /// Of all the workers that answered.
     pub traffic: Traffic,
-    /// Every worker in the roster.
+    /// Every worker in the membership service.
     pub workers: Vec<WorkerHealth>,
     /// Empty if the store is not Leaseflow's own.
     pub stores: Vec<StoreHealth>,
@@ -63,10 +63,11 @@ pub struct WorkerHealth {
     pub name: String,
     /// Where clients reach it.
     pub url: String,
-    /// `None` for the gathering worker, while it is not in the roster.
+    /// `None` for the gathering worker, while it is not in the membership service.
     pub tenure: Option<Tenure>,
-    /// Why the roster gave up on it, if it has.
-    pub verdict: Option<Verdict>,
+    /// Why the membership service gave up on it, if it has.
+    #[serde(rename = "verdict")]
+    pub expiry_reason: Option<ExpiryReason>,
     /// `None` if it did not answer.
     pub vitals: Option<Vitals>,
 }

@@ -18,7 +18,7 @@ impl fmt::Display for Tenure {
 
 /// Rises each time a key's holder changes. Zero until the key is first claimed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Token(pub u64);
+pub struct FencingToken(pub u64);
 
 /// Rises each time a holder journals a change to a key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,17 +26,17 @@ pub struct Version(pub u64);
 
 /// Orders all the states that one key's record has ever had.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stamp(pub Token, pub Version);
+pub struct Stamp(pub FencingToken, pub Version);
 
-/// Numbers consistent cuts from 1. Each workflow is either before a cut or after it.
+/// Numbers consistent snapshots from 1. Each workflow is either before a snapshot or after it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Cut(pub u64);
+pub struct SnapshotEpoch(pub u64);
 
-/// What a key held at a cut, kept by the first write after it.
+/// What a key held at a snapshot, kept by the first write after it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Past {
-    /// Which cut.
-    pub cut: Cut,
+pub struct BeforeImage {
+    /// Which snapshot.
+    pub snapshot: SnapshotEpoch,
     /// `None` if the key had no value then.
     pub value: Option<Value>,
 }
@@ -48,7 +48,7 @@ pub struct Extras(Option<Box<Rare>>);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Rare {
     sharers: Box<[Tenure]>,
-    past: Option<Past>,
+    before_image: Option<BeforeImage>,
 }
 
 impl Extras {
@@ -67,10 +67,10 @@ pub struct Record {
     /// The only tenure that may change the key.
     pub holder: Option<Tenure>,
     /// Counts changes of holder.
-    pub token: Token,
+    pub token: FencingToken,
     /// Counts the holders' changes.
     pub version: Version,
-    /// Its [sharers](Self::sharers) and its [past](Self::past).
+    /// Its [sharers](Self::sharers) and its [past](Self::before_image).
     pub extras: Extras,
 }
 
@@ -86,31 +86,35 @@ impl Record {
         self.extras.change(|rare| rare.sharers = sharers);
     }
 
-    /// What the key held at a cut that it has been written since.
-    pub fn past(&self) -> Option<&Past> {
-        self.extras.0.as_ref()?.past.as_ref()
+    /// What the key held at a snapshot that it has been written since.
+    pub fn before_image(&self) -> Option<&BeforeImage> {
+        self.extras.0.as_ref()?.before_image.as_ref()
     }
 
-    /// Replaces the [past](Self::past).
-    pub fn set_past(&mut self, past: Option<Past>) {
-        self.extras.change(|rare| rare.past = past);
+    /// Replaces the [past](Self::before_image).
+    pub fn set_before_image(&mut self, before_image: Option<BeforeImage>) {
+        self.extras.change(|rare| rare.before_image = before_image);
     }
 
-    /// What the key held at `cut`. That must still be open, and this state no
+    /// What the key held at `snapshot`. That must still be open, and this state no
     /// older than the last write before it.
-    pub fn value_at(&self, cut: Cut) -> Option<&Value> {
-        self.past().filter(|past| past.cut == cut).map_or(&self.value, |past| &past.value).as_ref()
+    pub fn value_at(&self, snapshot: SnapshotEpoch) -> Option<&Value> {
+        self.before_image()
+            .filter(|before_image| before_image.snapshot == snapshot)
+            .map_or(&self.value, |before_image| &before_image.value)
+            .as_ref()
     }
 
-    /// Whether the key has a value, or had one in its past.
+    /// Whether the key has a value, or had one in its before-image.
     pub fn has_any_value(&self) -> bool {
-        self.value.is_some() || self.past().is_some_and(|past| past.value.is_some())
+        self.value.is_some()
+            || self.before_image().is_some_and(|before_image| before_image.value.is_some())
     }
 
-    /// The length of its value, and of its past one.
+    /// The length of its value, and of its before-image one.
     pub fn value_bytes(&self) -> usize {
-        let past = self.past().and_then(|past| past.value.as_ref());
-        self.value.iter().chain(past).map(|value| value.len()).sum()
+        let before_image = self.before_image().and_then(|before_image| before_image.value.as_ref());
+        self.value.iter().chain(before_image).map(|value| value.len()).sum()
     }
 
     /// Where this state stands among all that the key has had.
@@ -132,9 +136,9 @@ impl Record {
 
 /// A state that a key's record has had. Journals are made of these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fact {
+pub struct AfterImage {
     /// Which key.
     pub key: Key,
-    /// Its whole state, so that facts can be applied in any order.
+    /// Its whole state, so that after-images can be applied in any order.
     pub record: Record,
 }

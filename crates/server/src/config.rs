@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use leaseflow_net::access::Hosts;
 use leaseflow_net::tls::Transport;
-use leaseflow_protocol::roster::Profile;
+use leaseflow_protocol::membership::Profile;
 
 /// How to start a [`Worker`](crate::Worker).
 #[derive(Clone, Debug)]

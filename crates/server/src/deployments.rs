@@ -1,15 +1,16 @@
 //! Publishing code to the cluster, and following what is published.
 //!
 //! The engine hears of a deployment only once every thread here serves it, and
-//! tells the roster in turn. So when the roster says that all serve it, they do.
+//! tells the membership service in turn. So when the membership service says that all serve it,
+//! they do.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::admin::Deployments;
+use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::roster::DeploymentId;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_runtime::{Bundle, Limits, LoadError, Sandbox};
 use tokio::sync::OwnedSemaphorePermit;
@@ -22,7 +23,7 @@ use crate::shell::{Shell, misfit};
 const RELOAD_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) const ROLLOUT_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
-/// Loads each deployment that the roster names.
+/// Loads each deployment that the membership service names.
 pub(crate) async fn follow(shell: Arc<Shell>) {
     let mut standing = shell.standing.subscribe();
     loop {

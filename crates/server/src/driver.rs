@@ -19,8 +19,8 @@ use futures::{FutureExt, StreamExt};
 use leaseflow_engine::{Action, Call, Engine, Ticket};
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::advice::Advice;
+use leaseflow_protocol::membership::{DeploymentId, Profile};
 use leaseflow_protocol::request::{Answer, Code, Problem};
-use leaseflow_protocol::roster::{DeploymentId, Profile};
 use leaseflow_protocol::store::{PendingReply, Reply, Unavailable};
 use slab::Slab;
 use tokio::sync::mpsc;
@@ -292,8 +292,11 @@ impl Driver {
         let (view, tenure, old) = (self.engine.view(), self.engine.tenure(), &self.standing);
         if tenure != old.tenure {
             if let Some(old) = old.tenure {
-                let verdict = view.member(old).and_then(|member| member.verdict);
-                tracing::warn!(verdict = verdict.map(tracing::field::debug), "{old} was fenced");
+                let expiry_reason = view.member(old).and_then(|member| member.expiry_reason);
+                tracing::warn!(
+                    expiry_reason = expiry_reason.map(tracing::field::debug),
+                    "{old} was fenced"
+                );
             }
             tenure.inspect(|new| tracing::info!("began {new}"));
             self.required = view.deployment;

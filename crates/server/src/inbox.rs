@@ -5,8 +5,8 @@ use std::sync::Arc;
 use leaseflow_engine::{Envelope, Executed, Gauges, Stats, Submission};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::HotKey;
+use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::overview::{LatestAbort, WorkflowCounts};
-use leaseflow_protocol::roster::{DeploymentId, View};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::metrics::Latencies;

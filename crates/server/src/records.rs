@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
-use leaseflow_engine::{Entry, Settlement};
+use leaseflow_engine::{Entry, Redo};
 use leaseflow_protocol::admin::Lease;
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Sequence};
@@ -17,8 +17,8 @@ use crate::shell::{Shell, misfit};
 
 /// A key that moves faster than it can be followed is reported where it was last seen.
 const HANDOFFS_FOLLOWED_MAX: usize = 4;
-const SETTLEMENTS_AT_ONCE_MAX: usize = 8;
-const SETTLEMENT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const REDOS_AT_ONCE_MAX: usize = 8;
+const REDO_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) async fn lease(shell: &Shell, key: Key) -> Result<Lease, Problem> {
     let mut record = read(shell, &key).await?;
@@ -60,9 +60,11 @@ async fn last_journaled(shell: &Shell, tenure: Tenure, key: &Key) -> Result<Reco
         first_end.get_or_insert(end);
         after = entries.last().map_or(end, |(sequence, _)| *sequence);
         for (_, entry) in entries {
-            let facts = Entry::decode(&entry).ok_or_else(misfit)?.into_facts();
-            last =
-                facts.into_iter().rfind(|fact| fact.key == *key).map_or(last, |fact| fact.record);
+            let images = Entry::decode(&entry).ok_or_else(misfit)?.into_images();
+            last = images
+                .into_iter()
+                .rfind(|image| image.key == *key)
+                .map_or(last, |image| image.record);
         }
     }
     Ok(last)
@@ -72,23 +74,23 @@ async fn last_journaled(shell: &Shell, tenure: Tenure, key: &Key) -> Result<Reco
 pub(crate) async fn write_back_every_journal(shell: &Shell) -> Result<(), Problem> {
     // A tenure that is not in this view either is written back or has acknowledged nothing.
     let tenures = shell.current_view().await?.members.into_iter().map(|member| member.tenure);
-    let each = |tenure| settle(shell, Settlement::new(tenure, shell.store.layout().clone()));
-    stream::iter(tenures).for_each_concurrent(SETTLEMENTS_AT_ONCE_MAX, each).await;
+    let each = |tenure| settle(shell, Redo::new(tenure, shell.store.layout().clone()));
+    stream::iter(tenures).for_each_concurrent(REDOS_AT_ONCE_MAX, each).await;
     Ok(())
 }
 
-pub(crate) async fn settle(shell: &Shell, mut settlement: Settlement) {
+pub(crate) async fn settle(shell: &Shell, mut redo: Redo) {
     let origin = Instant::now();
     let now_ms = || origin.elapsed().as_millis() as u64;
     let mut calls = FuturesUnordered::new();
-    while !settlement.is_done() {
-        while let Some((errand, request)) = settlement.poll(now_ms()) {
+    while !redo.is_done() {
+        while let Some((errand, request)) = redo.poll(now_ms()) {
             let reply = shell.store.call(request);
             calls.push(async move { (errand, reply.await) });
         }
         tokio::select! {
-            Some((errand, reply)) = calls.next() => settlement.handle(now_ms(), errand, reply),
-            () = tokio::time::sleep(SETTLEMENT_POLL_INTERVAL) => {}
+            Some((errand, reply)) = calls.next() => redo.handle(now_ms(), errand, reply),
+            () = tokio::time::sleep(REDO_POLL_INTERVAL) => {}
         }
     }
 }

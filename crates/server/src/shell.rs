@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use leaseflow_engine::{Queues, Room};
+use leaseflow_engine::{Queues, Quotas};
 use leaseflow_net::access::Caller;
 use leaseflow_protocol::access::Need;
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::roster::View;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request as StoreRequest, Store};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -34,7 +34,7 @@ pub(crate) struct Shell {
     pub(crate) memory: MemoryBudget,
     pub(crate) limits: ConcurrencyLimits,
     /// What the engine's admission control has room for, as of its last turn.
-    pub(crate) room: Mutex<Room>,
+    pub(crate) room: Mutex<Quotas>,
     pub(crate) refusals: Refusals,
     /// Of the answers that clients have not read.
     pub(crate) backlog: Backlog,
@@ -95,7 +95,7 @@ impl Shell {
         }
     }
 
-    /// The roster as it is now, where [`Standing`] may be a renewal behind.
+    /// The membership service as it is now, where [`Standing`] may be a renewal behind.
     pub(crate) async fn current_view(&self) -> Result<View, Problem> {
         match self.ask_store(StoreRequest::Meta(MetaRequest::View)).await {
             Reply::View(view) => Ok(view),

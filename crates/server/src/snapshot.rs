@@ -1,8 +1,8 @@
-//! Reading every key as it was at one consistent cut, while commits go on.
+//! Reading every key as it was at one consistent snapshot, while commits go on.
 //!
-//! A task of its own holds the cut open. It lets go when the reader is dropped
-//! or stalls, and the roster does if this worker dies. What was read counts only
-//! if the cut is still open afterwards, so a scan ends by checking that.
+//! A task of its own holds the snapshot open. It lets go when the reader is dropped
+//! or stalls, and the membership service does if this worker dies. What was read counts only
+//! if the snapshot is still open afterwards, so a scan ends by checking that.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_engine::Split;
+use leaseflow_protocol::membership::{SnapshotStatus, View};
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::roster::{CutStanding, View};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
-use leaseflow_protocol::{Cut, Fact, Space, Value};
+use leaseflow_protocol::{AfterImage, SnapshotEpoch, Space, Value};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
@@ -21,9 +21,9 @@ use crate::records;
 use crate::shell::{Shell, misfit};
 
 const ENTRY_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Well within the time that the roster holds a cut for.
+/// Well within the time that the membership service holds a snapshot for.
 const HOLD_INTERVAL: Duration = Duration::from_millis(500);
-/// A client that takes no page for this long loses its cut, if another wants one.
+/// A client that takes no page for this long loses its snapshot, if another wants one.
 const IDLE_STALLED: Duration = Duration::from_secs(5);
 /// And after this long even if none does.
 const IDLE_MAX: Duration = Duration::from_secs(600);
@@ -31,14 +31,14 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Each has one page on its way, of about a mebibyte at most.
 const SHARDS_AT_ONCE_MAX: usize = 16;
 
-/// Names, and the values that they had at the cut.
+/// Names, and the values that they had at the snapshot.
 pub(crate) type Pairs = Vec<(String, Value)>;
 
-/// An open cut, with every write from before it in the records.
+/// An open snapshot, with every write from before it in the records.
 pub(crate) struct Snapshot {
     shell: Arc<Shell>,
-    cut: Cut,
-    standing: watch::Receiver<CutStanding>,
+    epoch: SnapshotEpoch,
+    standing: watch::Receiver<SnapshotStatus>,
     /// Since when it has been waiting for its client, rather than for the store.
     idle_since: watch::Sender<Option<Instant>>,
 }
@@ -49,17 +49,17 @@ impl Snapshot {
         shell: Arc<Shell>,
         permit: OwnedSemaphorePermit,
     ) -> Result<Arc<Self>, Problem> {
-        let (reporter, mut standing) = watch::channel(CutStanding::Queued);
+        let (reporter, mut standing) = watch::channel(SnapshotStatus::Queued);
         let (idle_since, watcher) = watch::channel(None);
         shell.tasks.spawn(hold(shell.clone(), reporter, watcher, permit));
-        let cut = loop {
+        let epoch = loop {
             standing.changed().await.map_err(|_| lost())?;
-            if let CutStanding::Entered(cut) = *standing.borrow() {
-                break cut;
+            if let SnapshotStatus::Entered(epoch) = *standing.borrow() {
+                break epoch;
             }
         };
         records::write_back_every_journal(&shell).await?;
-        Ok(Arc::new(Self { shell, cut, standing, idle_since }))
+        Ok(Arc::new(Self { shell, epoch, standing, idle_since }))
     }
 
     /// Every key in `space` that had a value. A shard's next page is read only when its last
@@ -91,10 +91,11 @@ impl Snapshot {
         })
     }
 
-    /// Fails unless all that has been read so far was of the cut. Gives the roster as it is now.
+    /// Fails unless all that has been read so far was of the snapshot. Gives the membership service
+    /// as it is now.
     pub(crate) async fn confirm(&self) -> Result<View, Problem> {
         let view = in_time(self.shell.current_view()).await?;
-        if view.has_cut_ended(self.cut) { Err(lost()) } else { Ok(view) }
+        if view.has_snapshot_ended(self.epoch) { Err(lost()) } else { Ok(view) }
     }
 
     async fn page(
@@ -106,12 +107,12 @@ impl Snapshot {
         // Only to fail early: it is `confirm` that decides.
         self.standing.has_changed().map_err(|_| lost())?;
         let request = Request::Records(shard, RecordRequest::Scan { space, cursor });
-        let Reply::Page { facts, cursor } = self.shell.ask_store(request).await else {
+        let Reply::Page { images, cursor } = self.shell.ask_store(request).await else {
             return Err(misfit());
         };
-        let mut pairs = Pairs::with_capacity(facts.len());
-        for Fact { key, record } in facts {
-            let Some(value) = record.value_at(self.cut) else { continue };
+        let mut pairs = Pairs::with_capacity(images.len());
+        for AfterImage { key, record } in images {
+            let Some(value) = record.value_at(self.epoch) else { continue };
             let value = match (space == Space::User).then(|| Split::decode(value)).flatten() {
                 Some(split) => self.total(key.name(), &split).await?,
                 None => value.clone(),
@@ -123,16 +124,16 @@ impl Snapshot {
 
     /// The plain number that a split counter stood for.
     async fn total(&self, counter: &str, split: &Split) -> Result<Value, Problem> {
-        let keys = split.portions(counter);
-        let portions = try_join_all(keys.iter().map(|key| records::read(&self.shell, key))).await?;
-        Ok(split.total(portions.iter().map(|portion| portion.value_at(self.cut).cloned())))
+        let keys = split.escrows(counter);
+        let escrows = try_join_all(keys.iter().map(|key| records::read(&self.shell, key))).await?;
+        Ok(split.total(escrows.iter().map(|escrow| escrow.value_at(self.epoch).cloned())))
     }
 }
 
-/// Tells the reader how its cut stands, until that is lost or no longer wanted.
+/// Tells the reader how its snapshot stands, until that is lost or no longer wanted.
 async fn hold(
     shell: Arc<Shell>,
-    reporter: watch::Sender<CutStanding>,
+    reporter: watch::Sender<SnapshotStatus>,
     idle_since: watch::Receiver<Option<Instant>>,
     _permit: OwnedSemaphorePermit,
 ) {
@@ -140,13 +141,19 @@ async fn hold(
     let idle = || idle_since.borrow().map_or(Duration::ZERO, |since| since.elapsed());
     let holding = async {
         while idle() < IDLE_MAX {
-            let request = MetaRequest::HoldCut { nonce, is_stalled: idle() >= IDLE_STALLED };
-            let Reply::Cut(standing) = shell.ask_store(Request::Meta(request)).await else { break };
+            let request = MetaRequest::HoldSnapshot { nonce, is_stalled: idle() >= IDLE_STALLED };
+            let Reply::Snapshot(standing) = shell.ask_store(Request::Meta(request)).await else {
+                break;
+            };
             let interval = match (reporter.send_replace(standing), standing) {
-                (_, CutStanding::Ended) => break,
+                (_, SnapshotStatus::Ended) => break,
                 // It lapsed, and others have had the turn since.
-                (CutStanding::Entered(cut), _) if standing != CutStanding::Entered(cut) => break,
-                (_, CutStanding::Entered(_)) => HOLD_INTERVAL,
+                (SnapshotStatus::Entered(epoch), _)
+                    if standing != SnapshotStatus::Entered(epoch) =>
+                {
+                    break;
+                }
+                (_, SnapshotStatus::Entered(_)) => HOLD_INTERVAL,
                 _ => ENTRY_POLL_INTERVAL,
             };
             sleep(interval).await;
@@ -158,7 +165,7 @@ async fn hold(
     }
     drop(reporter);
     // If this is lost, the next reader only waits a few seconds longer.
-    shell.store.call(Request::Meta(MetaRequest::EndCut { nonce })).await.ok();
+    shell.store.call(Request::Meta(MetaRequest::EndSnapshot { nonce })).await.ok();
 }
 
 async fn in_time<T>(work: impl Future<Output = Result<T, Problem>>) -> Result<T, Problem> {
@@ -167,5 +174,5 @@ async fn in_time<T>(work: impl Future<Output = Result<T, Problem>>) -> Result<T,
 }
 
 fn lost() -> Problem {
-    Problem::new(Code::Unavailable, "the cut ended before it had been read; try again")
+    Problem::new(Code::Unavailable, "the snapshot ended before it had been read; try again")
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use leaseflow_engine::{Counter, Queues, Settlement};
-use leaseflow_protocol::roster::Profile;
+use leaseflow_engine::{Counter, Queues, Redo};
+use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::store::{MetaRequest, Request, Store};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{self, Runtime};
@@ -153,7 +153,7 @@ impl Worker {
             let resigning = async {
                 shell.ask_store(Request::Meta(MetaRequest::Resign(tenure))).await;
                 let layout = shell.store.layout().clone();
-                records::settle(&shell, Settlement::recovery(tenure, layout)).await;
+                records::settle(&shell, Redo::recovery(tenure, layout)).await;
             };
             if timeout(RESIGN_TIMEOUT, resigning).await.is_err() {
                 tracing::warn!(

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use leaseflow_machines::{Records, Replay, SoftReply};
-use leaseflow_protocol::Fact;
+use leaseflow_protocol::AfterImage;
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
 use serde::{Deserialize, Serialize};
 
@@ -46,7 +46,7 @@ pub(crate) enum Step {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Parcel {
     pub places: Range<Place>,
-    pub facts: Vec<Fact>,
+    pub images: Vec<AfterImage>,
     /// Who is retired, and what has been removed or forgotten.
     pub records: Records,
 }

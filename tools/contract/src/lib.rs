@@ -30,11 +30,11 @@ macro_rules! tests {
             meta::a_late_change_does_not_bring_a_revoked_token_back,
             records::one_of_many_claimants_wins,
             records::a_key_is_free_once_its_holder_is_retired,
-            records::only_a_newer_fact_is_written_back,
-            records::a_late_fact_does_not_bring_a_removed_record_back,
+            records::only_a_newer_image_is_written_back,
+            records::a_late_image_does_not_bring_a_removed_record_back,
             records::a_scan_gives_each_value_of_its_space_once,
             records::a_listing_gives_the_keys_with_a_prefix_in_order,
-            records::a_record_keeps_its_past,
+            records::a_record_keeps_its_before_image,
             records::old_ids_are_forgotten,
         );
     };

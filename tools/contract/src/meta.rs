@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use leaseflow_protocol::Cut;
+use leaseflow_protocol::SnapshotEpoch;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::access::{Scope, TokenList, TokenSpec};
-use leaseflow_protocol::roster::{DeploymentId, Profile, Renewal, Verdict, View};
+use leaseflow_protocol::membership::{DeploymentId, ExpiryReason, Profile, Renewal, View};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 
 use crate::insist;
@@ -32,8 +32,8 @@ async fn view(store: &dyn Store) -> View {
     }
 }
 
-async fn verdict(store: &dyn Store, tenure: Tenure) -> Option<Verdict> {
-    view(store).await.member(tenure).expect("it is not retired").verdict
+async fn expiry_reason(store: &dyn Store, tenure: Tenure) -> Option<ExpiryReason> {
+    view(store).await.member(tenure).expect("it is not retired").expiry_reason
 }
 
 async fn renew(store: &dyn Store, tenure: Tenure) {
@@ -44,7 +44,7 @@ async fn renew(store: &dyn Store, tenure: Tenure) {
             tenure,
             revision: 0,
             serving,
-            cut: Cut(0),
+            snapshot: SnapshotEpoch(0),
             silent,
             gone,
             stall: None,
@@ -60,12 +60,12 @@ pub async fn a_tenure_begins_once_and_ends_for_ever(store: &dyn Store) {
     let second = begin(store, "here", 2, LONG_LEASE_MS).await;
     assert!(second > first);
     renew(store, first).await;
-    assert_eq!(verdict(store, first).await, Some(Verdict::Replaced));
+    assert_eq!(expiry_reason(store, first).await, Some(ExpiryReason::Replaced));
     ask(store, MetaRequest::Retire(first)).await;
     renew(store, first).await;
     assert!(view(store).await.is_retired(first));
     ask(store, MetaRequest::Resign(second)).await;
-    assert_eq!(verdict(store, second).await, Some(Verdict::Resigned));
+    assert_eq!(expiry_reason(store, second).await, Some(ExpiryReason::Resigned));
 }
 
 /// The store's own clock drives this, while somebody else renews.
@@ -74,13 +74,13 @@ pub async fn a_tenure_that_stops_renewing_expires(store: &dyn Store) {
     let steady = begin(store, "steady", 2, LONG_LEASE_MS).await;
     for _ in 0..1000 {
         renew(store, steady).await;
-        if verdict(store, silent).await.is_some() {
+        if expiry_reason(store, silent).await.is_some() {
             break;
         }
         tokio::time::sleep(Duration::from_millis(30)).await;
     }
-    assert_eq!(verdict(store, silent).await, Some(Verdict::Expired));
-    assert_eq!(verdict(store, steady).await, None);
+    assert_eq!(expiry_reason(store, silent).await, Some(ExpiryReason::Expired));
+    assert_eq!(expiry_reason(store, steady).await, None);
 }
 
 /// A late repeat does not put old code back.

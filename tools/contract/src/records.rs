@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply, Request, Shard, Store};
-use leaseflow_protocol::{Cut, Fact, Key, Past, Record, Space, Tenure, Value, Version};
+use leaseflow_protocol::{
+    AfterImage, BeforeImage, Key, Record, SnapshotEpoch, Space, Tenure, Value, Version,
+};
 
 use crate::insist;
 
@@ -24,7 +26,7 @@ fn only_record(reply: Reply) -> Record {
     }
 }
 
-async fn claim(store: &dyn Store, tenure: u32, key: &Key, known: Vec<Fact>) -> Record {
+async fn claim(store: &dyn Store, tenure: u32, key: &Key, known: Vec<AfterImage>) -> Record {
     let claim = RecordRequest::claim(Tenure(tenure), vec![key.clone()], known);
     only_record(ask_about(store, key, claim).await)
 }
@@ -34,8 +36,8 @@ async fn read(store: &dyn Store, key: &Key) -> Record {
 }
 
 async fn write_back(store: &dyn Store, key: &Key, record: &Record) {
-    let facts = vec![Fact { key: key.clone(), record: record.clone() }];
-    assert_eq!(ask_about(store, key, RecordRequest::WriteBack(facts)).await, Reply::Done);
+    let images = vec![AfterImage { key: key.clone(), record: record.clone() }];
+    assert_eq!(ask_about(store, key, RecordRequest::WriteBack(images)).await, Reply::Done);
 }
 
 fn changed(record: &Record, value: Option<Value>) -> Record {
@@ -53,7 +55,7 @@ pub async fn put(store: &dyn Store, key: &Key, value: Value) -> Record {
 pub async fn scan_all(store: &dyn Store, space: Space) -> BTreeMap<Key, Value> {
     let mut all = BTreeMap::new();
     for shard in store.layout().shards() {
-        for Fact { key, record } in scan_shard(store, shard, space).await {
+        for AfterImage { key, record } in scan_shard(store, shard, space).await {
             let value = record.value.expect("a scan gives only records with values");
             assert!(all.insert(key, value).is_none(), "a scan gave a key twice");
         }
@@ -61,12 +63,12 @@ pub async fn scan_all(store: &dyn Store, space: Space) -> BTreeMap<Key, Value> {
     all
 }
 
-async fn scan_shard(store: &dyn Store, shard: Shard, space: Space) -> Vec<Fact> {
+async fn scan_shard(store: &dyn Store, shard: Shard, space: Space) -> Vec<AfterImage> {
     let (mut all, mut next) = (Vec::new(), Some(None));
     while let Some(cursor) = next {
         let reply = insist(store, Request::Records(shard, RecordRequest::Scan { space, cursor }));
-        let Reply::Page { facts, cursor } = reply.await else { panic!("not a page") };
-        all.extend(facts);
+        let Reply::Page { images, cursor } = reply.await else { panic!("not a page") };
+        all.extend(images);
         next = cursor.map(Some);
     }
     all
@@ -99,7 +101,7 @@ pub async fn a_key_is_free_once_its_holder_is_retired(store: &dyn Store) {
 }
 
 /// Whether it comes as a write-back or with a claim.
-pub async fn only_a_newer_fact_is_written_back(store: &dyn Store) {
+pub async fn only_a_newer_image_is_written_back(store: &dyn Store) {
     let key = Key::user("busy");
     let old = put(store, &key, "1".into()).await;
     let new = changed(&old, Some("2".into()));
@@ -109,12 +111,13 @@ pub async fn only_a_newer_fact_is_written_back(store: &dyn Store) {
 
     let mut released = changed(&new, Some("3".into()));
     released.pass_to(None);
-    let taken = claim(store, 2, &key, vec![Fact { key: key.clone(), record: released }]).await;
+    let taken =
+        claim(store, 2, &key, vec![AfterImage { key: key.clone(), record: released }]).await;
     assert_eq!((taken.holder, taken.value), (Some(Tenure(2)), Some("3".into())));
 }
 
 /// Neither while it is gone, nor once the key has been claimed again.
-pub async fn a_late_fact_does_not_bring_a_removed_record_back(store: &dyn Store) {
+pub async fn a_late_image_does_not_bring_a_removed_record_back(store: &dyn Store) {
     let key = Key::user("deleted");
     let late = put(store, &key, "1".into()).await;
     let mut vacant = changed(&late, None);
@@ -165,18 +168,21 @@ pub async fn a_listing_gives_the_keys_with_a_prefix_in_order(store: &dyn Store) 
 }
 
 /// Even when the key has been deleted since, and nobody holds it.
-pub async fn a_record_keeps_its_past(store: &dyn Store) {
+pub async fn a_record_keeps_its_before_image(store: &dyn Store) {
     let key = Key::user("deleted during a backup");
     let mut deleted = changed(&put(store, &key, "1".into()).await, None);
-    deleted.set_past(Some(Past { cut: Cut(3), value: Some("1".into()) }));
+    deleted.set_before_image(Some(BeforeImage {
+        snapshot: SnapshotEpoch(3),
+        value: Some("1".into()),
+    }));
     deleted.pass_to(None);
     write_back(store, &key, &deleted).await;
-    let facts = scan_shard(store, store.layout().shard_of(&key), Space::User).await;
-    assert_eq!(facts, [Fact { key: key.clone(), record: deleted.clone() }]);
-    assert_eq!(claim(store, 2, &key, Vec::new()).await.past(), deleted.past());
+    let images = scan_shard(store, store.layout().shard_of(&key), Space::User).await;
+    assert_eq!(images, [AfterImage { key: key.clone(), record: deleted.clone() }]);
+    assert_eq!(claim(store, 2, &key, Vec::new()).await.before_image(), deleted.before_image());
 }
 
-/// Only old ids that nobody holds or shares. A late fact does not bring one back.
+/// Only old ids that nobody holds or shares. A late after-image does not bring one back.
 pub async fn old_ids_are_forgotten(store: &dyn Store) {
     let decide = async |key: Key, date_ms, change: fn(&mut Record)| {
         let mut record = claim(store, 1, &key, Vec::new()).await;
@@ -184,7 +190,7 @@ pub async fn old_ids_are_forgotten(store: &dyn Store) {
         record.pass_to(None);
         change(&mut record);
         write_back(store, &key, &record).await;
-        Fact { key, record }
+        AfterImage { key, record }
     };
     let old = decide(Key::id("old"), 999, |_| {}).await;
     let kept = [
@@ -202,7 +208,7 @@ pub async fn old_ids_are_forgotten(store: &dyn Store) {
             next = cursor.map(Some);
         }
     }
-    for Fact { key, record } in &kept {
+    for AfterImage { key, record } in &kept {
         assert_eq!(read(store, key).await, *record);
     }
     assert_eq!(scan_all(store, Space::Id).await.len(), 3);

@@ -1,14 +1,14 @@
-//! Readers of consistent cuts, which do as the server does, but dawdle and sometimes die.
+//! Readers of consistent snapshots, which do as the server does, but dawdle and sometimes die.
 //!
 //! They reach the store with no network between, since only the order of
-//! requests matters to a cut. What they read is judged in `check::cuts`.
+//! requests matters to a snapshot. What they read is judged in `check::snapshots`.
 
 use std::collections::BTreeMap;
 
-use leaseflow_engine::{Settlement, Split};
-use leaseflow_protocol::roster::CutStanding;
+use leaseflow_engine::{Redo, Split};
+use leaseflow_protocol::membership::SnapshotStatus;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
-use leaseflow_protocol::{Cut, Fact, Key, Space, Value};
+use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Space, Value};
 
 use crate::agenda::MS;
 use crate::history::{Moment, Snapshot};
@@ -18,10 +18,10 @@ use crate::world::{Event, World};
 pub(crate) struct Backup {
     nonce: u64,
     pause_us_max: u64,
-    /// Its cut, and when that was opened.
-    opened: Option<(Cut, Moment)>,
-    /// `None` until every member has entered the cut.
-    unsettled: Option<Vec<Settlement>>,
+    /// Its snapshot, and when that was opened.
+    opened: Option<(SnapshotEpoch, Moment)>,
+    /// `None` until every member has entered the snapshot.
+    unsettled: Option<Vec<Redo>>,
     /// Each scan, and its cursor.
     unread: Vec<(Shard, Space, Option<Value>)>,
     values: BTreeMap<Key, Value>,
@@ -46,9 +46,12 @@ impl World {
     /// Takes one step, and plans the next.
     pub(crate) fn back_up(&mut self, mut backup: Box<Backup>) -> Checked {
         let (nonce, is_stalled) = (backup.nonce, self.dice.chance(0.02));
-        let standing = self.apply(Request::Meta(MetaRequest::HoldCut { nonce, is_stalled }))?;
+        let standing =
+            self.apply(Request::Meta(MetaRequest::HoldSnapshot { nonce, is_stalled }))?;
         let held = match standing {
-            Reply::Cut(CutStanding::Entering(cut) | CutStanding::Entered(cut)) => Some(cut),
+            Reply::Snapshot(SnapshotStatus::Entering(epoch) | SnapshotStatus::Entered(epoch)) => {
+                Some(epoch)
+            }
             _ => None,
         };
         if backup.opened.is_none() && self.faults.are_on && self.dice.chance(0.5) {
@@ -60,19 +63,20 @@ impl World {
             backup.unread.extend(shards.map(|shard| (shard, Space::Queue, None)));
         }
         backup.opened = backup.opened.or_else(|| Some((held?, self.history.next_moment())));
-        if backup.opened.map(|(cut, _)| cut) != held {
+        if backup.opened.map(|(epoch, _)| epoch) != held {
             self.tally.add("cuts_lost", 1);
             return Ok(());
         }
-        if let (Reply::Cut(CutStanding::Entered(_)), Some((cut, began))) = (standing, backup.opened)
+        if let (Reply::Snapshot(SnapshotStatus::Entered(_)), Some((epoch, began))) =
+            (standing, backup.opened)
         {
             if backup.unread.is_empty() {
                 self.tally.add("cuts_read", 1);
                 self.history.snapshots.push(Snapshot { began, values: backup.values });
-                self.queue_log.iter().for_each(|log| log.borrow_mut().notice_cut());
-                return self.apply(Request::Meta(MetaRequest::EndCut { nonce })).map(drop);
+                self.queue_log.iter().for_each(|log| log.borrow_mut().notice_snapshot());
+                return self.apply(Request::Meta(MetaRequest::EndSnapshot { nonce })).map(drop);
             }
-            self.read_on(&mut backup, cut)?;
+            self.read_on(&mut backup, epoch)?;
         }
         if !self.dice.chance(0.002) {
             let pause_us = self.dice.within(MS..=backup.pause_us_max);
@@ -81,7 +85,8 @@ impl World {
         Ok(())
     }
 
-    /// Has a worker's runs end at about the time that the cut would be read, were they not awaited.
+    /// Has a worker's runs end at about the time that the snapshot would be read, were they not
+    /// awaited.
     fn leave_stragglers(&mut self, pause_us_max: u64) {
         let until_us = self.now_us() + self.dice.within(0..=400 * MS + 8 * pause_us_max);
         let victim = self.dice.below(self.workers.len());
@@ -90,42 +95,40 @@ impl World {
         self.faults.over_us = self.faults.over_us.max(until_us);
     }
 
-    fn read_on(&mut self, backup: &mut Backup, cut: Cut) -> Checked {
+    fn read_on(&mut self, backup: &mut Backup, epoch: SnapshotEpoch) -> Checked {
         let unsettled = backup.unsettled.get_or_insert_with(|| {
             let members = self.store.meta().view().members.into_iter();
-            members
-                .map(|member| Settlement::new(member.tenure, self.store.layout().clone()))
-                .collect()
+            members.map(|member| Redo::new(member.tenure, self.store.layout().clone())).collect()
         });
-        for settlement in unsettled.iter_mut() {
-            if let Some((errand, request)) = settlement.poll(0) {
-                settlement.handle(0, errand, Ok(self.apply(request)?));
+        for redo in unsettled.iter_mut() {
+            if let Some((errand, request)) = redo.poll(0) {
+                redo.handle(0, errand, Ok(self.apply(request)?));
             }
         }
         if let Some((shard, space, cursor)) =
-            backup.unread.pop_if(|_| unsettled.iter().all(Settlement::is_done))
+            backup.unread.pop_if(|_| unsettled.iter().all(Redo::is_done))
         {
             let scan = Request::Records(shard, RecordRequest::Scan { space, cursor });
-            let Reply::Page { facts, cursor } = self.apply(scan)? else {
+            let Reply::Page { images, cursor } = self.apply(scan)? else {
                 unreachable!("a scan gives a page")
             };
             backup.unread.extend(cursor.map(|cursor| (shard, space, Some(cursor))));
-            for Fact { key, record } in facts {
+            for AfterImage { key, record } in images {
                 self.tally
-                    .add("pasts_read", (record.value_at(cut) != record.value.as_ref()).into());
-                let value = record.value_at(cut).map(|value| self.total(&key, value, cut));
+                    .add("pasts_read", (record.value_at(epoch) != record.value.as_ref()).into());
+                let value = record.value_at(epoch).map(|value| self.total(&key, value, epoch));
                 backup.values.extend(value.map(|value| (key, value)));
             }
         }
         Ok(())
     }
 
-    fn total(&mut self, key: &Key, value: &Value, cut: Cut) -> Value {
+    fn total(&mut self, key: &Key, value: &Value, epoch: SnapshotEpoch) -> Value {
         let Some(split) = Split::decode(value).filter(|_| key.space() == Space::User) else {
             return value.clone();
         };
         self.tally.add("splits_read", 1);
-        let portions = split.portions(key.name()).into_iter();
-        split.total(portions.map(|portion| self.record(&portion)?.value_at(cut).cloned()))
+        let escrows = split.escrows(key.name()).into_iter();
+        split.total(escrows.map(|escrow| self.record(&escrow)?.value_at(epoch).cloned()))
     }
 }

@@ -19,8 +19,8 @@ pub(crate) enum Step {
 }
 
 impl Step {
-    /// Amounts are of every size, so that a few takes are enough to empty a
-    /// portion, and a few more the whole counter.
+    /// Amounts are of every size, so that a few takes are enough to empty an
+    /// escrow, and a few more the whole counter.
     pub(crate) fn draw(dice: &mut Dice) -> Self {
         match dice.below(100) {
             0..30 => Self::Add(dice.magnitude(1..=1 << 16) - 1),

@@ -9,7 +9,7 @@ use leaseflow_machines::{
     Claim, Directive, Epoch, GrantLimits, Grants, MemoryTable, Records, Sink, SoftAnswer, SoftReply,
 };
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard, Unavailable};
-use leaseflow_protocol::{Extras, Fact, Key, Record, Tenure};
+use leaseflow_protocol::{AfterImage, Extras, Key, Record, Tenure};
 use tracing::debug;
 
 use crate::agenda::MS;
@@ -56,12 +56,12 @@ pub(crate) struct Entry {
 }
 
 /// Writes to both tables, and notes what it wrote.
-struct Replicas<'a>(&'a mut [MemoryTable; 2], Vec<Fact>);
+struct Replicas<'a>(&'a mut [MemoryTable; 2], Vec<AfterImage>);
 
 impl Sink for Replicas<'_> {
     fn offer(&mut self, key: &Key, record: &Record, may_create: bool) {
         self.0.iter_mut().for_each(|table| table.offer(key, record, may_create));
-        self.1.push(Fact { key: key.clone(), record: record.clone() });
+        self.1.push(AfterImage { key: key.clone(), record: record.clone() });
     }
 }
 
@@ -88,7 +88,7 @@ impl Group {
     }
 
     /// Nobody is awaited or registered, and no row is left by a key that was only read, or was
-    /// deleted, unless a worker still has the key, or it has sharers or a past.
+    /// deleted, unless a worker still has the key, or it has sharers or a before-image.
     pub(crate) fn check_at_rest(&self, is_live: impl Fn(Tenure) -> bool) -> Checked {
         let (awaited, registered) = (self.records.awaited(), self.records.registered());
         require!(awaited.is_empty(), Progress, "the grace period for {awaited:?} never ended");
@@ -151,10 +151,10 @@ impl World {
 
     pub(crate) fn serve_by_log(&mut self, caller: Caller, shard: Shard, order: Order) -> Checked {
         if let Order::Serve(Request::Records(_, request)) = &order
-            && let RecordRequest::WriteBack(facts) | RecordRequest::Claim { known: facts, .. } =
+            && let RecordRequest::WriteBack(images) | RecordRequest::Claim { known: images, .. } =
                 request
         {
-            facts.iter().try_for_each(|fact| self.ledger.check_durable(fact))?;
+            images.iter().try_for_each(|image| self.ledger.check_durable(image))?;
         }
         let Some(Leader { grants, .. }) = &self.group(shard).leader else {
             self.respond(Node::Records(shard), caller, Err(no_leader()));
@@ -225,7 +225,7 @@ impl World {
         debug!("{} {shard:?} applies {entry:?} -> {reply:?}", self.agenda.now_us());
         written
             .into_iter()
-            .try_for_each(|fact| self.ledger.observe_write(fact, &mut self.tally))?;
+            .try_for_each(|image| self.ledger.observe_write(image, &mut self.tally))?;
         if let Some((request, _)) = request {
             self.ledger.observe(request, &reply, &self.workers, &mut self.tally)?;
         }
@@ -260,7 +260,7 @@ impl World {
         self.propose(shard, Entry { ends_upkeep: true, ..entry });
     }
 
-    /// Tells the clients of the epoch again, and the roster who is still awaited.
+    /// Tells the clients of the epoch again, and the membership service who is still awaited.
     fn shorten_grace(&mut self, shard: Shard) -> Checked {
         let now_us = self.now_us();
         let Group { records, leader: Some(leader), .. } = self.group(shard) else { return Ok(()) };

@@ -84,7 +84,7 @@ pub(crate) struct Call {
 /// The keys and ids that a backup read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Snapshot {
-    /// When its cut was opened.
+    /// When its snapshot was opened.
     pub(crate) began: Moment,
     pub(crate) values: BTreeMap<Key, Value>,
 }

@@ -17,7 +17,7 @@ use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::store::{
     Claimed, JournalRequest, Layout, RecordRequest, Reply, Request, Sequence, Shard,
 };
-use leaseflow_protocol::{Fact, Key, Record, Space, Tenure};
+use leaseflow_protocol::{AfterImage, Key, Record, Space, Tenure};
 
 use crate::Tally;
 use crate::group::Group;
@@ -66,7 +66,7 @@ impl Ledger {
                 self.granted.entry(key.clone()).or_default().push(record.clone())
             }
             SoftAnswer::Denied(Claimed::Record(record)) if record.holder.is_some() => {
-                self.check_durable(&Fact { key: key.clone(), record: record.clone() })?;
+                self.check_durable(&AfterImage { key: key.clone(), record: record.clone() })?;
             }
             SoftAnswer::Denied(Claimed::Hint { .. }) => tally.add("hints", 1),
             SoftAnswer::NotYet => tally.add("claims_put_off", 1),
@@ -76,7 +76,7 @@ impl Ledger {
     }
 
     /// A client has kept a grant, and shown it to its engine.
-    pub(crate) fn observe_acceptance(&mut self, grant: Fact, tally: &mut Tally) -> Checked {
+    pub(crate) fn observe_acceptance(&mut self, grant: AfterImage, tally: &mut Tally) -> Checked {
         let taker = grant.record.holder.expect("a grant names its taker");
         if !self.sealed.contains(&taker) && !self.has_been(&grant.key, &grant.record) {
             self.claimed(&grant.key, &grant.record, tally)?;
@@ -88,7 +88,7 @@ impl Ledger {
     /// A group offers this to its table, be it a write-back, a lead, or a grant.
     pub(crate) fn observe_write(
         &mut self,
-        Fact { key, record }: Fact,
+        AfterImage { key, record }: AfterImage,
         tally: &mut Tally,
     ) -> Checked {
         if !self.has_been(&key, &record) {
@@ -122,9 +122,9 @@ impl Ledger {
                 if self.ends.insert(*tenure, *end).unwrap_or_default() < *end {
                     require!(!is_sealed, Fencing, "the sealed journal of {tenure} took {end:?}");
                     let entry = Entry::decode(entry).expect("the engine wrote it");
-                    for fact in entry.into_facts() {
-                        self.check_recalled(&fact, workers)?;
-                        self.journaled(*tenure, fact)?;
+                    for image in entry.into_images() {
+                        self.check_revoked(&image, workers)?;
+                        self.journaled(*tenure, image)?;
                     }
                 }
             }
@@ -181,25 +181,33 @@ impl Ledger {
         self.states.get(key).is_some_and(|states| states.iter().any(|state| state.value.is_some()))
     }
 
-    pub(crate) fn check_durable(&self, fact @ Fact { key, record }: &Fact) -> Checked {
+    pub(crate) fn check_durable(&self, image @ AfterImage { key, record }: &AfterImage) -> Checked {
         let is_soft = self.unlogged.contains_key(key) && self.latest(key) == Some(record);
         let is_durable = self.has_been(key, record) && !is_soft;
-        require!(is_durable, Invariant, "{fact:?} was passed on, but is in no journal or log");
+        require!(is_durable, Invariant, "{image:?} was passed on, but is in no journal or log");
         Ok(())
     }
 
     /// A client would have to read at just the right worker, and at just the right time.
-    fn check_recalled(&self, Fact { key, record }: &Fact, workers: &[Worker]) -> Checked {
+    fn check_revoked(
+        &self,
+        AfterImage { key, record }: &AfterImage,
+        workers: &[Worker],
+    ) -> Checked {
         for engine in workers.iter().filter_map(Worker::engine) {
-            if let Some((tenure, share)) = engine.tenure().zip(engine.share_of(key)) {
-                let is_harmless = share.value == record.value || self.sealed.contains(&tenure);
-                require!(is_harmless, Invariant, "{tenure} could read {share:?} after {record:?}");
+            if let Some((tenure, read_lease)) = engine.tenure().zip(engine.read_lease_of(key)) {
+                let is_harmless = read_lease.value == record.value || self.sealed.contains(&tenure);
+                require!(
+                    is_harmless,
+                    Invariant,
+                    "{tenure} could read {read_lease:?} after {record:?}"
+                );
             }
         }
         Ok(())
     }
 
-    fn journaled(&mut self, writer: Tenure, Fact { key, record }: Fact) -> Checked {
+    fn journaled(&mut self, writer: Tenure, AfterImage { key, record }: AfterImage) -> Checked {
         let latest = self.latest(&key);
         let Some(latest) = latest.filter(|latest| latest.holder == Some(writer)) else {
             violated!(Fencing, "{writer} journaled {record:?} for {key:?}, which was {latest:?}")

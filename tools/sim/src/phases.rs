@@ -33,17 +33,17 @@ const ENDINGS_PER_SECOND_MIN: u64 = 20;
 const SLOW_SECONDS_MAX: u64 = 10;
 /// How often a wait looks at whether it is over.
 const GLANCE_US: u64 = 20 * MS;
-/// By this long after the last fault, its late messages have come and its verdicts been passed.
+/// By this long after the last fault, its late messages have come and its expiries been passed.
 const AFTERMATH_US: u64 = 4500 * MS;
 /// A cache whose idle timeout is at most this is waited for until it is empty.
 const IDLE_TIMEOUT_MS_MAX: u32 = 1000;
 
 impl World {
     pub(crate) fn run(mut self) -> Checked<(History, Tally)> {
-        self.await_roster()?;
+        self.await_membership()?;
         self.suffer()?;
         self.await_clients()?;
-        self.await_roster()?;
+        self.await_membership()?;
 
         debug!("{} phase: the healed cluster serves", self.now_us());
         self.clients.expect_service = true;
@@ -130,7 +130,7 @@ impl World {
     }
 
     fn read_everything(&mut self) -> Checked {
-        self.await_roster()?;
+        self.await_membership()?;
         self.history.final_restart = Some(self.history.next_moment());
         let written = self.history.runs.iter().flat_map(|run| &run.writes);
         let mut keys: BTreeSet<String> = written.map(|(key, _)| key.clone()).collect();
@@ -178,13 +178,13 @@ impl World {
         Ok(())
     }
 
-    pub(crate) fn await_roster(&mut self) -> Checked {
-        self.wait_until(Self::check_roster)
+    pub(crate) fn await_membership(&mut self) -> Checked {
+        self.wait_until(Self::check_membership)
     }
 
     pub(crate) fn await_rest(&mut self) -> Checked {
         self.wait_until(|world| {
-            world.check_roster()?;
+            world.check_membership()?;
             world.check_workers_at_rest()?;
             let bytes = world.store.journals().untrimmed_bytes();
             require!(bytes == 0, Progress, "{bytes} bytes of journal were never trimmed");
@@ -196,7 +196,7 @@ impl World {
     }
 
     /// Every worker has a live tenure, and every other tenure has been retired.
-    fn check_roster(&self) -> Checked {
+    fn check_membership(&self) -> Checked {
         let view = self.store.meta().view();
         for (index, worker) in self.workers.iter().enumerate() {
             let tenure =
@@ -205,7 +205,7 @@ impl World {
             require!(is_live, Progress, "worker {index} never became ready");
         }
         let is_settled = view.members.len() == self.workers.len() && view.suspects.is_empty();
-        require!(is_settled, Progress, "the roster never settled: {view:?}");
+        require!(is_settled, Progress, "the membership service never settled: {view:?}");
         Ok(())
     }
 

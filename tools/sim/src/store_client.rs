@@ -1,4 +1,4 @@
-//! The store's client in each worker: the real [`Keeper`], and the calls that surround it.
+//! The store's client in each worker: the real [`ReplayQueue`], and the calls that surround it.
 //!
 //! As in `leaseflow-store`, a claim first goes to the leader's memory. Keys that need the log are
 //! then claimed through that, and any that turn out to be free are asked for once more.
@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_engine::Call;
-use leaseflow_machines::{Claim, Epoch, Keeper, Replay, SoftAnswer, SoftReply};
+use leaseflow_machines::{Claim, Epoch, Replay, ReplayQueue, SoftAnswer, SoftReply};
 use leaseflow_protocol::store::{Claimed, RecordRequest, Reply, Request, Shard, Unavailable};
-use leaseflow_protocol::{Fact, Record};
+use leaseflow_protocol::{AfterImage, Record};
 
 use crate::agenda::MS;
 use crate::network::Node;
@@ -54,13 +54,13 @@ pub(crate) type Outgoing = (Purpose, Order, u64);
 #[derive(Default)]
 pub(crate) struct StoreClient {
     pub(crate) replay_bytes_max: usize,
-    keepers: BTreeMap<Shard, Keeper>,
+    keepers: BTreeMap<Shard, ReplayQueue>,
     replaying: BTreeSet<Shard>,
     /// By the calls' numbers.
     pub(crate) awaited: BTreeMap<u64, Purpose>,
     pub(crate) outgoing: Vec<Outgoing>,
     /// Grants that have been accepted, and that the ledger has yet to see.
-    pub(crate) accepted: Vec<Fact>,
+    pub(crate) accepted: Vec<AfterImage>,
     pub(crate) replies_ignored: u64,
 }
 
@@ -135,7 +135,7 @@ impl StoreClient {
         };
         claiming.fill(keys.into_iter().zip(answers).map(|(key, answer)| match answer {
             SoftAnswer::Granted(record) => {
-                self.accepted.push(Fact { key, record: record.clone() });
+                self.accepted.push(AfterImage { key, record: record.clone() });
                 Some(Claimed::Record(record))
             }
             SoftAnswer::Denied(claimed) => Some(claimed),
@@ -184,7 +184,7 @@ impl Claiming {
     fn rest(&self) -> Claim {
         let gaps = self.claim.keys.iter().zip(&self.claimed).filter(|(_, it)| it.is_none());
         let keys: Vec<_> = gaps.map(|(key, _)| key.clone()).collect();
-        let known = self.claim.known.iter().filter(|fact| keys.contains(&fact.key));
+        let known = self.claim.known.iter().filter(|image| keys.contains(&image.key));
         Claim { tenure: self.claim.tenure, known: known.cloned().collect(), keys }
     }
 

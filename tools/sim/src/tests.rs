@@ -83,7 +83,7 @@ fn run_serially(script_seed: u64, cluster_seed: u64) -> Vec<Vec<Option<u64>>> {
     world.history.requests = script.clone();
     world.clients.expect_service = true;
     world.clients.mischief = 0.0;
-    world.await_roster().unwrap();
+    world.await_membership().unwrap();
     for request in 0..script.len() {
         world.insist_on(request, 0);
         world.await_clients().unwrap();
@@ -114,7 +114,7 @@ fn placement_and_limits_do_not_change_a_serial_script() {
 #[test]
 fn a_stall_gets_no_more_time_than_the_patience() {
     let mut world = World::new(0);
-    world.await_roster().unwrap();
+    world.await_membership().unwrap();
     world.workers.iter_mut().for_each(|worker| worker.executors_stuck_until_us = 3_600_000 * MS);
     let began_us = world.now_us();
     (0..100).for_each(|_| world.plan_new_request(0));

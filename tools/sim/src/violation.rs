@@ -16,7 +16,7 @@ pub enum Property {
     /// Promise 5: a request that was refused or aborted has no effects.
     NoEffects,
     /// A backup holds whole workflows, all that they read from, and all acknowledged before it.
-    Cut,
+    Snapshot,
     /// Once the faults end, all work finishes and nothing is left behind.
     Progress,
     /// A rule that the promises rest on, or an assertion in the engine.
@@ -41,7 +41,7 @@ impl fmt::Display for Property {
             Self::Fencing => "promise 3 (no stale writer)",
             Self::ExactlyOnce => "promise 4 (exactly once)",
             Self::NoEffects => "promise 5 (an abort has no effects)",
-            Self::Cut => "a consistent cut",
+            Self::Snapshot => "a consistent snapshot",
             Self::Progress => "progress",
             Self::Invariant => "invariant",
         })

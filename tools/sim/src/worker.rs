@@ -8,7 +8,7 @@ use std::mem;
 use leaseflow_engine::{Action, Config, Engine, Envelope, Executed, Submission, Ticket};
 use leaseflow_machines::Epoch;
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::roster::Profile;
+use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::store::{Shard, Unavailable};
 use tracing::debug;
 
@@ -129,7 +129,7 @@ fn draw_config(dice: &mut Dice, profile: Profile, tightness: f64) -> Config {
         call_keys_max: limit(usual.call_keys_max, 1..=8),
         write_back_delay_ms_max: limit(usual.write_back_delay_ms_max as usize, 1..=500) as u64,
         patience_ms: limit(usual.patience_ms as usize, 1..=50) as u64,
-        ask_timeout_ms: limit(usual.ask_timeout_ms as usize, 10..=250) as u64,
+        peer_timeout_ms: limit(usual.peer_timeout_ms as usize, 10..=250) as u64,
         hot_keys_max: limit(usual.hot_keys_max, 1..=4),
         births_per_second_max,
         least_stay_ms,

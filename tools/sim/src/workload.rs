@@ -180,7 +180,7 @@ impl Workload {
         let step_count = dice.pick(&[1, 1, 1, 2, 3]);
         let steps = (0..step_count).map(|_| (dice.pick(&COUNTERS).into(), Step::draw(dice)));
         let mut steps: Vec<(String, Step)> = steps.collect();
-        // Amounts that are drawn apart would hardly ever leave a portion with exactly nothing.
+        // Amounts that are drawn apart would hardly ever leave an escrow with exactly nothing.
         if let (key, Step::Add(amount)) = steps[0].clone()
             && dice.chance(0.3)
         {

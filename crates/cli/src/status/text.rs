@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 
 use leaseflow_client::Status;
+use leaseflow_protocol::membership::Member;
 use leaseflow_protocol::overview::HeldKey;
-use leaseflow_protocol::roster::Member;
 use leaseflow_store::{GroupStatus, NodeStatus, link_advice};
 
 use super::Report;
@@ -69,8 +69,8 @@ fn write_workers(out: &mut Formatter<'_>, status: &Status) -> fmt::Result {
     // Shorter first, so that worker-2 comes before worker-10.
     members.sort_by_key(|member| (member.profile.name.len(), &member.profile.name));
     for member in members {
-        let state = match member.verdict {
-            Some(verdict) => format!("{verdict:?}, being recovered").to_lowercase(),
+        let state = match member.expiry_reason {
+            Some(expiry_reason) => format!("{expiry_reason:?}, being recovered").to_lowercase(),
             None => "live".to_owned(),
         };
         writeln!(out, "  {:<12} {:<24} {state}", member.profile.name, member.profile.url)?;

@@ -7,7 +7,7 @@ use leaseflow_client::{Answer, Operation};
 use leaseflow_engine::{Action, Config, Engine, Submission, Ticket};
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
-use leaseflow_protocol::roster::Profile;
+use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::store::Layout;
 use leaseflow_runtime::Sandbox;
 

@@ -4,12 +4,14 @@ use std::collections::VecDeque;
 use std::mem;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::advice::Clue;
-use leaseflow_protocol::roster::View;
+use leaseflow_protocol::advice::ArgumentHash;
+use leaseflow_protocol::membership::View;
 use slab::Slab;
 
 use super::codel::{Codel, INTERVAL_MS};
-use super::room::{KEY_IS_FULL, MEMORY_IS_FULL, Quota, Room, Sign, TOO_SLOW, WORKER_IS_FULL};
+use super::room::{
+    Classifier, KEY_IS_FULL, MEMORY_IS_FULL, Quota, Quotas, TOO_SLOW, WORKER_IS_FULL,
+};
 use super::window::Window;
 use crate::config::Config;
 use crate::ids::{JobId, Map};
@@ -33,7 +35,7 @@ enum FlowName {
 
 /// A request that asks to be admitted.
 pub(crate) struct Arrival {
-    pub anchor: Option<u64>,
+    pub hottest: Option<u64>,
     pub workflow: u64,
     /// The worker that its client sent it to.
     pub entry: Tenure,
@@ -80,7 +82,7 @@ struct Flow {
     /// The least start tag that its next job may have.
     next_tag: u64,
     /// How to tell its requests before they are parsed, once one has been refused.
-    sign: Option<Sign>,
+    classifier: Option<Classifier>,
 }
 
 impl Flow {
@@ -137,12 +139,13 @@ impl Admission {
     }
 
     /// Gives the request a place, or the reason why not. `run_delay_ms` says how long so many jobs
-    /// would wait for the executors, and `clue` how to tell others with the same anchor.
+    /// would wait for the executors, and `argument_hash` how to tell others with the same hottest
+    /// key.
     pub(crate) fn admit(
         &mut self,
         arrival: &Arrival,
         run_delay_ms: impl FnOnce(usize) -> f32,
-        clue: impl FnOnce() -> Option<Clue>,
+        argument_hash: impl FnOnce() -> Option<ArgumentHash>,
         now_ms: u64,
     ) -> Result<Place, &'static str> {
         let Arrival { entry, bytes, timeout_ms, .. } = *arrival;
@@ -156,13 +159,13 @@ impl Admission {
         }
         if flow.room_for(Some(entry).filter(|entry| *entry != self.tenure)) == 0 {
             let is_key = matches!(flow.name, FlowName::Key(_));
-            if flow.sign.is_none() {
-                flow.sign = if is_key {
-                    clue().map(Sign::Clue)
+            if flow.classifier.is_none() {
+                flow.classifier = if is_key {
+                    argument_hash().map(Classifier::ArgumentHash)
                 } else {
-                    Some(Sign::Workflow(arrival.workflow))
+                    Some(Classifier::Workflow(arrival.workflow))
                 };
-                self.flooded.extend(flow.sign.map(|_| index));
+                self.flooded.extend(flow.classifier.map(|_| index));
             }
             return Err(flow.reason());
         }
@@ -181,7 +184,7 @@ impl Admission {
     }
 
     fn flow_of(&mut self, arrival: &Arrival, now_ms: u64) -> usize {
-        let names = arrival.anchor.map(FlowName::Key).into_iter();
+        let names = arrival.hottest.map(FlowName::Key).into_iter();
         for name in names.chain([FlowName::Workflow(arrival.workflow), FlowName::Workflow(0)]) {
             if let Some(index) = self.by_name.get(&name) {
                 return *index;
@@ -205,7 +208,7 @@ impl Admission {
                     bytes: 0,
                     is_idle: false,
                     next_tag: 0,
-                    sign: None,
+                    classifier: None,
                 });
                 self.by_name.insert(name, index);
                 return index;
@@ -364,7 +367,7 @@ impl Admission {
             let (kept, reason) =
                 (flow.queue.len().saturating_sub(flow.codel.excess(flow.jobs)), flow.reason());
             dropped.extend(flow.queue.drain(kept..).map(|job| (job, reason)));
-            flow.sign.take_if(|_| flow.codel.limit().is_none());
+            flow.classifier.take_if(|_| flow.codel.limit().is_none());
             let is_over =
                 mem::replace(&mut flow.is_idle, true) && flow.bytes == 0 && !flow.is_listed;
             if is_over {
@@ -372,20 +375,23 @@ impl Admission {
             }
             !is_over
         });
-        self.flooded.retain(|index| self.flows.get(*index).is_some_and(|flow| flow.sign.is_some()));
+        self.flooded
+            .retain(|index| self.flows.get(*index).is_some_and(|flow| flow.classifier.is_some()));
         dropped
     }
 
     /// The room for requests that enter at this worker, in place of what is left of the last.
-    pub(crate) fn renew(&mut self, last: &Room) -> Room {
-        let mut room = Room::default();
+    pub(crate) fn renew(&mut self, last: &Quotas) -> Quotas {
+        let mut room = Quotas::default();
         for index in &self.flooded {
             let flow = &mut self.flows[*index];
-            let Some(sign) = flow.sign else { continue };
-            if last.by_sign.get(&sign).is_some_and(|quota| quota.refused > 0) {
+            let Some(classifier) = flow.classifier else { continue };
+            if last.by_classifier.get(&classifier).is_some_and(|quota| quota.refused > 0) {
                 flow.codel.record_refusal();
             }
-            room.by_sign.entry(sign).or_insert(Quota { left: flow.room_for(None), refused: 0 });
+            room.by_classifier
+                .entry(classifier)
+                .or_insert(Quota { left: flow.room_for(None), refused: 0 });
         }
         room
     }

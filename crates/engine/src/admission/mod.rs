@@ -19,4 +19,4 @@ mod room;
 mod window;
 
 pub(crate) use self::flows::{Admission, Arrival, Place};
-pub use self::room::Room;
+pub use self::room::Quotas;

@@ -1,10 +1,10 @@
 //! Refusing requests before they are parsed, and before any user code runs.
 //!
-//! The shell keeps a [`Room`] where it reads requests, and has the engine renew it after
+//! The shell keeps a [`Quotas`] where it reads requests, and has the engine renew it after
 //! each poll. A request's keys are not known that early, so a flooded key's requests are
-//! told by their [`Clue`]. This only saves work: the engine still judges all that get past.
+//! told by their [`ArgumentHash`]. This only saves work: the engine still judges all that get past.
 
-use leaseflow_protocol::advice::{Clue, clues};
+use leaseflow_protocol::advice::{ArgumentHash, argument_hashes};
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 
 use crate::ids::Map;
@@ -17,16 +17,16 @@ pub(super) const TOO_SLOW: &str = "it would not run in the time allowed; try aga
 
 /// What a flow's requests have in common, as far as can be seen without their keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Sign {
-    Clue(Clue),
+pub(super) enum Classifier {
+    ArgumentHash(ArgumentHash),
     Workflow(u64),
 }
 
 /// How many more requests are worth preparing.
 #[derive(Debug, Default)]
-pub struct Room {
+pub struct Quotas {
     /// For each flow that is at its limit. The others have room for any number.
-    pub(super) by_sign: Map<Sign, Quota>,
+    pub(super) by_classifier: Map<Classifier, Quota>,
 }
 
 #[derive(Debug)]
@@ -35,34 +35,38 @@ pub(super) struct Quota {
     pub refused: usize,
 }
 
-impl Room {
+impl Quotas {
     pub(crate) fn refused(&self) -> usize {
-        self.by_sign.values().map(|quota| quota.refused).sum()
+        self.by_classifier.values().map(|quota| quota.refused).sum()
     }
 
     /// Takes up room for `operation`, or gives the answer that turns it away.
     pub fn take(&mut self, operation: &Operation) -> Result<(), Answer> {
-        let Some(sign) = self.sign_of(operation) else { return Ok(()) };
-        let Some(quota) = self.by_sign.get_mut(&sign) else { return Ok(()) };
+        let Some(classifier) = self.classifier_of(operation) else { return Ok(()) };
+        let Some(quota) = self.by_classifier.get_mut(&classifier) else { return Ok(()) };
         if let Some(left) = quota.left.checked_sub(1) {
             quota.left = left;
             return Ok(());
         }
         quota.refused += 1;
-        let reason = if matches!(sign, Sign::Clue(_)) { KEY_IS_FULL } else { WORKER_IS_FULL };
+        let reason = if matches!(classifier, Classifier::ArgumentHash(_)) {
+            KEY_IS_FULL
+        } else {
+            WORKER_IS_FULL
+        };
         Err(Answer::turned_away(operation.id().is_some(), Problem::new(Code::Overloaded, reason)))
     }
 
-    fn sign_of(&self, operation: &Operation) -> Option<Sign> {
-        if self.by_sign.is_empty() {
+    fn classifier_of(&self, operation: &Operation) -> Option<Classifier> {
+        if self.by_classifier.is_empty() {
             return None;
         }
-        let by_clue = match operation {
-            Operation::Run { workflow, arguments, .. } => clues(workflow, arguments)
-                .map(|(clue, _)| Sign::Clue(clue))
-                .find(|sign| self.by_sign.contains_key(sign)),
+        let by_argument = match operation {
+            Operation::Run { workflow, arguments, .. } => argument_hashes(workflow, arguments)
+                .map(|(argument_hash, _)| Classifier::ArgumentHash(argument_hash))
+                .find(|classifier| self.by_classifier.contains_key(classifier)),
             _ => None,
         };
-        by_clue.or_else(|| Some(Sign::Workflow(workflow_hash(operation))))
+        by_argument.or_else(|| Some(Classifier::Workflow(workflow_hash(operation))))
     }
 }

@@ -1,7 +1,8 @@
 //! A tenure's journal, from the writer's side: a pipelined group commit.
 //!
-//! Facts gather in an open entry, along with whatever must wait for them. An entry closes as soon
-//! as the pipeline is ready for it, so entries are small at light load and large at heavy load.
+//! After-images gather in an open entry, along with whatever must wait for them. An entry closes as
+//! soon as the pipeline is ready for it, so entries are small at light load and large at heavy
+//! load.
 //!
 //! - Entries are numbered, are sent without waiting for earlier ones, and become durable in order.
 //! - An entry closes only between workflows (rule 10), and is encoded once.
@@ -11,7 +12,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use leaseflow_protocol::store::{JournalRequest, Sequence};
-use leaseflow_protocol::{Cut, Fact, Key, Tenure, Value};
+use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Tenure, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::{self, Backoff};
@@ -28,8 +29,8 @@ const RELEASE_BYTES_MIN: usize = 16 << 10;
 /// What one append holds. A new format is a new variant.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Entry {
-    /// Facts that take effect together or not at all.
-    Facts(Vec<Fact>),
+    /// After-images that take effect together or not at all.
+    AfterImages(Vec<AfterImage>),
 }
 
 impl Entry {
@@ -38,16 +39,16 @@ impl Entry {
         postcard::from_bytes(bytes).ok()
     }
 
-    /// Its facts. Those about one key are in order.
-    pub fn into_facts(self) -> Vec<Fact> {
-        let Self::Facts(facts) = self;
-        facts
+    /// Its after-images. Those about one key are in order.
+    pub fn into_images(self) -> Vec<AfterImage> {
+        let Self::AfterImages(images) = self;
+        images
     }
 }
 
-/// Roughly what a fact takes, in a journal or on its way to a record.
-pub(crate) fn fact_bytes(fact: &Fact) -> usize {
-    16 + fact.key.encoded().len() + fact.record.value_bytes()
+/// Roughly what an after-image takes, in a journal or on its way to a record.
+pub(crate) fn image_bytes(image: &AfterImage) -> usize {
+    16 + image.key.encoded().len() + image.record.value_bytes()
 }
 
 /// Something that waits for the journal.
@@ -55,7 +56,7 @@ pub(crate) enum Waiter {
     Answer(JobId),
     Send(Tenure, Box<Message>),
     Key(Slot),
-    Cut(Cut),
+    Snapshot(SnapshotEpoch),
 }
 
 /// One sending of one entry.
@@ -65,16 +66,16 @@ pub(crate) struct Append {
     rewinds: u64,
 }
 
-/// One entry's facts.
+/// One entry's after-images.
 #[derive(Default)]
 pub(super) struct Batch {
-    pub facts: Vec<Fact>,
+    pub images: Vec<AfterImage>,
     /// The places of those whose keys will probably be written again soon, in order.
     pub rewrites: Vec<usize>,
     pub bytes: usize,
 }
 
-/// An entry that takes no more facts.
+/// An entry that takes no more after-images.
 struct Closed {
     batch: Batch,
     waiters: Vec<Waiter>,
@@ -87,7 +88,7 @@ pub(crate) struct Journal {
     in_flight_max: usize,
     open: Batch,
     waiters: Vec<Waiter>,
-    /// The place of each key whose last fact in the open entry is a rewrite.
+    /// The place of each key whose last after-image in the open entry is a rewrite.
     replaceable: Map<Key, usize>,
     buffer: Vec<u8>,
     /// Not known to be durable, oldest first. The first `sent` are in flight.
@@ -131,26 +132,26 @@ impl Journal {
         Sequence(self.durable.0 + self.closed.len() as u64).next()
     }
 
-    /// Adds a fact, and gives the number of the entry that it will be in.
-    pub(crate) fn push(&mut self, fact: Fact) -> Sequence {
+    /// Adds an after-image, and gives the number of the entry that it will be in.
+    pub(crate) fn push(&mut self, image: AfterImage) -> Sequence {
         if !self.replaceable.is_empty() {
-            self.replaceable.remove(&fact.key);
+            self.replaceable.remove(&image.key);
         }
-        self.open.bytes += fact_bytes(&fact);
-        self.open.facts.push(fact);
+        self.open.bytes += image_bytes(&image);
+        self.open.images.push(image);
         self.open_sequence()
     }
 
     /// The same, for a new value of a key that is often written. An entry keeps only the last.
-    pub(crate) fn push_rewrite(&mut self, fact: Fact) -> Sequence {
+    pub(crate) fn push_rewrite(&mut self, image: AfterImage) -> Sequence {
         let open = &mut self.open;
-        open.bytes += fact_bytes(&fact);
-        if let Some(place) = self.replaceable.get(&fact.key) {
-            open.bytes -= fact_bytes(&mem::replace(&mut open.facts[*place], fact));
+        open.bytes += image_bytes(&image);
+        if let Some(place) = self.replaceable.get(&image.key) {
+            open.bytes -= image_bytes(&mem::replace(&mut open.images[*place], image));
         } else {
-            self.replaceable.insert(fact.key.clone(), open.facts.len());
-            open.rewrites.push(open.facts.len());
-            open.facts.push(fact);
+            self.replaceable.insert(image.key.clone(), open.images.len());
+            open.rewrites.push(open.images.len());
+            open.images.push(image);
         }
         self.open_sequence()
     }
@@ -177,15 +178,15 @@ impl Journal {
     }
 
     fn close(&mut self) {
-        if self.open.facts.is_empty() && self.waiters.is_empty() {
+        if self.open.images.is_empty() && self.waiters.is_empty() {
             return;
         }
-        let next = Batch { facts: Vec::with_capacity(self.open.facts.len()), ..Batch::default() };
+        let next = Batch { images: Vec::with_capacity(self.open.images.len()), ..Batch::default() };
         let mut batch = mem::replace(&mut self.open, next);
-        let entry = Entry::Facts(batch.facts);
+        let entry = Entry::AfterImages(batch.images);
         self.buffer.clear();
-        postcard::to_io(&entry, &mut self.buffer).expect("facts can be encoded");
-        batch.facts = entry.into_facts();
+        postcard::to_io(&entry, &mut self.buffer).expect("after-images can be encoded");
+        batch.images = entry.into_images();
         self.replaceable.clear();
         self.closed_bytes += batch.bytes;
         let next = Vec::with_capacity(self.waiters.len());

@@ -2,8 +2,8 @@
 //!
 //! A change goes into the cache and the [`journal`] together, and the next workflow runs on it at
 //! once: no key is held across a disk write. Only what leaves this worker waits. Entries become
-//! durable in order, so nothing that leaves can depend on a write that is later lost. Durable facts
-//! then go to their records by [`write_back`].
+//! durable in order, so nothing that leaves can depend on a write that is later lost. Durable
+//! after-images then go to their records by [`write_back`].
 //!
 //! ```text
 //!   trimmed  <=  written back  <=  durable  <=  sent  <  open
@@ -17,7 +17,7 @@ use leaseflow_protocol::store::Layout;
 
 pub use self::journal::Entry;
 use self::journal::Journal;
-pub(crate) use self::journal::{Append, Waiter, fact_bytes};
+pub(crate) use self::journal::{Append, Waiter, image_bytes};
 use self::write_back::WriteBack;
 pub(crate) use self::write_back::{CALL_BYTES_MAX, CALL_KEYS_MAX};
 use crate::config::Config;

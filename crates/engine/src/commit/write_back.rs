@@ -1,34 +1,35 @@
-//! Copying a live tenure's durable facts to their records, then trimming its journal.
+//! Copying a live tenure's durable after-images to their records, then trimming its journal.
 //!
-//! Each shard's facts go as soon as they fill a small call, with several calls in flight. A key that
-//! is often rewritten waits for the end of an interval instead, and is copied once however many times
-//! it was written. An interval with little in it is drawn out, since a log entry costs the store far
-//! more than a fact does. So under load write-back is a steady stream, and with little load or many
-//! shards it is rare. Shards and tenures have their intervals out of phase.
+//! Each shard's after-images go as soon as they fill a small call, with several calls in flight. A
+//! key that is often rewritten waits for the end of an interval instead, and is copied once however
+//! many times it was written. An interval with little in it is drawn out, since a log entry costs
+//! the store far more than an after-image does. So under load write-back is a steady stream, and
+//! with little load or many shards it is rare. Shards and tenures have their intervals out of
+//! phase.
 //!
-//! - Only durable facts come here (rule 5).
+//! - Only durable after-images come here (rule 5).
 //! - [`WriteBack::through`] never falls, and passes an entry only when the store has acknowledged
-//!   each of its facts, or a later one about the same key. Nothing beyond it is trimmed.
+//!   each of its after-images, or a later one about the same key. Nothing beyond it is trimmed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use leaseflow_protocol::store::{JournalRequest, Layout, RecordRequest, Request, Sequence, Shard};
-use leaseflow_protocol::{Fact, Key, Record, Tenure};
+use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 
-use super::journal::{Batch, fact_bytes};
+use super::journal::{Batch, image_bytes};
 use crate::calls::{CallId, RetriedCalls};
 use crate::config::Config;
 use crate::ids::Map;
 
 /// While a shard is behind, its calls grow to this.
 pub(crate) const CALL_KEYS_MAX: usize = 1024;
-/// A call takes no more facts once it is this large.
+/// A call takes no more after-images once it is this large.
 pub(crate) const CALL_BYTES_MAX: usize = 1 << 20;
 /// A shard's leader holds a write-back for a while, to share a log entry with others.
 const IN_FLIGHT_MAX: usize = 8;
-/// A shard is called after this interval if so much was journaled for it, and otherwise only when a
-/// fact has waited as long as it may.
+/// A shard is called after this interval if so much was journaled for it, and otherwise only when
+/// an after-image has waited as long as it may.
 const INTERVAL_MS: u64 = 50;
 const INTERVAL_BYTES_MIN: usize = 64 << 10;
 /// A trim only shortens recovery, so it waits until there is this much, or for this long.
@@ -38,13 +39,13 @@ const TRIM_INTERVAL_MS: u64 = 1000;
 /// What waits to go to one shard.
 #[derive(Default)]
 struct Outbox {
-    facts: Vec<Fact>,
+    images: Vec<AfterImage>,
     bytes: usize,
     rewrites: Map<Key, Record>,
-    /// The oldest entry that `facts` stand for, and the same for `rewrites`.
+    /// The oldest entry that `images` stand for, and the same for `rewrites`.
     oldest: Option<Sequence>,
     oldest_rewrite: Option<Sequence>,
-    /// When the oldest fact of this interval came, and what has been journaled since.
+    /// When the oldest after-image of this interval came, and what has been journaled since.
     since_ms: Option<u64>,
     journaled_bytes: usize,
 }
@@ -85,7 +86,7 @@ impl WriteBack {
         }
     }
 
-    /// The last entry whose facts are all in their records.
+    /// The last entry whose after-images are all in their records.
     pub(crate) fn through(&self) -> Sequence {
         self.through
     }
@@ -98,22 +99,22 @@ impl WriteBack {
         Sequence(self.through.0 + self.entry_bytes.len() as u64)
     }
 
-    /// Takes the facts of the next entry, which must be durable (rule 5).
+    /// Takes the after-images of the next entry, which must be durable (rule 5).
     pub(super) fn push(&mut self, sequence: Sequence, batch: Batch, layout: &Layout, now_ms: u64) {
         assert_eq!(sequence, self.durable().next(), "entries are written back in order");
         self.entry_bytes.push_back(batch.bytes);
         self.backlog_bytes += batch.bytes;
         let mut rewrites = batch.rewrites.into_iter().peekable();
-        for (place, fact) in batch.facts.into_iter().enumerate() {
-            let shard = layout.shard_of(&fact.key);
+        for (place, image) in batch.images.into_iter().enumerate() {
+            let shard = layout.shard_of(&image.key);
             let outbox = self.outbox(shard);
             outbox.since_ms.get_or_insert(now_ms);
-            outbox.journaled_bytes += fact_bytes(&fact);
+            outbox.journaled_bytes += image_bytes(&image);
             if rewrites.next_if_eq(&place).is_some() {
                 outbox.oldest_rewrite.get_or_insert(sequence);
-                outbox.rewrites.insert(fact.key, fact.record);
+                outbox.rewrites.insert(image.key, image.record);
             } else {
-                self.add(shard, fact, sequence);
+                self.add(shard, image, sequence);
             }
         }
         if self.entry_bytes.len() == 1 {
@@ -139,12 +140,12 @@ impl WriteBack {
         (now_ms + phase_ms) / interval_ms > (since_ms + phase_ms) / interval_ms
     }
 
-    fn add(&mut self, shard: Shard, fact: Fact, sequence: Sequence) {
+    fn add(&mut self, shard: Shard, image: AfterImage, sequence: Sequence) {
         let outbox = &mut self.outboxes[usize::from(shard.0)];
         outbox.oldest = Some(outbox.oldest.map_or(sequence, |oldest| oldest.min(sequence)));
-        outbox.bytes += fact_bytes(&fact);
-        outbox.facts.push(fact);
-        let keys = outbox.facts.len();
+        outbox.bytes += image_bytes(&image);
+        outbox.images.push(image);
+        let keys = outbox.images.len();
         if keys >= CALL_KEYS_MAX
             || outbox.bytes >= CALL_BYTES_MAX
             || keys >= self.call_keys && self.calls.has_room(Some(shard))
@@ -156,10 +157,10 @@ impl WriteBack {
     fn flush(&mut self, shard: Shard) {
         let outbox = self.outbox(shard);
         let Some(oldest) = outbox.oldest.take() else { return };
-        let next = Vec::with_capacity(outbox.facts.len());
-        let facts = mem::replace(&mut outbox.facts, next);
+        let next = Vec::with_capacity(outbox.images.len());
+        let images = mem::replace(&mut outbox.images, next);
         outbox.bytes = 0;
-        let call = self.calls.push(Request::Records(shard, RecordRequest::WriteBack(facts)));
+        let call = self.calls.push(Request::Records(shard, RecordRequest::WriteBack(images)));
         self.unacknowledged.insert(call, oldest);
     }
 
@@ -178,7 +179,7 @@ impl WriteBack {
                 let mut rewrites = mem::take(&mut outbox.rewrites);
                 rewrites
                     .drain()
-                    .for_each(|(key, record)| self.add(shard, Fact { key, record }, oldest));
+                    .for_each(|(key, record)| self.add(shard, AfterImage { key, record }, oldest));
                 self.outbox(shard).rewrites = rewrites;
             }
             self.flush(shard);
@@ -209,7 +210,10 @@ impl WriteBack {
         let unsent = self.outboxes.iter().flat_map(|outbox| [outbox.oldest, outbox.oldest_rewrite]);
         let oldest = unsent.flatten().chain(self.unacknowledged.values().copied()).min();
         let oldest = oldest.unwrap_or(self.durable().next());
-        assert!(oldest > self.through, "an entry was trimmable before its facts were written back");
+        assert!(
+            oldest > self.through,
+            "an entry was trimmable before its after-images were written back"
+        );
         while self.through.next() < oldest {
             let bytes = self.entry_bytes.pop_front().expect("each durable entry has a size");
             self.through = self.through.next();

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::Code;
-use leaseflow_protocol::roster::View;
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
 
 use super::state::Coordinator;
@@ -39,32 +39,34 @@ impl Coordinator {
     pub(crate) fn handle_view(&mut self, view: Arc<View>) {
         let cx = &mut self.cx;
         cx.view = Arc::clone(&view);
-        // Every message carries its sender's cut. So whoever hears first tells the
+        // Every message carries its sender's snapshot. So whoever hears first tells the
         // rest, and all enter within about one trip of each other, not one renewal.
-        if view.is_cut_open && view.cut > cx.cuts.entered() {
+        if view.is_snapshot_open && view.snapshot > cx.snapshots.entered() {
             for other in view.live().filter(|member| member.tenure != cx.tenure).collect::<Vec<_>>()
             {
                 cx.send(other.tenure, Message::Ping);
             }
         }
-        cx.cuts.enter(view.cut, &mut cx.commit);
+        cx.snapshots.enter(view.snapshot, &mut cx.commit);
         cx.peers.handle_view(&view, cx.now_ms);
         self.leases.handle_view();
     }
 
     pub(crate) fn handle_peer(&mut self, envelope: Envelope) {
-        let (Envelope { from, load, cut, message, .. }, cx) = (envelope, &mut self.cx);
-        cx.cuts.enter(cut, &mut cx.commit);
+        let (Envelope { from, load, snapshot, message, .. }, cx) = (envelope, &mut self.cx);
+        cx.snapshots.enter(snapshot, &mut cx.commit);
         cx.placement.loads.handle_report(from, load, cx.now_ms);
         let Some((from, message)) = cx.peers.receive(from, message, &cx.view, cx.now_ms) else {
             return;
         };
         match message {
-            Message::Ask(key, ask) => self.leases.handle_ask(cx, &key, ask),
-            Message::Reply(key, attempt, reply) => {
-                self.leases.handle_ask_reply(cx, from, &key, attempt, *reply)
+            Message::LeaseRequest(key, request) => {
+                self.leases.handle_lease_request(cx, &key, request)
             }
-            Message::Recall(key, stamp) => self.leases.handle_recall(cx, from, key, stamp),
+            Message::Reply(key, attempt, reply) => {
+                self.leases.handle_lease_reply(cx, from, &key, attempt, *reply)
+            }
+            Message::Revoke(key, stamp) => self.leases.handle_revocation(cx, from, key, stamp),
             Message::Released(key, stamp) => self.leases.handle_released(from, &key, stamp),
             Message::Forward { number, job, timeout_ms, task } => {
                 if cx.peers.accept_forward(from, number) {
@@ -109,7 +111,7 @@ impl Coordinator {
                     Waiter::Answer(job) => self.answer_committed(job),
                     Waiter::Send(to, message) => self.cx.send(to, *message),
                     Waiter::Key(slot) => self.leases.wake(slot),
-                    Waiter::Cut(cut) => self.cx.cuts.durable = cut,
+                    Waiter::Snapshot(snapshot) => self.cx.snapshots.durable = snapshot,
                 }
             }
         }
@@ -131,7 +133,7 @@ impl Coordinator {
             self.start_queued();
             self.settle();
             self.scheduler.poll(&mut self.cx, &mut self.leases, &self.jobs);
-            if !self.reroute_bereft() {
+            if !self.reroute_preempted() {
                 break;
             }
         }
@@ -152,8 +154,8 @@ impl Coordinator {
         }
         cx.commit.write_back.flush_due(now_ms);
         while let Some((id, request)) = cx.commit.write_back.poll(now_ms) {
-            if let Request::Records(_, facts) = &request {
-                cx.stats.add(Counter::FactsWrittenBack, facts.keys().count());
+            if let Request::Records(_, images) = &request {
+                cx.stats.add(Counter::RecordsWrittenBack, images.keys().count());
             }
             actions.push(call(OwnPurpose::WriteBack(id), request));
         }
@@ -163,11 +165,12 @@ impl Coordinator {
 
     fn flush(&mut self, actions: &mut Vec<Action>) {
         let cx = &mut self.cx;
-        let (from, load, cut) = (cx.tenure, cx.placement.loads.own(cx.now_ms), cx.cuts.entered());
+        let (from, load, snapshot) =
+            (cx.tenure, cx.placement.loads.own(cx.now_ms), cx.snapshots.entered());
         for (to, message) in cx.peers.drain() {
             cx.stats.count(Counter::PeerMessages);
             cx.stats.add(Counter::Relayed, usize::from(matches!(message, Message::Relayed { .. })));
-            actions.push(Action::Send(Envelope { from, to, load, cut, message }));
+            actions.push(Action::Send(Envelope { from, to, load, snapshot, message }));
         }
         actions.append(&mut self.answers);
     }
@@ -193,7 +196,7 @@ impl Coordinator {
             let mut others: Vec<_> =
                 cx.view.live().map(|it| it.tenure).filter(|it| *it != cx.tenure).collect();
             others.sort_by_key(|other| {
-                leaseflow_protocol::roster::lot(Tenure(cx.now_ms as u32), *other)
+                leaseflow_protocol::membership::rendezvous_hash(Tenure(cx.now_ms as u32), *other)
             });
             others.into_iter().take(LOAD_PROBES).for_each(|other| cx.send(other, Message::Ping));
         }

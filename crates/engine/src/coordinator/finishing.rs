@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use leaseflow_protocol::advice::{Advice, Clue};
+use leaseflow_protocol::advice::{Advice, ArgumentHash};
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 
 use super::state::Coordinator;
@@ -13,12 +13,12 @@ use crate::ids::{JobId, Ticket};
 use crate::job::{Job, Origin, Phase};
 use crate::leases::Stage;
 use crate::message::Message;
-use crate::placement::Anchor;
+use crate::placement::HottestKey;
 use crate::stats::Counter;
 use crate::submission::Submission;
 
-/// A forwarded job is routed again after this many ask timeouts without an answer.
-const FORWARD_TIMEOUT_ASKS: u64 = 4;
+/// A forwarded job is routed again after this many peer timeouts without an answer.
+const FORWARD_TIMEOUTS: u64 = 4;
 /// How often deadlines are looked at.
 const REVIEW_INTERVAL_MS: u64 = 40;
 
@@ -40,11 +40,11 @@ impl Coordinator {
                 end => unfinished.push((run.job, end)),
             }
         }
-        self.leases.check_in(&mut self.cx, part.cells, part.cut);
+        self.leases.check_in(&mut self.cx, part.cells, part.snapshot);
         for (job, end) in unfinished {
             match end {
                 RunEnd::Missed(wants) => self.rerun(job, wants),
-                RunEnd::Rehearsed(wants) => self.rerun_in_order(job, wants),
+                RunEnd::Reconnoitred(wants) => self.rerun_in_order(job, wants),
                 _ => self.leases.make_ready(&self.cx, job),
             }
         }
@@ -99,11 +99,11 @@ impl Coordinator {
         else {
             return None;
         };
-        let Anchor { key, home, pull } =
-            self.cx.placement.anchor(keys.iter()).filter(|it| !it.pull.is_counter)?;
-        let clue = Clue::to(key.name(), workflow, arguments)?;
+        let HottestKey { key, home, weight } =
+            self.cx.placement.hottest(keys.iter()).filter(|it| !it.weight.is_counter)?;
+        let argument_hash = ArgumentHash::to(key.name(), workflow, arguments)?;
         let url = self.cx.view.member(home)?.profile.url.clone();
-        Some(Advice { clue, url, strength: pull.strength })
+        Some(Advice { argument_hash, url, strength: weight.strength })
     }
 
     pub(crate) fn handle_abandoned(&mut self, ticket: Ticket) {
@@ -152,7 +152,7 @@ impl Coordinator {
         let (job, cx) = (&mut self.jobs[id], &mut self.cx);
         let Phase::Forwarded { to, sent_ms } = job.phase else { return };
         let has_ended = cx.view.has_ended(to);
-        if !has_ended && cx.now_ms < sent_ms + FORWARD_TIMEOUT_ASKS * cx.config.ask_timeout_ms {
+        if !has_ended && cx.now_ms < sent_ms + FORWARD_TIMEOUTS * cx.config.peer_timeout_ms {
             return;
         }
         if job.task.submission.operation.is_repeatable() {

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::advice::Clue;
+use leaseflow_protocol::advice::ArgumentHash;
 use leaseflow_protocol::request::{Answer, Code, Operation};
 
 use super::state::Coordinator;
@@ -13,15 +13,15 @@ use crate::admission::{Arrival, Place};
 use crate::execute::Want;
 use crate::ids::{JobId, Set, Ticket};
 use crate::job::{Job, Jobs, Origin, Phase};
-use crate::leases::{Stage, Wish};
+use crate::leases::{GatherRequest, Stage};
 use crate::message::{Message, Task};
-use crate::placement::{Anchor, Escort, Pull};
+use crate::placement::{HotKeyTag, HottestKey, Weight};
 use crate::stats::Counter;
 use crate::submission::Submission;
 
-/// A job rallies after this many hops and setbacks together.
+/// A job escalates after this many hops and restarts together.
 const DETOURS_MAX: u8 = 4;
-/// However many its setbacks, a job that is stuck keeps its other keys no longer than this.
+/// However many its restarts, a job that is stuck keeps its other keys no longer than this.
 const PATIENCE_MS_MAX: u64 = 1280;
 /// How many keys a job goes on gathering that earlier runs touched, and its last did not.
 const SPARE_KEYS_MAX: usize = 4;
@@ -41,7 +41,7 @@ impl Coordinator {
             discovered: Vec::new(),
             entry: self.cx.tenure,
             hops: 0,
-            setbacks: 0,
+            restarts: 0,
         };
         self.admit(Origin::Client(ticket), timeout_ms, task);
     }
@@ -53,8 +53,8 @@ impl Coordinator {
     }
 
     fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
-        let anchor = self.anchor_of(&task);
-        let place = match self.seek_place(&task, anchor.as_ref(), timeout_ms) {
+        let hottest = self.hottest_key_of(&task);
+        let place = match self.seek_place(&task, hottest.as_ref(), timeout_ms) {
             Ok(place) => place,
             Err(reason) => {
                 return self.reply(origin, task.submission.not_run(Code::Overloaded, reason));
@@ -69,7 +69,7 @@ impl Coordinator {
             phase: Phase::Queued,
             tag: None,
             patience_ms: self.cx.config.patience_ms,
-            has_anchor: anchor.is_some(),
+            has_hot_key: hottest.is_some(),
             has_turn: false,
             reserves: false,
             has_copies: false,
@@ -77,81 +77,83 @@ impl Coordinator {
         if let Origin::Client(ticket) = origin {
             self.by_ticket.insert(ticket, id);
         }
-        self.route_by(id, anchor);
+        self.route_by(id, hottest);
     }
 
-    fn anchor_of(&self, task: &Task) -> Option<Anchor> {
+    fn hottest_key_of(&self, task: &Task) -> Option<HottestKey> {
         let placement = &self.cx.placement;
-        placement.anchor(task.wants(placement).map(|(key, _)| key))
+        placement.hottest(task.wants(placement).map(|(key, _)| key))
     }
 
     fn seek_place(
         &mut self,
         task: &Task,
-        anchor: Option<&Anchor>,
+        hottest: Option<&HottestKey>,
         timeout_ms: u32,
     ) -> Result<Place, &'static str> {
         let (Submission { operation, workflow, bytes, .. }, now_ms) =
             (&*task.submission, self.cx.now_ms);
         let arrival = Arrival {
-            anchor: anchor.map(|anchor| anchor.key.stable_hash()),
+            hottest: hottest.map(|hottest| hottest.key.stable_hash()),
             workflow: *workflow,
             entry: task.entry,
             bytes: *bytes as usize,
             timeout_ms,
         };
-        let clue = || match operation {
+        let argument_hash = || match operation {
             Operation::Run { workflow, arguments, .. } => {
-                Clue::to(anchor?.key.name(), workflow, arguments)
+                ArgumentHash::to(hottest?.key.name(), workflow, arguments)
             }
             _ => None,
         };
         let run_delay_ms = |jobs| self.scheduler.expected_delay_ms(jobs, now_ms);
-        let place = self.admission.admit(&arrival, run_delay_ms, clue, now_ms);
+        let place = self.admission.admit(&arrival, run_delay_ms, argument_hash, now_ms);
         place.inspect_err(|_| self.cx.stats.count(Counter::Overloaded))
     }
 
     /// Routes a job again. If it has turned out to have a hot key, it moves to that key's flow.
     pub(super) fn route(&mut self, id: JobId) {
         let job = &self.jobs[id];
-        let anchor = self.anchor_of(&job.task);
-        if anchor.is_some() && !job.has_anchor {
+        let hottest = self.hottest_key_of(&job.task);
+        if hottest.is_some() && !job.has_hot_key {
             let task = job.task.clone();
-            match self.seek_place(&task, anchor.as_ref(), task.submission.timeout_ms) {
+            match self.seek_place(&task, hottest.as_ref(), task.submission.timeout_ms) {
                 Ok(place) => self.admission.transfer(&mut self.jobs[id].place, place),
                 Err(reason) => return self.give_up(id, Code::Overloaded, reason),
             }
             let job = &mut self.jobs[id];
-            (job.has_anchor, job.has_turn) = (true, job.reserves);
+            (job.has_hot_key, job.has_turn) = (true, job.reserves);
         }
-        self.route_by(id, anchor);
+        self.route_by(id, hottest);
     }
 
     /// Sends the job to the home of its hottest key, or starts a round of gathering here.
-    fn route_by(&mut self, id: JobId, anchor: Option<Anchor>) {
+    fn route_by(&mut self, id: JobId, hottest: Option<HottestKey>) {
         let (task, cx) = (&self.jobs[id].task, &self.cx);
         let mut only = None;
-        let pull = match (&task.submission.operation, &anchor) {
+        let weight = match (&task.submission.operation, &hottest) {
             (
                 Operation::Import { .. }
                 | Operation::Restore { .. }
                 | Operation::RestoreQueues { .. },
                 _,
-            ) => Pull::FIXED,
-            _ if task.hops.saturating_add(task.setbacks) >= DETOURS_MAX => {
-                Pull::of_rally(cx.tenure)
+            ) => Weight::FIXED,
+            _ if task.hops.saturating_add(task.restarts) >= DETOURS_MAX => {
+                Weight::escalated_at(cx.tenure)
             }
-            (_, Some(Anchor { key, home, .. }))
+            (_, Some(HottestKey { key, home, .. }))
                 if *home != cx.tenure && cx.view.has_ended(*home) =>
             {
                 // Its other keys would only have to follow it to the key's next home.
-                // With a share of it there is nothing to wait for, and the job would spin.
+                // With a read lease of it there is nothing to wait for, and the job would spin.
                 only = (!self.leases.can_read(key)).then_some(key);
-                Pull::COLD
+                Weight::COLD
             }
-            (_, Some(Anchor { home, .. })) if *home != cx.tenure => return self.forward(id, *home),
-            (Operation::Get { .. } | Operation::Outcome { .. }, _) => Pull::NONE,
-            (_, anchor) => anchor.as_ref().map_or(Pull::COLD, |anchor| anchor.pull),
+            (_, Some(HottestKey { home, .. })) if *home != cx.tenure => {
+                return self.forward(id, *home);
+            }
+            (Operation::Get { .. } | Operation::Outcome { .. }, _) => Weight::NONE,
+            (_, hottest) => hottest.as_ref().map_or(Weight::COLD, |hottest| hottest.weight),
         };
         let is_store_behind = self.is_store_behind();
         let job = &mut self.jobs[id];
@@ -168,10 +170,16 @@ impl Coordinator {
             return self.admission.wait(&mut job.place);
         }
         job.phase = Phase::Started;
-        let escort = anchor.as_ref().map_or_else(Escort::default, |anchor| Escort::of(&anchor.key));
-        let wish =
-            Wish { task: &job.task, only, anchor: pull, escort, patience_ms: job.patience_ms };
-        self.leases.gather(&mut self.cx, id, wish);
+        let used_with =
+            hottest.as_ref().map_or_else(HotKeyTag::default, |hottest| HotKeyTag::of(&hottest.key));
+        let wanted = GatherRequest {
+            task: &job.task,
+            only,
+            hottest: weight,
+            used_with,
+            patience_ms: job.patience_ms,
+        };
+        self.leases.gather(&mut self.cx, id, wanted);
         if job.reserves {
             self.schedule(id);
         }
@@ -239,15 +247,15 @@ impl Coordinator {
     }
 
     /// Starts another round for each job that lost a key before its turn came. Says if any did.
-    pub(super) fn reroute_bereft(&mut self) -> bool {
+    pub(super) fn reroute_preempted(&mut self) -> bool {
         let mut has_any = false;
-        while let Some(id) = self.scheduler.poll_bereft() {
+        while let Some(id) = self.scheduler.poll_preempted() {
             has_any = true;
             match self.leases.stage(id) {
-                Some(Stage::Ready { .. }) if self.leases.has_anchor_on_loan(&self.cx, id) => {
+                Some(Stage::Ready { .. }) if self.leases.has_hot_key_on_loan(&self.cx, id) => {
                     self.start_over(id)
                 }
-                Some(Stage::Ready { .. }) => self.set_back(id),
+                Some(Stage::Ready { .. }) => self.restart(id),
                 _ => {}
             }
         }
@@ -269,25 +277,25 @@ impl Coordinator {
         if keys_keep_changing {
             self.cx.stats.add(Counter::Reservations, usize::from(!job.reserves));
             job.reserves = true;
-            self.set_back(id);
+            self.restart(id);
         } else {
             self.route(id);
         }
     }
 
-    /// Gathers what a rehearsal needed. That holds only if no younger job runs first.
+    /// Gathers what a reconnaissance run needed. That holds only if no younger job runs first.
     pub(super) fn rerun_in_order(&mut self, id: JobId, wants: Vec<Want>) {
-        self.cx.stats.count(Counter::Rehearsals);
+        self.cx.stats.count(Counter::ReconnaissanceRuns);
         let job = &mut self.jobs[id];
         (job.task.discovered, job.reserves) = (wants, true);
         self.start_over(id);
     }
 
     /// For a job that is in a fight for its keys.
-    fn set_back(&mut self, id: JobId) {
-        self.cx.stats.count(Counter::Setbacks);
+    fn restart(&mut self, id: JobId) {
+        self.cx.stats.count(Counter::Restarts);
         let task = &mut self.jobs[id].task;
-        task.setbacks = task.setbacks.saturating_add(1);
+        task.restarts = task.restarts.saturating_add(1);
         self.start_over(id);
     }
 

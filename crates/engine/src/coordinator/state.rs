@@ -2,16 +2,15 @@
 
 use std::sync::Arc;
 
-use leaseflow_protocol::roster::Stall;
+use leaseflow_protocol::membership::Stall;
 use leaseflow_protocol::store::Layout;
-use leaseflow_protocol::{Cut, Key, Record, Tenure};
+use leaseflow_protocol::{Key, Record, SnapshotEpoch, Tenure};
 
 use crate::action::Action;
-use crate::admission::{Admission, Room};
+use crate::admission::{Admission, Quotas};
 use crate::commit::Commit;
 use crate::config::Config;
 use crate::context::Context;
-use crate::cuts::Cuts;
 use crate::ids::{JobId, Map, Set, Ticket};
 use crate::job::Jobs;
 use crate::leases::Leases;
@@ -19,6 +18,7 @@ use crate::membership::Renewing;
 use crate::peers::Peers;
 use crate::placement::{HotKey, Placement};
 use crate::scheduler::Scheduler;
+use crate::snapshots::Snapshots;
 use crate::stats::{Gauges, Stats};
 
 pub(crate) struct Coordinator {
@@ -56,7 +56,7 @@ impl Coordinator {
                 now_ms,
                 stats: Stats::default(),
                 commit: Commit::new(tenure, &config, &layout),
-                cuts: Cuts::default(),
+                snapshots: Snapshots::default(),
                 peers: Peers::new(tenure, is_rejoining),
                 placement: Placement::new(tenure, &config, now_ms),
                 config,
@@ -80,7 +80,7 @@ impl Coordinator {
         !self.cx.peers.is_on_probation()
     }
 
-    pub(crate) fn renew(&mut self, last: &Room) -> Room {
+    pub(crate) fn renew(&mut self, last: &Quotas) -> Quotas {
         self.admission.renew(last)
     }
 
@@ -110,8 +110,8 @@ impl Coordinator {
         self.leases.take_written_outboxes()
     }
 
-    pub(crate) fn share_of(&self, key: &Key) -> Option<&Record> {
-        self.leases.share_of(key)
+    pub(crate) fn read_lease_of(&self, key: &Key) -> Option<&Record> {
+        self.leases.read_lease_of(key)
     }
 }
 
@@ -120,8 +120,8 @@ impl Renewing for Coordinator {
         self.cx.tenure
     }
 
-    fn durable_cut(&self) -> Cut {
-        self.cx.cuts.durable
+    fn durable_snapshot(&self) -> SnapshotEpoch {
+        self.cx.snapshots.durable
     }
 
     fn awaits_view(&self) -> bool {

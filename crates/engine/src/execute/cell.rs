@@ -19,9 +19,9 @@ pub(crate) struct Run {
     /// If it misses, the runs after it would only change its keys again.
     pub reserves: bool,
     /// It has missed before, so it goes on past a miss, to find more keys at once.
-    pub scouts: bool,
-    /// The worker that could have run it without help, given portions of its counters.
-    pub guest: Option<Owner>,
+    pub speculates: bool,
+    /// The worker that could have run it without help, given escrows of its counters.
+    pub escrow_owner: Option<Owner>,
     pub end: RunEnd,
 }
 
@@ -32,7 +32,7 @@ pub(crate) enum RunEnd {
     /// It needs more than it was given, and had no effects. These are all that it touched.
     Missed(Vec<Want>),
     /// The same, but it will touch these only if the runs on its sequence keep their order.
-    Rehearsed(Vec<Want>),
+    Reconnoitred(Vec<Want>),
 }
 
 /// One key, for the length of one part.
@@ -49,12 +49,12 @@ pub(crate) struct Cell {
     /// What it held when the part began, once a run has written it.
     pub original: Option<Value>,
     /// Workflows name other keys after its value, so it is a sequence.
-    pub numbering: Option<Arc<Numbering>>,
+    pub sequence_hint: Option<Arc<SequenceHint>>,
     /// This part has shown that. Otherwise it is remembered from an earlier one.
-    pub is_numbering_news: bool,
+    pub is_sequence_news: bool,
     pub counting: Counting,
     pub writes: u32,
-    /// What its record may add to the journal entry besides any new value: a past keeps
+    /// What its record may add to the journal entry besides any new value: a before-image keeps
     /// the old one, and so does a key that is only read and let go. Zero once counted.
     pub record_bytes: u32,
 }
@@ -65,7 +65,7 @@ pub(crate) struct Want {
     pub key: Key,
     /// It writes the key, so a read lease will not do.
     pub exclusive: bool,
-    /// It only counts with the key, so a portion may do.
+    /// It only counts with the key, so an escrow may do.
     pub is_counter: bool,
 }
 
@@ -81,7 +81,7 @@ pub(crate) struct Counting {
 /// What is known of a key after whose value workflows name others: one of those, and what it
 /// held before it was used.
 #[derive(Debug)]
-pub(crate) struct Numbering {
+pub(crate) struct SequenceHint {
     pub(super) key: Key,
     pub(super) value: Option<Value>,
 }

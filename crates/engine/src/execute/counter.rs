@@ -1,17 +1,17 @@
 //! Counters that are split over workers by escrow.
 //!
-//! A hot counter's count is its *pool*, in its own key, plus one *portion* for
+//! A hot counter's count is its *pool*, in its own key, plus one *escrow* for
 //! each worker that uses it, in a key of its own. None of them is ever negative.
-//! So a worker adds to its portion, and takes from it, without asking anyone.
+//! So a worker adds to its escrow, and takes from it, without asking anyone.
 //! Whatever depends on the whole count *merges* them back into a plain number.
 //!
-//! The counter's own key stays at home, and work that has no portion comes to it and
-//! uses the pool. Portions are opened there, for the *guests* that such work comes from.
+//! The counter's own key stays at home, and work that has no escrow comes to it and
+//! uses the pool. Escrows are opened there, for the *guests* that such work comes from.
 //!
-//! A portion has a value exactly while its counter is split and lists it.
+//! An escrow has a value exactly while its counter is split and lists it.
 //!
-//! Portions are ordinary keys, changed by ordinary transactions. That is why a
-//! dead worker's portion is never lost, and the lease protocol knows nothing of this.
+//! Escrows are ordinary keys, changed by ordinary transactions. That is why a
+//! dead worker's escrow is never lost, and the lease protocol knows nothing of this.
 
 use leaseflow_protocol::workflow::{NotACounter, Stop, count_of};
 use leaseflow_protocol::{Key, Space, Value};
@@ -20,10 +20,10 @@ use super::split::{Owner, Split, TAKES_PER_REFILL_MIN};
 use super::transaction::Transaction;
 
 /// A counter is split no further than this, which bounds the keys of a merge.
-pub(super) const PORTIONS_MAX: usize = 1024;
+pub(super) const ESCROWS_MAX: usize = 1024;
 
-/// A portion that a run has at hand.
-struct Portion {
+/// An escrow that a run has at hand.
+struct Escrow {
     key: Key,
     held: i128,
 }
@@ -33,15 +33,15 @@ impl Transaction<'_> {
     pub(super) fn merge(&mut self, key: &str) -> Result<Option<Value>, Stop> {
         let value = self.read(Space::User, key)?;
         let Some(split) = value.as_deref().and_then(Split::decode) else { return Ok(value) };
-        // Every portion is touched before any miss stops the run, so all are gathered at once.
-        let portions: Vec<_> = (split.portions(key).iter())
-            .map(|portion| {
-                let value = self.read(Space::Portion, portion.name());
-                self.write(Space::Portion, portion.name(), None);
+        // Every escrow is touched before any miss stops the run, so all are gathered at once.
+        let escrows: Vec<_> = (split.escrows(key).iter())
+            .map(|escrow| {
+                let value = self.read(Space::Escrow, escrow.name());
+                self.write(Space::Escrow, escrow.name(), None);
                 value
             })
             .collect();
-        let total = Some(split.total(portions.into_iter().collect::<Result<Vec<_>, Stop>>()?));
+        let total = Some(split.total(escrows.into_iter().collect::<Result<Vec<_>, Stop>>()?));
         self.write(Space::User, key, total.clone());
         Ok(total)
     }
@@ -49,8 +49,8 @@ impl Transaction<'_> {
     /// Writes a user's key, whatever it held.
     pub(super) fn replace(&mut self, key: &str, value: Option<Value>) {
         let split = self.peek(Space::User, key).flatten().and_then(|value| Split::decode(&value));
-        for portion in split.iter().flat_map(|split| split.portions(key)) {
-            self.write(Space::Portion, portion.name(), None);
+        for escrow in split.iter().flat_map(|split| split.escrows(key)) {
+            self.write(Space::Escrow, escrow.name(), None);
         }
         self.write(Space::User, key, value);
     }
@@ -61,17 +61,17 @@ impl Transaction<'_> {
         key: &str,
         change: i128,
     ) -> Result<Result<i128, NotACounter>, Stop> {
-        let portion = self.portion_at_hand(key)?;
+        let escrow = self.escrow_at_hand(key)?;
         if change == 0 {
-            let value = if portion.is_some() { None } else { self.read(Space::User, key)? };
+            let value = if escrow.is_some() { None } else { self.read(Space::User, key)? };
             let plain = value.filter(|value| !Split::is_split(value));
             return Ok(count_of(plain.as_deref()).map(|_| 0));
         }
-        if let Some(Portion { key, held }) = portion.as_ref().filter(|it| it.held + change >= 0) {
-            self.write_portion(key.name(), held + change);
+        if let Some(Escrow { key, held }) = escrow.as_ref().filter(|it| it.held + change >= 0) {
+            self.write_escrow(key.name(), held + change);
             return Ok(Ok(change));
         }
-        if self.count_in_pool(key, portion, change)? {
+        if self.count_in_pool(key, escrow, change)? {
             return Ok(Ok(change));
         }
         let Ok(count) = count_of(self.merge(key)?.as_deref()) else { return Ok(Err(NotACounter)) };
@@ -82,54 +82,54 @@ impl Transaction<'_> {
         Ok(Ok(change))
     }
 
-    /// Any portion of the counter that was gathered, and has a value.
-    fn portion_at_hand(&mut self, counter: &str) -> Result<Option<Portion>, Stop> {
+    /// Any escrow of the counter that was gathered, and has a value.
+    fn escrow_at_hand(&mut self, counter: &str) -> Result<Option<Escrow>, Stop> {
         let whole = self.peek(Space::User, counter);
-        // A run that wrote over the counter without its lease could not clear the portions.
+        // A run that wrote over the counter without its lease could not clear the escrows.
         if whole.as_ref().is_some_and(|whole| !whole.as_deref().is_some_and(Split::is_split)) {
             return Ok(None);
         }
-        let is_portion = |key: &&Key| Owner::of(key).is_some_and(|(_, of)| of == counter);
-        let is_open = |key: &&Key| self.peek(Space::Portion, key.name()).flatten().is_some();
-        let Some(key) = self.gathered_keys().filter(is_portion).find(is_open).cloned() else {
-            let is_stray = whole.is_none() && !self.gathered_keys().any(|key| is_portion(&key));
-            return if is_stray { Err(self.miss_counter(counter)) } else { Ok(None) };
+        let is_escrow = |key: &&Key| Owner::of(key).is_some_and(|(_, of)| of == counter);
+        let is_open = |key: &&Key| self.peek(Space::Escrow, key.name()).flatten().is_some();
+        let Some(key) = self.gathered_keys().filter(is_escrow).find(is_open).cloned() else {
+            let is_ungathered = whole.is_none() && !self.gathered_keys().any(|key| is_escrow(&key));
+            return if is_ungathered { Err(self.miss_counter(counter)) } else { Ok(None) };
         };
-        let held = count_of(self.read(Space::Portion, key.name())?.as_deref());
-        Ok(held.ok().map(|held| Portion { key, held }))
+        let held = count_of(self.read(Space::Escrow, key.name())?.as_deref());
+        Ok(held.ok().map(|held| Escrow { key, held }))
     }
 
-    /// Makes the change in the pool, and refills a portion that is `short` or opens the guest's.
+    /// Makes the change in the pool, and refills an escrow that is `short` or opens the guest's.
     /// Does nothing, and says so, if the counter is better off as a plain number.
     fn count_in_pool(
         &mut self,
         key: &str,
-        short: Option<Portion>,
+        short: Option<Escrow>,
         change: i128,
     ) -> Result<bool, Stop> {
         let (value, needed) = (self.read(Space::User, key)?, -change.min(0));
-        let guest = self.begin_count(key);
+        let escrow_owner = self.begin_count(key);
         let split = value.as_deref().and_then(Split::decode).or_else(|| {
             let pool = count_of(value.as_deref()).ok()?;
             // It starts only with room to spare, or it would be merged again at once.
-            let is_worthwhile =
-                guest.is_some() && pool >= needed * TAKES_PER_REFILL_MIN * PORTIONS_MAX as i128;
+            let is_worthwhile = escrow_owner.is_some()
+                && pool >= needed * TAKES_PER_REFILL_MIN * ESCROWS_MAX as i128;
             is_worthwhile.then_some(Split { pool, owners: Vec::new() })
         });
         let Some(mut split) = split.filter(|split| split.pool >= needed) else { return Ok(false) };
         split.pool += change;
-        let newcomer =
-            guest.filter(|it| !split.owners.contains(it) && split.owners.len() < PORTIONS_MAX);
+        let newcomer = escrow_owner
+            .filter(|it| !split.owners.contains(it) && split.owners.len() < ESCROWS_MAX);
         match (short, newcomer, split.refill(needed)) {
             (Some(_), _, None) => return Ok(false),
-            (Some(Portion { key, held }), _, Some(refill)) => {
+            (Some(Escrow { key, held }), _, Some(refill)) => {
                 split.pool -= refill;
-                self.write_portion(key.name(), held + refill);
+                self.write_escrow(key.name(), held + refill);
             }
             (None, Some(newcomer), Some(refill)) => {
                 split.owners.push(newcomer);
                 split.pool -= refill;
-                self.write_portion(&newcomer.portion_of(key), refill);
+                self.write_escrow(&newcomer.escrow_of(key), refill);
             }
             (None, ..) => {}
         }
@@ -137,7 +137,7 @@ impl Transaction<'_> {
         Ok(true)
     }
 
-    fn write_portion(&mut self, name: &str, held: i128) {
-        self.write(Space::Portion, name, Some(held.to_string().into()));
+    fn write_escrow(&mut self, name: &str, held: i128) {
+        self.write(Space::Escrow, name, Some(held.to_string().into()));
     }
 }

@@ -9,13 +9,13 @@ mod counter;
 mod neighbours;
 mod part;
 mod perform;
-mod rehearsal;
+mod reconnaissance;
 mod split;
 #[cfg(test)]
 mod tests;
 mod transaction;
 
-pub(crate) use self::cell::{Cell, Counting, Numbering, Run, RunEnd, Want};
+pub(crate) use self::cell::{Cell, Counting, Run, RunEnd, SequenceHint, Want};
 pub(crate) use self::part::Carry;
 pub use self::part::{Executed, Part};
 pub(crate) use self::perform::passed_a_limit;

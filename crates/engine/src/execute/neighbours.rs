@@ -28,7 +28,7 @@ impl Neighbours {
         let gathered: Set<usize> = gathered.iter().copied().collect();
         let mut more = Vec::new();
         for Want { key, exclusive, is_counter } in wants {
-            // Only placement knows whether a counter or a portion of it should be used.
+            // Only placement knows whether a counter or an escrow of it should be used.
             let suits = |index: &usize| !is_counter && (cells[*index].writable || !exclusive);
             let index = self.0.get(key).copied().filter(suits)?;
             more.extend((!gathered.contains(&index)).then_some(index));

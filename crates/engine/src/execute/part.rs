@@ -10,15 +10,16 @@ use std::sync::{Arc, Mutex};
 use leaseflow_protocol::limits::{VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::request::{Code, Operation};
 use leaseflow_protocol::workflow::Runner;
-use leaseflow_protocol::{Cut, IdWindow, Tenure, Value};
+use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure, Value};
 
 use super::cell::{Cell, Run, RunEnd};
 use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
-use super::rehearsal::{Chain, numbering_among, rehearse};
+use super::reconnaissance::{Chain, reconnoitre, sequence_among};
 use super::transaction::Transaction;
 
-/// An import has many more keys than a workflow, and may make no larger an entry with their pasts.
+/// An import has many more keys than a workflow, and may make no larger an entry with their
+/// before-images.
 const IMPORT_RECORD_BYTES_MAX: usize = WORKFLOW_KEYS_MAX * 2 * VALUE_BYTES_MAX;
 
 /// Workflows that one executor runs back to back.
@@ -32,10 +33,10 @@ pub struct Part {
     pub(crate) began_ms: u64,
     /// Its workflows have lately run into their limits.
     pub(crate) has_suspects: bool,
-    /// The latest cut that its workflows are after.
-    pub(crate) cut: Cut,
-    /// That cut is still open, so their writes keep the old values too.
-    pub(crate) keeps_pasts: bool,
+    /// The latest snapshot that its workflows are after.
+    pub(crate) snapshot: SnapshotEpoch,
+    /// That snapshot is still open, so their writes keep the old values too.
+    pub(crate) keeps_before_images: bool,
     pub(crate) id_window: IdWindow,
     pub(crate) runs: Vec<Run>,
     pub(crate) cells: Vec<Cell>,
@@ -103,7 +104,7 @@ impl Part {
         for run in &mut self.runs {
             let indexes = &self.cell_indexes[run.cells.clone()];
             let record_bytes = indexes.iter().map(|index| self.cells[*index].record_bytes as usize);
-            if self.keeps_pasts
+            if self.keeps_before_images
                 && matches!(run.submission.operation, Operation::Import { .. })
                 && record_bytes.sum::<usize>() > IMPORT_RECORD_BYTES_MAX
             {
@@ -112,14 +113,14 @@ impl Part {
                 run.end = RunEnd::Answered(run.submission.not_run(Code::Overloaded, reason));
                 continue;
             }
-            if !chain.is_empty() && numbering_among(&self.cells, indexes).is_some() {
+            if !chain.is_empty() && sequence_among(&self.cells, indexes).is_some() {
                 chain.push((run, indexes.to_vec()));
                 continue;
             }
             let mut indexes = Cow::Borrowed(indexes);
             run.end = loop {
-                let mut transaction = Transaction::new(&mut self.cells, &indexes, run.guest)
-                    .scouting(run.scouts, None);
+                let mut transaction = Transaction::new(&mut self.cells, &indexes, run.escrow_owner)
+                    .speculating(run.speculates, None);
                 match perform(&run.submission, setting, &mut transaction, runner) {
                     Ok(answer) if !transaction.has_missed() => {
                         journaled_bytes += transaction.commit();
@@ -140,7 +141,7 @@ impl Part {
             };
             let must_wait = match &run.end {
                 RunEnd::Answered(answer) => passed_a_limit(answer),
-                _ if numbering_among(&self.cells, &indexes).is_some() => {
+                _ if sequence_among(&self.cells, &indexes).is_some() => {
                     chain.push((run, indexes.into_owned()));
                     false
                 }
@@ -151,7 +152,7 @@ impl Part {
             }
         }
         if !chain.is_empty() {
-            rehearse(chain, &self.cells, setting, runner);
+            reconnoitre(chain, &self.cells, setting, runner);
         }
         carry.take_from(self.number, &self.cells);
         drop(carry);

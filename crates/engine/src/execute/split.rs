@@ -1,6 +1,6 @@
-//! How a split counter is stored: a pool in its own key, and a key for each worker's portion.
+//! How a split counter is stored: a pool in its own key, and a key for each worker's escrow.
 
-use leaseflow_protocol::roster::Member;
+use leaseflow_protocol::membership::Member;
 use leaseflow_protocol::workflow::count_of;
 use leaseflow_protocol::{Key, Space, Value};
 use serde::{Deserialize, Serialize};
@@ -12,10 +12,10 @@ use crate::stats::Counter;
 const SPLIT_TAG: u8 = 0;
 /// A refill leaves enough for at least this many others.
 const REFILLS_IN_POOL_MIN: i128 = 32;
-/// A portion is not worth its trip unless it covers this many takes.
+/// An escrow is not worth its trip unless it covers this many takes.
 pub(super) const TAKES_PER_REFILL_MIN: i128 = 4;
 
-/// Names a worker's portions. It comes from the worker's name, so it outlasts tenures.
+/// Names a worker's escrows. It comes from the worker's name, so it outlasts tenures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Owner(u32);
 
@@ -24,13 +24,13 @@ impl Owner {
         Self(xxh3_64(name.as_bytes()) as u32)
     }
 
-    pub(crate) fn portion_of(self, counter: &str) -> String {
+    pub(crate) fn escrow_of(self, counter: &str) -> String {
         format!("{:08x}{counter}", self.0)
     }
 
-    /// Whose portion `key` is, and of which counter.
+    /// Whose escrow `key` is, and of which counter.
     pub(crate) fn of(key: &Key) -> Option<(Self, &str)> {
-        let name = (key.space() == Space::Portion).then(|| key.name())?;
+        let name = (key.space() == Space::Escrow).then(|| key.name())?;
         let (owner, counter) = name.split_at_checked(8)?;
         Some((Self(u32::from_str_radix(owner, 16).ok()?), counter))
     }
@@ -64,16 +64,13 @@ impl Split {
     }
 
     /// The keys that hold the rest of the count.
-    pub fn portions(&self, counter: &str) -> Vec<Key> {
-        self.owners
-            .iter()
-            .map(|owner| Key::new(Space::Portion, &owner.portion_of(counter)))
-            .collect()
+    pub fn escrows(&self, counter: &str) -> Vec<Key> {
+        self.owners.iter().map(|owner| Key::new(Space::Escrow, &owner.escrow_of(counter))).collect()
     }
 
     /// The count as JSON, given the values of those keys.
-    pub fn total(&self, portions: impl IntoIterator<Item = Option<Value>>) -> Value {
-        let counts = portions.into_iter().filter_map(|value| count_of(value.as_deref()).ok());
+    pub fn total(&self, escrows: impl IntoIterator<Item = Option<Value>>) -> Value {
+        let counts = escrows.into_iter().filter_map(|value| count_of(value.as_deref()).ok());
         counts.fold(self.pool, i128::saturating_add).to_string().into()
     }
 
@@ -86,12 +83,12 @@ impl Split {
         match (key.space(), was_split, is_split) {
             (Space::User, false, true) => Some(Counter::Splits),
             (Space::User, true, false) => Some(Counter::Merges),
-            (Space::Portion, ..) if before.is_none() && after.is_some() => Some(Counter::Portions),
+            (Space::Escrow, ..) if before.is_none() && after.is_some() => Some(Counter::Escrows),
             _ => None,
         }
     }
 
-    /// What a portion should be given, or `None` if that would not be worth its trip.
+    /// What an escrow should be given, or `None` if that would not be worth its trip.
     pub(super) fn refill(&self, needed: i128) -> Option<i128> {
         let ways = REFILLS_IN_POOL_MIN.max(2 * self.owners.len() as i128);
         let refill = if needed > 0 { self.pool / ways } else { 0 };

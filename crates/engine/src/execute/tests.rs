@@ -8,7 +8,7 @@ use leaseflow_protocol::{Key, Space, Value};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use super::counter::PORTIONS_MAX;
+use super::counter::ESCROWS_MAX;
 use super::transaction::Transaction;
 use super::{Cell, Counting, Owner, Split};
 use crate::ids::Slot;
@@ -28,9 +28,9 @@ enum Step {
 #[derive(Clone, Debug)]
 struct Turn {
     worker: u8,
-    guest: u8,
+    escrow_owner: u8,
     steps: Vec<(&'static str, Step)>,
-    /// For each counter, whether its key and this worker's portion are gathered at first.
+    /// For each counter, whether its key and this worker's escrow are gathered at first.
     hints: [(bool, bool); 2],
     is_contended: bool,
     aborts: bool,
@@ -51,9 +51,9 @@ fn turn() -> impl Strategy<Value = Turn> {
     ];
     let steps = vec((prop::sample::select(&COUNTERS), step), 1..5);
     ([0..4_u8, 0..4], steps, any::<[(bool, bool); 2]>(), any::<bool>(), prop::bool::weighted(0.2))
-        .prop_map(|([worker, guest], steps, hints, is_contended, aborts)| Turn {
+        .prop_map(|([worker, escrow_owner], steps, hints, is_contended, aborts)| Turn {
             worker,
-            guest,
+            escrow_owner,
             steps,
             hints,
             is_contended,
@@ -97,8 +97,8 @@ fn cell(key: Key, value: Option<Value>) -> Cell {
         carried_from: None,
         is_contended: false,
         original: None,
-        numbering: None,
-        is_numbering_news: false,
+        sequence_hint: None,
+        is_sequence_news: false,
         counting: Counting::default(),
         writes: 0,
         record_bytes: 0,
@@ -116,10 +116,10 @@ impl Keys {
     /// Runs the turn as an engine would: again, with what it touched, until it misses nothing.
     fn escrow(&mut self, turn: &Turn) -> Seen {
         let owner = Owner::named(&turn.worker.to_string());
-        let guest = Owner::named(&turn.guest.to_string());
-        let portion = |counter: &str| Key::new(Space::Portion, &owner.portion_of(counter));
+        let escrow_owner = Owner::named(&turn.escrow_owner.to_string());
+        let escrow = |counter: &str| Key::new(Space::Escrow, &owner.escrow_of(counter));
         let hints = COUNTERS.iter().zip(turn.hints).flat_map(|(counter, (whole, own))| {
-            [whole.then(|| Key::user(counter)), own.then(|| portion(counter))]
+            [whole.then(|| Key::user(counter)), own.then(|| escrow(counter))]
         });
         let declared: BTreeSet<Key> = hints.flatten().collect();
         let mut gathered = declared.clone();
@@ -130,7 +130,7 @@ impl Keys {
             };
             let mut cells: Vec<Cell> = gathered.iter().map(cell).collect();
             let indexes: Vec<usize> = (0..cells.len()).collect();
-            let mut transaction = Transaction::new(&mut cells, &indexes, Some(guest));
+            let mut transaction = Transaction::new(&mut cells, &indexes, Some(escrow_owner));
             let seen = perform(turn, &mut transaction);
             if seen.is_ok() && turn.aborts {
                 transaction.discard_writes();
@@ -141,22 +141,22 @@ impl Keys {
                 return seen;
             }
             let wants = transaction.wants().into_iter();
-            let found = wants.map(|it| if it.is_counter { portion(it.key.name()) } else { it.key });
+            let found = wants.map(|it| if it.is_counter { escrow(it.key.name()) } else { it.key });
             gathered = declared.iter().cloned().chain(found).collect();
         }
         panic!("{turn:?} never got all its keys");
     }
 
-    /// Any portion that its counter does not list is left over.
+    /// Any escrow that its counter does not list is left over.
     fn merged(mut self) -> Self {
         for counter in COUNTERS {
             let key = Key::user(counter);
             if let Some(split) = self.0.get(&key).and_then(|value| Split::decode(value)) {
-                let portions = split.portions(counter).into_iter().map(|key| self.0.remove(&key));
-                let portions: Vec<_> = portions.collect();
+                let escrows = split.escrows(counter).into_iter().map(|key| self.0.remove(&key));
+                let escrows: Vec<_> = escrows.collect();
                 let is_sound = |value: &Option<Value>| count_of(value.as_deref()).unwrap() >= 0;
-                assert!(portions.iter().all(is_sound), "a portion is overdrawn");
-                self.0.insert(key, split.total(portions));
+                assert!(escrows.iter().all(is_sound), "an escrow is overdrawn");
+                self.0.insert(key, split.total(escrows));
             }
         }
         self
@@ -181,13 +181,13 @@ proptest! {
 }
 
 #[test]
-fn one_workflow_can_merge_as_many_portions_as_the_limits_allow() {
+fn one_workflow_can_merge_as_many_escrows_as_the_limits_allow() {
     let counters: Vec<String> = (0..WORKFLOW_KEYS_MAX).map(|number| number.to_string()).collect();
-    let owners: Vec<Owner> = (0..PORTIONS_MAX).map(|it| Owner::named(&it.to_string())).collect();
+    let owners: Vec<Owner> = (0..ESCROWS_MAX).map(|it| Owner::named(&it.to_string())).collect();
     let split = Split { pool: 7, owners };
     let whole = |counter: &String| cell(Key::user(counter), Some(split.encode()));
     let mut cells: Vec<Cell> = counters.iter().map(whole).collect();
-    let indexes: Vec<usize> = (0..WORKFLOW_KEYS_MAX * (1 + PORTIONS_MAX)).collect();
+    let indexes: Vec<usize> = (0..WORKFLOW_KEYS_MAX * (1 + ESCROWS_MAX)).collect();
 
     let mut transaction = Transaction::new(&mut cells, &indexes[..counters.len()], None);
     counters.iter().for_each(|counter| assert_eq!(transaction.merge(counter), Err(Stop)));
@@ -195,7 +195,7 @@ fn one_workflow_can_merge_as_many_portions_as_the_limits_allow() {
     cells.extend(found.rev().map(|want| cell(want.key, Some("1".into()))));
 
     let mut transaction = Transaction::new(&mut cells, &indexes, None);
-    let total = Value::from((7 + PORTIONS_MAX).to_string());
+    let total = Value::from((7 + ESCROWS_MAX).to_string());
     counters.iter().for_each(|it| assert_eq!(transaction.merge(it), Ok(Some(total.clone()))));
     assert!(!transaction.has_missed());
 }

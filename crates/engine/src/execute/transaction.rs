@@ -13,7 +13,7 @@ use leaseflow_protocol::{Key, Space, Value};
 use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::cell::{Cell, Numbering, Want};
+use super::cell::{Cell, SequenceHint, Want};
 use super::split::Owner;
 use crate::ids::Map;
 
@@ -40,49 +40,57 @@ pub(crate) struct Transaction<'a> {
     /// The cells of the keys that were gathered for this run.
     gathered: &'a [usize],
     /// The keys that it touched besides.
-    strays: Vec<Key>,
+    ungathered: Vec<Key>,
     /// One for each gathered key, then one for each stray.
     accesses: SmallVec<[Access; USUAL_KEYS]>,
     /// Every key's place in `accesses`, once there are too many to search.
     places: Map<Key, usize>,
-    /// Who would be given a portion of any contended counter that it uses.
-    guest: Option<Owner>,
+    /// Who would be given an escrow of any contended counter that it uses.
+    escrow_owner: Option<Owner>,
     /// The hashes of the keys that the workflow has named, which is what its limit counts.
     named: SmallVec<[u64; USUAL_KEYS]>,
     /// Keys tend to be touched in the order declared, so searches start here.
     cursor: usize,
-    read_a_stray: bool,
+    read_ungathered: bool,
     guesses_left: usize,
-    /// In a rehearsal, what the last key of the sequence held.
-    numbering: Option<&'a Numbering>,
+    /// In a reconnaissance run, what the last key of the sequence held.
+    sequence_hint: Option<&'a SequenceHint>,
     /// The place of the counter that the run stopped at, with no part of it gathered.
-    stray_counter: Option<usize>,
+    ungathered_counter: Option<usize>,
     passed_limit: Option<String>,
 }
 
 impl<'a> Transaction<'a> {
-    pub(super) fn new(cells: &'a mut [Cell], gathered: &'a [usize], guest: Option<Owner>) -> Self {
+    pub(super) fn new(
+        cells: &'a mut [Cell],
+        gathered: &'a [usize],
+        escrow_owner: Option<Owner>,
+    ) -> Self {
         let mut transaction = Self {
             cells,
             gathered,
-            strays: Vec::new(),
+            ungathered: Vec::new(),
             accesses: smallvec![Access::Untouched; gathered.len()],
             places: Map::default(),
-            guest,
+            escrow_owner,
             named: SmallVec::new(),
             cursor: 0,
-            read_a_stray: false,
+            read_ungathered: false,
             guesses_left: 0,
-            numbering: None,
-            stray_counter: None,
+            sequence_hint: None,
+            ungathered_counter: None,
             passed_limit: None,
         };
         transaction.index_new_keys();
         transaction
     }
 
-    pub(super) fn scouting(self, scouts: bool, numbering: Option<&'a Numbering>) -> Self {
-        Self { guesses_left: if scouts { GUESSES_MAX } else { 0 }, numbering, ..self }
+    pub(super) fn speculating(
+        self,
+        speculates: bool,
+        sequence_hint: Option<&'a SequenceHint>,
+    ) -> Self {
+        Self { guesses_left: if speculates { GUESSES_MAX } else { 0 }, sequence_hint, ..self }
     }
 
     fn index_new_keys(&mut self) {
@@ -99,7 +107,8 @@ impl<'a> Transaction<'a> {
     }
 
     fn key(&self, place: usize) -> &Key {
-        self.cell(place).map_or_else(|| &self.strays[place - self.gathered.len()], |cell| &cell.key)
+        self.cell(place)
+            .map_or_else(|| &self.ungathered[place - self.gathered.len()], |cell| &cell.key)
     }
 
     fn find(&self, space: Space, name: &str) -> Option<usize> {
@@ -111,7 +120,7 @@ impl<'a> Transaction<'a> {
         places.take(2).find(is_wanted).or_else(|| self.places.get(&Key::new(space, name)).copied())
     }
 
-    /// `None` if the key is a stray that has not been written.
+    /// `None` if the key is an ungathered key that has not been written.
     fn value_at(&self, place: usize) -> Option<Option<Value>> {
         match (&self.accesses[place], self.cell(place)) {
             (Access::Wrote(value), _) | (_, Some(Cell { value, .. })) => Some(value.clone()),
@@ -133,12 +142,12 @@ impl<'a> Transaction<'a> {
         Some(cell.key.clone())
     }
 
-    /// Notes that a key is used as a counter, and says who should have a portion of it, if anyone.
+    /// Notes that a key is used as a counter, and says who should have an escrow of it, if anyone.
     pub(super) fn begin_count(&mut self, name: &str) -> Option<Owner> {
-        let guest = self.guest;
+        let escrow_owner = self.escrow_owner;
         let cell = self.user_cell(name)?;
         cell.counting.is_counted = true;
-        guest.filter(|_| cell.is_contended)
+        escrow_owner.filter(|_| cell.is_contended)
     }
 
     /// Reads a user's key for the user, which takes the whole count if it is a counter.
@@ -160,17 +169,17 @@ impl<'a> Transaction<'a> {
         self.value_at(self.find(space, name)?)
     }
 
-    /// Ends the run, and leaves it to placement whether to gather the counter or a portion.
+    /// Ends the run, and leaves it to placement whether to gather the counter or an escrow.
     pub(super) fn miss_counter(&mut self, name: &str) -> Stop {
-        self.stray_counter = Some(self.touch(Space::User, name));
-        self.read_a_stray = true;
+        self.ungathered_counter = Some(self.touch(Space::User, name));
+        self.read_ungathered = true;
         Stop
     }
 
     /// Finds the key's place in `accesses`, making one if need be.
     fn touch(&mut self, space: Space, name: &str) -> usize {
         self.cursor = self.find(space, name).unwrap_or_else(|| {
-            self.strays.push(Key::new(space, name));
+            self.ungathered.push(Key::new(space, name));
             self.accesses.push(Access::Untouched);
             self.index_new_keys();
             self.accesses.len() - 1
@@ -184,7 +193,7 @@ impl<'a> Transaction<'a> {
     pub(crate) fn read(&mut self, space: Space, name: &str) -> Result<Option<Value>, Stop> {
         let place = self.touch(space, name);
         let value = self.value_at(place);
-        self.read_a_stray |= value.is_none();
+        self.read_ungathered |= value.is_none();
         value.map_or_else(|| self.guess(space, name), Ok)
     }
 
@@ -193,7 +202,7 @@ impl<'a> Transaction<'a> {
     fn guess(&mut self, space: Space, name: &str) -> Result<Option<Value>, Stop> {
         self.guesses_left =
             self.guesses_left.checked_sub(1).filter(|_| space == Space::User).ok_or(Stop)?;
-        if let Some(Numbering { key, value }) = self.numbering {
+        if let Some(SequenceHint { key, value }) = self.sequence_hint {
             return Ok(value.clone().filter(|_| are_alike(key.name(), name)));
         }
         let mut cells = self.gathered.iter().rev().map(|index| &self.cells[*index]);
@@ -219,7 +228,7 @@ impl<'a> Transaction<'a> {
 
     /// Whether the run needs a lease that it was not given.
     pub(crate) fn has_missed(&self) -> bool {
-        self.read_a_stray
+        self.read_ungathered
             || self.accesses.iter().enumerate().any(|(place, access)| {
                 matches!(access, Access::Wrote(_))
                     && !self.cell(place).is_some_and(|cell| cell.writable)
@@ -242,19 +251,19 @@ impl<'a> Transaction<'a> {
         let taken = changed(false)
             .map(|index| &self.cells[index])
             .filter(|cell| !declared.contains(&cell.key))
-            .find(|cell| !self.read_a_stray || cell.original.is_some() != cell.value.is_some());
+            .find(|cell| !self.read_ungathered || cell.original.is_some() != cell.value.is_some());
         let Some(taken) = taken else { return };
-        let numbering =
-            Arc::new(Numbering { key: taken.key.clone(), value: taken.original.clone() });
+        let sequence_hint =
+            Arc::new(SequenceHint { key: taken.key.clone(), value: taken.original.clone() });
         for index in changed(true).collect::<Vec<_>>() {
             let cell = &mut self.cells[index];
-            (cell.numbering, cell.is_numbering_news) = (Some(Arc::clone(&numbering)), true);
+            (cell.sequence_hint, cell.is_sequence_news) = (Some(Arc::clone(&sequence_hint)), true);
         }
     }
 
     pub(super) fn writes_a_sequence(&self) -> bool {
         self.gathered.iter().zip(&self.accesses).any(|(index, access)| {
-            matches!(access, Access::Wrote(_)) && self.cells[*index].numbering.is_some()
+            matches!(access, Access::Wrote(_)) && self.cells[*index].sequence_hint.is_some()
         })
     }
 
@@ -268,7 +277,7 @@ impl<'a> Transaction<'a> {
             bytes += mem::take(&mut cell.record_bytes) as usize;
             if let Access::Wrote(value) = access {
                 assert!(
-                    cell.writable || self.numbering.is_some(),
+                    cell.writable || self.sequence_hint.is_some(),
                     "a run wrote a key without its lease"
                 );
                 let old = mem::replace(&mut cell.value, value);
@@ -291,7 +300,7 @@ impl<'a> Transaction<'a> {
             .map(|(place, access)| Want {
                 key: self.key(place).clone(),
                 exclusive: matches!(access, Access::Wrote(_)),
-                is_counter: self.stray_counter == Some(place),
+                is_counter: self.ungathered_counter == Some(place),
             })
             .collect()
     }

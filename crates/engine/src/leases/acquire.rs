@@ -1,4 +1,4 @@
-//! Getting one key: by a claim on the store, or an ask of its holder.
+//! Getting one key: by a claim on the store, or a lease request of its holder.
 //!
 //! An attempt follows *leads*: durable records that say where the key was
 //! lately. Whenever a lead goes cold it claims again, and passes the store its
@@ -11,11 +11,11 @@ use super::table::{Event, Leases};
 use crate::commit::Waiter;
 use crate::context::Context;
 use crate::ids::{Attempt, Slot};
-use crate::message::{Ask, AskReply, Grant, Message};
-use crate::placement::{Pull, Terms};
+use crate::message::{Grant, LeaseReply, LeaseRequest, Message};
+use crate::placement::{Terms, Weight};
 use crate::stats::Counter;
 
-/// The wait for an ask's reply doubles this often, so that asking again does not swamp a
+/// The wait for a lease request's reply doubles this often, so that asking again does not swamp a
 /// slow holder.
 const BACKOFFS_MAX: u32 = 2;
 
@@ -42,25 +42,35 @@ impl Leases {
             assert_ne!(entry.lease, Lease::Held, "a held key has no attempt");
             entry.contention_mut().acquisition = Some(Box::new(Acquisition {
                 attempt: Attempt(self.attempts),
-                lead: entry.record.clone(),
+                last_known: entry.record.clone(),
                 hint: None,
                 terms: None,
                 backoffs: 0,
                 step: if entry.awaits_first_claim { Step::Claiming } else { Step::ToAsk },
-                recalled: Stamp::default(),
+                revoked: Stamp::default(),
             }));
         }
         self.acquisition(slot)
     }
 
-    /// Starts the attempt that gets a lent key back, whose ask goes with the grant.
-    pub(super) fn begin_return(&mut self, cx: &mut Context, slot: Slot, terms: Terms) -> Ask {
-        let until_ms = cx.now_ms + cx.config.ask_timeout_ms;
+    /// Starts the attempt that gets a lent key back, whose request goes with the grant.
+    pub(super) fn begin_return(
+        &mut self,
+        cx: &mut Context,
+        slot: Slot,
+        terms: Terms,
+    ) -> LeaseRequest {
+        let until_ms = cx.now_ms + cx.config.peer_timeout_ms;
         self.wake_at(cx, until_ms, slot);
         let acquisition = self.begin_attempt(cx, slot);
         (acquisition.terms, acquisition.step) =
             (Some(terms), Step::Asking { sent: terms, until_ms });
-        Ask { from: cx.tenure, attempt: acquisition.attempt, token: acquisition.lead.token, terms }
+        LeaseRequest {
+            from: cx.tenure,
+            attempt: acquisition.attempt,
+            token: acquisition.last_known.token,
+            terms,
+        }
     }
 
     pub(super) fn end_attempt(&mut self, slot: Slot) {
@@ -94,7 +104,7 @@ impl Leases {
         else {
             return;
         };
-        let holder = acquisition.hint.map(|(holder, _)| holder).or(acquisition.lead.holder);
+        let holder = acquisition.hint.map(|(holder, _)| holder).or(acquisition.last_known.holder);
         let holder = holder.filter(|holder| *holder != cx.tenure);
         let live_holder = holder.filter(|holder| !cx.view.has_ended(*holder));
         let is_recovering =
@@ -102,7 +112,7 @@ impl Leases {
         match (acquisition.step, live_holder.zip(acquisition.terms)) {
             (Step::Claiming, _) => {}
             (Step::Asking { until_ms, .. }, Some(_)) if cx.now_ms >= until_ms => {
-                cx.stats.count(Counter::AsksTimedOut);
+                cx.stats.count(Counter::LeaseRequestsTimedOut);
                 self.acquisition(slot).backoffs = BACKOFFS_MAX.min(acquisition.backoffs + 1);
                 self.claim(cx, slot);
             }
@@ -110,10 +120,10 @@ impl Leases {
                 self.wake_at(cx, until_ms, slot)
             }
             (Step::ToAsk | Step::Asking { .. }, Some((holder, terms))) => {
-                self.ask(cx, slot, holder, terms)
+                self.send_request(cx, slot, holder, terms)
             }
             (Step::ToAsk | Step::Asking { .. }, None) if is_recovering => {
-                let until_ms = cx.now_ms + cx.config.ask_timeout_ms;
+                let until_ms = cx.now_ms + cx.config.peer_timeout_ms;
                 let acquisition = self.acquisition(slot);
                 // The next holder has not been slow.
                 (acquisition.step, acquisition.backoffs) =
@@ -128,43 +138,46 @@ impl Leases {
         }
     }
 
-    fn ask(&mut self, cx: &mut Context, slot: Slot, holder: Tenure, terms: Terms) {
+    fn send_request(&mut self, cx: &mut Context, slot: Slot, holder: Tenure, terms: Terms) {
         let acquisition = self.acquisition(slot);
         let until_ms = match acquisition.step {
             Step::Asking { until_ms, .. } => until_ms,
-            _ => cx.now_ms + (cx.config.ask_timeout_ms << acquisition.backoffs),
+            _ => cx.now_ms + (cx.config.peer_timeout_ms << acquisition.backoffs),
         };
         acquisition.step = Step::Asking { sent: terms, until_ms };
-        let token = acquisition.hint.map_or(acquisition.lead.token, |(_, token)| token);
-        let ask = Ask { from: cx.tenure, attempt: acquisition.attempt, token, terms };
-        cx.stats.count(Counter::Asks);
-        cx.send(holder, Message::Ask(self.cache[slot].key.clone(), ask));
+        let token = acquisition.hint.map_or(acquisition.last_known.token, |(_, token)| token);
+        let request = LeaseRequest { from: cx.tenure, attempt: acquisition.attempt, token, terms };
+        cx.stats.count(Counter::LeaseRequests);
+        cx.send(holder, Message::LeaseRequest(self.cache[slot].key.clone(), request));
         self.wake_at(cx, until_ms, slot);
     }
 
-    pub(crate) fn handle_ask_reply(
+    pub(crate) fn handle_lease_reply(
         &mut self,
         cx: &mut Context,
         from: Tenure,
         key: &Key,
         attempt: Attempt,
-        mut reply: AskReply,
+        mut reply: LeaseReply,
     ) {
         // Even if the grant does not count, or their senders would wait until they timed out.
-        if let AskReply::Grant(grant) = &mut reply {
-            grant.asks.drain(..).for_each(|ask| self.handle_ask(cx, key, ask));
+        if let LeaseReply::Grant(grant) = &mut reply {
+            grant
+                .requests
+                .drain(..)
+                .for_each(|request| self.handle_lease_request(cx, key, request));
         }
         let Some(slot) = self.cache.find(key) else { return cx.stats.count(Counter::StaleGrants) };
         if !self.is_current(cx, slot, attempt) {
             return;
         }
         match reply {
-            AskReply::Grant(grant) if self.may_adopt(cx, slot, &grant.record) => {
+            LeaseReply::Grant(grant) if self.may_adopt(cx, slot, &grant.record) => {
                 self.handle_grant(cx, slot, grant)
             }
-            AskReply::Grant(_) => cx.stats.count(Counter::StaleGrants),
-            AskReply::Share(record) => self.handle_share(cx, slot, record),
-            AskReply::Moved(record) => {
+            LeaseReply::Grant(_) => cx.stats.count(Counter::StaleGrants),
+            LeaseReply::ReadLease(record) => self.handle_read_lease(cx, slot, record),
+            LeaseReply::Moved(record) => {
                 self.acquisition(slot).hint = None;
                 let step = if self.follow(slot, record) {
                     Step::ToAsk
@@ -173,12 +186,12 @@ impl Leases {
                 };
                 self.resume(slot, step);
             }
-            AskReply::Stay(pull) => self.handle_stay(cx, slot, from, pull),
+            LeaseReply::Stay(weight) => self.handle_stay(cx, slot, from, weight),
         }
         self.mark_dirty(slot);
     }
 
-    /// Moves on after an ask's reply, unless the attempt has already done so.
+    /// Moves on after a lease request's reply, unless the attempt has already done so.
     pub(super) fn resume(&mut self, slot: Slot, step: Step) {
         let acquisition = self.acquisition(slot);
         if matches!(acquisition.step, Step::Asking { .. }) {
@@ -197,16 +210,17 @@ impl Leases {
     }
 
     /// Sends the holder those jobs that would rather travel. Any others ask again.
-    fn handle_stay(&mut self, cx: &mut Context, slot: Slot, holder: Tenure, pull: Pull) {
+    fn handle_stay(&mut self, cx: &mut Context, slot: Slot, holder: Tenure, weight: Weight) {
         let entry = &self.cache[slot];
-        if pull.is_rally() {
-            cx.stats.count(Counter::Rallies);
+        if weight.is_escalated() {
+            cx.stats.count(Counter::Escalations);
         } else {
-            cx.placement.handle_hint(entry.key.clone(), holder, pull, cx.now_ms);
+            cx.placement.handle_hint(entry.key.clone(), holder, weight, cx.now_ms);
         }
-        let travels = |anchor: Pull| anchor < pull && anchor.is_rally() == pull.is_rally();
+        let travels =
+            |hottest: Weight| hottest < weight && hottest.is_escalated() == weight.is_escalated();
         let waiting = entry.users().filter(|user| user.awaiting).map(|user| user.job);
-        for job in waiting.filter(|job| travels(self.requests[*job].anchor)).collect::<Vec<_>>() {
+        for job in waiting.filter(|job| travels(self.jobs[*job].hottest)).collect::<Vec<_>>() {
             self.let_go(job);
             self.events.push_back(Event::Redirected(job, holder));
         }
@@ -216,10 +230,10 @@ impl Leases {
 
     /// Takes `record` as the lead if it is newer, and says whether the key has moved.
     pub(super) fn follow(&mut self, slot: Slot, record: Record) -> bool {
-        let lead = &mut self.acquisition(slot).lead;
-        let has_moved = record.token > lead.token;
-        if record.stamp() > lead.stamp() {
-            *lead = record;
+        let last_known = &mut self.acquisition(slot).last_known;
+        let has_moved = record.token > last_known.token;
+        if record.stamp() > last_known.stamp() {
+            *last_known = record;
         }
         has_moved
     }
@@ -231,13 +245,13 @@ impl Leases {
 
     pub(super) fn adopt(&mut self, cx: &mut Context, slot: Slot, record: Record, has_asked: bool) {
         assert_ne!(self.cache[slot].lease, Lease::Held, "a held key is not adopted again");
-        cx.cuts.enter_that_of(&record, &mut cx.commit);
+        cx.snapshots.enter_that_of(&record, &mut cx.commit);
         self.cache.update(slot, |cached| *cached = record);
         self.end_attempt(slot);
         self.announce(cx, slot, has_asked);
         let entry = &self.cache[slot];
         if !entry.is_writable() && entry.users().any(|user| user.awaiting) {
-            self.begin_recall(cx, slot);
+            self.begin_revocation(cx, slot);
         }
     }
 }

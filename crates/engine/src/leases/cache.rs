@@ -24,7 +24,9 @@ fn resident_bytes(entry: &Entry) -> usize {
     ENTRY_BYTES
         + rounded_up(entry.key.allocated_bytes())
         + value_bytes(entry.record.value.as_ref())
-        + value_bytes(entry.record.past().and_then(|past| past.value.as_ref()))
+        + value_bytes(
+            entry.record.before_image().and_then(|before_image| before_image.value.as_ref()),
+        )
 }
 
 /// What an allocation really takes. The allocator's sizes come in four steps to each doubling.
@@ -99,11 +101,11 @@ impl Cache {
     }
 
     /// Starts reading a key that another tenure holds.
-    pub(super) fn share(&mut self, slot: Slot, record: Record) {
+    pub(super) fn take_read_lease(&mut self, slot: Slot, record: Record) {
         self.account(slot, |entry| (entry.record, entry.lease) = (record, Lease::Shared));
     }
 
-    pub(super) fn drop_share(&mut self, slot: Slot) {
+    pub(super) fn drop_read_lease(&mut self, slot: Slot) {
         if self[slot].lease == Lease::Shared {
             self.account(slot, |entry| entry.lease = Lease::None);
         }

@@ -3,7 +3,7 @@
 //! A key that may be written is with one executor at a time, though perhaps in two of its parts.
 //! Those are checked in in the order that they were checked out.
 
-use leaseflow_protocol::{Cut, Past, Space, Tenure, Version};
+use leaseflow_protocol::{BeforeImage, SnapshotEpoch, Space, Tenure, Version};
 
 use super::table::{Leases, Need, Stage, next_version};
 use crate::context::Context;
@@ -33,20 +33,20 @@ pub(crate) struct KeyState {
 
 impl Leases {
     pub(crate) fn keys_of(&self, job: JobId) -> impl Iterator<Item = KeyState> {
-        self.requests[job].needs.iter().map(|&Need { slot, exclusive }| {
+        self.jobs[job].needs.iter().map(|&Need { slot, exclusive }| {
             let entry = &self.cache[slot];
             KeyState {
                 slot,
                 is_usable: entry.is_usable(exclusive),
                 is_writable: entry.is_writable(),
                 executor: (entry.running > 0).then_some(entry.executor.into()),
-                is_asked_for: !entry.asks().is_empty(),
+                is_asked_for: !entry.requests().is_empty(),
             }
         })
     }
 
     pub(crate) fn key_count(&self, job: JobId) -> usize {
-        self.requests[job].needs.len()
+        self.jobs[job].needs.len()
     }
 
     pub(crate) fn is_running(&self, slot: Slot) -> bool {
@@ -62,9 +62,9 @@ impl Leases {
         cells: &mut Vec<Cell>,
         indexes: &mut Vec<usize>,
     ) {
-        self.requests[job].stage = Stage::Running;
-        for place in 0..self.requests[job].needs.len() {
-            let Need { slot, exclusive } = self.requests[job].needs[place];
+        self.jobs[job].stage = Stage::Running;
+        for place in 0..self.jobs[job].needs.len() {
+            let Need { slot, exclusive } = self.jobs[job].needs[place];
             let is_usable = self.cache[slot].is_usable(exclusive);
             assert!(is_usable, "a job runs only with the leases that it needs");
             indexes.push(self.check_out_key(cx, slot, executor, cells));
@@ -92,9 +92,9 @@ impl Leases {
             (entry.running, entry.executor) = (entry.running + 1, executor as u16);
         }
         entry.cell = cells.len() as u32;
-        let numbering = entry.if_contended().and_then(|contention| {
-            contention.numbering.take_if(|(_, until_ms)| cx.now_ms >= *until_ms);
-            contention.numbering.clone().map(|(numbering, _)| numbering)
+        let sequence_hint = entry.if_contended().and_then(|contention| {
+            contention.sequence_hint.take_if(|(_, until_ms)| cx.now_ms >= *until_ms);
+            contention.sequence_hint.clone().map(|(sequence_hint, _)| sequence_hint)
         });
         let value = entry.record.value.clone();
         let is_contended = entry.key.space() == Space::User
@@ -108,8 +108,8 @@ impl Leases {
             writable,
             carried_from,
             is_contended,
-            numbering,
-            is_numbering_news: false,
+            sequence_hint,
+            is_sequence_news: false,
             counting: Counting::default(),
             writes: 0,
             record_bytes: if writable { entry.record.value_bytes() as u32 } else { 0 },
@@ -117,8 +117,8 @@ impl Leases {
         cells.len() - 1
     }
 
-    /// The worker that should have a portion of a contended key, going by a use of it from `entry`.
-    pub(crate) fn guest(&self, cx: &Context, cell: &Cell, entry: Tenure) -> Option<Owner> {
+    /// The worker that should have an escrow of a contended key, going by a use of it from `entry`.
+    pub(crate) fn escrow_owner(&self, cx: &Context, cell: &Cell, entry: Tenure) -> Option<Owner> {
         let worker = if self.cache[cell.slot].is_borrowed() {
             cx.tenure
         } else {
@@ -130,7 +130,7 @@ impl Leases {
     /// Tells placement of a job that has run. An id is used once, so it teaches nothing. Of a
     /// queue's keys only the index has a home, and the rest come to the work.
     pub(crate) fn record_uses(&mut self, cx: &mut Context, job: JobId, task: &Task) {
-        let request = &self.requests[job];
+        let request = &self.jobs[job];
         for (need, role) in
             request.needs.iter().zip(Role::all(task.submission.workflow, request.needs.len()))
         {
@@ -144,14 +144,14 @@ impl Leases {
             if entry.credit > 0 && !entry.heat.is_hot(cx.now_ms) {
                 cx.placement.retention.record_reuse(entry.role);
             }
-            (entry.credit, entry.escort, entry.role) =
-                ((entry.credit + 1).min(CREDIT_MAX), request.escort, role);
+            (entry.credit, entry.used_with, entry.role) =
+                ((entry.credit + 1).min(CREDIT_MAX), request.used_with, role);
             if entry.is_at_home() {
                 cx.placement.record_use(
                     &entry.key,
                     &entry.heat,
                     task.entry,
-                    request.anchor,
+                    request.hottest,
                     cx.now_ms,
                 );
             }
@@ -159,26 +159,32 @@ impl Leases {
     }
 
     /// Puts all of a part's writes in one entry, so that no workflow spans two (rule 10). Its jobs
-    /// that have finished must have let go. `cut` is the one that it was dispatched in.
-    pub(crate) fn check_in(&mut self, cx: &mut Context, mut cells: Vec<Cell>, cut: Cut) {
+    /// that have finished must have let go. `snapshot` is the one that it was dispatched in.
+    pub(crate) fn check_in(
+        &mut self,
+        cx: &mut Context,
+        mut cells: Vec<Cell>,
+        snapshot: SnapshotEpoch,
+    ) {
         for cell in cells.iter_mut().filter(|cell| cell.writes > 0) {
-            self.check_in_cell(cx, cell, cut);
+            self.check_in_cell(cx, cell, snapshot);
         }
-        cx.cuts.end_part(cut, &mut cx.commit);
+        cx.snapshots.end_part(snapshot, &mut cx.commit);
         cx.commit.journal.boundary();
         // These may be let go, which journals their values, but in any entry.
         for unwritten in cells.iter_mut().filter(|cell| cell.writable && cell.writes == 0) {
-            self.check_in_cell(cx, unwritten, cut);
+            self.check_in_cell(cx, unwritten, snapshot);
             cx.commit.journal.boundary_after_release();
         }
     }
 
-    fn check_in_cell(&mut self, cx: &mut Context, cell: &mut Cell, cut: Cut) {
+    fn check_in_cell(&mut self, cx: &mut Context, cell: &mut Cell, snapshot: SnapshotEpoch) {
         let entry = &mut self.cache[cell.slot];
         assert!(entry.is_writable() && entry.running > 0, "a key stays writable while it is out");
         entry.running -= 1;
-        if let Some(numbering) = cell.numbering.take().filter(|_| cell.is_numbering_news) {
-            entry.contention_mut().numbering = Some((numbering, cx.now_ms + SEQUENCE_MEMORY_MS));
+        if let Some(sequence_hint) = cell.sequence_hint.take().filter(|_| cell.is_sequence_news) {
+            entry.contention_mut().sequence_hint =
+                Some((sequence_hint, cx.now_ms + SEQUENCE_MEMORY_MS));
         }
         let is_newborn = entry.record.version == Version(0) && cell.writes > 0;
         let is_done_with = entry.is_idle()
@@ -192,7 +198,7 @@ impl Leases {
                             .retention
                             .keeps(&cell.key, entry.role, is_newborn, cx.now_ms)
                 }
-                Space::Portion => false,
+                Space::Escrow => false,
                 Space::Queue => queues::is_marker(&cell.key),
             };
         if cell.key.space() != Space::Id {
@@ -209,7 +215,7 @@ impl Leases {
         }
         if cell.writes > 0 {
             self.notice_if_outbox(cx, cell);
-            self.write(cx, cell, cut, is_done_with);
+            self.write(cx, cell, snapshot, is_done_with);
         }
         if is_done_with {
             self.release(cx, cell.slot);
@@ -217,7 +223,13 @@ impl Leases {
     }
 
     /// A key that is about to be released is not journaled, since that will do for both.
-    fn write(&mut self, cx: &mut Context, cell: &mut Cell, cut: Cut, is_done_with: bool) {
+    fn write(
+        &mut self,
+        cx: &mut Context,
+        cell: &mut Cell,
+        snapshot: SnapshotEpoch,
+        is_done_with: bool,
+    ) {
         let (slot, value) = (cell.slot, cell.value.take());
         let entry = &self.cache[slot];
         if let Some(event) =
@@ -225,27 +237,30 @@ impl Leases {
         {
             cx.stats.count(event);
         }
-        if let Some((guest, offer)) =
+        if let Some((escrow_owner, offer)) =
             cx.placement.offer(&cell.key, &cx.view).filter(|_| value.is_some())
         {
-            cx.send(guest, Message::Placement(offer));
+            cx.send(escrow_owner, Message::Placement(offer));
         }
         let is_rewrite =
             entry.journaled_at > cx.commit.write_back.through() || entry.heat.is_hot(cx.now_ms);
-        let needs_past =
-            !cx.view.has_cut_ended(cut) && entry.record.past().is_none_or(|past| past.cut != cut);
+        let needs_before_image = !cx.view.has_snapshot_ended(snapshot)
+            && entry
+                .record
+                .before_image()
+                .is_none_or(|before_image| before_image.snapshot != snapshot);
         self.cache.update(slot, |record| {
             let old = std::mem::replace(&mut record.value, value);
-            if needs_past {
-                record.set_past(Some(Past { cut, value: old }));
+            if needs_before_image {
+                record.set_before_image(Some(BeforeImage { snapshot, value: old }));
             }
             next_version(record);
         });
         if is_done_with {
             return;
         }
-        let (fact, journal) = (self.change(cx, slot, |_| {}), &mut cx.commit.journal);
+        let (image, journal) = (self.change(cx, slot, |_| {}), &mut cx.commit.journal);
         self.cache[slot].journaled_at =
-            if is_rewrite { journal.push_rewrite(fact) } else { journal.push(fact) };
+            if is_rewrite { journal.push_rewrite(image) } else { journal.push(image) };
     }
 }

@@ -3,7 +3,7 @@
 use std::iter;
 
 use leaseflow_protocol::store::{Claimed, RecordRequest, Reply, Request, Shard, Unavailable};
-use leaseflow_protocol::{Fact, Stamp};
+use leaseflow_protocol::{AfterImage, Stamp};
 
 use super::claims::{ClaimCall, Wanted};
 use super::entry::Step;
@@ -65,11 +65,13 @@ impl Leases {
                 continue;
             }
             let entry = &self.cache[slot];
-            if let Some(lead) =
-                entry.acquisition().map(|it| &it.lead).filter(|it| it.stamp() > Stamp::default())
+            if let Some(last_known) = entry
+                .acquisition()
+                .map(|it| &it.last_known)
+                .filter(|it| it.stamp() > Stamp::default())
             {
                 assert!(self.is_durable(cx, slot), "a lead is durable before it is passed on");
-                known.push(Fact { key: entry.key.clone(), record: lead.clone() });
+                known.push(AfterImage { key: entry.key.clone(), record: last_known.clone() });
             }
             keys.push(entry.key.clone());
             batch.push(wanted);
@@ -85,7 +87,7 @@ impl Leases {
             return false;
         }
         let entry = &mut self.cache[slot];
-        if entry.users().any(|user| user.awaiting) || !entry.asks().is_empty() {
+        if entry.users().any(|user| user.awaiting) || !entry.requests().is_empty() {
             return true;
         }
         self.end_attempt(slot);
@@ -139,6 +141,6 @@ impl Leases {
             }
         }
         self.acquisition(slot).step = Step::ToAsk;
-        self.redirect_all_asks(cx, slot);
+        self.redirect_all_requests(cx, slot);
     }
 }

@@ -4,18 +4,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use leaseflow_protocol::store::Sequence;
-use leaseflow_protocol::{Key, Record, Space, Stamp, Tenure, Token};
+use leaseflow_protocol::{FencingToken, Key, Record, Space, Stamp, Tenure};
 
-use crate::execute::Numbering;
+use crate::execute::SequenceHint;
 use crate::heat::Heat;
 use crate::ids::{Attempt, JobId};
-use crate::message::Ask;
-use crate::placement::{Escort, Role, Terms};
+use crate::message::LeaseRequest;
+use crate::placement::{HotKeyTag, Role, Terms};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lease {
     None,
-    /// The record's holder will recall it before writing.
+    /// The record's holder will revoke it before writing.
     Shared,
     Held,
 }
@@ -26,12 +26,12 @@ pub(super) struct Entry {
     /// These two are changed only through the cache, which keeps them in step and counts the bytes.
     pub record: Record,
     pub lease: Lease,
-    /// The last journal entry with a fact about this key.
+    /// The last journal entry with an after-image about this key.
     pub journaled_at: Sequence,
     pub heat: Heat,
     /// Passes of the clock hand that it survives without another use. Zero when it comes.
     pub credit: u8,
-    pub escort: Escort,
+    pub used_with: HotKeyTag,
     pub role: Role,
     /// It was unknown here, and has been claimed. That is an attempt, with nothing to remember.
     pub awaits_first_claim: bool,
@@ -61,11 +61,11 @@ pub(super) struct Contention {
     /// After the first, in the order that they came.
     later_users: VecDeque<User>,
     /// Other workers' asks, oldest workflow first.
-    pub asks: Vec<QueuedAsk>,
+    pub requests: Vec<QueuedRequest>,
     pub acquisition: Option<Box<Acquisition>>,
-    pub recall: Option<Recall>,
+    pub revocation: Option<Revocation>,
     /// That workflows name other keys after its value, and until when to believe it.
-    pub numbering: Option<(Arc<Numbering>, u64)>,
+    pub sequence_hint: Option<(Arc<SequenceHint>, u64)>,
     /// When it was lent, if it has not come back.
     pub lent_ms: Option<u64>,
     /// When a timer will next mark it dirty.
@@ -73,15 +73,15 @@ pub(super) struct Contention {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct QueuedAsk {
-    pub ask: Ask,
-    pub courtesy: Courtesy,
+pub(super) struct QueuedRequest {
+    pub request: LeaseRequest,
+    pub quantum: Quantum,
 }
 
-/// Jobs that were ready by this turn run before an ask, whatever their age.
+/// Jobs that were ready by this turn run before a lease request, whatever their age.
 /// Without that, a contested key would do one workflow for each trip.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Courtesy {
+pub(super) struct Quantum {
     pub turn: u64,
     /// It must end, since such a job may be held back by one that waits for the asker.
     pub until_ms: u64,
@@ -92,16 +92,16 @@ pub(super) struct Courtesy {
 pub(super) struct Acquisition {
     pub attempt: Attempt,
     /// The newest durable record that is known.
-    pub lead: Record,
+    pub last_known: Record,
     /// Whom the store last said to ask. That grant may be lost, and its token given again,
     /// so it is never passed on, and counts only until that tenure answers or we claim again.
-    pub hint: Option<(Tenure, Token)>,
+    pub hint: Option<(Tenure, FencingToken)>,
     /// `None` if the key is wanted only to answer other workers' asks.
     pub terms: Option<Terms>,
     pub step: Step,
     pub backoffs: u32,
-    /// A share with this stamp or an older one has been recalled.
-    pub recalled: Stamp,
+    /// A read lease with this stamp or an older one has been revoked.
+    pub revoked: Stamp,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -123,7 +123,7 @@ pub(super) enum Step {
 
 /// A holder's wait for its sharers. The record does not change meanwhile.
 #[derive(Debug)]
-pub(super) struct Recall {
+pub(super) struct Revocation {
     pub pending: Vec<Tenure>,
     pub send_at_ms: u64,
 }
@@ -137,7 +137,7 @@ impl Entry {
             journaled_at: Sequence::default(),
             heat: Heat::new(0.0, now_ms),
             credit: 0,
-            escort: Escort::default(),
+            used_with: HotKeyTag::default(),
             role: Role::default(),
             awaits_first_claim: false,
             is_dirty: false,
@@ -159,11 +159,11 @@ impl Entry {
 
     /// Whether it is held, and placement has a say in where it belongs.
     pub(super) fn is_at_home(&self) -> bool {
-        self.lease == Lease::Held && !self.is_borrowed() && self.key.space() != Space::Portion
+        self.lease == Lease::Held && !self.is_borrowed() && self.key.space() != Space::Escrow
     }
 
     pub(super) fn is_borrowed(&self) -> bool {
-        self.asks().iter().any(|queued| queued.ask.terms.is_lender)
+        self.requests().iter().any(|queued| queued.request.terms.is_lender)
     }
 
     pub(super) fn is_decided_id(&self) -> bool {
@@ -182,8 +182,8 @@ impl Entry {
         self.contention.as_deref_mut()
     }
 
-    pub(super) fn asks(&self) -> &[QueuedAsk] {
-        self.contention().map_or(&[], |contention| &contention.asks)
+    pub(super) fn requests(&self) -> &[QueuedRequest] {
+        self.contention().map_or(&[], |contention| &contention.requests)
     }
 
     pub(super) fn acquisition(&self) -> Option<&Acquisition> {
@@ -234,7 +234,7 @@ impl Entry {
             && self.running == 0
             && !self.awaits_first_claim
             && self.contention().is_none_or(|it| {
-                it.asks.is_empty() && it.acquisition.is_none() && it.recall.is_none()
+                it.requests.is_empty() && it.acquisition.is_none() && it.revocation.is_none()
             })
     }
 

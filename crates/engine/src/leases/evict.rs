@@ -52,7 +52,7 @@ impl Leases {
                 break;
             }
             if let Some(slot) = self.cache.advance_hand()
-                && cx.placement.retention.has_departed(self.cache[slot].escort)
+                && cx.placement.retention.has_departed(self.cache[slot].used_with)
                 && !self.cache[slot].heat.is_hot(cx.now_ms)
             {
                 self.evict(cx, slot);
@@ -67,7 +67,7 @@ impl Leases {
             self.release(cx, slot);
             cx.commit.journal.boundary_after_release();
         } else {
-            self.cache.drop_share(slot);
+            self.cache.drop_read_lease(slot);
         }
         self.forget_if_done(cx, slot);
     }

@@ -4,7 +4,7 @@
 //! ends when each has come. If one has left again by then, another round starts.
 //!
 //! It cannot deadlock, since a job keeps a key only from younger jobs, and only
-//! for a while. It does not starve, since after a setback that while is twice
+//! for a while. It does not starve, since after a restart that while is twice
 //! what the last round took. And a job that is stuck on one key does not keep
 //! pulling the others back, since its round has not ended.
 
@@ -18,29 +18,29 @@ use super::table::{Event, Leases, LockRequest, Need, Stage};
 use crate::context::Context;
 use crate::ids::{JobId, Slot};
 use crate::message::Task;
-use crate::placement::{Escort, Pull, Terms};
+use crate::placement::{HotKeyTag, Terms, Weight};
 
 /// What a job asks of a round of gathering.
-pub(crate) struct Wish<'a> {
+pub(crate) struct GatherRequest<'a> {
     pub task: &'a Task,
     /// With only this key of the task's, the job's run will miss, and it will be routed afresh.
     pub only: Option<&'a Key>,
-    pub anchor: Pull,
-    pub escort: Escort,
+    pub hottest: Weight,
+    pub used_with: HotKeyTag,
     /// For how long it keeps the keys that it has from younger jobs.
     pub patience_ms: u64,
 }
 
 impl LockRequest {
     fn terms(&self, exclusive: bool) -> Terms {
-        Terms { priority: self.priority, anchor: self.anchor, exclusive, is_lender: false }
+        Terms { priority: self.priority, hottest: self.hottest, exclusive, is_lender: false }
     }
 }
 
 impl Leases {
     /// Starts a round, which ends in an [`Event`].
-    pub(crate) fn gather(&mut self, cx: &mut Context, job: JobId, wish: Wish<'_>) {
-        let Wish { task, only, anchor, escort, patience_ms } = wish;
+    pub(crate) fn gather(&mut self, cx: &mut Context, job: JobId, wanted: GatherRequest<'_>) {
+        let GatherRequest { task, only, hottest, used_with, patience_ms } = wanted;
         let has_asked = self.let_go(job);
         let wants =
             task.wants(&cx.placement).filter(|(key, _)| only.is_none_or(|only| only == *key));
@@ -50,8 +50,8 @@ impl Leases {
         let stage = Stage::Running;
         let mut request = LockRequest {
             priority,
-            anchor,
-            escort,
+            hottest,
+            used_with,
             needs,
             stage,
             round_began_ms,
@@ -67,13 +67,13 @@ impl Leases {
             awaited += 1;
             entry.last_user_mut().expect("it was just enlisted").awaiting = true;
             if entry.lease == Lease::Held {
-                self.begin_recall(cx, slot);
+                self.begin_revocation(cx, slot);
             } else {
                 self.want(cx, slot, request.terms(exclusive));
             }
         }
         request.stage = Stage::Gathering { awaited, pins_until_ms: cx.now_ms + patience_ms };
-        self.requests.insert(job, request);
+        self.jobs.insert(job, request);
         if awaited == 0 {
             self.make_ready(cx, job);
         }
@@ -114,7 +114,7 @@ impl Leases {
     /// The terms that would satisfy every job that awaits the key, if any does.
     pub(super) fn awaited_terms(&self, slot: Slot) -> Option<Terms> {
         let users = self.cache[slot].users().filter(|user| user.awaiting);
-        users.map(|user| self.requests[user.job].terms(user.exclusive)).reduce(Terms::merge)
+        users.map(|user| self.jobs[user.job].terms(user.exclusive)).reduce(Terms::merge)
     }
 
     /// Tells the jobs that await the key that it has come, or become writable.
@@ -126,7 +126,7 @@ impl Leases {
             entry.users_mut().filter(|user| user.awaiting && (is_writable || !user.exclusive))
         {
             user.awaiting = false;
-            let request = &mut self.requests[user.job];
+            let request = &mut self.jobs[user.job];
             request.has_asked |= has_asked;
             let Stage::Gathering { awaited, .. } = &mut request.stage else {
                 unreachable!("only a gathering job awaits a key");
@@ -138,15 +138,15 @@ impl Leases {
         }
         complete.into_iter().for_each(|job| self.make_ready(cx, job));
         // Those who were waiting get their turn before the key moves on.
-        let mut courtesy = self.courtesy(cx);
+        let mut quantum = self.quantum(cx);
         let entry = &mut self.cache[slot];
         if let Some(contention) = entry.if_contended() {
             // After a loan it is at home for as long as it was away, so that both ends get on.
             if let Some(away_ms) = contention.lent_ms.take().map(|lent_ms| cx.now_ms - lent_ms) {
-                let home_ms = away_ms.min(cx.config.ask_timeout_ms / 2);
-                courtesy.until_ms = courtesy.until_ms.max(cx.now_ms + home_ms);
+                let home_ms = away_ms.min(cx.config.peer_timeout_ms / 2);
+                quantum.until_ms = quantum.until_ms.max(cx.now_ms + home_ms);
             }
-            contention.asks.iter_mut().for_each(|ask| ask.courtesy = courtesy);
+            contention.requests.iter_mut().for_each(|request| request.quantum = quantum);
         } else if entry.user_count() > 0 {
             return;
         }
@@ -155,15 +155,15 @@ impl Leases {
 
     /// Ends a round. Whether the keys are all still here is checked when the job's turn comes.
     pub(crate) fn make_ready(&mut self, cx: &Context, job: JobId) {
-        if self.is_replay(&self.requests[job]) {
+        if self.is_replay(&self.jobs[job]) {
             // A replay needs nothing else, and should not wait for anything else.
-            let needs = &mut self.requests[job].needs;
+            let needs = &mut self.jobs[job].needs;
             needs[0].exclusive = false;
             let others: SmallVec<[Need; 8]> = needs.drain(1..).collect();
             others.into_iter().for_each(|need| self.delist(job, need.slot));
         }
         self.turns += 1;
-        let request = &mut self.requests[job];
+        let request = &mut self.jobs[job];
         let ready = Stage::Ready { turn: self.turns, since_ms: cx.now_ms };
         if mem::replace(&mut request.stage, ready) != Stage::Running {
             request.round_ms = cx.now_ms - request.round_began_ms;
@@ -173,18 +173,18 @@ impl Leases {
 
     /// `None` if the job has no interest in any key.
     pub(crate) fn stage(&self, job: JobId) -> Option<Stage> {
-        self.requests.get(job).map(|request| request.stage)
+        self.jobs.get(job).map(|request| request.stage)
     }
 
     /// When the job's latest round began, and how long it took if it is over.
     pub(crate) fn round(&self, job: JobId) -> (u64, u64) {
-        let request = &self.requests[job];
+        let request = &self.jobs[job];
         (request.round_began_ms, request.round_ms)
     }
 
     /// Takes the job off its keys' lists, if it is on them. Says whether it has asked for any.
     pub(crate) fn let_go(&mut self, job: JobId) -> bool {
-        let Some(request) = self.requests.remove(job) else { return false };
+        let Some(request) = self.jobs.remove(job) else { return false };
         request.needs.iter().for_each(|need| self.delist(job, need.slot));
         request.has_asked
     }

@@ -3,7 +3,7 @@
 //! To a job this is a lock manager whose locks come from other machines: it [`gather`]s its keys,
 //! they are checked out to an executor and back in ([`checkout`]), and it lets go. A key that is
 //! missing is [`acquire`]d from the store or from its holder. It leaves by a [`hand_off`] to another
-//! worker or to nobody ([`evict`]), and meanwhile may be read elsewhere under a [`share`].
+//! worker or to nobody ([`evict`]), and meanwhile may be read elsewhere under a [`read_lease`].
 //!
 //! ```text
 //!   unknown ── claim or grant ──▶ held ── handoff ──▶ departed ── written back ──▶ unknown
@@ -35,10 +35,10 @@ mod gather;
 mod hand_off;
 mod outboxes;
 mod pages;
+mod read_lease;
 mod reconcile;
-mod share;
 mod table;
 
 pub(crate) use self::claims::ClaimCall;
-pub(crate) use self::gather::Wish;
+pub(crate) use self::gather::GatherRequest;
 pub(crate) use self::table::{Event, Leases, Stage};

@@ -21,11 +21,11 @@ impl Leases {
         match (entry.contention().is_some(), entry.lease) {
             (false, _) => {}
             (true, Lease::Held) => {
-                self.reconcile_recall(cx, slot);
-                self.serve_asks(cx, slot);
+                self.reconcile_revocation(cx, slot);
+                self.serve_requests(cx, slot);
             }
             (true, _) => {
-                self.redirect_asks(cx, slot);
+                self.redirect_requests(cx, slot);
                 self.reconcile_acquisition(cx, slot);
             }
         }

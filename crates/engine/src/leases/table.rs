@@ -4,18 +4,18 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use leaseflow_protocol::store::{Layout, Sequence};
-use leaseflow_protocol::{Fact, Key, Record, Tenure};
+use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
 
 use super::cache::Cache;
 use super::claims::Claims;
-use super::entry::{Courtesy, Lease};
+use super::entry::{Lease, Quantum};
 use crate::commit::Waiter;
 use crate::context::Context;
 use crate::ids::{JobId, Priority, Slot};
 use crate::message::Message;
-use crate::placement::{Escort, Pull};
+use crate::placement::{HotKeyTag, Weight};
 
 /// This tenure's, as `outboxes` keeps track of them.
 #[derive(Default)]
@@ -28,7 +28,7 @@ pub(super) struct Outboxes {
 
 pub(crate) struct Leases {
     pub(super) cache: Cache,
-    pub(super) requests: SecondaryMap<JobId, LockRequest>,
+    pub(super) jobs: SecondaryMap<JobId, LockRequest>,
     pub(super) claims: Claims,
     pub(super) dirty: VecDeque<Slot>,
     pub(super) timers: BinaryHeap<Reverse<(u64, Slot)>>,
@@ -54,9 +54,9 @@ pub(crate) enum Event {
 /// One job's interest in its keys.
 pub(super) struct LockRequest {
     pub priority: Priority,
-    /// The pull of the hottest key that keeps it at this worker.
-    pub anchor: Pull,
-    pub escort: Escort,
+    /// The weight of the hottest key that keeps it at this worker.
+    pub hottest: Weight,
+    pub used_with: HotKeyTag,
     /// The entries that list it as a user. Its own id comes first.
     pub needs: SmallVec<[Need; 8]>,
     pub stage: Stage,
@@ -93,7 +93,7 @@ impl Leases {
     pub(crate) fn new(tenure: Tenure, layout: &Layout) -> Self {
         Self {
             cache: Cache::new(tenure),
-            requests: SecondaryMap::new(),
+            jobs: SecondaryMap::new(),
             claims: Claims::new(layout),
             dirty: VecDeque::new(),
             timers: BinaryHeap::new(),
@@ -120,8 +120,8 @@ impl Leases {
         self.claims.backlog()
     }
 
-    pub(super) fn courtesy(&self, cx: &Context) -> Courtesy {
-        Courtesy { turn: self.turns, until_ms: cx.now_ms + cx.config.patience_ms }
+    pub(super) fn quantum(&self, cx: &Context) -> Quantum {
+        Quantum { turn: self.turns, until_ms: cx.now_ms + cx.config.patience_ms }
     }
 
     /// Has the key reconciled before the next event, or in this poll.
@@ -148,24 +148,27 @@ impl Leases {
         }
     }
 
-    /// Changes a held key's record, and gives the fact for the caller to journal.
+    /// Changes a held key's record, and gives the after-image for the caller to journal.
     pub(super) fn change(
         &mut self,
         cx: &Context,
         slot: Slot,
         change: impl FnOnce(&mut Record),
-    ) -> Fact {
+    ) -> AfterImage {
         assert_eq!(self.cache[slot].lease, Lease::Held, "only a held key is changed");
         let before = self.cache[slot].record.stamp();
         self.cache.update(slot, |record| {
-            if record.past().is_some_and(|past| cx.view.has_cut_ended(past.cut)) {
-                record.set_past(None);
+            if record
+                .before_image()
+                .is_some_and(|before_image| cx.view.has_snapshot_ended(before_image.snapshot))
+            {
+                record.set_before_image(None);
             }
             change(record);
         });
         let entry = &self.cache[slot];
         assert!(entry.record.stamp() >= before, "a key's stamp never falls");
-        Fact { key: entry.key.clone(), record: entry.record.clone() }
+        AfterImage { key: entry.key.clone(), record: entry.record.clone() }
     }
 
     pub(super) fn journal(
@@ -174,8 +177,8 @@ impl Leases {
         slot: Slot,
         change: impl FnOnce(&mut Record),
     ) {
-        let fact = self.change(cx, slot, change);
-        self.cache[slot].journaled_at = cx.commit.journal.push(fact);
+        let image = self.change(cx, slot, change);
+        self.cache[slot].journaled_at = cx.commit.journal.push(image);
     }
 
     /// Journals that a held key goes to `holder`, or to nobody.
@@ -185,7 +188,7 @@ impl Leases {
         assert_ne!(holder, Some(cx.tenure), "a key is not handed to its holder");
         entry.credit = 0;
         if let Some(contention) = entry.if_contended() {
-            contention.recall = None;
+            contention.revocation = None;
         }
         self.journal(cx, slot, |record| record.pass_to(holder));
         self.departed.push_back((self.cache[slot].journaled_at, slot));

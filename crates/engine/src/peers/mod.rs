@@ -9,13 +9,13 @@ mod reach;
 use std::mem;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::roster::View;
+use leaseflow_protocol::membership::View;
 
 use self::reach::Reach;
 use crate::ids::Map;
 use crate::message::Message;
 
-/// Messages that may wait for the roster to tell us where their receivers are.
+/// Messages that may wait for the membership service to tell us where their receivers are.
 const PARKED_MAX: usize = 4096;
 
 pub(crate) struct Peers {
@@ -26,8 +26,8 @@ pub(crate) struct Peers {
     /// A worker that was fenced may still be cut off. If it took keys again,
     /// it would hold everyone up again, so it first shows that it is in touch.
     on_probation: bool,
-    /// The suspects on whose juries this tenure sits.
-    on_trial: Vec<Tenure>,
+    /// The suspects on whose probers this tenure sits.
+    probed: Vec<Tenure>,
     forwards_sent: u64,
     /// The highest number that each tenure has put on a forward to us.
     forwards_seen: Map<Tenure, u64>,
@@ -39,14 +39,14 @@ fn name_of(tenure: Tenure, view: &View) -> &str {
 
 impl Peers {
     pub(crate) fn new(tenure: Tenure, on_probation: bool) -> Self {
-        let (reach, outbox, parked, on_trial, forwards_seen) = Default::default();
+        let (reach, outbox, parked, probed, forwards_seen) = Default::default();
         Self {
             tenure,
             reach,
             outbox,
             parked,
             on_probation,
-            on_trial,
+            probed,
             forwards_sent: 0,
             forwards_seen,
         }
@@ -56,7 +56,7 @@ impl Peers {
         self.on_probation
     }
 
-    /// Whether news from the roster is expected.
+    /// Whether news from the membership service is expected.
     pub(crate) fn awaits_view(&self) -> bool {
         !self.parked.is_empty() || self.reach.gone().next().is_some()
     }
@@ -88,7 +88,7 @@ impl Peers {
     }
 
     pub(crate) fn send(&mut self, to: Tenure, message: Message, view: &View, now_ms: u64) {
-        if message.is_question() && view.member(to).is_some_and(|it| it.verdict.is_none()) {
+        if message.is_question() && view.member(to).is_some_and(|it| it.expiry_reason.is_none()) {
             self.reach.expect(to, now_ms);
         }
         self.send_by(self.reach.relay_to(to), to, message, view);
@@ -171,13 +171,13 @@ impl Peers {
         }
         self.reach.forget_ended(view);
         let suspects = view.suspects.iter().copied();
-        self.on_trial =
-            suspects.filter(|suspect| view.jury(*suspect).contains(&self.tenure)).collect();
+        self.probed =
+            suspects.filter(|suspect| view.probers(*suspect).contains(&self.tenure)).collect();
         self.review_probation(view);
         if self.on_probation {
-            for juror in view.jury(self.tenure) {
-                if !self.reach.has_tried(juror) {
-                    self.send(juror, Message::Ping, view, now_ms);
+            for prober in view.probers(self.tenure) {
+                if !self.reach.has_tried(prober) {
+                    self.send(prober, Message::Ping, view, now_ms);
                 }
             }
         }
@@ -185,14 +185,14 @@ impl Peers {
 
     fn review_probation(&mut self, view: &View) {
         if self.on_probation {
-            let jury = view.jury(self.tenure);
-            let reached = jury.iter().filter(|juror| self.reach.has_reached(**juror));
-            self.on_probation = reached.count() < jury.len() / 2;
+            let probers = view.probers(self.tenure);
+            let reached = probers.iter().filter(|prober| self.reach.has_reached(**prober));
+            self.on_probation = reached.count() < probers.len() / 2;
         }
     }
 
     pub(crate) fn tick(&mut self, view: &View, now_ms: u64) {
-        for suspect in &self.on_trial {
+        for suspect in &self.probed {
             self.reach.expect(*suspect, now_ms);
         }
         let Some((to, pings_ignored)) = self.reach.poll_ping(now_ms) else { return };
@@ -205,7 +205,8 @@ impl Peers {
         }
     }
 
-    /// Another worker at each try. Neighbours in the roster often share a machine, so it strides.
+    /// Another worker at each try. Neighbours in the membership service often share a machine, so
+    /// it strides.
     fn try_relay(&self, to: Tenure, tries: u32, view: &View) -> Option<Tenure> {
         let others =
             view.live().map(|member| member.tenure).filter(|it| ![self.tenure, to].contains(it));

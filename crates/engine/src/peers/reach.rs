@@ -2,7 +2,7 @@
 //!
 //! Silence is counted in pings rather than in time, so that a worker that was
 //! itself paused accuses nobody when it wakes. What to do about silence is the
-//! roster's decision.
+//! membership service's decision.
 //!
 //! Only one ping leaves at each tick. So a congested network gets no more of them than a calm
 //! one, and the more workers seem slow at once, the longer it takes to accuse any.
@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::roster::View;
+use leaseflow_protocol::membership::View;
 
 const PING_INTERVAL_MS: u64 = 100;
 /// A worker that has ignored this many pings is reported as silent.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::load::Loads;
 use super::retention::Retention;
 use super::splitting::Splitting;
-use super::usage::{Pull, Reason, Terms, Usage};
+use super::usage::{Reason, Terms, Usage, Weight};
 use crate::config::Config;
 use crate::execute::{Counting, Owner, Split};
 use crate::heat::Heat;
@@ -16,30 +16,30 @@ use crate::ids::Map;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Notice {
     /// Where to send work: these keys of mine pull this hard, or no longer do.
-    Hints(Vec<(Key, Pull)>),
-    /// You have a portion of this counter, so work that only counts with it need not come here.
-    Portion(Key),
+    Hints(Vec<(Key, Weight)>),
+    /// You have an escrow of this counter, so work that only counts with it need not come here.
+    Escrow(Key),
 }
 
 /// The hot key that decides where a workflow runs.
-pub(crate) struct Anchor {
+pub(crate) struct HottestKey {
     pub key: Key,
     pub home: Tenure,
-    pub pull: Pull,
+    pub weight: Weight,
 }
 
-/// What to do about another worker's ask.
+/// What to do about another worker's request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Ruling {
-    Stay(Pull),
-    Share,
+pub(crate) enum Disposition {
+    Stay(Weight),
+    ReadLease,
     Lend,
     Give,
     /// Give it to the worker that was invited to ask.
     Move,
 }
 
-pub(super) struct Portion {
+pub(super) struct Escrow {
     pub(super) key: Key,
     pub(super) used_ms: u64,
 }
@@ -57,7 +57,7 @@ pub(super) struct Resident {
 
 pub(super) struct Hint {
     pub(super) holder: Tenure,
-    pub(super) pull: Pull,
+    pub(super) weight: Weight,
     pub(super) heard_ms: u64,
 }
 
@@ -71,15 +71,15 @@ pub(crate) struct Placement {
     /// The hot keys whose home is elsewhere.
     pub(super) hints: Map<Key, Hint>,
     pub(super) owner: Owner,
-    /// This worker's portions of split counters, by counter.
-    pub(super) portions: Map<Key, Portion>,
+    /// This worker's escrows of split counters, by counter.
+    pub(super) escrows: Map<Key, Escrow>,
     pub loads: Loads,
     pub(super) reviewed_ms: u64,
 }
 
 impl Placement {
     pub(crate) fn new(tenure: Tenure, config: &Config, now_ms: u64) -> Self {
-        let (residents, hints, portions, loads) = Default::default();
+        let (residents, hints, escrows, loads) = Default::default();
         let (hot_keys_max, owner) = (config.hot_keys_max, Owner::named(&config.profile.name));
         Self {
             retention: Retention::new(config),
@@ -89,25 +89,26 @@ impl Placement {
             residents,
             hints,
             owner,
-            portions,
+            escrows,
             loads,
             reviewed_ms: now_ms,
         }
     }
 
     /// The hot key that pulls hardest, if there is one.
-    pub(crate) fn anchor<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Option<Anchor> {
-        let anchors = keys.filter(|key| key.space() != Space::Id).filter_map(|key| {
-            match self.residents.get(key) {
-                Some(Resident { usage, invited, is_shed, .. }) => {
-                    let home = invited.filter(|_| *is_shed).unwrap_or(self.tenure);
-                    Some((key, home, usage.pull()))
-                }
-                None => self.hints.get(key).map(|hint| (key, hint.holder, hint.pull)),
+    pub(crate) fn hottest<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Option<HottestKey> {
+        let hottest_keys = keys.filter(|key| key.space() != Space::Id).filter_map(|key| match self
+            .residents
+            .get(key)
+        {
+            Some(Resident { usage, invited, is_shed, .. }) => {
+                let home = invited.filter(|_| *is_shed).unwrap_or(self.tenure);
+                Some((key, home, usage.weight()))
             }
+            None => self.hints.get(key).map(|hint| (key, hint.holder, hint.weight)),
         });
-        let (key, home, pull) = anchors.max_by_key(|(.., pull)| *pull)?;
-        (pull > Pull::COLD).then(|| Anchor { key: key.clone(), home, pull })
+        let (key, home, weight) = hottest_keys.max_by_key(|(.., weight)| *weight)?;
+        (weight > Weight::COLD).then(|| HottestKey { key: key.clone(), home, weight })
     }
 
     /// Notes that a crowd of workflows waits for a held key, which may not have been used yet.
@@ -131,25 +132,25 @@ impl Placement {
         if let Some(hint) = self.hints.remove(key) {
             self.settle_in(
                 key,
-                Usage::new(self.tenure).inheriting(hint.pull),
+                Usage::new(self.tenure).inheriting(hint.weight),
                 Reason::Inherited,
                 now_ms,
             );
         }
     }
 
-    /// Notes that a workflow from `entry` ran here on a held key. `anchor` is
-    /// the pull of whichever key brought it here.
+    /// Notes that a workflow from `entry` ran here on a held key. `hottest` is
+    /// the weight of whichever key brought it here.
     pub(crate) fn record_use(
         &mut self,
         key: &Key,
         heat: &Heat,
         entry: Tenure,
-        anchor: Pull,
+        hottest: Weight,
         now_ms: u64,
     ) {
         if let Some(resident) = self.residents.get_mut(key) {
-            resident.usage.record_use(entry, anchor);
+            resident.usage.record_use(entry, hottest);
         } else if heat.is_hot(now_ms) {
             self.settle_in(key, Usage::new(entry), Reason::BecameHot, now_ms);
         }
@@ -172,7 +173,7 @@ impl Placement {
             }
             resident.splitting.record(split, counting.is_read, now_ms);
         } else {
-            self.record_if_portion(key, value.is_some(), now_ms);
+            self.record_if_escrow(key, value.is_some(), now_ms);
         }
     }
 
@@ -212,7 +213,7 @@ impl Placement {
         now_ms: u64,
     ) -> Option<(Usage, Reason)> {
         let Resident { usage, invited, is_shed, .. } = self.residents.remove(key)?;
-        self.handle_hint(key.clone(), to?, usage.pull(), now_ms);
+        self.handle_hint(key.clone(), to?, usage.weight(), now_ms);
         let reason = match (invited == to, is_shed) {
             (true, true) => Reason::Shed,
             (true, false) => Reason::Affinity,
@@ -229,36 +230,40 @@ impl Placement {
 
     pub(crate) fn handle_notice(&mut self, from: Tenure, notice: Notice, now_ms: u64) {
         match notice {
-            Notice::Hints(hints) => {
-                hints.into_iter().for_each(|(key, pull)| self.handle_hint(key, from, pull, now_ms))
-            }
-            Notice::Portion(counter) => self.handle_portion(counter, now_ms),
+            Notice::Hints(hints) => hints
+                .into_iter()
+                .for_each(|(key, weight)| self.handle_hint(key, from, weight, now_ms)),
+            Notice::Escrow(counter) => self.handle_escrow(counter, now_ms),
         }
     }
 
-    pub(crate) fn handle_hint(&mut self, key: Key, holder: Tenure, pull: Pull, now_ms: u64) {
-        if pull <= Pull::COLD {
+    pub(crate) fn handle_hint(&mut self, key: Key, holder: Tenure, weight: Weight, now_ms: u64) {
+        if weight <= Weight::COLD {
             self.hints.remove(&key);
         } else if self.hints.len() < self.hot_keys_max || self.hints.contains_key(&key) {
-            self.hints.insert(key, Hint { holder, pull, heard_ms: now_ms });
+            self.hints.insert(key, Hint { holder, weight, heard_ms: now_ms });
         }
     }
 
-    pub(crate) fn rule(&self, key: &Key, asker: Tenure, terms: Terms) -> Ruling {
+    pub(crate) fn decide(&self, key: &Key, asker: Tenure, terms: Terms) -> Disposition {
         let resident = self.residents.get(key).filter(|_| !terms.is_lender);
         let Some(Resident { usage, invited, .. }) = resident else {
-            return if Pull::COLD > terms.anchor { Ruling::Stay(Pull::COLD) } else { Ruling::Give };
+            return if Weight::COLD > terms.hottest {
+                Disposition::Stay(Weight::COLD)
+            } else {
+                Disposition::Give
+            };
         };
         if usage.is_read_mostly() && !terms.exclusive {
-            Ruling::Share
+            Disposition::ReadLease
         } else if *invited == Some(asker) {
-            Ruling::Move
-        } else if usage.pull() > terms.anchor {
-            Ruling::Stay(usage.pull())
+            Disposition::Move
+        } else if usage.weight() > terms.hottest {
+            Disposition::Stay(usage.weight())
         } else if usage.is_worth_returning(self.tenure) || usage.is_split() {
-            Ruling::Lend
+            Disposition::Lend
         } else {
-            Ruling::Give
+            Disposition::Give
         }
     }
 }

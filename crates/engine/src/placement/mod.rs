@@ -8,16 +8,16 @@
 //! memory. Wrong advice costs a hop or a handoff, never a right answer.
 
 mod directory;
+mod escrows;
 mod load;
-mod portions;
 mod report;
 mod retention;
 mod review;
 mod splitting;
 mod usage;
 
-pub(crate) use self::directory::{Anchor, Notice, Placement, Ruling};
+pub(crate) use self::directory::{Disposition, HottestKey, Notice, Placement};
 pub(crate) use self::load::Load;
 pub use self::report::HotKey;
-pub(crate) use self::retention::{Escort, Role};
-pub(crate) use self::usage::{Pull, Reason, Terms, Usage};
+pub(crate) use self::retention::{HotKeyTag, Role};
+pub(crate) use self::usage::{Reason, Terms, Usage, Weight};

@@ -36,11 +36,11 @@ impl Role {
 
 /// Stands for the hot key that a cold key was last used with, in four bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Escort(u32);
+pub(crate) struct HotKeyTag(u32);
 
-impl Escort {
-    pub(crate) fn of(anchor: &Key) -> Self {
-        Self(anchor.stable_hash() as u32 | 1)
+impl HotKeyTag {
+    pub(crate) fn of(hottest: &Key) -> Self {
+        Self(hottest.stable_hash() as u32 | 1)
     }
 }
 
@@ -70,7 +70,7 @@ pub(crate) struct Retention {
     births_per_second_max: f32,
     roles: Vec<Experience>,
     /// Hot keys that have moved away, and taken their workflows with them.
-    departed: Set<Escort>,
+    departed: Set<HotKeyTag>,
     /// How far the clock hand must go to have seen every key since.
     sweep_steps: usize,
 }
@@ -108,14 +108,14 @@ impl Retention {
         self.roles[usize::from(role.0)].keeps(key, now_ms)
     }
 
-    /// Starts a sweep for the cold keys that were used with `anchor`.
-    pub(crate) fn record_departure(&mut self, anchor: &Key, circumference: usize) {
-        self.departed.insert(Escort::of(anchor));
+    /// Starts a sweep for the cold keys that were used with `hottest`.
+    pub(crate) fn record_departure(&mut self, hottest: &Key, circumference: usize) {
+        self.departed.insert(HotKeyTag::of(hottest));
         self.sweep_steps = circumference;
     }
 
-    pub(super) fn record_arrival(&mut self, anchor: &Key) {
-        self.departed.remove(&Escort::of(anchor));
+    pub(super) fn record_arrival(&mut self, hottest: &Key) {
+        self.departed.remove(&HotKeyTag::of(hottest));
     }
 
     /// Says whether the sweep has another step to take.
@@ -128,7 +128,7 @@ impl Retention {
         true
     }
 
-    pub(crate) fn has_departed(&self, escort: Escort) -> bool {
-        self.departed.contains(&escort)
+    pub(crate) fn has_departed(&self, used_with: HotKeyTag) -> bool {
+        self.departed.contains(&used_with)
     }
 }

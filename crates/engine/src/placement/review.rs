@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::roster::View;
+use leaseflow_protocol::membership::View;
 
 use super::directory::{Notice, Placement, Resident};
-use super::usage::{Pull, Reason};
+use super::usage::{Reason, Weight};
 use crate::config::Config;
 
 const REVIEW_INTERVAL_MS: u64 = 500;
@@ -32,11 +32,11 @@ impl Placement {
         }
         self.reviewed_ms = now_ms;
         self.hints.retain(|_, hint| now_ms < hint.heard_ms + HINT_LIFETIME_MS);
-        self.forget_idle_portions(now_ms);
+        self.forget_idle_escrows(now_ms);
         self.residents.retain(|_, resident| resident.usage.decay(elapsed_ms));
         self.loads.review(elapsed_ms, |tenure| view.has_ended(tenure));
         if self.loads.is_leaving {
-            self.bequeath(view);
+            self.shed_all(view);
         } else if config.rebalances {
             self.invite(now_ms, config, view);
         }
@@ -46,32 +46,33 @@ impl Placement {
     /// From now on every hot key is shed, and none is offered here. Gives the hints to send.
     pub(crate) fn leave(&mut self, view: &View) -> Vec<(Tenure, Notice)> {
         self.loads.is_leaving = true;
-        self.bequeath(view);
+        self.shed_all(view);
         self.hints_to_send().collect()
     }
 
-    fn bequeath(&mut self, view: &View) {
+    fn shed_all(&mut self, view: &View) {
         let others = view.live().map(|member| member.tenure).filter(|other| *other != self.tenure);
         let (busy, roomy): (Vec<_>, Vec<_>) = others.partition(|other| self.loads.is_busy(*other));
-        let heirs = if roomy.is_empty() { busy } else { roomy };
+        let successors = if roomy.is_empty() { busy } else { roomy };
         for (key, resident) in &mut self.residents {
-            let stranger = heirs.get(key.stable_hash() as usize % heirs.len().max(1)).copied();
-            let invited = resident.invited.filter(|heir| heirs.contains(heir));
-            resident.invited = invited.or(resident.usage.busiest_of(&heirs)).or(stranger);
+            let stranger =
+                successors.get(key.stable_hash() as usize % successors.len().max(1)).copied();
+            let invited = resident.invited.filter(|successor| successors.contains(successor));
+            resident.invited = invited.or(resident.usage.busiest_of(&successors)).or(stranger);
             resident.is_shed = resident.invited.is_some();
         }
     }
 
     fn invite(&mut self, now_ms: u64, config: &Config, view: &View) {
-        let mut anchors = Vec::new();
+        let mut hottest_keys = Vec::new();
         for (key, resident) in &mut self.residents {
             (resident.invited, resident.is_shed) = (None, false);
-            if resident.usage.is_anchor() {
-                anchors.push((resident.usage.uses_per_second(), key, resident));
+            if resident.usage.is_hottest() {
+                hottest_keys.push((resident.usage.uses_per_second(), key, resident));
             }
         }
-        anchors.sort_by(|one, other| other.0.total_cmp(&one.0));
-        for (rank, (rate, key, resident)) in anchors.into_iter().enumerate() {
+        hottest_keys.sort_by(|one, other| other.0.total_cmp(&one.0));
+        for (rank, (rate, key, resident)) in hottest_keys.into_iter().enumerate() {
             // A key that is here by chance need not stay, for its work may all be coming too.
             let was_sent = matches!(resident.reason, Reason::Affinity | Reason::Shed);
             if was_sent && now_ms < resident.since_ms + config.least_stay_ms {
@@ -104,8 +105,8 @@ impl Placement {
             };
             for (worker, _) in usage.by_entry().filter(is_told) {
                 // A worker with no hint asks for the key, which is how it accepts an invitation.
-                let pull = if *invited == Some(worker) { Pull::COLD } else { usage.pull() };
-                hints.entry(worker).or_default().push((key.clone(), pull));
+                let weight = if *invited == Some(worker) { Weight::COLD } else { usage.weight() };
+                hints.entry(worker).or_default().push((key.clone(), weight));
             }
         }
         hints.into_iter().map(|(worker, hints)| (worker, Notice::Hints(hints)))

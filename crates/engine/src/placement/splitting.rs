@@ -10,7 +10,7 @@ const SPLIT_MS_MIN: u64 = 1000;
 
 /// How a hot key has fared as a counter, at its home.
 pub(super) struct Splitting {
-    /// Who has portions, while it is split.
+    /// Who has escrows, while it is split.
     pub owners: Option<Vec<Owner>>,
     /// When it was split. While it is whole, when it was last merged or read.
     changed_ms: u64,

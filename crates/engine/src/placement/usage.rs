@@ -12,32 +12,32 @@ const COOLED_USES: f32 = 2.0;
 const FORGOTTEN_USES: f32 = 0.05;
 /// From this count, a key that all workers use alike still has a home worth keeping.
 const SETTLED_USES: f32 = 128.0;
-/// No key pulls as hard as a rally.
+/// No key pulls as hard as an escalate.
 const KEY_STRENGTH_MAX: u64 = u64::MAX / 2;
 
 /// How strongly a key draws work to its holder, rather than going to the work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Pull {
+pub(crate) struct Weight {
     pub strength: u64,
     /// Then clients are not sent to its holder, for it could never be split if all came there.
     pub is_counter: bool,
 }
 
-impl Pull {
-    /// Less than any key's: the anchor of work that should never move a key.
+impl Weight {
+    /// Less than any key's: the hottest key of work that should never move a key.
     pub(crate) const NONE: Self = Self::of(0);
     /// That of a key which is not hot.
     pub(crate) const COLD: Self = Self::of(1);
-    /// More than any key's: the anchor of work that cannot travel.
+    /// More than any key's: the hottest key of work that cannot travel.
     pub(crate) const FIXED: Self = Self::of(u64::MAX);
 
     pub(crate) const fn of(strength: u64) -> Self {
         Self { strength, is_counter: false }
     }
 
-    /// The anchor of the jobs that rally at `worker`. It is more than any key's pull,
+    /// The hottest key of the jobs that escalate at `worker`. It is more than any key's weight,
     /// and an older tenure's is more than a younger one's.
-    pub(crate) fn of_rally(worker: Tenure) -> Self {
+    pub(crate) fn escalated_at(worker: Tenure) -> Self {
         Self::of(Self::FIXED.strength - 1 - u64::from(worker.0))
     }
 
@@ -49,8 +49,8 @@ impl Pull {
         Self { strength: self.strength.saturating_mul(factor).min(KEY_STRENGTH_MAX), ..self }
     }
 
-    pub(crate) fn is_rally(self) -> bool {
-        (Self::of_rally(Tenure(u32::MAX))..Self::FIXED).contains(&self)
+    pub(crate) fn is_escalated(self) -> bool {
+        (Self::escalated_at(Tenure(u32::MAX))..Self::FIXED).contains(&self)
     }
 }
 
@@ -60,7 +60,7 @@ pub(crate) struct Terms {
     /// That of the oldest workflow that waits for the key.
     pub priority: Priority,
     /// The workflows would rather travel to the key, if it pulls harder than this.
-    pub anchor: Pull,
+    pub hottest: Weight,
     /// A read lease will not do.
     pub exclusive: bool,
     /// The asker only lent the key.
@@ -72,7 +72,7 @@ impl Terms {
     pub(crate) fn merge(self, other: Self) -> Self {
         Self {
             priority: self.priority.min(other.priority),
-            anchor: self.anchor.max(other.anchor),
+            hottest: self.hottest.max(other.hottest),
             exclusive: self.exclusive || other.exclusive,
             is_lender: self.is_lender || other.is_lender,
         }
@@ -88,11 +88,11 @@ pub(crate) struct Usage {
     /// The sum of the squares in `by_entry`.
     squares: f32,
     /// Uses by workflows that had no hotter key.
-    as_anchor: f32,
+    as_hottest: f32,
     /// How many uses it takes to make up for its writes, if it is to be shared.
     write_cost: f32,
     loans: f32,
-    /// Its pull at a holder that failed, which stands in until the counts have caught up.
+    /// Its weight at a holder that failed, which stands in until the counts have caught up.
     inherited: f32,
     /// Workflows have added to it or taken from it.
     is_counter: bool,
@@ -108,7 +108,7 @@ impl Usage {
             by_entry,
             uses,
             squares: uses * uses,
-            as_anchor: 0.0,
+            as_hottest: 0.0,
             write_cost: 0.0,
             loans: 0.0,
             inherited: 0.0,
@@ -117,13 +117,13 @@ impl Usage {
         }
     }
 
-    pub(super) fn inheriting(self, pull: Pull) -> Self {
-        Self { inherited: pull.strength as f32, ..self }
+    pub(super) fn inheriting(self, weight: Weight) -> Self {
+        Self { inherited: weight.strength as f32, ..self }
     }
 
-    pub(super) fn record_use(&mut self, entry: Tenure, anchor: Pull) {
-        // The pull has drifted a little since the workflow was routed.
-        self.as_anchor += f32::from(self.pull().strength >= anchor.strength / 3 * 2);
+    pub(super) fn record_use(&mut self, entry: Tenure, hottest: Weight) {
+        // The weight has drifted a little since the workflow was routed.
+        self.as_hottest += f32::from(self.weight().strength >= hottest.strength / 3 * 2);
         self.add_uses(entry, 1.0);
     }
 
@@ -173,7 +173,7 @@ impl Usage {
         self.uses = self.by_entry.iter().map(|(_, count)| count).sum();
         self.squares = self.by_entry.iter().map(|(_, count)| count * count).sum();
         for count in
-            [&mut self.as_anchor, &mut self.write_cost, &mut self.loans, &mut self.inherited]
+            [&mut self.as_hottest, &mut self.write_cost, &mut self.loans, &mut self.inherited]
         {
             *count *= factor;
         }
@@ -195,12 +195,12 @@ impl Usage {
 
     /// Spread outweighs rate. A key that one worker wants can be lent and come
     /// straight back, but one that all want would never be at home.
-    pub(super) fn pull(&self) -> Pull {
+    pub(super) fn weight(&self) -> Weight {
         if self.is_read_mostly() {
-            return Pull::COLD;
+            return Weight::COLD;
         }
         let strength = (self.uses * self.spread().powi(2)).max(self.inherited) as u64;
-        Pull { strength: strength.clamp(2, KEY_STRENGTH_MAX), is_counter: self.is_counter }
+        Weight { strength: strength.clamp(2, KEY_STRENGTH_MAX), is_counter: self.is_counter }
     }
 
     pub(super) fn is_read_mostly(&self) -> bool {
@@ -208,8 +208,8 @@ impl Usage {
     }
 
     /// Whether it decides where its workflows run, rather than following a hotter key.
-    pub(super) fn is_anchor(&self) -> bool {
-        self.as_anchor * 2.0 > self.uses && self.pull() > Pull::COLD
+    pub(super) fn is_hottest(&self) -> bool {
+        self.as_hottest * 2.0 > self.uses && self.weight() > Weight::COLD
     }
 
     pub(super) fn uses_at(&self, worker: Tenure) -> f32 {

@@ -10,9 +10,9 @@ use leaseflow_protocol::id::Id;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 
-use super::courier::{Host, Queues, RETRY_PAUSE_MS, sleep, step, steps};
 use super::format::{Message, TIMERS, Timer, decode};
 use super::index::{Due, Name, Pointer};
+use super::relay::{Host, Queues, RETRY_PAUSE_MS, sleep, step, steps};
 use super::steps::{Opened, Removed, STEP_CHUNKS_MAX, Step, Taken};
 use crate::stats::Counter;
 

@@ -29,18 +29,18 @@
 //! | `index` | A priority queue that spills to keys |
 //! | `posting` | What a workflow's commit adds |
 //! | `steps` | Each transaction after that |
-//! | `courier`, `consumer` | The loops that ask for those, through any [`Host`] |
+//! | `relay`, `consumer` | The loops that ask for those, through any [`Host`] |
 
 mod consumer;
-mod courier;
 mod format;
 mod index;
 mod posting;
+mod relay;
 mod steps;
 
 pub use self::consumer::{Event, Receive};
-pub use self::courier::{Host, Queues};
 pub(crate) use self::format::{OUTBOXES, is_index, is_marker, marker_key, outbox_key, outbox_of};
 pub use self::format::{is_backed_up, messages_in};
 pub(crate) use self::posting::{Posting, check_restored, restore, timer_due_ms};
+pub use self::relay::{Host, Queues};
 pub(crate) use self::steps::Step;

@@ -1,9 +1,9 @@
 //! Telling each record shard which ids it may forget.
 //!
-//! The roster says when, and the oldest live worker passes it on. Two doing so
+//! The membership service says when, and the oldest live worker passes it on. Two doing so
 //! at once is harmless, and so is none for a while.
 
-use leaseflow_protocol::roster::View;
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request, Shard, Unavailable};
 use leaseflow_protocol::{Tenure, Value};
 

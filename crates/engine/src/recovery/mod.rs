@@ -2,9 +2,9 @@
 //! forgetting old ids. It belongs to no tenure, and any of it may be done twice.
 
 mod forgetting;
-mod settlement;
+mod redo;
 mod turns;
 
 pub(crate) use self::forgetting::Forgetting;
-pub use self::settlement::Settlement;
+pub use self::redo::Redo;
 pub(crate) use self::turns::Recoveries;

@@ -7,10 +7,10 @@
 use std::collections::BTreeMap;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::roster::{View, lot};
+use leaseflow_protocol::membership::{View, rendezvous_hash};
 use leaseflow_protocol::store::{Layout, Reply, Request, Unavailable};
 
-use super::settlement::Settlement;
+use super::redo::Redo;
 use crate::calls::CallId;
 
 /// How long the second in line leaves a recovery to the first.
@@ -20,7 +20,7 @@ const RECOVERY_STAGGER_MS: u64 = 300;
 #[derive(Default)]
 pub(crate) struct Recoveries {
     waiting: BTreeMap<Tenure, Turn>,
-    running: BTreeMap<Tenure, Settlement>,
+    running: BTreeMap<Tenure, Redo>,
     /// The one of those that another worker should have recovered.
     stepped_in: Option<Tenure>,
 }
@@ -45,10 +45,13 @@ impl Recoveries {
         let Some(own) = own.filter(|own| !view.has_ended(*own)) else {
             return self.waiting.clear();
         };
-        let ended = view.members.iter().filter(|member| member.verdict.is_some());
+        let ended = view.members.iter().filter(|member| member.expiry_reason.is_some());
         for member in ended.filter(|member| !self.running.contains_key(&member.tenure)) {
-            let own_lot = lot(member.tenure, own);
-            let place = view.live().filter(|it| lot(member.tenure, it.tenure) < own_lot).count();
+            let own_hash = rendezvous_hash(member.tenure, own);
+            let place = view
+                .live()
+                .filter(|it| rendezvous_hash(member.tenure, it.tenure) < own_hash)
+                .count();
             self.waiting.entry(member.tenure).or_insert(Turn { ended_ms: now_ms, place }).place =
                 place;
         }
@@ -62,10 +65,10 @@ impl Recoveries {
         call: CallId,
         reply: Result<Reply, Unavailable>,
     ) -> bool {
-        let Some(settlement) = self.running.get_mut(&tenure) else { return false };
-        let was_done = settlement.is_done();
-        settlement.handle(now_ms, call, reply);
-        settlement.is_done() && !was_done
+        let Some(redo) = self.running.get_mut(&tenure) else { return false };
+        let was_done = redo.is_done();
+        redo.handle(now_ms, call, reply);
+        redo.is_done() && !was_done
     }
 
     pub(crate) fn poll(
@@ -74,10 +77,10 @@ impl Recoveries {
         layout: &Layout,
     ) -> Option<(Tenure, CallId, Request)> {
         while let Some(tenure) = self.take_turn(now_ms) {
-            self.running.insert(tenure, Settlement::recovery(tenure, layout.clone()));
+            self.running.insert(tenure, Redo::recovery(tenure, layout.clone()));
         }
-        self.running.iter_mut().find_map(|(tenure, settlement)| {
-            settlement.poll(now_ms).map(|(call, request)| (*tenure, call, request))
+        self.running.iter_mut().find_map(|(tenure, redo)| {
+            redo.poll(now_ms).map(|(call, request)| (*tenure, call, request))
         })
     }
 
@@ -87,7 +90,7 @@ impl Recoveries {
         let (&tenure, turn) = due.min_by_key(|(_, turn)| turn.place)?;
         if turn.place > 0 {
             let last = self.stepped_in.and_then(|tenure| self.running.get(&tenure));
-            if last.is_some_and(|settlement| !settlement.is_done()) {
+            if last.is_some_and(|redo| !redo.is_done()) {
                 return None;
             }
             self.stepped_in = Some(tenure);
@@ -101,7 +104,7 @@ impl Recoveries {
 mod tests {
     use std::collections::BTreeSet;
 
-    use leaseflow_protocol::roster::{DeploymentId, Member, Profile, Verdict};
+    use leaseflow_protocol::membership::{DeploymentId, ExpiryReason, Member, Profile};
 
     use super::*;
 
@@ -113,7 +116,7 @@ mod tests {
         let member = |number| Member {
             tenure: Tenure(number),
             profile: profile.clone(),
-            verdict: (number <= ended).then_some(Verdict::Replaced),
+            expiry_reason: (number <= ended).then_some(ExpiryReason::Replaced),
             serving: DeploymentId::default(),
         };
         let members = (1..=ended + live).map(member).collect();

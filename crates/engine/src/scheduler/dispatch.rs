@@ -93,8 +93,8 @@ impl Scheduler {
     }
 
     /// A job that was ready, and turned out to have lost a key.
-    pub(crate) fn poll_bereft(&mut self) -> Option<JobId> {
-        self.queue.bereft.pop()
+    pub(crate) fn poll_preempted(&mut self) -> Option<JobId> {
+        self.queue.preempted.pop()
     }
 
     /// Gives the executor's next results in order, with each run's share of the time that they took.
@@ -254,20 +254,20 @@ impl Scheduler {
                 submission: Arc::clone(&job.task.submission),
                 cells: first..cell_indexes.len(),
                 reserves: job.reserves,
-                scouts: !job.task.discovered.is_empty() && !job.reserves,
-                guest: own_cells
+                speculates: !job.task.discovered.is_empty() && !job.reserves,
+                escrow_owner: own_cells
                     .filter(|cell| cell.is_contended)
-                    .find_map(|cell| leases.guest(cx, cell, job.task.entry)),
+                    .find_map(|cell| leases.escrow_owner(cx, cell, job.task.entry)),
                 end: RunEnd::NotStarted,
             });
         }
         // Those that miss rely on nothing running between them and their next try.
         let keeps_order = runs.iter().any(|run| run.reserves)
-            || cells.iter().any(|cell| cell.numbering.is_some());
+            || cells.iter().any(|cell| cell.sequence_hint.is_some());
         let state = &mut self.executors[executor];
         state.dispatched += 1;
         state.follow_at_jobs = (!has_suspects && !keeps_order).then_some(FOLLOWING_JOBS_MIN);
-        let cut = cx.cuts.begin_part();
+        let snapshot = cx.snapshots.begin_part();
         self.parts.push(Part {
             tenure: cx.tenure,
             executor,
@@ -275,8 +275,8 @@ impl Scheduler {
             carry: Arc::clone(&state.carry),
             began_ms: cx.now_ms,
             has_suspects,
-            cut,
-            keeps_pasts: !cx.view.has_cut_ended(cut),
+            snapshot,
+            keeps_before_images: !cx.view.has_snapshot_ended(snapshot),
             id_window: cx.view.id_window,
             runs,
             cells,

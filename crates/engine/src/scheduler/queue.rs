@@ -37,9 +37,9 @@ pub(super) enum Target {
     },
 }
 
-enum Verdict {
+enum Readiness {
     Gone,
-    Bereft,
+    Preempted,
     Blocked(Option<Slot>),
     PassedOver,
     Runnable,
@@ -53,7 +53,7 @@ pub(super) struct Queue {
     promised: Map<Slot, Rank>,
     spare: Vec<Item>,
     /// Jobs that turned out to have lost a key.
-    pub bereft: Vec<JobId>,
+    pub preempted: Vec<JobId>,
 }
 
 impl Queue {
@@ -96,22 +96,22 @@ impl Queue {
         items.dedup_by_key(|item| item.rank);
         let mut batch = Vec::with_capacity(items.len().min(jobs_max));
         for item @ Item { rank: rank @ (.., job), .. } in items.drain(..) {
-            let verdict = match item.blocker {
-                _ if batch.len() == jobs_max => Verdict::PassedOver,
+            let readiness = match item.blocker {
+                _ if batch.len() == jobs_max => Readiness::PassedOver,
                 Some(slot)
                     if self.set_aside.len() >= PROMISES_MAX
                         && (leases.is_running(slot) || self.is_promised_before(slot, rank)) =>
                 {
-                    Verdict::Blocked(Some(slot))
+                    Readiness::Blocked(Some(slot))
                 }
                 _ => self.judge(leases, rank, target, &is_eligible, now_ms),
             };
-            match verdict {
-                Verdict::Gone => {}
-                Verdict::Bereft => self.bereft.push(job),
-                Verdict::PassedOver => self.unexamined.push(item),
-                Verdict::Runnable => batch.push(job),
-                Verdict::Blocked(blocker) => {
+            match readiness {
+                Readiness::Gone => {}
+                Readiness::Preempted => self.preempted.push(job),
+                Readiness::PassedOver => self.unexamined.push(item),
+                Readiness::Runnable => batch.push(job),
+                Readiness::Blocked(blocker) => {
                     if self.set_aside.len() < PROMISES_MAX || blocker.is_none() {
                         self.promise(leases, rank);
                     } else if let Some(slot) = blocker {
@@ -132,19 +132,19 @@ impl Queue {
         target: Target,
         is_eligible: impl Fn(JobId) -> bool,
         now_ms: u64,
-    ) -> Verdict {
+    ) -> Readiness {
         let job = rank.2;
         let since_ms = match leases.stage(job) {
             Some(Stage::Gathering { pins_until_ms, .. }) if now_ms < pins_until_ms => {
-                return Verdict::Blocked(None);
+                return Readiness::Blocked(None);
             }
             Some(Stage::Ready { since_ms, .. }) => since_ms,
-            _ => return Verdict::Gone,
+            _ => return Readiness::Gone,
         };
         let (mut blocker, mut follows) = (None, false);
         for key in leases.keys_of(job) {
             if !key.is_usable {
-                return Verdict::Bereft;
+                return Readiness::Preempted;
             }
             let may_follow = !key.is_asked_for
                 && matches!(target, Target::Following { executor, .. } if key.executor == Some(executor));
@@ -160,10 +160,10 @@ impl Queue {
         let is_bystander = matches!(target, Target::Following { others_before_ms, .. }
             if !follows && others_before_ms.is_none_or(|before_ms| since_ms > before_ms));
         match blocker {
-            _ if !is_eligible(job) => Verdict::PassedOver,
-            Some(_) => Verdict::Blocked(blocker),
-            None if is_bystander => Verdict::PassedOver,
-            None => Verdict::Runnable,
+            _ if !is_eligible(job) => Readiness::PassedOver,
+            Some(_) => Readiness::Blocked(blocker),
+            None if is_bystander => Readiness::PassedOver,
+            None => Readiness::Runnable,
         }
     }
 

@@ -82,7 +82,7 @@ fn a_key_stays_with_its_backlog_though_the_asker_has_a_slightly_hotter_one() {
 fn a_backlog_whose_key_is_lent_to_a_much_hotter_one_is_in_no_fight() {
     let mut world = world();
     let (holder, home) = settle_local(&mut world, 30);
-    let (setbacks, loans) = (world.count(Counter::Setbacks), world.count(Counter::Loans));
+    let (restarts, loans) = (world.count(Counter::Restarts), world.count(Counter::Loans));
     world.hold(home, Kind::ClaimReply);
     let add = |number| world.start(home, "add", &["local", &format!("cold/{number}")]);
     let backlog: Vec<_> = (0..2 * TURNS_MAX).map(add).collect();
@@ -94,7 +94,7 @@ fn a_backlog_whose_key_is_lent_to_a_much_hotter_one_is_in_no_fight() {
     world.release(holder, Kind::Results);
     assert_eq!((world.result(both)[1], world.result(backlog[0])[1]), (31, 1));
     assert_eq!(world.count(Counter::Loans), loans + 1);
-    assert_eq!(world.count(Counter::Setbacks), setbacks);
+    assert_eq!(world.count(Counter::Restarts), restarts);
 }
 
 #[test]
@@ -127,14 +127,14 @@ fn so_do_those_that_take_items_from_a_queue_and_they_stop_at_its_end() {
 }
 
 #[test]
-fn a_rehearsal_that_wrongly_takes_a_key_for_absent_has_no_effects() {
+fn a_reconnaissance_that_wrongly_takes_a_key_for_absent_has_no_effects() {
     let mut world = World::new();
     world.place(A, "tickets");
     world.place(B, "tickets/9");
     let requests = [(); 12].map(|()| world.submit(A, "issue", &["tickets"], None));
     world.wait(100);
     requests.into_iter().for_each(|ticket| drop(world.result(ticket)));
-    assert!(world.count(Counter::Rehearsals) >= 7);
+    assert!(world.count(Counter::ReconnaissanceRuns) >= 7);
     let keys = ["tickets", "tickets/8", "tickets/9", "tickets/13", "tickets/14"];
     assert_eq!(world.run(C, "read", &keys), [13, 1, 2, 1, 0]);
 }
@@ -148,5 +148,5 @@ fn a_choice_between_two_keys_is_not_taken_for_a_sequence() {
     world.settle();
     claim_in_rounds(&mut world, &requests);
     assert_eq!(requests.map(|ticket| world.result(ticket)[0]).into_iter().max(), Some(10));
-    assert_eq!(world.count(Counter::Rehearsals), 0);
+    assert_eq!(world.count(Counter::ReconnaissanceRuns), 0);
 }

@@ -44,20 +44,20 @@ fn that_holds_when_the_counter_is_not_declared() {
 }
 
 #[test]
-fn a_counter_stays_at_home_while_it_is_split_and_serves_those_with_no_portion() {
+fn a_counter_stays_at_home_while_it_is_split_and_serves_those_with_no_escrow() {
     let mut world = World::new();
     for _ in 0..100 {
         [A, B].into_iter().for_each(|worker| drop(world.run(worker, "count", &["budget"])));
         world.wait(10);
     }
-    assert_eq!((world.count(Counter::Splits), world.count(Counter::Portions)), (1, 1));
+    assert_eq!((world.count(Counter::Splits), world.count(Counter::Escrows)), (1, 1));
     let (home, token) = (world.holder("budget"), world.record(Key::user("budget")).token);
     let forwards = world.count(Counter::Forwards);
     for _ in 0..100 {
         world.run(C, "count", &["budget"]);
         world.wait(10);
     }
-    assert_eq!(world.count(Counter::Portions), 2);
+    assert_eq!(world.count(Counter::Escrows), 2);
     assert!((1..50).contains(&(world.count(Counter::Forwards) - forwards)));
     assert_eq!((world.holder("budget"), world.record(Key::user("budget")).token), (home, token));
     assert_eq!(world.run(C, "read", &["budget"]), [3_000_000]);
@@ -68,7 +68,7 @@ fn clients_are_sent_to_a_hot_keys_home_unless_it_is_a_counter() {
     for (workflow, is_advised) in [("add", true), ("count", false)] {
         let mut world = World::new();
         for round in 0..300 {
-            // The third worker's uses are too few for a portion, so it always forwards them.
+            // The third worker's uses are too few for an escrow, so it always forwards them.
             let workers = [A, B, C].into_iter().take(if round % 30 == 29 { 3 } else { 2 });
             workers.for_each(|worker| drop(world.run(worker, workflow, &["budget"])));
             world.wait(10);
@@ -90,11 +90,11 @@ fn a_counter_that_is_often_read_is_not_split_again() {
 }
 
 #[test]
-fn a_dead_workers_portion_is_not_lost() {
+fn a_dead_workers_escrow_is_not_lost() {
     for (dead, reader) in [(A, B), (B, C), (C, A)] {
         let mut world = with_three_million();
-        let portions = (world.count(Counter::Portions), world.count(Counter::Merges));
-        assert_eq!(portions, (2, 0), "one worker has the pool, and each of the others a portion");
+        let escrows = (world.count(Counter::Escrows), world.count(Counter::Merges));
+        assert_eq!(escrows, (2, 0), "one worker has the pool, and each of the others an escrow");
         let is_home = world.holder("budget") == Some(dead);
         world.pause(dead);
         // A request that is forwarded to a worker that then dies needs an id to be run again.

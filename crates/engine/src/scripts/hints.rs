@@ -1,6 +1,6 @@
 //! A claim's hint names a grant that may yet be lost. It only says whom to ask.
 
-use leaseflow_protocol::Token;
+use leaseflow_protocol::FencingToken;
 use leaseflow_protocol::store::{Claimed, RecordRequest, Reply, Request};
 
 use super::packet::{Body, Kind};
@@ -13,7 +13,7 @@ fn hint(world: &mut World, holder: usize, token: u64) -> Ticket {
     world.hold(B, Kind::Claim);
     let add = world.start(B, "add", &["x"]);
     let claim = world.intercept(B, Kind::Claim);
-    let hint = Claimed::Hint { holder: world.tenure(holder), token: Token(token) };
+    let hint = Claimed::Hint { holder: world.tenure(holder), token: FencingToken(token) };
     world.reply(claim, Reply::Claimed(vec![hint]));
     add
 }

@@ -52,7 +52,7 @@ fn rule_14_a_forgotten_id_is_refused() {
 fn no_id_is_forgotten_until_every_worker_would_refuse_it() {
     let mut world = with_a_window();
     let first_sent_ms = Some(world.now_ms);
-    world.hold(B, Kind::Roster);
+    world.hold(B, Kind::Membership);
     assert_eq!(world.send(A, first_sent_ms), Ok(false));
     world.wait(LONG_AFTER_MS);
     assert_eq!(world.send(B, first_sent_ms), Ok(true));

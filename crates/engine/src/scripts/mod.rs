@@ -4,7 +4,6 @@
 mod backlogs;
 mod contention;
 mod counters;
-mod cuts;
 mod deploys;
 mod gathering;
 mod hints;
@@ -18,6 +17,7 @@ mod rejoining;
 mod retention;
 mod rules;
 mod sharing;
+mod snapshots;
 mod workflows;
 mod world;
 mod write_back;

@@ -126,7 +126,7 @@ fn any_number_of_flooded_keys_are_turned_away_before_they_are_parsed_and_share_a
 }
 
 #[test]
-fn other_keys_go_past_a_backlog_though_there_is_only_one_executor() {
+fn other_keys_go_before_image_a_backlog_though_there_is_only_one_executor() {
     let mut world = World::with(|config| {
         (config.executors, config.batch_jobs_max, config.rebalances) = (1, BATCH_JOBS / 2, false);
     });
@@ -170,7 +170,7 @@ fn workflows_that_take_turns_at_the_store_are_turned_away_rather_than_timed_out(
 }
 
 #[test]
-fn workflows_that_take_turns_with_no_anchor_are_turned_away_too() {
+fn workflows_that_take_turns_with_no_hottest_are_turned_away_too() {
     let mut world = World::with(|config| config.hot_keys_max = 0);
     let issued = issue_slowly(&mut world);
     assert!(issued > 200, "{issued}");

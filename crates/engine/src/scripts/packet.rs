@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request};
 
-use crate::message::{AskReply, Message};
+use crate::message::{LeaseReply, Message};
 use crate::{Call, Envelope, Executed};
 
 /// What a script can hold up.
@@ -18,11 +18,11 @@ pub(super) enum Kind {
     WriteBack,
     Seal,
     Retire,
-    Roster,
+    Membership,
     Forward,
     Grant,
-    Share,
-    Recall,
+    ReadLease,
+    Revoke,
     Released,
     Pong,
     Results,
@@ -60,17 +60,17 @@ pub(super) fn request_kind(request: &Request) -> Kind {
         Request::Records(_, RecordRequest::WriteBack(_)) => Kind::WriteBack,
         Request::Journal(_, JournalRequest::Seal) => Kind::Seal,
         Request::Records(_, RecordRequest::Retire(_)) => Kind::Retire,
-        Request::Meta(_) => Kind::Roster,
+        Request::Meta(_) => Kind::Membership,
         _ => Kind::Other,
     }
 }
 
 pub(super) fn message_kind(envelope: &Envelope) -> Kind {
     match &envelope.message {
-        Message::Reply(.., reply) if matches!(**reply, AskReply::Grant(_)) => Kind::Grant,
-        Message::Reply(.., reply) if matches!(**reply, AskReply::Share(_)) => Kind::Share,
+        Message::Reply(.., reply) if matches!(**reply, LeaseReply::Grant(_)) => Kind::Grant,
+        Message::Reply(.., reply) if matches!(**reply, LeaseReply::ReadLease(_)) => Kind::ReadLease,
         Message::Forward { .. } => Kind::Forward,
-        Message::Recall(..) => Kind::Recall,
+        Message::Revoke(..) => Kind::Revoke,
         Message::Released(..) => Kind::Released,
         Message::Pong => Kind::Pong,
         _ => Kind::Other,

@@ -129,10 +129,10 @@ fn nor_does_its_sender_compete_with_it_for_keys_when_it_has_no_room_for_the_hint
     world.hold(A, Kind::Results);
     let slow = world.submit(B, "add", &["hot", "cold"], Some("id"));
     world.wait(500);
-    let asks = world.count(Counter::Asks);
+    let asks = world.count(Counter::LeaseRequests);
     world.wait(3000);
     assert!(world.count(Counter::ForwardsRepeated) > 0);
-    assert_eq!(world.count(Counter::Asks), asks);
+    assert_eq!(world.count(Counter::LeaseRequests), asks);
     world.release(A, Kind::Results);
     assert_eq!(world.result(slow), [101, 1]);
 }

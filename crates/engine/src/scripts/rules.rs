@@ -10,7 +10,7 @@ use super::{A, B, C, FAILOVER_MS};
 fn with_a_stale_holder() -> World {
     let mut world = World::new();
     world.place(A, "x");
-    world.hold(A, Kind::Roster);
+    world.hold(A, Kind::Membership);
     world.wait(FAILOVER_MS);
     assert_eq!(world.run(B, "add", &["x"]), [2]);
     world
@@ -70,7 +70,7 @@ fn rule_04_a_claim_waits_until_the_holder_is_retired() {
 }
 
 #[test]
-fn rule_05_a_write_back_carries_only_durable_facts() {
+fn rule_05_a_write_back_carries_only_durable_images() {
     let mut world = World::new();
     world.place(A, "x");
     world.hold(A, Kind::Append);
@@ -186,7 +186,7 @@ fn rule_10_a_workflow_never_spans_two_appends() {
 #[test]
 fn rule_12_a_new_tenure_starts_with_no_cache() {
     let mut world = with_a_stale_holder();
-    world.release(A, Kind::Roster);
+    world.release(A, Kind::Membership);
     world.wait(500);
     assert_eq!(world.run(A, "add", &["x"]), [3]);
 }

@@ -8,7 +8,7 @@ use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 use crate::Counter;
 use crate::message::Message;
-use crate::placement::{Notice, Pull};
+use crate::placement::{Notice, Weight};
 
 /// A holds the tariff, and has read it often enough to share it with whoever asks.
 fn with_a_read_mostly_key() -> World {
@@ -21,7 +21,7 @@ fn with_a_read_mostly_key() -> World {
 }
 
 #[test]
-fn a_sharer_reads_without_the_holder_until_a_write_recalls_it() {
+fn a_sharer_reads_without_the_holder_until_a_write_revocations_it() {
     let mut world = with_a_read_mostly_key();
     assert_eq!(world.run(B, "read", &["tariff"]), [1]);
     world.pause(A);
@@ -62,7 +62,7 @@ fn a_write_waits_until_a_silent_sharer_is_retired() {
 }
 
 #[test]
-fn a_verdict_on_a_sharer_is_not_enough_until_its_journal_is_sealed() {
+fn an_expiry_on_a_sharer_is_not_enough_until_its_journal_is_sealed() {
     let mut world = with_a_read_mostly_key();
     world.run(B, "read", &["tariff"]);
     world.pause(B);
@@ -76,7 +76,7 @@ fn a_verdict_on_a_sharer_is_not_enough_until_its_journal_is_sealed() {
 }
 
 #[test]
-fn a_late_answer_to_one_recall_does_not_end_the_next() {
+fn a_late_answer_to_one_revocation_does_not_end_the_next() {
     let mut world = with_a_read_mostly_key();
     world.run(B, "read", &["tariff"]);
     world.hold(A, Kind::Released);
@@ -86,26 +86,26 @@ fn a_late_answer_to_one_recall_does_not_end_the_next() {
     world.release(A, Kind::Released);
 
     assert_eq!(world.run(B, "read", &["tariff"]), [2]);
-    world.hold(B, Kind::Recall);
+    world.hold(B, Kind::Revoke);
     let write = world.start(A, "add", &["tariff"]);
     world.inject(released);
     assert_eq!(world.answer(write), None);
-    world.release(B, Kind::Recall);
+    world.release(B, Kind::Revoke);
     assert_eq!(world.result(write), [3]);
 }
 
 #[test]
-fn a_share_that_its_recall_overtook_is_not_used() {
+fn a_read_lease_that_its_revocation_overtook_is_not_used() {
     let mut world = with_a_read_mostly_key();
-    world.hold(B, Kind::Share);
+    world.hold(B, Kind::ReadLease);
     world.start(B, "read", &["tariff"]);
     assert_eq!(world.run(A, "add", &["tariff"]), [2]);
-    world.release(B, Kind::Share);
+    world.release(B, Kind::ReadLease);
     assert_eq!(world.run(B, "read", &["tariff"]), [2]);
 }
 
 #[test]
-fn a_recall_waits_behind_the_share_so_that_the_reader_has_its_turn() {
+fn a_revocation_waits_behind_the_read_lease_so_that_the_reader_has_its_turn() {
     let mut world = with_a_read_mostly_key();
     world.hold(A, Kind::Append);
     let read = world.start(B, "read", &["tariff"]);
@@ -115,7 +115,7 @@ fn a_recall_waits_behind_the_share_so_that_the_reader_has_its_turn() {
 }
 
 #[test]
-fn whoever_succeeds_a_dead_holder_recalls_its_sharers() {
+fn whoever_succeeds_a_dead_holder_revocations_its_sharers() {
     let mut world = with_a_read_mostly_key();
     world.run(B, "read", &["tariff"]);
     world.pause(A);
@@ -127,15 +127,15 @@ fn whoever_succeeds_a_dead_holder_recalls_its_sharers() {
 #[test]
 fn a_sharer_of_a_hot_key_goes_on_working_when_its_home_dies() {
     let mut world = with_a_read_mostly_key();
-    world.hold(B, Kind::Share);
+    world.hold(B, Kind::ReadLease);
     world.start(B, "read", &["tariff"]);
-    let share = world.intercept(B, Kind::Share);
-    world.inject(share.clone());
+    let read_lease = world.intercept(B, Kind::ReadLease);
+    world.inject(read_lease.clone());
     // From before the key was read-mostly, when work was sent to it.
     world.inject(
-        share.carrying(Message::Placement(Notice::Hints(vec![(
+        read_lease.carrying(Message::Placement(Notice::Hints(vec![(
             Key::user("tariff"),
-            Pull::of(100),
+            Weight::of(100),
         )]))),
     );
     world.pause(A);
@@ -150,7 +150,7 @@ fn a_sharer_of_a_hot_key_goes_on_working_when_its_home_dies() {
 }
 
 #[test]
-fn a_writer_keeps_the_key_from_younger_ones_however_long_its_recall_takes() {
+fn a_writer_keeps_the_key_from_younger_ones_however_long_its_revocation_takes() {
     let mut world = with_a_read_mostly_key();
     world.run(B, "read", &["tariff"]);
     world.run(C, "read", &["tariff"]);

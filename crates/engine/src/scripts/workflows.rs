@@ -68,7 +68,8 @@ fn issue(transaction: &mut dyn Transaction, counter: &str) -> Result<u64, Stop> 
     Ok(number)
 }
 
-/// The same, but the new key is a counter, at which a rehearsal stops. So each takes a claim.
+/// The same, but the new key is a counter, at which a reconnaissance run stops. So each takes a
+/// claim.
 fn issue_counter(transaction: &mut dyn Transaction, counter: &str) -> Result<u64, Stop> {
     let number = add(transaction, counter)?;
     transaction.add(&format!("{counter}/{number}"), 1).map(|_| number)

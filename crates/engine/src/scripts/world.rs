@@ -4,15 +4,15 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use leaseflow_machines::MemoryStore;
+use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
-use leaseflow_protocol::roster::Profile;
 use leaseflow_protocol::store::{JournalRequest, Layout, RecordRequest, Reply, Request};
 use leaseflow_protocol::{Id, Key, Record, Tenure};
 
 use super::packet::{Body, Kind, Packet, message_kind, request_kind};
 use super::workflows::Workflows;
 use crate::config::TICK_MS;
-use crate::{Action, Config, Counter, Engine, Room, Submission, Ticket};
+use crate::{Action, Config, Counter, Engine, Quotas, Submission, Ticket};
 
 pub(super) struct World {
     /// Makes claims arrive without their leads, which are only a shortcut.
@@ -180,8 +180,8 @@ impl World {
     }
 
     /// What the worker's shell would be told now.
-    pub(super) fn room(&mut self, worker: usize) -> Room {
-        let mut room = Room::default();
+    pub(super) fn room(&mut self, worker: usize) -> Quotas {
+        let mut room = Quotas::default();
         self.engines[worker].renew(&mut room);
         room
     }

@@ -28,9 +28,9 @@ fn a_key_that_is_often_written_is_written_back_once_in_an_interval() {
     world.wait(50);
     assert_eq!(world.stored("hot"), 500);
     assert!(
-        world.count(Counter::FactsWrittenBack) <= 22,
+        world.count(Counter::RecordsWrittenBack) <= 22,
         "{}",
-        world.count(Counter::FactsWrittenBack)
+        world.count(Counter::RecordsWrittenBack)
     );
 }
 

@@ -7,7 +7,7 @@
 //!
 //! These always hold:
 //!
-//! - A grant leaves the table only once the group has *applied* a fact with its token or a
+//! - A grant leaves the table only once the group has *applied* an after-image with its token or a
 //!   higher one, or has retired its taker (S3).
 //! - Whoever has a grant here is registered, and stays so until it has none (S2).
 //! - No grant here is below the floor (S9), so each can still make its record.
@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hashbrown::HashTable;
 use leaseflow_protocol::store::{Claimed, RecordRequest};
-use leaseflow_protocol::{Fact, Key, Record, Tenure, Token};
+use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Tenure};
 use serde::{Deserialize, Serialize};
 
 use super::{Directive, Epoch, Records};
@@ -51,8 +51,8 @@ pub struct Claim {
     pub tenure: Tenure,
     /// What it wants.
     pub keys: Vec<Key>,
-    /// Its leads: durable facts that may not have been written back yet.
-    pub known: Vec<Fact>,
+    /// Its leads: durable after-images that may not have been written back yet.
+    pub known: Vec<AfterImage>,
 }
 
 /// What a leader says, from memory, of one key.
@@ -102,7 +102,7 @@ pub struct Grants {
 
 #[derive(Clone, Debug)]
 struct Grant {
-    fact: Fact,
+    image: AfterImage,
     granted_ms: u64,
 }
 
@@ -116,7 +116,7 @@ struct Client {
 /// What the floor is to become. No grant from number `since` on has a lower token.
 #[derive(Clone, Copy, Debug, Default)]
 struct Mark {
-    token: Token,
+    token: FencingToken,
     since: u64,
     raised_ms: u64,
 }
@@ -155,12 +155,14 @@ impl Grants {
         let taker = *taker;
         assert_eq!(keys.len(), rows.len(), "every key has a row");
         assert_eq!(records.epoch, self.epoch, "a table outlived its epoch");
-        let leads: BTreeMap<_, _> = known.iter().map(|fact| (&fact.key, &fact.record)).collect();
+        let known_by_key: BTreeMap<_, _> =
+            known.iter().map(|image| (&image.key, &image.record)).collect();
         let refusal = self.refusal(records, taker);
         let mut answers = Vec::with_capacity(keys.len());
         for (key, row) in keys.iter().zip(rows) {
             let stored = row.filter(|record| !records.is_obsolete(key, record));
-            let (newest, is_soft) = self.newest(records, key, stored, leads.get(key).copied());
+            let (newest, is_soft) =
+                self.newest(records, key, stored, known_by_key.get(key).copied());
             answers.push(match (newest.holder, &refusal) {
                 (Some(holder), _) if holder == taker => SoftAnswer::NeedsLog,
                 (Some(holder), _) if is_soft => {
@@ -198,14 +200,17 @@ impl Grants {
         records: &Records,
         key: &Key,
         stored: Option<Record>,
-        lead: Option<&Record>,
+        last_known: Option<&Record>,
     ) -> (Record, bool) {
-        let lead = lead.filter(|lead| stored.is_some() || lead.token >= records.floor);
+        let last_known =
+            last_known.filter(|last_known| stored.is_some() || last_known.token >= records.floor);
         let (mut newest, mut is_soft) = (stored.unwrap_or_default(), false);
-        if let Some(lead) = lead.filter(|lead| lead.stamp() > newest.stamp()) {
-            newest = lead.clone();
+        if let Some(last_known) =
+            last_known.filter(|last_known| last_known.stamp() > newest.stamp())
+        {
+            newest = last_known.clone();
         }
-        for Fact { record, .. } in self.of(key) {
+        for AfterImage { record, .. } in self.of(key) {
             if record.stamp() > newest.stamp() {
                 (newest, is_soft) = (record.clone(), true);
             }
@@ -221,16 +226,16 @@ impl Grants {
         mut record: Record,
         now_ms: u64,
     ) -> SoftAnswer {
-        // Only a forged fact could have used up the tokens.
+        // Only a forged after-image could have used up the tokens.
         if self.bytes() >= self.limits.bytes_max || record.token.0 == u64::MAX {
             return SoftAnswer::NotYet;
         }
         record.pass_to(Some(taker));
         record.token = record.token.max(self.mark.token).max(records.floor);
-        let fact = Fact { key: key.clone(), record: record.clone() };
-        self.contents_bytes += contents_bytes(&fact);
+        let image = AfterImage { key: key.clone(), record: record.clone() };
+        self.contents_bytes += contents_bytes(&image);
         let number = self.next();
-        self.queue.push_back(Some(Grant { fact, granted_ms: now_ms }));
+        self.queue.push_back(Some(Grant { image, granted_ms: now_ms }));
         let (queue, oldest) = (&self.queue, self.oldest);
         let rehash = |number: &u64| numbered(queue, oldest, *number).key.stable_hash();
         self.by_key.insert_unique(key.stable_hash(), number, rehash);
@@ -255,8 +260,8 @@ impl Grants {
     }
 
     /// Every grant in the table, the oldest first.
-    pub fn iter(&self) -> impl Iterator<Item = &Fact> {
-        self.queue.iter().flatten().map(|grant| &grant.fact)
+    pub fn iter(&self) -> impl Iterator<Item = &AfterImage> {
+        self.queue.iter().flatten().map(|grant| &grant.image)
     }
 
     /// While it drains, it grants nothing, and its upkeep persists every grant and unregisters
@@ -270,8 +275,8 @@ impl Grants {
     pub fn poll_upkeep(&mut self, records: &Records, now_ms: u64) -> Option<Directive> {
         assert_eq!(records.epoch, self.epoch, "a table outlived its epoch");
         assert!(self.leaving.is_empty(), "the last upkeep is unfinished");
-        while let Some(Some(Grant { fact, .. })) = self.queue.front()
-            && fact.record.holder.is_some_and(|taker| records.is_retired(taker))
+        while let Some(Some(Grant { image, .. })) = self.queue.front()
+            && image.record.holder.is_some_and(|taker| records.is_retired(taker))
         {
             self.remove(self.oldest);
         }
@@ -304,19 +309,19 @@ impl Grants {
         self.is_draining || self.bytes() >= self.limits.bytes_max / 2
     }
 
-    fn overdue(&self, now_ms: u64) -> Vec<Fact> {
+    fn overdue(&self, now_ms: u64) -> Vec<AfterImage> {
         let is_due = |grant: &Grant| now_ms >= grant.granted_ms + self.limits.persist_after_ms;
         let mut room_bytes = self.limits.bytes_max / 16 + 1;
         let due = self.queue.iter().flatten().take_while(|grant| {
             let has_room = room_bytes > 0;
-            room_bytes = room_bytes.saturating_sub(SLOT_BYTES + contents_bytes(&grant.fact));
+            room_bytes = room_bytes.saturating_sub(SLOT_BYTES + contents_bytes(&grant.image));
             has_room && (self.is_pressed() || is_due(grant))
         });
-        due.map(|grant| grant.fact.clone()).collect()
+        due.map(|grant| grant.image.clone()).collect()
     }
 
     /// An awaited tenure may have a grant below any mark of this epoch, so the floor waits.
-    fn next_floor(&mut self, records: &Records, now_ms: u64) -> Option<Token> {
+    fn next_floor(&mut self, records: &Records, now_ms: u64) -> Option<FencingToken> {
         if self.mark.token <= records.floor
             && records.floor < records.floor_wanted
             && now_ms >= self.mark.raised_ms + self.limits.floor_interval_ms
@@ -335,25 +340,25 @@ impl Grants {
         self.queue.len() * SLOT_BYTES + self.contents_bytes
     }
 
-    fn numbers_of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = (u64, &'a Fact)> {
+    fn numbers_of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = (u64, &'a AfterImage)> {
         let numbers = self.by_key.iter_hash(key.stable_hash());
         let grants = numbers.map(|number| (*number, numbered(&self.queue, self.oldest, *number)));
-        grants.filter(move |(_, fact)| fact.key == *key)
+        grants.filter(move |(_, image)| image.key == *key)
     }
 
-    fn of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = &'a Fact> {
-        self.numbers_of(key).map(|(_, fact)| fact)
+    fn of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = &'a AfterImage> {
+        self.numbers_of(key).map(|(_, image)| image)
     }
 
-    fn covered_by(&self, key: &Key, token: Token) -> Option<u64> {
+    fn covered_by(&self, key: &Key, token: FencingToken) -> Option<u64> {
         let mut grants = self.numbers_of(key);
-        grants.find(|(_, fact)| fact.record.token <= token).map(|(number, _)| number)
+        grants.find(|(_, image)| image.record.token <= token).map(|(number, _)| number)
     }
 
     fn remove(&mut self, number: u64) {
         let grant = self.queue[(number - self.oldest) as usize].take().expect("it is in the table");
-        self.contents_bytes -= contents_bytes(&grant.fact);
-        let entry = self.by_key.find_entry(grant.fact.key.stable_hash(), |other| *other == number);
+        self.contents_bytes -= contents_bytes(&grant.image);
+        let entry = self.by_key.find_entry(grant.image.key.stable_hash(), |other| *other == number);
         entry.expect("every grant is indexed").remove();
         while self.queue.pop_front_if(|grant| grant.is_none()).is_some() {
             self.oldest += 1;
@@ -363,12 +368,12 @@ impl Grants {
 
 const SLOT_BYTES: usize = size_of::<Option<Grant>>();
 
-fn contents_bytes(fact: &Fact) -> usize {
-    fact.key.allocated_bytes() + fact.record.value_bytes()
+fn contents_bytes(image: &AfterImage) -> usize {
+    image.key.allocated_bytes() + image.record.value_bytes()
 }
 
-fn numbered(queue: &VecDeque<Option<Grant>>, oldest: u64, number: u64) -> &Fact {
-    &queue[(number - oldest) as usize].as_ref().expect("only a grant in the table is indexed").fact
+fn numbered(queue: &VecDeque<Option<Grant>>, oldest: u64, number: u64) -> &AfterImage {
+    &queue[(number - oldest) as usize].as_ref().expect("only a grant in the table is indexed").image
 }
 
 struct Watched<'a, S> {

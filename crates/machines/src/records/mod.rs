@@ -1,14 +1,15 @@
 //! One group of records: what its replicas agree on, and what each entry of its log does.
 //!
 //! A free key is given out by the group's leader from memory, with no entry: see [`grants`].
-//! The taker remembers that *soft grant*, and replays it to any later leader: see [`keeper`].
+//! The taker remembers that *soft grant*, and replays it to any later leader: see [`replay_queue`].
 //! Lustre recovers its locks in the same way. The rules are numbered as in
 //! `docs/soft-claims.md`.
 //!
 //! These always hold:
 //!
 //! - A key's stamp never falls. A record that says nothing is a *tombstone*, and may be dropped
-//!   only once its token is below the group's *floor*. No fact below the floor makes a record (S8).
+//!   only once its token is below the group's *floor*. No after-image below the floor makes a
+//!   record (S8).
 //! - A tenure is granted keys only while it is *registered* (S2). At each new *epoch*, which is
 //!   one leader's time in office, all the registered become *awaited*. Nothing is granted during
 //!   that *grace period*, until each has replayed its grants or has been retired (S5).
@@ -18,14 +19,14 @@
 //! replica can drop them when it likes, and all still give one answer.
 
 pub(crate) mod grants;
-pub(crate) mod keeper;
 mod reads;
+pub(crate) mod replay_queue;
 
 use std::collections::BTreeSet;
 
 use leaseflow_protocol::id::split_date;
 use leaseflow_protocol::store::RecordRequest;
-use leaseflow_protocol::{Extras, Fact, Key, Record, Space, Tenure, Token};
+use leaseflow_protocol::{AfterImage, Extras, FencingToken, Key, Record, Space, Tenure};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -41,13 +42,13 @@ pub struct Directive {
     /// The proposer's.
     pub epoch: Epoch,
     /// Soft grants to write to their records.
-    pub persist: Vec<Fact>,
+    pub persist: Vec<AfterImage>,
     /// Tenures that may be granted keys from now on.
     pub register: Vec<Tenure>,
     /// Tenures that the next leader need not wait for.
     pub unregister: Vec<Tenure>,
     /// The least that the floor is to be.
-    pub floor: Token,
+    pub floor: FencingToken,
 }
 
 /// Grants of earlier epochs, sent back by the client that kept them (S7).
@@ -56,7 +57,7 @@ pub struct Replay {
     /// The latest that the client has heard of. It accepts no grant from before this.
     pub epoch: Epoch,
     /// To be written to their records.
-    pub grants: Vec<Fact>,
+    pub grants: Vec<AfterImage>,
     /// Tenures that have no more to replay.
     pub concluded: Vec<Tenure>,
 }
@@ -69,11 +70,11 @@ pub struct Records {
     registered: BTreeSet<Tenure>,
     /// Registered in an earlier epoch, and so not in `registered`.
     awaited: BTreeSet<Tenure>,
-    floor: Token,
-    /// Above the token of any record that may become a tombstone without a further fact.
-    floor_wanted: Token,
+    floor: FencingToken,
+    /// Above the token of any record that may become a tombstone without a further after-image.
+    floor_wanted: FencingToken,
     /// A guess at how many tombstones have been made: now, and by the last two rises of the floor.
-    valueless_facts: [u64; 3],
+    valueless_images: [u64; 3],
     ids_forgotten_before_ms: u64,
 }
 
@@ -91,8 +92,8 @@ impl Records {
     /// A logged claim takes nothing. It is for what a leader may not say from memory (S4).
     pub fn apply(&mut self, sink: &mut impl Sink, request: &RecordRequest) {
         match request {
-            RecordRequest::Claim { known: facts, .. } | RecordRequest::WriteBack(facts) => {
-                facts.iter().for_each(|fact| self.write(sink, fact));
+            RecordRequest::Claim { known: images, .. } | RecordRequest::WriteBack(images) => {
+                images.iter().for_each(|image| self.write(sink, image));
             }
             RecordRequest::Retire(tenure) => {
                 self.retired.insert(tenure.0);
@@ -119,8 +120,8 @@ impl Records {
         self.registered.retain(|tenure| !directive.unregister.contains(tenure));
         if directive.floor > self.floor {
             self.floor = directive.floor;
-            let [now, by_last_rise, _] = self.valueless_facts;
-            self.valueless_facts = [now, now, by_last_rise];
+            let [now, by_last_rise, _] = self.valueless_images;
+            self.valueless_images = [now, now, by_last_rise];
         }
         true
     }
@@ -135,7 +136,7 @@ impl Records {
     }
 
     /// Takes on what `former` knows, along with some of its keys. Both must be parts of one
-    /// shard: a tenure is retired there only once all of its facts are written back there.
+    /// shard: a tenure is retired there only once all of its after-images are written back there.
     ///
     /// The floor of `former` must stand still from the first such call to the last, or it
     /// could pass a grant that was made here in between (S10).
@@ -163,14 +164,14 @@ impl Records {
         &self.awaited
     }
 
-    /// No fact with a lower token makes a record.
-    pub fn floor(&self) -> Token {
+    /// No after-image with a lower token makes a record.
+    pub fn floor(&self) -> FencingToken {
         self.floor
     }
 
     /// About how many tombstones the floor has ever passed.
     pub fn tombstones(&self) -> u64 {
-        self.valueless_facts[if self.floor >= self.floor_wanted { 0 } else { 2 }]
+        self.valueless_images[if self.floor >= self.floor_wanted { 0 } else { 2 }]
     }
 
     /// Ids that nobody holds or shares, and that are dated before this, count as tombstones.
@@ -179,7 +180,7 @@ impl Records {
     }
 
     /// Whether a table may drop this row, once this state is saved with it. It must drop all
-    /// that it has of the key, or an older fact would show through.
+    /// that it has of the key, or an older after-image would show through.
     pub fn is_obsolete(&self, key: &Key, record: &Record) -> bool {
         let is_tombstone = || {
             record.value.is_none()
@@ -189,16 +190,17 @@ impl Records {
         record.token < self.floor && (is_tombstone() || self.is_forgotten(key, record))
     }
 
-    fn write(&mut self, sink: &mut impl Sink, Fact { key, record }: &Fact) {
-        self.valueless_facts[0] += u64::from(record.value.is_none());
+    fn write(&mut self, sink: &mut impl Sink, AfterImage { key, record }: &AfterImage) {
+        self.valueless_images[0] += u64::from(record.value.is_none());
         if record.value.is_none() || key.space() == Space::Id {
-            self.floor_wanted = self.floor_wanted.max(Token(record.token.0.saturating_add(1)));
+            self.floor_wanted =
+                self.floor_wanted.max(FencingToken(record.token.0.saturating_add(1)));
         }
         sink.offer(key, record, record.token >= self.floor);
     }
 
     /// A retired tenure's grant may have a token that has since been given again.
-    fn write_grants(&mut self, sink: &mut impl Sink, grants: &[Fact]) {
+    fn write_grants(&mut self, sink: &mut impl Sink, grants: &[AfterImage]) {
         for grant in grants {
             if grant.record.holder.is_some_and(|taker| !self.is_retired(taker)) {
                 self.write(sink, grant);

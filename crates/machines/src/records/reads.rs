@@ -3,7 +3,7 @@
 use leaseflow_protocol::admin::KeyPage;
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply};
-use leaseflow_protocol::{Fact, Key, Record, Space, Value};
+use leaseflow_protocol::{AfterImage, Key, Record, Space, Value};
 
 use super::Records;
 use crate::{PAGE_BYTES, Table};
@@ -22,7 +22,7 @@ impl Records {
             RecordRequest::Scan { space, cursor } => self.scan(table, *space, cursor.as_ref())?,
             RecordRequest::List(listing) => list(table, listing)?,
             RecordRequest::WriteBack(_) | RecordRequest::Retire(_) => Reply::Done,
-            RecordRequest::ForgetIds { .. } => Reply::Page { facts: Vec::new(), cursor: None },
+            RecordRequest::ForgetIds { .. } => Reply::Page { images: Vec::new(), cursor: None },
         })
     }
 
@@ -42,32 +42,32 @@ impl Records {
         space: Space,
         cursor: Option<&Value>,
     ) -> Result<Reply, T::Error> {
-        let mut facts = Vec::new();
+        let mut images = Vec::new();
         let after = cursor.cloned().and_then(Key::decode).filter(|key| key.space() == space);
         if cursor.is_some() && after.is_none() {
-            return Ok(Reply::Page { facts, cursor: None });
+            return Ok(Reply::Page { images, cursor: None });
         }
         let mut bytes = 0;
-        for (index, fact) in table.scan(space, after.as_ref()).enumerate() {
-            let Fact { key, record } = fact?;
+        for (index, image) in table.scan(space, after.as_ref()).enumerate() {
+            let AfterImage { key, record } = image?;
             let record = self.in_effect(&key, record);
             if record.has_any_value() {
                 bytes += key.encoded().len() + record.value_bytes();
-                facts.push(Fact { key: key.clone(), record });
+                images.push(AfterImage { key: key.clone(), record });
             }
             if bytes >= PAGE_BYTES || index + 1 >= SCAN_RECORDS_MAX {
-                return Ok(Reply::Page { facts, cursor: Some(key.encoded().into()) });
+                return Ok(Reply::Page { images, cursor: Some(key.encoded().into()) });
             }
         }
-        Ok(Reply::Page { facts, cursor: None })
+        Ok(Reply::Page { images, cursor: None })
     }
 }
 
 fn list<T: Table>(table: &T, listing: &Listing) -> Result<Reply, T::Error> {
     let limit = usize::from(listing.limit.min(LISTING_KEYS_MAX));
     let mut page = KeyPage::default();
-    for (index, fact) in table.sorted_from(&listing.first()).enumerate() {
-        let Fact { key, record } = fact?;
+    for (index, image) in table.sorted_from(&listing.first()).enumerate() {
+        let AfterImage { key, record } = image?;
         if !key.name().starts_with(&listing.prefix) {
             break;
         }

@@ -1,9 +1,9 @@
-//! The roster gives up on the right tenures, and deployments are kept.
+//! The membership service gives up on the right tenures, and deployments are kept.
 
 use leaseflow_machines::Meta;
-use leaseflow_protocol::roster::{DeploymentId, Profile, Renewal, Stall, Verdict, View};
+use leaseflow_protocol::membership::{DeploymentId, ExpiryReason, Profile, Renewal, Stall, View};
 use leaseflow_protocol::store::{MetaRequest, Reply};
-use leaseflow_protocol::{Cut, IdWindow, Tenure};
+use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure};
 
 /// Tenures are named by their numbers.
 struct Cluster {
@@ -43,7 +43,7 @@ impl Cluster {
 
     fn renewal(&self, tenure: u32) -> Renewal {
         Renewal {
-            cut: Cut(0),
+            snapshot: SnapshotEpoch(0),
             tenure: Tenure(tenure),
             revision: self.meta.view().revision,
             serving: DeploymentId::default(),
@@ -73,9 +73,9 @@ impl Cluster {
         self.apply(MetaRequest::Await { tenures: vec![Tenure(tenure)], waited_ms })
     }
 
-    fn verdicts(&self) -> Vec<(u32, Verdict)> {
+    fn failure_detector(&self) -> Vec<(u32, ExpiryReason)> {
         let members = self.meta.view().members.into_iter();
-        members.filter_map(|member| Some((member.tenure.0, member.verdict?))).collect()
+        members.filter_map(|member| Some((member.tenure.0, member.expiry_reason?))).collect()
     }
 }
 
@@ -83,10 +83,10 @@ impl Cluster {
 fn a_tenure_that_stops_renewing_expires_for_good() {
     let mut cluster = Cluster::of(2);
     cluster.pass(1900, &[1], &[]);
-    assert_eq!(cluster.verdicts(), []);
+    assert_eq!(cluster.failure_detector(), []);
     cluster.pass(100, &[1], &[]);
     cluster.pass(100, &[1, 2], &[]);
-    assert_eq!(cluster.verdicts(), [(2, Verdict::Expired)]);
+    assert_eq!(cluster.failure_detector(), [(2, ExpiryReason::Expired)]);
 }
 
 #[test]
@@ -96,9 +96,9 @@ fn outages_and_clock_jumps_expire_nobody() {
         cluster.wall_ms = wall_ms;
         cluster.report(1, &[], &[]);
     }
-    assert_eq!(cluster.verdicts(), []);
+    assert_eq!(cluster.failure_detector(), []);
     cluster.pass(2000, &[1], &[]);
-    assert_eq!(cluster.verdicts(), [(2, Verdict::Expired)]);
+    assert_eq!(cluster.failure_detector(), [(2, ExpiryReason::Expired)]);
 }
 
 #[test]
@@ -106,10 +106,10 @@ fn an_awaited_tenure_may_miss_two_renewals_and_no_more() {
     let mut cluster = Cluster::of(3);
     cluster.pass(400, &[1], &[]);
     cluster.await_replay(2, 0);
-    assert_eq!(cluster.verdicts(), []);
+    assert_eq!(cluster.failure_detector(), []);
     cluster.pass(100, &[1], &[]);
     assert_eq!(cluster.await_replay(2, 0), Reply::Retired(vec![]));
-    assert_eq!(cluster.verdicts(), [(2, Verdict::Awaited)]);
+    assert_eq!(cluster.failure_detector(), [(2, ExpiryReason::Awaited)]);
     cluster.apply(MetaRequest::Retire(Tenure(2)));
     assert_eq!(cluster.await_replay(2, 0), Reply::Retired(vec![Tenure(2)]));
 }
@@ -119,9 +119,9 @@ fn an_awaited_tenure_that_renews_has_one_lease_in_which_to_replay() {
     let mut cluster = Cluster::of(2);
     cluster.pass(2000, &[1, 2], &[]);
     cluster.await_replay(2, 1999);
-    assert_eq!(cluster.verdicts(), []);
+    assert_eq!(cluster.failure_detector(), []);
     cluster.await_replay(2, 2000);
-    assert_eq!(cluster.verdicts(), [(2, Verdict::Awaited)]);
+    assert_eq!(cluster.failure_detector(), [(2, ExpiryReason::Awaited)]);
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn a_grace_period_that_no_worker_can_reach_expires_nobody() {
         cluster.wall_ms += 100;
         cluster.await_replay(2, 0);
     }
-    assert_eq!(cluster.verdicts(), []);
+    assert_eq!(cluster.failure_detector(), []);
 }
 
 #[test]
@@ -139,26 +139,29 @@ fn a_tenure_is_gone_only_once_it_has_missed_a_renewal() {
     let mut cluster = Cluster::of(2);
     cluster.pass(200, &[1], &[]);
     cluster.report(1, &[], &[2]);
-    assert_eq!(cluster.verdicts(), []);
+    assert_eq!(cluster.failure_detector(), []);
     cluster.pass(100, &[1], &[]);
     cluster.report(1, &[], &[2]);
-    assert_eq!(cluster.verdicts(), [(2, Verdict::Gone)]);
+    assert_eq!(cluster.failure_detector(), [(2, ExpiryReason::Gone)]);
 }
 
 #[test]
 fn beginning_again_replaces_but_a_repeat_does_not() {
     let mut cluster = Cluster::of(1);
     assert_eq!([cluster.begin(1, 7), cluster.begin(1, 7), cluster.begin(1, 0)], [2, 2, 1]);
-    assert_eq!(cluster.verdicts(), [(1, Verdict::Replaced)]);
+    assert_eq!(cluster.failure_detector(), [(1, ExpiryReason::Replaced)]);
 }
 
 #[test]
 fn it_takes_most_of_the_others_to_call_a_tenure_unreachable() {
     let mut cluster = Cluster::of(3);
     cluster.report(2, &[1, 1, 2, 99], &[]);
-    assert_eq!((cluster.verdicts(), cluster.meta.view().suspects), (vec![], vec![Tenure(1)]));
+    assert_eq!(
+        (cluster.failure_detector(), cluster.meta.view().suspects),
+        (vec![], vec![Tenure(1)])
+    );
     cluster.report(3, &[1], &[]);
-    assert_eq!(cluster.verdicts(), [(1, Verdict::Unreachable)]);
+    assert_eq!(cluster.failure_detector(), [(1, ExpiryReason::Unreachable)]);
     assert_eq!(cluster.meta.view().suspects, []);
 }
 
@@ -167,27 +170,30 @@ fn a_paused_tenure_keeps_its_whole_lease_however_many_accuse_it() {
     let mut cluster = Cluster::of(3);
     cluster.pass(500, &[1, 2], &[]);
     cluster.pass(1400, &[1, 2], &[3]);
-    assert_eq!(cluster.verdicts(), []);
+    assert_eq!(cluster.failure_detector(), []);
 }
 
 #[test]
-fn a_total_cut_unseats_the_youngest_first_and_one_a_second() {
+fn a_total_snapshot_unseats_the_youngest_first_and_one_a_second() {
     let mut cluster = Cluster::of(3);
     cluster.report(1, &[2, 3], &[]);
     cluster.pass(1000, &[2, 3, 1], &[1, 2, 3]);
-    assert_eq!(cluster.verdicts(), [(3, Verdict::Unreachable)]);
+    assert_eq!(cluster.failure_detector(), [(3, ExpiryReason::Unreachable)]);
     cluster.pass(5000, &[2, 3, 1], &[1, 2, 3]);
-    assert_eq!(cluster.verdicts(), [(2, Verdict::Unreachable), (3, Verdict::Unreachable)]);
+    assert_eq!(
+        cluster.failure_detector(),
+        [(2, ExpiryReason::Unreachable), (3, ExpiryReason::Unreachable)]
+    );
 }
 
 #[test]
-fn a_tenure_with_a_verdict_accuses_nobody() {
+fn a_tenure_with_an_expiry_accuses_nobody() {
     let mut cluster = Cluster::of(3);
     cluster.report(3, &[1], &[]);
     cluster.apply(MetaRequest::Resign(Tenure(3)));
     cluster.pass(500, &[2], &[]);
     cluster.report(3, &[1, 2], &[1]);
-    assert_eq!(cluster.verdicts(), [(3, Verdict::Resigned)]);
+    assert_eq!(cluster.failure_detector(), [(3, ExpiryReason::Resigned)]);
     assert_eq!(cluster.meta.view().suspects, []);
 }
 
@@ -201,7 +207,7 @@ fn only_news_raises_the_revision() {
 }
 
 #[test]
-fn a_tenure_retires_only_after_a_verdict_and_can_still_learn_of_it() {
+fn a_tenure_retires_only_after_an_expiry_and_can_still_learn_of_it() {
     let (mut cluster, tenure) = (Cluster::of(1), Tenure(1));
     let known @ View { revision, .. } = cluster.meta.view();
     cluster.apply(MetaRequest::Retire(tenure));
@@ -233,9 +239,9 @@ fn a_stalled_journal_ends_a_tenure_unless_most_are_stalled() {
     cluster.pass(10_000, &[1, 2, 3], &[]);
     cluster.stalled = vec![2];
     cluster.pass(1000, &[1, 2, 3], &[]);
-    assert_eq!(cluster.verdicts(), []);
+    assert_eq!(cluster.failure_detector(), []);
     cluster.pass(1000, &[1, 2, 3], &[]);
-    assert_eq!(cluster.verdicts(), [(2, Verdict::Stalled)]);
+    assert_eq!(cluster.failure_detector(), [(2, ExpiryReason::Stalled)]);
 }
 
 #[test]
@@ -305,32 +311,36 @@ fn a_tenure_lasts_while_its_worker_is_still_asking_for_it() {
         cluster.pass(200, &[1], &[]);
         assert_eq!(cluster.begin(2, 0), 2);
     }
-    assert_eq!(cluster.verdicts(), []);
+    assert_eq!(cluster.failure_detector(), []);
 }
 
 #[test]
-fn a_late_renewal_earns_slack_for_that_tenure_alone_and_it_wears_off() {
+fn a_late_renewal_earns_grace_for_that_tenure_alone_and_it_wears_off() {
     let mut cluster = Cluster::of(3);
     cluster.pass(1000, &[1, 2], &[]);
     cluster.report(3, &[], &[]);
     cluster.pass(3000, &[1], &[]);
-    assert_eq!(cluster.verdicts(), [(2, Verdict::Expired)]);
+    assert_eq!(cluster.failure_detector(), [(2, ExpiryReason::Expired)]);
     cluster.pass(20_000, &[1, 3], &[]);
     cluster.pass(2000, &[1], &[]);
-    assert_eq!(cluster.verdicts(), [(2, Verdict::Expired), (3, Verdict::Expired)]);
+    assert_eq!(
+        cluster.failure_detector(),
+        [(2, ExpiryReason::Expired), (3, ExpiryReason::Expired)]
+    );
 }
 
 #[test]
-fn while_several_renew_late_every_verdict_waits_but_not_for_ever() {
+fn while_several_renew_late_every_expiry_waits_but_not_for_ever() {
     let mut cluster = Cluster::of(5);
     cluster.pass(1400, &[1, 2, 3], &[]);
     cluster.pass(100, &[1, 2, 3, 4, 5], &[]);
     cluster.stalled = vec![3];
     cluster.pass(2000, &[2, 3, 4, 5], &[2]);
-    assert_eq!(cluster.verdicts(), []);
+    assert_eq!(cluster.failure_detector(), []);
     cluster.pass(2000, &[2, 3, 4, 5], &[2]);
-    let due = [(1, Verdict::Expired), (2, Verdict::Unreachable), (3, Verdict::Stalled)];
-    assert_eq!(cluster.verdicts(), due);
+    let due =
+        [(1, ExpiryReason::Expired), (2, ExpiryReason::Unreachable), (3, ExpiryReason::Stalled)];
+    assert_eq!(cluster.failure_detector(), due);
 }
 
 #[test]
@@ -338,40 +348,40 @@ fn a_tenure_that_only_waits_for_a_busy_store_is_given_longer() {
     let mut cluster = Cluster::of(3);
     (cluster.stalled, cluster.stall) = (vec![2], Stall::Waiting);
     cluster.pass(5000, &[1, 2, 3], &[]);
-    assert_eq!(cluster.verdicts(), []);
+    assert_eq!(cluster.failure_detector(), []);
     cluster.pass(100, &[1, 2, 3], &[]);
-    assert_eq!(cluster.verdicts(), [(2, Verdict::Stalled)]);
+    assert_eq!(cluster.failure_detector(), [(2, ExpiryReason::Stalled)]);
 }
 
 #[test]
 fn among_many_workers_a_few_jurors_decide() {
     let mut cluster = Cluster::of(300);
-    let jury = cluster.meta.view().jury(Tenure(1));
-    assert_eq!(jury.len(), 15);
-    for juror in &jury[..8] {
-        assert_eq!(cluster.verdicts(), []);
-        cluster.report(juror.0, &[1], &[]);
+    let probers = cluster.meta.view().probers(Tenure(1));
+    assert_eq!(probers.len(), 15);
+    for prober in &probers[..8] {
+        assert_eq!(cluster.failure_detector(), []);
+        cluster.report(prober.0, &[1], &[]);
     }
-    assert_eq!(cluster.verdicts(), [(1, Verdict::Unreachable)]);
+    assert_eq!(cluster.failure_detector(), [(1, ExpiryReason::Unreachable)]);
 }
 
 #[test]
-fn a_stall_that_ended_earns_slack_for_the_next() {
+fn a_stall_that_ended_earns_grace_for_the_next() {
     let mut cluster = Cluster::of(3);
     for (stalled, duration_ms) in [(vec![2], 1000), (vec![], 100), (vec![2], 3000)] {
         cluster.stalled = stalled;
         cluster.pass(duration_ms, &[1, 2, 3], &[]);
     }
-    assert_eq!(cluster.verdicts(), []);
+    assert_eq!(cluster.failure_detector(), []);
 }
 
 #[test]
-fn an_accusation_that_was_withdrawn_earns_slack_for_the_next() {
+fn an_accusation_that_was_withdrawn_earns_grace_for_the_next() {
     let mut cluster = Cluster::of(3);
     cluster.report(2, &[1], &[]);
     cluster.report(2, &[], &[]);
     cluster.pass(1000, &[1, 2, 3], &[1]);
-    assert_eq!(cluster.verdicts(), []);
+    assert_eq!(cluster.failure_detector(), []);
     cluster.pass(1000, &[1, 2, 3], &[1]);
-    assert_eq!(cluster.verdicts(), [(1, Verdict::Unreachable)]);
+    assert_eq!(cluster.failure_detector(), [(1, ExpiryReason::Unreachable)]);
 }

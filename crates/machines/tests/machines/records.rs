@@ -2,7 +2,7 @@
 
 use leaseflow_machines::{MemoryStore, PAGE_BYTES};
 use leaseflow_protocol::store::{Claimed, Layout, RecordRequest, Reply, Request, Shard};
-use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Value};
+use leaseflow_protocol::{AfterImage, Key, Record, Space, Tenure, Value};
 
 const FIRST: Tenure = Tenure(1);
 const SECOND: Tenure = Tenure(2);
@@ -37,14 +37,14 @@ impl OneShard {
     }
 
     fn write_back(&mut self, key: &Key, record: &Record) {
-        let fact = Fact { key: key.clone(), record: record.clone() };
-        self.apply(RecordRequest::WriteBack(vec![fact]));
+        let image = AfterImage { key: key.clone(), record: record.clone() };
+        self.apply(RecordRequest::WriteBack(vec![image]));
     }
 
     fn scan(&mut self, cursor: Option<Value>) -> (Vec<Key>, Option<Value>) {
         let reply = self.apply(RecordRequest::Scan { space: Space::User, cursor });
-        let Reply::Page { facts, cursor } = reply else { panic!("not a page") };
-        (facts.into_iter().map(|fact| fact.key).collect(), cursor)
+        let Reply::Page { images, cursor } = reply else { panic!("not a page") };
+        (images.into_iter().map(|image| image.key).collect(), cursor)
     }
 }
 
@@ -82,10 +82,10 @@ fn a_retired_tenure_takes_nothing() {
 }
 
 #[test]
-fn a_claim_applies_known_facts_first() {
+fn a_claim_applies_known_images_first() {
     let (mut shard, key) = (OneShard::new(), Key::user("k"));
     let freed = passed(written(shard.claim(FIRST, &key), Some("1".into())), None);
-    let known = vec![Fact { key: key.clone(), record: freed.clone() }];
+    let known = vec![AfterImage { key: key.clone(), record: freed.clone() }];
     let taken = shard.only_record(RecordRequest::claim(SECOND, vec![key], known));
     assert_eq!(taken, passed(freed, Some(SECOND)));
 }

@@ -1,12 +1,12 @@
 //! The rules of soft claims, S1 to S10, and the races that each is there for.
 
 use leaseflow_machines::{
-    Claim, Directive, Epoch, GrantLimits, Grants, Keeper, MemoryTable, Records, Replay, SoftAnswer,
-    SoftReply,
+    Claim, Directive, Epoch, GrantLimits, Grants, MemoryTable, Records, Replay, ReplayQueue,
+    SoftAnswer, SoftReply,
 };
 use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::store::{Claimed, RecordRequest};
-use leaseflow_protocol::{Fact, Key, Record, Tenure, Token};
+use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Tenure};
 
 const ANN: Tenure = Tenure(1);
 const BOB: Tenure = Tenure(2);
@@ -38,28 +38,28 @@ impl Leader {
         Self { grants: Grants::new(&records, GrantLimits::default()), records, ..self.clone() }
     }
 
-    fn reply(&mut self, tenure: Tenure, key: &Key, leads: &[Record]) -> SoftReply {
-        let known = leads.iter().map(|lead| fact(key, lead)).collect();
+    fn reply(&mut self, tenure: Tenure, key: &Key, known_by_key: &[Record]) -> SoftReply {
+        let known = known_by_key.iter().map(|last_known| image(key, last_known)).collect();
         let claim = Claim { tenure, keys: vec![key.clone()], known };
         self.grants.claim(&self.records, &claim, vec![self.table.get(key).cloned()], self.now_ms)
     }
 
-    fn claim(&mut self, tenure: Tenure, key: &Key, leads: &[Record]) -> SoftAnswer {
-        self.reply(tenure, key, leads).answers.remove(0)
+    fn claim(&mut self, tenure: Tenure, key: &Key, known_by_key: &[Record]) -> SoftAnswer {
+        self.reply(tenure, key, known_by_key).answers.remove(0)
     }
 
     #[track_caller]
-    fn grant(&mut self, tenure: Tenure, key: &Key, leads: &[Record]) -> Record {
-        match self.claim(tenure, key, leads) {
+    fn grant(&mut self, tenure: Tenure, key: &Key, known_by_key: &[Record]) -> Record {
+        match self.claim(tenure, key, known_by_key) {
             SoftAnswer::Granted(record) => record,
             other => panic!("{tenure} got {other:?}"),
         }
     }
 
     /// Claims through a client, and says whether that accepts the reply.
-    fn claim_through(&mut self, keeper: &mut Keeper, tenure: Tenure, key: &Key) -> bool {
-        keeper.handle_claim(tenure);
-        keeper.handle_reply(std::slice::from_ref(key), self.reply(tenure, key, &[])).is_some()
+    fn claim_through(&mut self, replay_queue: &mut ReplayQueue, tenure: Tenure, key: &Key) -> bool {
+        replay_queue.handle_claim(tenure);
+        replay_queue.handle_reply(std::slice::from_ref(key), self.reply(tenure, key, &[])).is_some()
     }
 
     fn apply(&mut self, request: RecordRequest) {
@@ -67,7 +67,7 @@ impl Leader {
     }
 
     fn write_back(&mut self, key: &Key, record: &Record) {
-        self.apply(RecordRequest::WriteBack(vec![fact(key, record)]));
+        self.apply(RecordRequest::WriteBack(vec![image(key, record)]));
     }
 
     fn log(&mut self, directive: &Directive) {
@@ -104,8 +104,8 @@ fn key() -> Key {
     Key::user("key")
 }
 
-fn fact(key: &Key, record: &Record) -> Fact {
-    Fact { key: key.clone(), record: record.clone() }
+fn image(key: &Key, record: &Record) -> AfterImage {
+    AfterImage { key: key.clone(), record: record.clone() }
 }
 
 /// The holder writes `value`, or deletes, and hands the key to nobody.
@@ -118,10 +118,13 @@ fn freed(mut record: Record, value: Option<&str>) -> Record {
 
 /// A tombstone with a high token, on a key of its own, which the floor will want to pass.
 fn delete_another_key(leader: &mut Leader) {
-    leader.write_back(&Key::user("another"), &Record { token: Token(50), ..Record::default() });
+    leader.write_back(
+        &Key::user("another"),
+        &Record { token: FencingToken(50), ..Record::default() },
+    );
 }
 
-fn hint(holder: Tenure, token: Token) -> SoftAnswer {
+fn hint(holder: Tenure, token: FencingToken) -> SoftAnswer {
     SoftAnswer::Denied(Claimed::Hint { holder, token })
 }
 
@@ -163,7 +166,7 @@ fn s02_grants_stop_once_unregistering_is_proposed() {
 }
 
 #[test]
-fn s03_a_grant_stays_until_a_fact_with_its_token_is_applied() {
+fn s03_a_grant_stays_until_an_image_with_its_token_is_applied() {
     let mut leader = Leader::first();
     let old = freed(leader.grant(BOB, &key(), &[]), Some("old"));
     let granted = leader.grant(ANN, &key(), std::slice::from_ref(&old));
@@ -181,9 +184,9 @@ fn s03_a_grant_outlives_a_later_one_whose_taker_is_retired() {
     let first = leader.grant(ANN, &key(), &[]);
     leader.grant(BOB, &key(), &[freed(first.clone(), Some("not yet written back"))]);
     leader.apply(RecordRequest::Retire(BOB));
-    assert_eq!(leader.grants.iter().next(), Some(&fact(&key(), &first)));
+    assert_eq!(leader.grants.iter().next(), Some(&image(&key(), &first)));
     leader.propose();
-    assert_eq!(leader.grants.iter().next(), Some(&fact(&key(), &first)));
+    assert_eq!(leader.grants.iter().next(), Some(&image(&key(), &first)));
 }
 
 #[test]
@@ -233,70 +236,70 @@ fn s05_a_second_failover_awaits_those_that_the_first_did() {
 
 #[test]
 fn s06_a_grant_is_kept_until_its_own_epoch_says_that_it_has_left() {
-    let (mut leader, mut keeper) = (Leader::first(), Keeper::default());
+    let (mut leader, mut replay_queue) = (Leader::first(), ReplayQueue::default());
     let keys = ["written back", "only read", "last"].map(Key::user);
-    leader.claim_through(&mut keeper, ANN, &keys[0]);
-    leader.claim_through(&mut keeper, ANN, &keys[1]);
-    leader.write_back(&keys[0], &Record { token: Token(2), ..Record::default() });
-    leader.claim_through(&mut keeper, ANN, &keys[2]);
+    leader.claim_through(&mut replay_queue, ANN, &keys[0]);
+    leader.claim_through(&mut replay_queue, ANN, &keys[1]);
+    leader.write_back(&keys[0], &Record { token: FencingToken(2), ..Record::default() });
+    leader.claim_through(&mut replay_queue, ANN, &keys[2]);
 
-    keeper.handle_epoch(Epoch(1));
-    let replayed = keeper.poll_replay(usize::MAX).unwrap().grants;
+    replay_queue.handle_epoch(Epoch(1));
+    let replayed = replay_queue.poll_replay(usize::MAX).unwrap().grants;
     assert!(replayed.iter().map(|grant| &grant.key).eq(&keys[1..]), "{replayed:?}");
 }
 
 #[test]
 fn s07_a_deposed_leaders_grant_is_either_replayed_or_ignored() {
-    let (mut deposed, mut keeper) = (Leader::first(), Keeper::default());
+    let (mut deposed, mut replay_queue) = (Leader::first(), ReplayQueue::default());
     let mut leader = deposed.successor();
-    assert!(deposed.claim_through(&mut keeper, ANN, &key()));
-    keeper.handle_epoch(leader.records.epoch());
-    assert!(!deposed.claim_through(&mut keeper, ANN, &Key::user("too late")));
+    assert!(deposed.claim_through(&mut replay_queue, ANN, &key()));
+    replay_queue.handle_epoch(leader.records.epoch());
+    assert!(!deposed.claim_through(&mut replay_queue, ANN, &Key::user("too late")));
 
-    leader.replay(&keeper.poll_replay(usize::MAX).unwrap());
+    leader.replay(&replay_queue.poll_replay(usize::MAX).unwrap());
     assert_eq!(leader.table.keys().collect::<Vec<_>>(), [&key()]);
     assert!(!leader.records.awaited().contains(&ANN));
 }
 
 #[test]
 fn s07_a_client_concludes_only_with_its_last_grant() {
-    let (mut leader, mut keeper) = (Leader::first(), Keeper::default());
-    leader.claim_through(&mut keeper, ANN, &Key::user("first"));
-    leader.claim_through(&mut keeper, BOB, &Key::user("second"));
-    keeper.handle_epoch(Epoch(1));
-    let first = keeper.poll_replay(0).unwrap();
+    let (mut leader, mut replay_queue) = (Leader::first(), ReplayQueue::default());
+    leader.claim_through(&mut replay_queue, ANN, &Key::user("first"));
+    leader.claim_through(&mut replay_queue, BOB, &Key::user("second"));
+    replay_queue.handle_epoch(Epoch(1));
+    let first = replay_queue.poll_replay(0).unwrap();
     assert_eq!((first.grants.len(), &first.concluded), (1, &vec![]));
-    keeper.handle_replayed(&first);
-    assert_eq!(keeper.poll_replay(0).unwrap().concluded, [ANN, BOB]);
+    replay_queue.handle_replayed(&first);
+    assert_eq!(replay_queue.poll_replay(0).unwrap().concluded, [ANN, BOB]);
 }
 
 #[test]
 fn s07_a_conclusion_counts_only_for_the_epoch_that_it_names() {
-    let mut keeper = Keeper::default();
-    keeper.handle_claim(ANN);
-    keeper.handle_epoch(Epoch(1));
-    let late = keeper.poll_replay(0).unwrap();
+    let mut replay_queue = ReplayQueue::default();
+    replay_queue.handle_claim(ANN);
+    replay_queue.handle_epoch(Epoch(1));
+    let late = replay_queue.poll_replay(0).unwrap();
     let mut leader = Leader::first().successor().successor();
     leader.replay(&late);
     assert!(leader.records.awaited().contains(&ANN));
 
-    keeper.handle_epoch(Epoch(2));
-    keeper.handle_replayed(&late);
-    assert_eq!(keeper.poll_replay(0).map(|replay| replay.epoch), Some(Epoch(2)));
+    replay_queue.handle_epoch(Epoch(2));
+    replay_queue.handle_replayed(&late);
+    assert_eq!(replay_queue.poll_replay(0).map(|replay| replay.epoch), Some(Epoch(2)));
 }
 
 #[test]
 fn s07_a_retired_tenures_replay_does_not_displace_the_next_grant() {
-    let (mut deposed, mut keeper) = (Leader::first(), Keeper::default());
-    deposed.claim_through(&mut keeper, ANN, &key());
+    let (mut deposed, mut replay_queue) = (Leader::first(), ReplayQueue::default());
+    deposed.claim_through(&mut replay_queue, ANN, &key());
     let mut leader = deposed.successor();
     leader.apply(RecordRequest::Retire(ANN));
     leader.conclude(&[BOB]);
     let granted = leader.grant(BOB, &key(), &[]);
 
-    keeper.handle_epoch(leader.records.epoch());
-    leader.replay(&keeper.poll_replay(0).unwrap());
-    assert_eq!(leader.grants.iter().next(), Some(&fact(&key(), &granted)));
+    replay_queue.handle_epoch(leader.records.epoch());
+    leader.replay(&replay_queue.poll_replay(0).unwrap());
+    assert_eq!(leader.grants.iter().next(), Some(&image(&key(), &granted)));
 }
 
 #[test]
@@ -341,10 +344,10 @@ fn s09_the_floor_passes_no_grant() {
 fn s09_a_grant_made_while_the_floor_is_on_its_way_is_above_it() {
     let (mut leader, id) = (Leader::first(), Key::id("old"));
     let value = Some(encode_date(5).to_vec().into());
-    leader.write_back(&id, &Record { value, token: Token(2), ..Record::default() });
+    leader.write_back(&id, &Record { value, token: FencingToken(2), ..Record::default() });
     delete_another_key(&mut leader);
     let floor = leader.propose().floor;
-    assert!(floor > Token(50));
+    assert!(floor > FencingToken(50));
     // The id has a record, but is about to be forgotten.
     for key in [key(), id] {
         assert!(leader.grant(ANN, &key, &[]).token >= floor);
@@ -383,5 +386,5 @@ fn s10_a_child_starts_with_its_parents_floor() {
     delete_another_key(&mut parent);
     parent.raise_floor();
     child.inherit(&parent.records);
-    assert_eq!(child.floor(), Token(51));
+    assert_eq!(child.floor(), FencingToken(51));
 }

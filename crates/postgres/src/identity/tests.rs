@@ -1,9 +1,10 @@
-//! Workers replay one log of the roster, so two with different rules could each be given the
-//! same tenure. Only the schema's version keeps them apart, and this is what makes it rise.
+//! Workers replay one log of the membership service, so two with different rules could each be
+//! given the same tenure. Only the schema's version keeps them apart, and this is what makes it
+//! rise.
 
 use leaseflow_machines::Meta;
 use leaseflow_protocol::access::TokenList;
-use leaseflow_protocol::roster::{Profile, Renewal, Stall};
+use leaseflow_protocol::membership::{Profile, Renewal, Stall};
 use leaseflow_protocol::store::MetaRequest;
 use leaseflow_protocol::{IdWindow, Tenure};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -24,8 +25,8 @@ fn any_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
         3 => MetaRequest::Resign(tenure),
         4..10 => MetaRequest::Retire(tenure),
         10 => MetaRequest::Deploy { code: "code".into(), nonce: draw(2000) },
-        11 => MetaRequest::HoldCut { nonce: draw(2), is_stalled: draw(2) == 0 },
-        12 => MetaRequest::EndCut { nonce: draw(2) },
+        11 => MetaRequest::HoldSnapshot { nonce: draw(2), is_stalled: draw(2) == 0 },
+        12 => MetaRequest::EndSnapshot { nonce: draw(2) },
         13 => {
             let window = IdWindow { length_ms: Some(1000 + draw(1000)), horizon_ms: 0 };
             MetaRequest::SetIdWindow { window, revision: view.revision }
@@ -35,7 +36,7 @@ fn any_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
             tenure,
             revision: view.revision,
             serving: view.deployment,
-            cut: view.cut,
+            snapshot: view.snapshot,
             silent: member(draw(8)).into_iter().collect(),
             gone: member(draw(40)).into_iter().collect(),
             stall: [None, None, Some(Stall::Waiting), Some(Stall::Failing)][tenure.0 as usize % 4],

@@ -4,9 +4,11 @@ use futures::future::join_all;
 use leaseflow_contract::insist;
 use leaseflow_contract::records::put;
 use leaseflow_protocol::id::encode_date;
-use leaseflow_protocol::roster::Profile;
+use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Store};
-use leaseflow_protocol::{Cut, Fact, Key, Past, Record, Tenure, Token, Version};
+use leaseflow_protocol::{
+    AfterImage, BeforeImage, FencingToken, Key, Record, SnapshotEpoch, Tenure, Version,
+};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -14,17 +16,21 @@ use tokio_postgres::NoTls;
 
 use crate::servers::{Servers, append, claim, in_reply, keys, records, until};
 
-/// What a holder may journal next: a write, a deletion, a share or a past, and perhaps a release.
-fn next_fact(key: &Key, mut record: Record, random: &mut StdRng) -> Fact {
+/// What a holder may journal next: a write, a deletion, a share or a before-image, and perhaps a
+/// release.
+fn next_image(key: &Key, mut record: Record, random: &mut StdRng) -> AfterImage {
     record.version = Version(record.version.0 + 1);
     record.value = random.random_bool(0.5).then(|| random.random::<u8>().to_string().into());
     record.set_sharers(if random.random_bool(0.1) { [Tenure(9)].into() } else { [].into() });
-    let past = Past { cut: Cut(1), value: random.random_bool(0.5).then(|| "past".into()) };
-    record.set_past(random.random_bool(0.1).then_some(past));
+    let before_image = BeforeImage {
+        snapshot: SnapshotEpoch(1),
+        value: random.random_bool(0.5).then(|| "past".into()),
+    };
+    record.set_before_image(random.random_bool(0.1).then_some(before_image));
     if random.random_bool(0.7) {
         record.pass_to(None);
     }
-    Fact { key: key.clone(), record }
+    AfterImage { key: key.clone(), record }
 }
 
 /// Durable claims: only a claim makes a record, and it starts above all that were removed.
@@ -32,16 +38,18 @@ fn next_fact(key: &Key, mut record: Record, random: &mut StdRng) -> Fact {
 struct Reference {
     records: std::collections::BTreeMap<Key, Record>,
     retired: Vec<Tenure>,
-    floor: leaseflow_protocol::Token,
+    floor: leaseflow_protocol::FencingToken,
 }
 
 impl Reference {
     fn apply(&mut self, request: &RecordRequest) -> Reply {
         match request {
             RecordRequest::Retire(tenure) => self.retired.push(*tenure),
-            RecordRequest::WriteBack(facts) => facts.iter().for_each(|fact| self.write_back(fact)),
+            RecordRequest::WriteBack(images) => {
+                images.iter().for_each(|image| self.write_back(image))
+            }
             RecordRequest::Claim { tenure, keys, known } => {
-                known.iter().for_each(|fact| self.write_back(fact));
+                known.iter().for_each(|image| self.write_back(image));
                 keys.iter().for_each(|key| self.take(*tenure, key));
                 return self.apply(&RecordRequest::Read(keys.clone()));
             }
@@ -68,7 +76,7 @@ impl Reference {
         }
     }
 
-    fn write_back(&mut self, Fact { key, record }: &Fact) {
+    fn write_back(&mut self, AfterImage { key, record }: &AfterImage) {
         if self.records.get(key).is_some_and(|stored| stored.stamp() < record.stamp()) {
             self.records.insert(key.clone(), record.clone());
             if record.is_vacant() {
@@ -85,14 +93,14 @@ async fn records_behave_just_as_a_map_in_memory_does() {
     let store = servers.open().await;
     let mut reference = Reference::default();
     let (all_keys, mut random) = (keys(12), StdRng::seed_from_u64(1));
-    let mut facts: Vec<Fact> = Vec::new();
+    let mut images: Vec<AfterImage> = Vec::new();
     for step in 0..600 {
         let tenure = Tenure(1 + step / 50 + random.random_range(0..3));
         let keys: Vec<_> = (0..4).filter_map(|_| all_keys.choose(&mut random).cloned()).collect();
-        // Old facts come again and again, as late ones would.
-        let recent = &facts[facts.len().saturating_sub(12)..];
+        // Old after-images come again and again, as late ones would.
+        let recent = &images[images.len().saturating_sub(12)..];
         let mut known: Vec<_> = recent.choose_multiple(&mut random, 4).cloned().collect();
-        known.sort_by_key(|fact| std::cmp::Reverse(fact.record.stamp()));
+        known.sort_by_key(|image| std::cmp::Reverse(image.record.stamp()));
         let request = match random.random_range(0..40) {
             0 => RecordRequest::Retire(tenure),
             1..10 => RecordRequest::Read(keys.clone()),
@@ -108,7 +116,7 @@ async fn records_behave_just_as_a_map_in_memory_does() {
         let records = in_reply(reply);
         assert_eq!(records, in_reply(expected), "{request:?}");
         let held = keys.iter().zip(records).filter(|(_, record)| record.holder.is_some());
-        facts.extend(held.map(|(key, record)| next_fact(key, record, &mut random)));
+        images.extend(held.map(|(key, record)| next_image(key, record, &mut random)));
     }
 }
 
@@ -118,8 +126,9 @@ async fn a_write_back_of_many_slices_is_applied_whole() {
     let (store, keys) = (servers.open().await, keys(1000));
     let mut held = in_reply(insist(&store, claim(1, &keys)).await);
     held.iter_mut().for_each(|record| record.version = Version(1));
-    let facts = keys.iter().cloned().zip(held.clone()).map(|(key, record)| Fact { key, record });
-    insist(&store, records(RecordRequest::WriteBack(facts.collect()))).await;
+    let images =
+        keys.iter().cloned().zip(held.clone()).map(|(key, record)| AfterImage { key, record });
+    insist(&store, records(RecordRequest::WriteBack(images.collect()))).await;
     assert_eq!(in_reply(insist(&store, records(RecordRequest::Read(keys))).await), held);
 }
 
@@ -156,14 +165,14 @@ async fn forgetting_goes_through_every_page_and_spares_ids_that_are_recent_or_he
     let servers = Servers::start().await;
     let store = servers.open().await;
     let ids: Vec<_> = (0..5000).map(|number| Key::id(&number.to_string())).collect();
-    let mut facts = Vec::new();
+    let mut images = Vec::new();
     let claimed = in_reply(insist(&store, claim(1, &ids)).await);
     for (number, (key, mut record)) in (0..).zip(ids.iter().cloned().zip(claimed)) {
         record.value = Some(encode_date(number % 3).as_slice().into());
         record.pass_to((number % 5 == 0).then_some(Tenure(2)));
-        facts.push(Fact { key, record });
+        images.push(AfterImage { key, record });
     }
-    insist(&store, records(RecordRequest::WriteBack(facts))).await;
+    insist(&store, records(RecordRequest::WriteBack(images))).await;
 
     let mut next = Some(None);
     while let Some(cursor) = next {
@@ -174,7 +183,7 @@ async fn forgetting_goes_through_every_page_and_spares_ids_that_are_recent_or_he
     }
     for (number, record) in in_reply(insist(&store, claim(3, &ids)).await).iter().enumerate() {
         assert_eq!(record.value.is_some(), number % 3 == 2 || number % 5 == 0, "{number}");
-        assert!(record.holder == Some(Tenure(2)) || record.token == Token(3), "{record:?}");
+        assert!(record.holder == Some(Tenure(2)) || record.token == FencingToken(3), "{record:?}");
     }
 }
 
@@ -187,15 +196,15 @@ async fn overlapping_batches_neither_deadlock_nor_lower_a_token() {
         for _ in 0..60 {
             keys.shuffle(&mut random);
             let told = in_reply(insist(&store, claim(tenure, &keys[..40])).await);
-            let mut facts = Vec::new();
+            let mut images = Vec::new();
             for (key, mut record) in keys.iter().zip(told) {
                 if record.holder == Some(Tenure(tenure)) {
                     grants.push((key.clone(), record.token));
                     record.pass_to(None);
-                    facts.push(Fact { key: key.clone(), record });
+                    images.push(AfterImage { key: key.clone(), record });
                 }
             }
-            insist(&store, records(RecordRequest::WriteBack(facts))).await;
+            insist(&store, records(RecordRequest::WriteBack(images))).await;
             let log = std::fs::read_to_string(&servers.primary().log).unwrap();
             assert!(!log.contains("deadlock detected"), "{log}");
         }
@@ -220,7 +229,7 @@ async fn a_claim_that_waits_for_a_removal_starts_above_its_token() {
         remover.batch_execute("commit").await.unwrap();
     };
     let (reply, ()) = tokio::join!(insist(&store, claim(2, &[key])), commit);
-    assert_eq!(in_reply(reply)[0].token, Token(8));
+    assert_eq!(in_reply(reply)[0].token, FencingToken(8));
 }
 
 #[tokio::test]
@@ -248,7 +257,7 @@ async fn a_caller_that_never_reads_its_reply_keeps_no_lock() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn workers_agree_on_the_roster_across_checkpoints() {
+async fn workers_agree_on_the_membership_across_checkpoints() {
     let servers = Servers::start().await;
     let begin = |number: u32| {
         let (name, url, peer_address) = (String::new(), String::new(), number.to_string());

@@ -1,6 +1,6 @@
 //! All that a worker may ask of the store.
 //!
-//! The store has three kinds of shard: one *meta* shard with the roster, the
+//! The store has three kinds of shard: one *meta* shard with the membership service, the
 //! deployments and the access tokens, *journal* shards, and *record* shards. These
 //! always hold:
 //!

@@ -5,8 +5,10 @@ use serde::{Deserialize, Serialize};
 use super::Shard;
 use crate::access::TokenList;
 use crate::admin::KeyPage;
-use crate::roster::{Changes, CutStanding, Deployment, DeploymentId, Profile, Renewal, View};
-use crate::{Fact, IdWindow, Key, Record, Space, Tenure, Token, Value};
+use crate::membership::{
+    Changes, Deployment, DeploymentId, Profile, Renewal, SnapshotStatus, View,
+};
+use crate::{AfterImage, FencingToken, IdWindow, Key, Record, Space, Tenure, Value};
 
 /// A request, and the shard that it is for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +31,7 @@ pub enum MetaRequest {
         /// Drawn at random. A repeat gets the same tenure while that is a member, and renews it.
         nonce: u64,
     },
-    /// Keeps a tenure live, unless the roster has given up on it. → [`Reply::Changes`]
+    /// Keeps a tenure live, unless the membership service has given up on it. → [`Reply::Changes`]
     /// if the view has changed, otherwise [`Reply::Done`]
     Renew(Renewal),
     /// Gives up on a tenure at its own wish. → [`Reply::Done`]
@@ -49,15 +51,16 @@ pub enum MetaRequest {
     Code(DeploymentId),
     /// → [`Reply::Deployments`]
     Deployments,
-    /// Opens a cut unless one is open, and keeps it so for a few seconds. → [`Reply::Cut`]
-    HoldCut {
+    /// Opens a snapshot unless one is open, and keeps it so for a few seconds. →
+    /// [`Reply::Snapshot`]
+    HoldSnapshot {
         /// Drawn at random, to name the reader.
         nonce: u64,
-        /// It is not reading just now, so the next to ask may end its cut.
+        /// It is not reading just now, so the next to ask may end its snapshot.
         is_stalled: bool,
     },
-    /// Ends the reader's cut, if that is open. → [`Reply::Done`]
-    EndCut {
+    /// Ends the reader's snapshot, if that is open. → [`Reply::Done`]
+    EndSnapshot {
         /// The one that it was held with.
         nonce: u64,
     },
@@ -130,8 +133,8 @@ pub enum JournalRequest {
 
 /// A request about records.
 ///
-/// A record that becomes [vacant](Record::is_vacant) is removed, sooner or later. A late fact
-/// never brings it back, and a new record's token is above any that its key has had.
+/// A record that becomes [vacant](Record::is_vacant) is removed, sooner or later. A late
+/// after-image never brings it back, and a new record's token is above any that its key has had.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecordRequest {
     /// Passes each key that has no holder, or one retired at this shard, to `tenure`, unless
@@ -144,11 +147,11 @@ pub enum RecordRequest {
         tenure: Tenure,
         /// What it wants.
         keys: Vec<Key>,
-        /// Durable facts that their journal's owner may not have written back yet.
-        known: Vec<Fact>,
+        /// Durable after-images that their journal's owner may not have written back yet.
+        known: Vec<AfterImage>,
     },
-    /// Applies each fact that has a newer stamp than its record. → [`Reply::Done`]
-    WriteBack(Vec<Fact>),
+    /// Applies each after-image that has a newer stamp than its record. → [`Reply::Done`]
+    WriteBack(Vec<AfterImage>),
     /// Frees the keys of a tenure whose journal is sealed and written back. → [`Reply::Done`]
     Retire(Tenure),
     /// Changes nothing. A holder that is retired shows as none. → [`Reply::Records`]
@@ -165,7 +168,7 @@ pub enum RecordRequest {
     /// does not grow with the number of keys that are passed over. → [`Reply::Keys`]
     List(Listing),
     /// Removes [idle ids](crate::id::forgettable_date_ms) as if they had become vacant. A store
-    /// may go a page at a time. → [`Reply::Page`], with no facts
+    /// may go a page at a time. → [`Reply::Page`], with no after-images
     ForgetIds {
         /// Only those dated before this.
         before_ms: u64,
@@ -176,21 +179,21 @@ pub enum RecordRequest {
 
 impl RecordRequest {
     /// A [`Self::Claim`].
-    pub fn claim(tenure: Tenure, keys: Vec<Key>, known: Vec<Fact>) -> Self {
+    pub fn claim(tenure: Tenure, keys: Vec<Key>, known: Vec<AfterImage>) -> Self {
         Self::Claim { tenure, keys, known }
     }
 
     /// Every key that it names, all of which its shard must own.
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
-        let (keys, facts): (&[Key], &[Fact]) = match self {
+        let (keys, images): (&[Key], &[AfterImage]) = match self {
             Self::Claim { keys, known, .. } => (keys, known),
-            Self::WriteBack(facts) => (&[], facts),
+            Self::WriteBack(images) => (&[], images),
             Self::Read(keys) => (keys, &[]),
             Self::Retire(_) | Self::Scan { .. } | Self::List(_) | Self::ForgetIds { .. } => {
                 (&[], &[])
             }
         };
-        keys.iter().chain(facts.iter().map(|fact| &fact.key))
+        keys.iter().chain(images.iter().map(|image| &image.key))
     }
 }
 
@@ -224,7 +227,7 @@ pub enum Claimed {
         /// Whom to ask.
         holder: Tenure,
         /// What it was given.
-        token: Token,
+        token: FencingToken,
     },
 }
 
@@ -235,16 +238,16 @@ pub enum Reply {
     Done,
     /// The new tenure, and a view that has it.
     Begun(Tenure, View),
-    /// The roster.
+    /// The membership service.
     View(View),
-    /// The roster, for one who has the view that it named.
+    /// The membership service, for one who has the view that it named.
     Changes(Changes),
     /// The new deployment's id.
     Deployed(DeploymentId),
     /// A deployment's code, if the store has it.
     Code(Option<Value>),
-    /// How a cut stands.
-    Cut(CutStanding),
+    /// How a snapshot stands.
+    Snapshot(SnapshotStatus),
     /// How a journal stands.
     Journal {
         /// The last entry that it has taken.
@@ -266,7 +269,7 @@ pub enum Reply {
     /// A page of a scan.
     Page {
         /// May be empty even when there is more.
-        facts: Vec<Fact>,
+        images: Vec<AfterImage>,
         /// Where to go on from, unless this is the end.
         cursor: Option<Value>,
     },

@@ -12,9 +12,9 @@ use leaseflow_protocol::admin::{Deployed, Deployments, KeyPage, Lease, Status};
 use leaseflow_protocol::limits::{
     DEPLOYMENT_BYTES_MAX, ID_WINDOW_MS_MIN, KEY_BYTES_MAX, LISTING_KEYS_MAX,
 };
+use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::roster::DeploymentId;
 use leaseflow_protocol::store::Listing;
 use leaseflow_protocol::{IdWindow, Key, Value};
 use serde::Deserialize;

@@ -1,7 +1,7 @@
 //! The two spellings of a [`Snapshot`]: an export for other programs, and a backup.
 //!
 //! Both are streamed, so a failure can only break the response off. Neither ends
-//! cleanly unless the cut held throughout.
+//! cleanly unless the snapshot held throughout.
 
 use std::io;
 use std::sync::Arc;
@@ -15,8 +15,8 @@ use leaseflow_engine::is_backed_up;
 use leaseflow_protocol::Space;
 use leaseflow_protocol::backup::{Ending, Section, Writer};
 use leaseflow_protocol::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX};
+use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::Problem;
-use leaseflow_protocol::roster::DeploymentId;
 use tokio::time::Instant;
 
 use super::deadlines::{STORE_IS_LATE, acquire, by, deadline};
@@ -68,7 +68,7 @@ pub(super) async fn backup(
 
 async fn snapshot(shell: &Arc<Shell>, deadline: Instant) -> Result<Arc<Snapshot>, Problem> {
     let permit = acquire(&shell.limits.exports, deadline).await?;
-    let late = "no cut was taken in time; another backup or export may be running, \
+    let late = "no snapshot was taken in time; another backup or export may be running, \
                 or the store may be down";
     by(deadline, late, Snapshot::take(shell.clone(), permit)).await
 }

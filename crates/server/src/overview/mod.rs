@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use futures::future::{join, join_all};
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::membership::Member;
 use leaseflow_protocol::overview::{Overview, WorkerHealth};
-use leaseflow_protocol::roster::Member;
 use tokio::sync::Mutex;
 
 use self::merge::Surveyed;
@@ -66,7 +66,7 @@ impl Survey {
         let asking = standing.view.members.iter().map(|member| {
             let mut client = old_clients.remove(&member.tenure).unwrap_or_default();
             async move {
-                let sample = match member.verdict {
+                let sample = match member.expiry_reason {
                     Some(_) => None,
                     None if Some(member.tenure) == standing.tenure => shell.sample.borrow().clone(),
                     None => client.ask(shell, &member.profile.peer_address).await,
@@ -78,7 +78,7 @@ impl Survey {
         (self.clients, workers) = join_all(asking).await.into_iter().unzip();
         if standing.tenure.is_none() {
             let (name, url) = (shell.config.name.clone(), String::new());
-            let own = WorkerHealth { name, url, tenure: None, verdict: None, vitals: None };
+            let own = WorkerHealth { name, url, tenure: None, expiry_reason: None, vitals: None };
             workers.retain(|(worker, _)| worker.name != own.name);
             workers.push((own, shell.sample.borrow().clone()));
         }
@@ -86,7 +86,7 @@ impl Survey {
     }
 }
 
-fn introduce(Member { tenure, profile, verdict, .. }: &Member) -> WorkerHealth {
+fn introduce(Member { tenure, profile, expiry_reason, .. }: &Member) -> WorkerHealth {
     let (name, url) = (profile.name.clone(), profile.url.clone());
-    WorkerHealth { name, url, tenure: Some(*tenure), verdict: *verdict, vitals: None }
+    WorkerHealth { name, url, tenure: Some(*tenure), expiry_reason: *expiry_reason, vitals: None }
 }

@@ -19,7 +19,7 @@ use leaseflow_engine::Envelope;
 use leaseflow_net::tls::Stream;
 use leaseflow_net::wire::{Error, Reader, Writer};
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::roster::View;
+use leaseflow_protocol::membership::View;
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;

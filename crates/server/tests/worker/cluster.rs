@@ -60,7 +60,8 @@ async fn a_worker_of_another_cluster_is_not_listened_to() {
     let connection = Connection::open(stranger.worker.url()).await.unwrap();
     let get = || connection.call(Operation::Get { key: "a".into() }, PATIENCE / 200);
     let answer = get().await;
-    // The roster may settle it by giving up on one of the two, but no lease passes directly.
+    // The membership service may settle it by giving up on one of the two, but no lease passes
+    // directly.
     let is_settled = tenures.iter().any(|tenure| store.has_ended(*tenure));
     assert!(is_settled || !matches!(answer, Answer::Found(_)));
     assert_eq!(native.metric("leaseflow_peer_bytes_total").await, 0.0);

@@ -1,8 +1,8 @@
 //! A client's claims: answered from a leader's memory where they can be, and else by its log.
 //!
-//! Every grant goes through the group's [`Keeper`](leaseflow_machines::Keeper) before the caller
-//! sees it, and is replayed from here when the group has a new leader. So to the caller a soft
-//! grant is as good as a durable one.
+//! Every grant goes through the group's [`ReplayQueue`](leaseflow_machines::ReplayQueue) before the
+//! caller sees it, and is replayed from here when the group has a new leader. So to the caller a
+//! soft grant is as good as a durable one.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -128,7 +128,7 @@ fn settled(answer: SoftAnswer) -> Option<Claimed> {
 fn rest_of(claim: &Claim, claimed: &[Option<Claimed>]) -> RecordRequest {
     let unanswered = claim.keys.iter().zip(claimed).filter(|(_, claimed)| claimed.is_none());
     let keys: Vec<Key> = unanswered.map(|(key, _)| key.clone()).collect();
-    let known = claim.known.iter().filter(|fact| keys.contains(&fact.key)).cloned().collect();
+    let known = claim.known.iter().filter(|image| keys.contains(&image.key)).cloned().collect();
     RecordRequest::Claim { tenure: claim.tenure, keys, known }
 }
 

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use leaseflow_machines::{Claim, Epoch, Keeper, Replay, SoftAnswer, SoftReply};
+use leaseflow_machines::{Claim, Epoch, Replay, ReplayQueue, SoftAnswer, SoftReply};
 use leaseflow_protocol::Key;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -58,7 +58,7 @@ struct Link {
 struct Known {
     /// The node that has announced the latest epoch.
     leader: Option<(Epoch, NodeIndex)>,
-    keeper: Keeper,
+    keeper: ReplayQueue,
     is_replaying: bool,
 }
 

@@ -225,8 +225,9 @@ fn part_of(request: &RecordRequest, mut is_kept: impl Iterator<Item = bool>) -> 
     if let RecordRequest::Claim { keys, .. } | RecordRequest::Read(keys) = &mut part {
         keys.retain(|_| is_kept());
     }
-    if let RecordRequest::Claim { known: facts, .. } | RecordRequest::WriteBack(facts) = &mut part {
-        facts.retain(|_| is_kept());
+    if let RecordRequest::Claim { known: images, .. } | RecordRequest::WriteBack(images) = &mut part
+    {
+        images.retain(|_| is_kept());
     }
     part
 }

@@ -117,7 +117,7 @@ impl Client {
             let Outcome::Parcel(parcel) = self.take(parent, Step::Release(held..end)).await? else {
                 return Err(misfit(parent));
             };
-            holds.keys += parcel.facts.len();
+            holds.keys += parcel.images.len();
             // The next page is measured meanwhile, which saves one round of Raft in three.
             let next = parcel.places.end.clone();
             let adopting = self.show_after(child, Step::Adopt(parcel));

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use leaseflow_protocol::store::Shard;
-use leaseflow_protocol::{Stamp, Token, Version};
+use leaseflow_protocol::{FencingToken, Stamp, Version};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -73,7 +73,7 @@ fn rows_read_together_are_right_though_they_lie_in_many_runs_and_none_is_cached(
         let mut change = || {
             let row = encode(&(
                 random.random::<bool>(),
-                Stamp(Token(random.random_range(1..99)), Version(0)),
+                Stamp(FencingToken(random.random_range(1..99)), Version(0)),
             ));
             (random.random_range(0..KEYS).to_be_bytes(), (random.random_range(0..4), row))
         };

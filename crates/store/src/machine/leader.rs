@@ -86,7 +86,8 @@ impl Machine {
                 // A page leaves with all its grants in its rows, and gets no more (S10).
                 let mut territory = applier.state.territory.clone();
                 territory.release(self.shape, places);
-                let leaving = grants.iter().filter(|fact| !territory.contains(spot_of(&fact.key)));
+                let leaving =
+                    grants.iter().filter(|image| !territory.contains(spot_of(&image.key)));
                 directive.persist.extend(leaving.cloned());
                 if granting.as_ref().is_none_or(|old| old.places.start < territory.places.start) {
                     *granting = Some(territory);

@@ -47,7 +47,7 @@ use crate::territory::Territory;
 /// The rest of the buffer is for what is applied before a checkpoint gets under way.
 const CHECKPOINT_FILL: f64 = 0.75;
 /// The most that a claim waits to see applied.
-const SLICE_FACTS: usize = 32;
+const SLICE_IMAGES: usize = 32;
 
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Contents>;
 
@@ -149,17 +149,17 @@ impl Machine {
     }
 
     /// A write-back goes a slice at a time, as far as the first that is not all this group's. Its
-    /// sender then makes it again elsewhere, and a fact that comes twice does no harm.
+    /// sender then makes it again elsewhere, and an after-image that comes twice does no harm.
     fn apply_order(&self, order: Order, wall_ms: u64, is_prepared: bool) -> Effect {
         let apply = |order: &Order| self.applier.write().apply(order, wall_ms, is_prepared);
-        let Order::Serve(Request::Records(shard, RecordRequest::WriteBack(facts))) = order else {
+        let Order::Serve(Request::Records(shard, RecordRequest::WriteBack(images))) = order else {
             return apply(&order);
         };
-        let mut facts = facts.into_iter();
+        let mut images = images.into_iter();
         loop {
-            let slice = RecordRequest::WriteBack(facts.by_ref().take(SLICE_FACTS).collect());
+            let slice = RecordRequest::WriteBack(images.by_ref().take(SLICE_IMAGES).collect());
             let effect = apply(&Order::Serve(Request::Records(shard, slice)));
-            if facts.len() == 0 || !matches!(effect, Effect::Answer(Ok(Outcome::Reply(_)))) {
+            if images.len() == 0 || !matches!(effect, Effect::Answer(Ok(Outcome::Reply(_)))) {
                 return effect;
             }
         }

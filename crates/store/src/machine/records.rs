@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use leaseflow_machines::Records;
-use leaseflow_protocol::{Fact, Key, Record, SLOT_COUNT, Space, Stamp};
+use leaseflow_protocol::{AfterImage, Key, Record, SLOT_COUNT, Space, Stamp};
 use smallvec::SmallVec;
 
 use super::buffer::Buffer;
@@ -19,7 +19,7 @@ use crate::consensus::decode;
 use crate::disk::Table;
 use crate::territory::{Place, spot_of};
 
-/// Made several times for each fact, so a usual one needs no allocation.
+/// Made several times for each after-image, so a usual one needs no allocation.
 pub(super) type RowKey = SmallVec<[u8; 64]>;
 
 /// A table as it is now: seen through its buffer.
@@ -32,17 +32,17 @@ pub(super) struct Rows<'a> {
 
 impl Rows<'_> {
     /// The records in `space`, from the row at or after `from` on.
-    fn rows(&self, space: Space, from: Vec<u8>) -> impl Iterator<Item = io::Result<Fact>> {
+    fn rows(&self, space: Space, from: Vec<u8>) -> impl Iterator<Item = io::Result<AfterImage>> {
         let from = from.max(first_row_key(space, &self.places.start));
         let end = first_row_key(space, &self.places.end);
         self.buffer
             .over(self.table.clone().cursor(&from), from)
             .take_while(move |row| !matches!(row, Ok((key, _)) if *key >= end))
-            .map(|row| row.and_then(|(key, value)| fact_of(&key, &value)))
+            .map(|row| row.and_then(|(key, value)| image_of(&key, &value)))
     }
 
     /// The records of every space.
-    pub(super) fn in_order_of_places(&self) -> impl Iterator<Item = io::Result<Fact>> {
+    pub(super) fn in_order_of_places(&self) -> impl Iterator<Item = io::Result<AfterImage>> {
         merged(Space::ALL.map(|space| self.rows(space, Vec::new())), |one, other| {
             spot_of(one) < spot_of(other)
         })
@@ -59,12 +59,16 @@ impl leaseflow_machines::Table for Rows<'_> {
         (!row.is_empty()).then(|| record_of(row)).transpose()
     }
 
-    fn scan(&self, space: Space, after: Option<&Key>) -> impl Iterator<Item = io::Result<Fact>> {
+    fn scan(
+        &self,
+        space: Space,
+        after: Option<&Key>,
+    ) -> impl Iterator<Item = io::Result<AfterImage>> {
         let from = after.map_or(vec![space as u8], |key| [&row_key(key), &[0][..]].concat());
         self.rows(space, from)
     }
 
-    fn sorted_from(&self, first: &Key) -> impl Iterator<Item = io::Result<Fact>> {
+    fn sorted_from(&self, first: &Key) -> impl Iterator<Item = io::Result<AfterImage>> {
         let mut slots = Vec::new();
         let mut slot = 0;
         while slot < SLOT_COUNT {
@@ -72,9 +76,9 @@ impl leaseflow_machines::Table for Rows<'_> {
             match rows.peek() {
                 None => break,
                 // Most slots are other groups', and one seek passes over all those.
-                Some(Ok(fact)) if fact.key.slot() > slot => slot = fact.key.slot(),
+                Some(Ok(image)) if image.key.slot() > slot => slot = image.key.slot(),
                 Some(_) => {
-                    let is_in_slot = move |fact: &Fact| fact.key.slot() == slot;
+                    let is_in_slot = move |image: &AfterImage| image.key.slot() == slot;
                     slots.push(rows.take_while(move |row| row.as_ref().map_or(true, is_in_slot)));
                     slot += 1;
                 }
@@ -85,9 +89,9 @@ impl leaseflow_machines::Table for Rows<'_> {
 }
 
 fn merged(
-    runs: impl IntoIterator<Item = impl Iterator<Item = io::Result<Fact>>>,
+    runs: impl IntoIterator<Item = impl Iterator<Item = io::Result<AfterImage>>>,
     is_before: fn(&Key, &Key) -> bool,
-) -> impl Iterator<Item = io::Result<Fact>> {
+) -> impl Iterator<Item = io::Result<AfterImage>> {
     runs.into_iter().kmerge_by(move |one, other| match (one, other) {
         (Ok(one), Ok(other)) => is_before(&one.key, &other.key),
         // An error comes first, or the keys behind it would silently be left out.
@@ -109,8 +113,8 @@ pub(crate) fn is_obsolete_row(row_key: &[u8], row: &[u8], records: &Records) -> 
         Ok((_, _, None)) => true,
         Err(_) => false,
     };
-    let is_obsolete = |Fact { key, record }| records.is_obsolete(&key, &record);
-    row.is_empty() || may_be && fact_of(row_key, row).is_ok_and(is_obsolete)
+    let is_obsolete = |AfterImage { key, record }| records.is_obsolete(&key, &record);
+    row.is_empty() || may_be && image_of(row_key, row).is_ok_and(is_obsolete)
 }
 
 pub(super) fn row_key(key: &Key) -> RowKey {
@@ -153,11 +157,11 @@ pub(super) fn record_of(row: &[u8]) -> io::Result<Record> {
     decode::<(bool, Stamp, Record)>(row).map(|(_, _, record)| record)
 }
 
-fn fact_of(row_key: &[u8], row: &[u8]) -> io::Result<Fact> {
+fn image_of(row_key: &[u8], row: &[u8]) -> io::Result<AfterImage> {
     let key = match row_key {
         [space, _, _, name @ ..] => Key::decode([&[*space], name].concat().into()),
         _ => None,
     };
     let key = key.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a row has no key"))?;
-    Ok(Fact { key, record: record_of(row)? })
+    Ok(AfterImage { key, record: record_of(row)? })
 }

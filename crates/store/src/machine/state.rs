@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use leaseflow_machines::{Journals, Meta, Records, Replay, Sink};
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
-use leaseflow_protocol::{Fact, Key, Space, Value};
+use leaseflow_protocol::{AfterImage, Key, Space, Value};
 use serde::{Deserialize, Serialize};
 
 use super::records::Rows;
@@ -141,7 +141,10 @@ impl State {
             (Step::Adopt(parcel), Shard::Records(records)) => {
                 if territory.extend(&parcel.places) {
                     records.inherit(&parcel.records);
-                    parcel.facts.iter().for_each(|fact| sink.offer(&fact.key, &fact.record, true));
+                    parcel
+                        .images
+                        .iter()
+                        .for_each(|image| sink.offer(&image.key, &image.record, true));
                 }
             }
             (Step::Settle(child), Shard::Journals(journals)) => {
@@ -178,9 +181,9 @@ impl State {
             Query::Parcel(places) => {
                 // With room for whatever was written there since the page was measured.
                 let start = places.start.clone();
-                let (facts, end) = read_page(Rows { places, ..rows }, 2 * page_bytes)?;
+                let (images, end) = read_page(Rows { places, ..rows }, 2 * page_bytes)?;
                 let records = records.clone();
-                Outcome::Parcel(Box::new(Parcel { places: start..end, facts, records }))
+                Outcome::Parcel(Box::new(Parcel { places: start..end, images, records }))
             }
         })
     }
@@ -199,7 +202,7 @@ fn scan(
     cursor: Option<&Value>,
 ) -> io::Result<Outcome> {
     let Some(start) = Place::of_cursor(cursor) else {
-        return Ok(Outcome::Reply(Reply::Page { facts: Vec::new(), cursor: None }));
+        return Ok(Outcome::Reply(Reply::Page { images: Vec::new(), cursor: None }));
     };
     if !territory.contains(start.spot()) {
         return Ok(shown(territory));
@@ -214,18 +217,18 @@ fn scan(
 }
 
 /// The first records of `rows`, just as they are stored, and the place that they reach.
-fn read_page(rows: Rows<'_>, bytes_max: usize) -> io::Result<(Vec<Fact>, Place)> {
-    let (mut facts, mut bytes) = (Vec::new(), 0);
-    for fact in rows.in_order_of_places() {
-        let fact = fact?;
-        bytes += RECORD_OVERHEAD_BYTES + fact.key.encoded().len() + fact.record.value_bytes();
-        let end = (bytes >= bytes_max).then(|| Place::after(&fact.key));
-        facts.push(fact);
+fn read_page(rows: Rows<'_>, bytes_max: usize) -> io::Result<(Vec<AfterImage>, Place)> {
+    let (mut images, mut bytes) = (Vec::new(), 0);
+    for image in rows.in_order_of_places() {
+        let image = image?;
+        bytes += RECORD_OVERHEAD_BYTES + image.key.encoded().len() + image.record.value_bytes();
+        let end = (bytes >= bytes_max).then(|| Place::after(&image.key));
+        images.push(image);
         if let Some(end) = end {
-            return Ok((facts, end));
+            return Ok((images, end));
         }
     }
-    Ok((facts, rows.places.end.clone()))
+    Ok((images, rows.places.end.clone()))
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use leaseflow_machines::{Claim, Directive, GrantLimits, Grants, MemoryTable, Records, SoftAnswer};
 use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply, Request, Shard};
-use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Token, Version};
+use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Space, Tenure, Version};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -94,23 +94,24 @@ impl Replicas {
     }
 }
 
-fn facts(keys: &[Key], record: impl Fn(u64) -> Option<Record>) -> RecordRequest {
-    let fact = |(key, number): (&Key, _)| Some(Fact { key: key.clone(), record: record(number)? });
-    RecordRequest::WriteBack(keys.iter().zip(0..).filter_map(fact).collect())
+fn images(keys: &[Key], record: impl Fn(u64) -> Option<Record>) -> RecordRequest {
+    let image =
+        |(key, number): (&Key, _)| Some(AfterImage { key: key.clone(), record: record(number)? });
+    RecordRequest::WriteBack(keys.iter().zip(0..).filter_map(image).collect())
 }
 
-fn any_fact(random: &mut SmallRng, (records, table): &(Records, MemoryTable)) -> Fact {
+fn any_image(random: &mut SmallRng, (records, table): &(Records, MemoryTable)) -> AfterImage {
     let space = if random.random() { Space::User } else { Space::Id };
     let key = Key::new(space, &random.random_range(0..6).to_string());
     let token = table.get(&key).map_or(records.floor(), |stored| stored.token);
     let record = Record {
         value: random.random_bool(0.7).then(|| "x".repeat(random.random_range(1..9)).into()),
         holder: random.random_bool(0.3).then_some(Tenure(1)),
-        token: Token((token.0 + random.random_range(0..3)).saturating_sub(1)),
+        token: FencingToken((token.0 + random.random_range(0..3)).saturating_sub(1)),
         version: Version(random.random_range(0..4)),
         ..Record::default()
     };
-    Fact { key, record }
+    AfterImage { key, record }
 }
 
 #[tokio::test]
@@ -118,14 +119,14 @@ async fn checkpoints_and_restarts_change_no_answer() {
     let (mut replicas, mut random) = (Replicas::new(), SmallRng::seed_from_u64(1));
     let epoch = epoch_of(LEADERSHIP);
     for step in 0..100_000 {
-        let (fact, number) = (any_fact(&mut random, &replicas.model), random.random_range(0..2));
-        let (keys, start) = (vec![fact.key.clone()], fact.key.name().to_owned());
+        let (image, number) = (any_image(&mut random, &replicas.model), random.random_range(0..2));
+        let (keys, start) = (vec![image.key.clone()], image.key.name().to_owned());
         let request = match random.random_range(0..10) {
             0 => RecordRequest::List(Listing { prefix: String::new(), start, limit: 3 }),
             1 => RecordRequest::Read(keys),
-            2 => RecordRequest::claim(Tenure(1), keys, vec![fact]),
+            2 => RecordRequest::claim(Tenure(1), keys, vec![image]),
             3 | 4 if step > 0 => {
-                let known = Vec::from_iter(random.random::<bool>().then_some(fact));
+                let known = Vec::from_iter(random.random::<bool>().then_some(image));
                 replicas.check_claim(number, Claim { tenure: Tenure(2), keys, known }).await;
                 continue;
             }
@@ -133,9 +134,9 @@ async fn checkpoints_and_restarts_change_no_answer() {
                 replicas.checkpoint(number, random.random_ratio(1, 8)).await;
                 continue;
             }
-            _ => RecordRequest::WriteBack(vec![fact]),
+            _ => RecordRequest::WriteBack(vec![image]),
         };
-        let (register, floor) = (vec![Tenure(2)], Token(step / 100));
+        let (register, floor) = (vec![Tenure(2)], FencingToken(step / 100));
         replicas
             .log(Some(Directive { epoch, register, floor, ..Default::default() }), request)
             .await;
@@ -146,15 +147,17 @@ async fn checkpoints_and_restarts_change_no_answer() {
 async fn large_runs_hold_offers_that_may_make_a_row_and_offers_that_may_not() {
     let (mut replicas, epoch) = (Replicas::new(), epoch_of(LEADERSHIP));
     let keys: Vec<_> = (0..40_000).map(|number| Key::user(&number.to_string())).collect();
-    let held = Record { holder: Some(Tenure(1)), token: Token(1), ..Record::default() };
-    replicas.call(facts(&keys[1000..], |_| Some(held.clone()))).await;
+    let held = Record { holder: Some(Tenure(1)), token: FencingToken(1), ..Record::default() };
+    replicas.call(images(&keys[1000..], |_| Some(held.clone()))).await;
     for round in 0..3 {
         replicas.checkpoint(0, true).await;
-        let facts = facts(&keys, |number| {
+        let images = images(&keys, |number| {
             let value = (number % 7 != round).then(|| round.to_string().into());
-            Some(Record { value, token: Token((number + round) % 4), ..Record::default() })
+            Some(Record { value, token: FencingToken((number + round) % 4), ..Record::default() })
         });
-        replicas.log(Some(Directive { epoch, floor: Token(3), ..Default::default() }), facts).await;
+        replicas
+            .log(Some(Directive { epoch, floor: FencingToken(3), ..Default::default() }), images)
+            .await;
     }
     replicas.checkpoint(0, true).await;
     replicas.call(RecordRequest::Read(keys)).await;
@@ -164,8 +167,8 @@ async fn large_runs_hold_offers_that_may_make_a_row_and_offers_that_may_not() {
 async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
     let mut replicas = Replicas::new();
     let keys: Vec<_> = (0..9000).map(|number| Key::user(&format!("{number:020}"))).collect();
-    let held = Record { holder: Some(Tenure(1)), token: Token(1), ..Record::default() };
-    replicas.call(facts(&keys, |_| Some(held.clone()))).await;
+    let held = Record { holder: Some(Tenure(1)), token: FencingToken(1), ..Record::default() };
+    replicas.call(images(&keys, |_| Some(held.clone()))).await;
     // One round ends up in the table, one in the frozen half, and one in the fresh half.
     for round in 2..5 {
         if round < 4 {
@@ -173,12 +176,13 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
         } else {
             replicas.machines[0].applier.write().freeze(Changes::default());
         }
-        let facts = facts(&keys, |number| {
+        let images = images(&keys, |number| {
             let value = (number % 5 != round).then(|| round.to_string().into());
-            let record = Record { value, token: Token(number % 7 + round), ..Record::default() };
+            let record =
+                Record { value, token: FencingToken(number % 7 + round), ..Record::default() };
             number.is_multiple_of(round).then_some(record)
         });
-        replicas.call(facts).await;
+        replicas.call(images).await;
     }
     let start = keys[4000].name().to_owned();
     replicas.call(RecordRequest::List(Listing { prefix: String::new(), start, limit: 999 })).await;
@@ -186,8 +190,8 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
     let (mut scanned, mut next) = (MemoryTable::new(), Some(None));
     while let Some(cursor) = next {
         let page = replicas.call(RecordRequest::Scan { space: Space::User, cursor }).await;
-        let Reply::Page { facts, cursor } = page else { panic!("{page:?}") };
-        for Fact { key, record } in facts {
+        let Reply::Page { images, cursor } = page else { panic!("{page:?}") };
+        for AfterImage { key, record } in images {
             assert_eq!(scanned.insert(key, record), None, "a key came twice");
         }
         next = cursor.map(Some);
@@ -200,7 +204,7 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_row_that_was_read_before_a_checkpoint_is_read_again() {
     let (mut replicas, keys) = (Replicas::new(), vec![Key::user("key")]);
-    let held = Record { holder: Some(Tenure(1)), token: Token(1), ..Record::default() };
+    let held = Record { holder: Some(Tenure(1)), token: FencingToken(1), ..Record::default() };
     replicas.call(RecordRequest::WriteBack(Vec::new())).await;
     let machine = replicas.machines[0].clone();
     assert!(machine.begin_leading(epoch_of(LEADERSHIP), GrantLimits::default()));
@@ -213,7 +217,7 @@ async fn a_row_that_was_read_before_a_checkpoint_is_read_again() {
         }
     };
     tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-    replicas.call(facts(&keys, |_| Some(held.clone()))).await;
+    replicas.call(images(&keys, |_| Some(held.clone()))).await;
     replicas.checkpoint(0, false).await;
 
     let ClaimOutcome::Answered(reply) = claiming.await.unwrap() else { panic!() };

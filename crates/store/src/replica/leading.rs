@@ -1,7 +1,7 @@
 //! The life of a record group's leader: one epoch of soft grants, from election to handover.
 //!
 //! It begins once the leader has applied an entry of its own. From then on it tells every client
-//! of the epoch, logs its table's upkeep, and tells the roster whom it awaits.
+//! of the epoch, logs its table's upkeep, and tells the membership service whom it awaits.
 
 use std::convert::Infallible;
 use std::io;
@@ -92,7 +92,8 @@ impl Replica {
         raft.client_write(proposal.pack()).await.is_ok()
     }
 
-    /// Has the roster give up on the tenures that do not replay, so that they are recovered.
+    /// Has the membership service give up on the tenures that do not replay, so that they are
+    /// recovered.
     async fn shorten_grace(&self, raft: &Raft) {
         let awaited = || {
             self.machine.with_grants(|_, records| {
@@ -117,7 +118,8 @@ impl Replica {
             else {
                 continue;
             };
-            // The roster hears of a retirement last, so this is news only if writes were lost.
+            // The membership service hears of a retirement last, so this is news only if writes
+            // were lost.
             for retire in retired.into_iter().map(RecordRequest::Retire) {
                 self.log_own(raft, None, Some(Order::Serve(Request::Records(shard, retire)))).await;
             }

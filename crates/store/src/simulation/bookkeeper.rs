@@ -13,7 +13,7 @@ use leaseflow_protocol::id::{encode_date, forgettable_date_ms};
 use leaseflow_protocol::store::{
     Claimed, JournalRequest, Listing, RecordRequest, Reply, Request, Sequence, Shard, Store,
 };
-use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Value};
+use leaseflow_protocol::{AfterImage, Key, Record, Space, Tenure, Value};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -33,9 +33,9 @@ pub(super) struct Bookkeeper {
     random: SmallRng,
     prefix: String,
     keys: Vec<Key>,
-    /// The last fact written back about each key, even if that removed it.
+    /// The last after-image written back about each key, even if that removed it.
     books: BTreeMap<Key, Record>,
-    history: Vec<Fact>,
+    history: Vec<AfterImage>,
     tenures: Vec<Tenure>,
     /// Only the first bookkeeper has ids, since they are forgotten for everyone.
     forgotten_before_ms: Option<u64>,
@@ -98,7 +98,8 @@ impl Bookkeeper {
 
     async fn use_keys(&mut self, shard: Shard, tenure: Tenure, keys: Vec<Key>) {
         let late = self.history.choose_multiple(&mut self.random, 20).cloned();
-        let known = late.filter(|fact| self.client.layout().shard_of(&fact.key) == shard).collect();
+        let known =
+            late.filter(|image| self.client.layout().shard_of(&image.key) == shard).collect();
         let claim = RecordRequest::claim(tenure, keys.clone(), known);
         let mut claimed = self.claim(shard, &claim).await;
         // A key may be delayed, and its tenure must then ask again.
@@ -107,7 +108,7 @@ impl Bookkeeper {
             claimed = self.claim(shard, &claim).await;
         }
 
-        let mut facts = Vec::new();
+        let mut images = Vec::new();
         for (key, mut record) in keys.into_iter().zip_eq(claimed) {
             let last_token = self.books.get(&key).map(|last| last.token);
             assert_eq!(record.holder, Some(tenure), "{key:?} is kept by a retired tenure");
@@ -121,12 +122,12 @@ impl Bookkeeper {
             if self.random.random() {
                 record.pass_to(None);
             }
-            facts.push(Fact { key, record });
+            images.push(AfterImage { key, record });
         }
-        self.ask(shard, RecordRequest::WriteBack(facts.clone())).await;
+        self.ask(shard, RecordRequest::WriteBack(images.clone())).await;
         self.ask(shard, RecordRequest::Retire(tenure)).await;
-        self.books.extend(facts.iter().map(|fact| (fact.key.clone(), fact.record.clone())));
-        self.history.extend(facts);
+        self.books.extend(images.iter().map(|image| (image.key.clone(), image.record.clone())));
+        self.history.extend(images);
         let late = self.claim(shard, &claim).await;
         assert!(late.iter().all(|record| record.holder.is_none()), "{tenure} is not retired");
     }
@@ -162,13 +163,14 @@ impl Bookkeeper {
             let (mut found, mut next) = (Vec::new(), Some(None));
             while let Some(cursor) = next {
                 let page = self.ask(shard, RecordRequest::Scan { space, cursor }).await;
-                let Reply::Page { facts, cursor } = page else { panic!() };
+                let Reply::Page { images, cursor } = page else { panic!() };
                 found.extend(
-                    facts.into_iter().filter(|fact| fact.key.name().starts_with(&self.prefix)),
+                    images.into_iter().filter(|image| image.key.name().starts_with(&self.prefix)),
                 );
                 next = cursor.map(Some);
             }
-            let found = found.iter().map(|fact| (&fact.key, fact.record.value.as_ref())).sorted();
+            let found =
+                found.iter().map(|image| (&image.key, image.record.value.as_ref())).sorted();
             let expected = self.keys_with_values(shard, space).map(|key| (key, self.value_of(key)));
             assert_eq!(found.collect_vec(), expected.collect_vec(), "a scan is wrong");
         }

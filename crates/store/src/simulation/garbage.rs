@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use leaseflow_machines::Claim;
 use leaseflow_protocol::store::{RecordRequest, Request, Shard};
-use leaseflow_protocol::{Fact, Key, Record, Tenure};
+use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
@@ -53,7 +53,7 @@ fn mangled(valid: Vec<u8>) -> impl Strategy<Value = Vec<u8>> {
 
 fn request() -> impl Strategy<Value = Vec<u8>> {
     let key = Key::user("key");
-    let known = vec![Fact { key: key.clone(), record: Record::default() }];
+    let known = vec![AfterImage { key: key.clone(), record: Record::default() }];
     let claim = RecordRequest::claim(Tenure(1), vec![key], known);
     let orders = [
         Order::Serve(Request::Records(Shard(0), claim)),
@@ -65,7 +65,7 @@ fn request() -> impl Strategy<Value = Vec<u8>> {
 
 fn soft_claim() -> impl Strategy<Value = Vec<u8>> {
     let key = Key::user("key");
-    let known = vec![Fact { key: key.clone(), record: Record::default() }];
+    let known = vec![AfterImage { key: key.clone(), record: Record::default() }];
     let claim = Claim { tenure: Tenure(1), keys: vec![key], known };
     prop_oneof![noise(), mangled(encode(&Some((Group::Records(Shard(0)), claim))))]
 }

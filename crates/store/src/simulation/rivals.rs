@@ -13,7 +13,7 @@ use itertools::Itertools;
 use leaseflow_protocol::store::{
     Claimed, RecordRequest, Reply, Request, Shard, Store, Unavailable,
 };
-use leaseflow_protocol::{Fact, Key, Record, Tenure};
+use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -26,8 +26,8 @@ use crate::client::Client;
 pub(super) const KEYS: usize = 96;
 const CLAIMED_KEYS_MAX: usize = 6;
 const HELD_KEYS: usize = 8;
-/// Late write-backs are of the last few seconds' facts, since those straddle the floor.
-const LATE_FACTS_MAX: usize = 1000;
+/// Late write-backs are of the last few seconds' after-images, since those straddle the floor.
+const LATE_IMAGES_MAX: usize = 1000;
 const ROUNDS_PER_TENURE: u32 = 60;
 
 #[derive(Default)]
@@ -36,7 +36,7 @@ pub(super) struct Truth {
     records: BTreeMap<Key, Record>,
     holders: BTreeMap<Key, Tenure>,
     /// Any of these may come again, as a lead or a write-back.
-    history: Vec<Fact>,
+    history: Vec<AfterImage>,
     tenures_begun: u32,
     /// The keys that have been granted since this was last cleared.
     pub granted: BTreeSet<Key>,
@@ -90,21 +90,21 @@ impl Rival {
         }
     }
 
-    /// Its own unwritten fact must go with its claim, or it might be shown a token that it has
-    /// handed away. Otherwise any fact will do, however old.
-    fn lead(&mut self, key: &Key) -> Option<Fact> {
+    /// Its own unwritten after-image must go with its claim, or it might be shown a token that it
+    /// has handed away. Otherwise any after-image will do, however old.
+    fn lead(&mut self, key: &Key) -> Option<AfterImage> {
         let truth = self.truth.borrow();
         let record = self.unwritten.get(key).or_else(|| match self.random.random_range(0..3) {
             0 => truth.records.get(key),
             1 => truth
                 .history
                 .iter()
-                .filter(|fact| fact.key == *key)
+                .filter(|image| image.key == *key)
                 .choose(&mut self.random)
-                .map(|fact| &fact.record),
+                .map(|image| &image.record),
             _ => None,
         });
-        Some(Fact { key: key.clone(), record: record?.clone() })
+        Some(AfterImage { key: key.clone(), record: record?.clone() })
     }
 
     fn adopt(&mut self, key: Key, record: Record) {
@@ -132,7 +132,7 @@ impl Rival {
             record.pass_to(None);
             truth.holders.remove(&key);
             truth.records.insert(key.clone(), record.clone());
-            truth.history.push(Fact { key: key.clone(), record: record.clone() });
+            truth.history.push(AfterImage { key: key.clone(), record: record.clone() });
             self.unwritten.insert(key, record);
         }
     }
@@ -148,12 +148,13 @@ impl Rival {
     fn write_back_of(&mut self, shard: Shard) -> Request {
         let late = {
             let history = &self.truth.borrow().history;
-            let recent = &history[history.len().saturating_sub(LATE_FACTS_MAX)..];
+            let recent = &history[history.len().saturating_sub(LATE_IMAGES_MAX)..];
             recent.choose_multiple(&mut self.random, 8).cloned().collect_vec()
         };
-        let own = self.unwritten.clone().into_iter().map(|(key, record)| Fact { key, record });
-        let facts = own.chain(late).filter(|fact| self.is_in(shard, &fact.key)).collect();
-        Request::Records(shard, RecordRequest::WriteBack(facts))
+        let own =
+            self.unwritten.clone().into_iter().map(|(key, record)| AfterImage { key, record });
+        let images = own.chain(late).filter(|image| self.is_in(shard, &image.key)).collect();
+        Request::Records(shard, RecordRequest::WriteBack(images))
     }
 
     /// Its worker may have died, and so never replay what it kept.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use leaseflow_contract::records::{put, scan_all};
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request, Shard, Store};
-use leaseflow_protocol::{Fact, Key, Record, Space, Tenure, Token, Value};
+use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Space, Tenure, Value};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
@@ -170,7 +170,8 @@ fn a_parents_floor_stands_still_until_its_child_has_every_page() {
         let kept = client.show_after(PARENT, Step::Show).await.unwrap();
         let mut keys = (0..).map(|number| Key::user(&format!("deleted/{number}")));
         let key = keys.find(|key| kept.contains(spot_of(key))).unwrap();
-        let tombstone = Fact { key, record: Record { token: Token(1000), ..Record::default() } };
+        let tombstone =
+            AfterImage { key, record: Record { token: FencingToken(1000), ..Record::default() } };
         let write_back = RecordRequest::WriteBack(vec![tombstone]);
         client.call(Request::Records(Shard(0), write_back)).await.unwrap();
         sleep(Duration::from_secs(3)).await;
@@ -206,7 +207,7 @@ fn a_grace_period_strands_no_page_that_is_on_its_way() {
 fn a_late_copy_of_a_page_undoes_no_write() {
     let mut world = with_a_page_on_its_way(async |client, parcel| {
         client.take(CHILD, Step::Adopt(parcel.clone())).await.unwrap();
-        put(&client, &parcel.facts[0].key, "new".into()).await;
+        put(&client, &parcel.images[0].key, "new".into()).await;
         client.take(CHILD, Step::Adopt(parcel)).await.unwrap();
     });
     world.heal();
@@ -223,11 +224,11 @@ fn a_late_copy_of_a_page_brings_back_no_deleted_value() {
     with_a_page_on_its_way(async |client, parcel| {
         client.take(CHILD, Step::Adopt(parcel.clone())).await.unwrap();
         let call = async |request| insist(&client, Request::Records(Shard(0), request)).await;
-        let mut tombstones = parcel.facts.clone();
-        for Fact { record, .. } in &mut tombstones {
-            *record = Record { token: Token(record.token.0 + 1), ..Record::default() };
+        let mut tombstones = parcel.images.clone();
+        for AfterImage { record, .. } in &mut tombstones {
+            *record = Record { token: FencingToken(record.token.0 + 1), ..Record::default() };
         }
-        let keys = tombstones.iter().map(|fact| fact.key.clone()).collect();
+        let keys = tombstones.iter().map(|image| image.key.clone()).collect();
         call(RecordRequest::WriteBack(tombstones)).await;
         // For the floor to pass them, and the table to drop them.
         sleep(Duration::from_secs(10)).await;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use leaseflow_protocol::roster::DeploymentId;
+use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::store::{
     Claimed, JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence, Store,
 };

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use leaseflow_contract::{insist, records};
 use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::store::{RecordRequest, Request, Store};
-use leaseflow_protocol::{Fact, Key, Space};
+use leaseflow_protocol::{AfterImage, Key, Space};
 use leaseflow_store::Client;
 
 use crate::cluster::{Cluster, sorted_run_bytes};
@@ -20,7 +20,7 @@ async fn decide(client: &Client, date_ms: u64) {
     let mut record = records::put(client, &key, value.into()).await;
     record.pass_to(None);
     let shard = client.layout().shard_of(&key);
-    let release = RecordRequest::WriteBack(vec![Fact { key, record }]);
+    let release = RecordRequest::WriteBack(vec![AfterImage { key, record }]);
     insist(client, Request::Records(shard, release)).await;
 }
 

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use leaseflow_contract::insist;
 use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply, Request, Store};
-use leaseflow_protocol::{Fact, Key, Tenure, Value};
+use leaseflow_protocol::{AfterImage, Key, Tenure, Value};
 use leaseflow_store::Client;
 
 use crate::cluster::{Cluster, sorted_run_bytes};
@@ -26,7 +26,7 @@ async fn leave(client: &Client, prefix: &str, value: Option<Value>) {
                 let Claimed::Record(mut record) = claimed else { panic!("{key:?} is held") };
                 record.pass_to(None);
                 record.value.clone_from(&value);
-                Fact { key: key.clone(), record }
+                AfterImage { key: key.clone(), record }
             });
             insist(client, Request::Records(shard, RecordRequest::WriteBack(freed.collect())))
                 .await;

@@ -37,10 +37,10 @@ pub struct Budget {
     pub recoveries: u8,
     /// Shares given.
     #[arg(long, default_value_t)]
-    pub shares: u8,
-    /// Recalls begun.
+    pub read_leases: u8,
+    /// Revokes begun.
     #[arg(long, default_value_t)]
-    pub recalls: u8,
+    pub revocations: u8,
 }
 
 pub(crate) const NOTHING: Budget = Budget {
@@ -54,6 +54,6 @@ pub(crate) const NOTHING: Budget = Budget {
     evictions: 0,
     trims: 0,
     recoveries: 0,
-    shares: 0,
-    recalls: 0,
+    read_leases: 0,
+    revocations: 0,
 };

@@ -6,7 +6,7 @@
 use super::Rule;
 use super::custody::Role;
 use super::ledger::{Effect, Transaction};
-use super::network::{Facts, Message, Sequence};
+use super::network::{AfterImages, Message, Sequence};
 use super::world::World;
 use crate::record::{KEYS, Key, PerKey, Record, Stamp, Tenure, Tenures, Value};
 use crate::step::{require, spend, tell};
@@ -27,7 +27,7 @@ pub(crate) struct Pipeline {
     durable: Sequence,
     /// Messages that wait for an entry to be durable.
     held_back: Vec<(Sequence, Message)>,
-    /// Facts that no acknowledged write-back covers yet.
+    /// After-images that no acknowledged write-back covers yet.
     unwritten: Vec<Unwritten>,
 }
 
@@ -48,12 +48,12 @@ impl Pipeline {
     }
 
     fn newest_unwritten(&self, key: Key) -> Option<Sequence> {
-        self.unwritten.iter().rfind(|fact| fact.key == key).map(|fact| fact.sequence)
+        self.unwritten.iter().rfind(|image| image.key == key).map(|image| image.sequence)
     }
 
-    /// A fact is a key's whole state, so it covers all those before it.
+    /// An after-image is a key's whole state, so it covers all those before it.
     pub(crate) fn on_written_back(&mut self, key: Key, stamp: Stamp) {
-        self.unwritten.retain(|fact| fact.key != key || fact.stamp > stamp);
+        self.unwritten.retain(|image| image.key != key || image.stamp > stamp);
     }
 }
 
@@ -66,7 +66,9 @@ impl World {
             match lease.role {
                 Role::Bystander => &[Skip],
                 Role::Sharer => &[Skip, Read],
-                Role::Holder if is_shared && self.follows(Rule::RecallBeforeWrite) => &[Skip, Read],
+                Role::Holder if is_shared && self.follows(Rule::RevocationBeforeWrite) => {
+                    &[Skip, Read]
+                }
                 Role::Holder => &[Skip, Read, Write, Delete],
             }
         });
@@ -83,17 +85,17 @@ impl World {
             &mut self.left.reads
         })?;
         let effects = KEYS.map(|key| self.access(tenure, key, accesses[key]));
-        let facts = KEYS.map(|key| effects[key]?.wrote.map(|_| self.leases[tenure][key].record));
+        let images = KEYS.map(|key| effects[key]?.wrote.map(|_| self.leases[tenure][key].record));
         let mut transaction = Transaction { tenure, effects, awaits: None };
         tell!(self, "{tenure} runs a transaction that {transaction}.");
 
-        match facts {
+        match images {
             [None, None] if self.lacks(Rule::AnswerAfterAppend) => {}
             [Some(_), Some(_)] if self.lacks(Rule::OneAppendPerTransaction) => {
-                self.append(tenure, [facts[0], None]);
-                transaction.awaits = Some(self.append(tenure, [None, facts[1]]));
+                self.append(tenure, [images[0], None]);
+                transaction.awaits = Some(self.append(tenure, [None, images[1]]));
             }
-            _ => transaction.awaits = Some(self.append(tenure, facts)),
+            _ => transaction.awaits = Some(self.append(tenure, images)),
         }
         self.ledger.enter(transaction);
         self.settle_ledger(tenure);
@@ -116,17 +118,17 @@ impl World {
         Some(Effect { read, wrote })
     }
 
-    pub(crate) fn append_fact(&mut self, tenure: Tenure, key: Key, record: Record) {
+    pub(crate) fn append_image(&mut self, tenure: Tenure, key: Key, record: Record) {
         self.append(tenure, KEYS.map(|other| (other == key).then_some(record)));
     }
 
-    fn append(&mut self, from: Tenure, facts: Facts) -> Sequence {
+    fn append(&mut self, from: Tenure, images: AfterImages) -> Sequence {
         self.pipelines[from].appended += 1;
         let sequence = self.pipelines[from].appended;
-        self.network.insert(Message::Append { from, sequence, facts });
+        self.network.insert(Message::Append { from, sequence, images });
         tell!(self, "It appends entry {sequence}.");
         for key in KEYS {
-            let Some(record) = facts[key] else { continue };
+            let Some(record) = images[key] else { continue };
             self.pipelines[from].unwritten.push(Unwritten { sequence, key, stamp: record.stamp });
             let write_back = Message::WriteBack { from, key, record };
             self.send_once_durable(from, key, write_back, Rule::WriteBackAfterDurable);
@@ -134,7 +136,7 @@ impl World {
         sequence
     }
 
-    /// Holds `message` back until the newest fact about `key` is durable, as `rule` demands.
+    /// Holds `message` back until the newest after-image about `key` is durable, as `rule` demands.
     pub(crate) fn send_once_durable(
         &mut self,
         from: Tenure,

@@ -8,7 +8,7 @@
 
 use super::Rule;
 use super::network::{Answer, Attempt, Message};
-use super::sharing::Recalling;
+use super::sharing::Revoking;
 use super::world::World;
 use crate::record::{Key, Record, Stamp, Tenure, Tenures};
 use crate::step::{require, spend, tell};
@@ -21,10 +21,10 @@ pub(crate) struct Lease {
     /// The number of the latest attempt. Numbers are never reused.
     pub attempts: u8,
     pub attempting: bool,
-    /// The highest stamp recalled during the attempt in progress.
-    pub recalled: Option<Stamp>,
+    /// The highest stamp revoked during the attempt in progress.
+    pub revoked: Option<Stamp>,
     /// Set while the holder waits for its sharers to let go.
-    pub recalling: Option<Recalling>,
+    pub revoking: Option<Revoking>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -48,7 +48,7 @@ impl Lease {
 
     fn end_attempt(&mut self) {
         self.attempting = false;
-        self.recalled = None;
+        self.revoked = None;
     }
 }
 
@@ -56,7 +56,7 @@ impl Answer {
     /// The rule that ties this kind of answer to its attempt.
     pub(crate) fn attempt_rule(self) -> Rule {
         match self {
-            Self::Share => Rule::ShareMatchesAttempt,
+            Self::ReadLease => Rule::ReadLeaseMatchesAttempt,
             Self::ClaimReply | Self::Grant | Self::Moved => Rule::AnswerMatchesAttempt,
         }
     }
@@ -132,7 +132,7 @@ impl World {
         let Attempt { tenure: taker, key, number } = ask;
         let record = self.give_up(holder, key, Some(taker))?;
         tell!(self, "{holder} hands {key} to {taker}, for {taker}'s attempt {number}.");
-        self.append_fact(holder, key, record);
+        self.append_image(holder, key, record);
         let grant = Message::Answer(Answer::Grant, ask, record);
         self.send_once_durable(holder, key, grant, Rule::GrantAfterDurable);
         Some(())
@@ -141,7 +141,7 @@ impl World {
     pub(crate) fn hand_to_nobody(&mut self, holder: Tenure, key: Key) -> Option<()> {
         let record = self.give_up(holder, key, None)?;
         tell!(self, "{holder} hands {key} to nobody.");
-        self.append_fact(holder, key, record);
+        self.append_image(holder, key, record);
         Some(())
     }
 
@@ -154,7 +154,7 @@ impl World {
         let lease = &mut self.leases[holder][key];
         lease.record.pass_to(taker);
         lease.role = Role::Bystander;
-        lease.recalling = None;
+        lease.revoking = None;
         Some(lease.record)
     }
 
@@ -171,8 +171,8 @@ impl World {
 
     /// Evicts a key, held or not, and tells nobody. Any attempt is abandoned with it.
     pub(crate) fn forget(&mut self, tenure: Tenure, key: Key) -> Option<()> {
-        let Lease { record, attempts, attempting, recalled, .. } = self.leases[tenure][key];
-        require(record != Record::default() || recalled.is_some())?;
+        let Lease { record, attempts, attempting, revoked, .. } = self.leases[tenure][key];
+        require(record != Record::default() || revoked.is_some())?;
         let is_written_back = self.pipelines[tenure].has_written_back(key);
         require(is_written_back || self.lacks(Rule::ForgetAfterWriteBack))?;
         spend(&mut self.left.evictions)?;

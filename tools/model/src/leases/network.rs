@@ -13,7 +13,7 @@ use crate::record::{Key, PerKey, Record, Stamp, Tenure};
 pub(crate) type Sequence = u8;
 
 /// A journal entry: the new state of each key that it changes.
-pub(crate) type Facts = PerKey<Option<Record>>;
+pub(crate) type AfterImages = PerKey<Option<Record>>;
 
 /// One tenure's try at getting one key. It spans any number of claims and asks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,15 +35,15 @@ pub(crate) enum Message {
     Append {
         from: Tenure,
         sequence: Sequence,
-        facts: Facts,
+        images: AfterImages,
     },
     WriteBack {
         from: Tenure,
         key: Key,
         record: Record,
     },
-    Recall(Recall),
-    Released(Recall),
+    Revocation(Revocation),
+    Released(Revocation),
 }
 
 /// The ways in which a record reaches a worker that is trying for its key.
@@ -52,7 +52,7 @@ pub(crate) enum Answer {
     ClaimReply,
     Grant,
     Moved,
-    Share,
+    ReadLease,
 }
 
 impl fmt::Display for Answer {
@@ -61,14 +61,14 @@ impl fmt::Display for Answer {
             Self::ClaimReply => "the store's reply",
             Self::Grant => "the grant",
             Self::Moved => "the redirection",
-            Self::Share => "the share",
+            Self::ReadLease => "the read lease",
         })
     }
 }
 
 /// A holder's demand that a sharer stop reading.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Recall {
+pub(crate) struct Revocation {
     pub holder: Tenure,
     pub sharer: Tenure,
     pub key: Key,

@@ -24,18 +24,18 @@ pub enum Rule {
     /// An entry is trimmed only once it is written back.
     TrimAfterWriteBack,
 
-    /// A write-back carries only durable facts.
+    /// A write-back carries only durable after-images.
     WriteBackAfterDurable,
-    /// A fact applies only over an older stamp.
-    FactNeedsNewerStamp,
+    /// An after-image applies only over an older stamp.
+    ImageNeedsNewerStamp,
     /// Recovery seals a journal before it reads the tail.
     SealBeforeReadingTail,
     /// A shard retires a tenure only once it has the tail.
     RetireAfterWriteBack,
     /// A claim takes a key from a holder that is retired, not merely sealed.
     ClaimAwaitsRetirement,
-    /// A fact never applies where there is no record.
-    FactNeedsRecord,
+    /// An after-image never applies where there is no record.
+    ImageNeedsRecord,
     /// A new record's token is above that of any the shard removed.
     NewTokenAboveRemoved,
 
@@ -54,12 +54,12 @@ pub enum Rule {
     /// A redirection is never adopted, even if it names the asker.
     MovedIsNotAdopted,
 
-    /// A share leaves only once it is durable.
-    ShareAfterDurable,
-    /// A share counts only for the attempt in progress.
-    ShareMatchesAttempt,
-    /// A share raises the version, even for a tenure that is listed already.
-    EveryShareRaisesVersion,
+    /// A read lease leaves only once it is durable.
+    ReadLeaseAfterDurable,
+    /// A read lease counts only for the attempt in progress.
+    ReadLeaseMatchesAttempt,
+    /// A read lease raises the version, even for a tenure that is listed already.
+    EveryReadLeaseRaisesVersion,
     /// Sharers stay in a record that is handed on, even to nobody.
     HandoffKeepsSharers,
     /// Sharers stay in a record that is claimed.
@@ -67,19 +67,19 @@ pub enum Rule {
     /// A record with sharers is not removed.
     SharedRecordStays,
     /// A holder writes only a key that has no sharers.
-    RecallBeforeWrite,
-    /// A holder gives no share while its recall goes on.
-    NoShareDuringRecall,
-    /// A sharer's release counts only for the very stamp recalled.
+    RevocationBeforeWrite,
+    /// A holder gives no share while its revoke goes on.
+    NoReadLeaseDuringRevocation,
+    /// A sharer's release counts only for the very stamp revoked.
     ReleaseMatchesStamp,
     /// A holder waits for a silent sharer until that is retired.
     SilentSharerIsAwaited,
-    /// A sharer stops reading before it answers a recall.
-    RecallEndsShare,
-    /// For the rest of its attempt, a sharer ignores shares up to the recalled stamp.
-    RecalledShareIsIgnored,
-    /// A late recall does not lower the recalled stamp.
-    HighestRecallIsKept,
+    /// A sharer stops reading before it answers a revocation.
+    RevocationEndsReadLease,
+    /// For the rest of its attempt, a sharer ignores shares up to the revoked stamp.
+    RevokedReadLeaseIsIgnored,
+    /// A late revoke does not lower the revoked stamp.
+    HighestRevocationIsKept,
 }
 
 impl Rule {
@@ -91,29 +91,29 @@ impl Rule {
             | Self::RepeatIsIgnored
             | Self::TrimAfterWriteBack
             | Self::WriteBackAfterDurable
-            | Self::FactNeedsNewerStamp
+            | Self::ImageNeedsNewerStamp
             | Self::SealBeforeReadingTail
             | Self::RetireAfterWriteBack
             | Self::ClaimAwaitsRetirement => Scenario::RECOVERY,
             Self::OneAppendPerTransaction => Scenario::TWO_KEYS,
-            Self::FactNeedsRecord | Self::NewTokenAboveRemoved => Scenario::REMOVAL,
+            Self::ImageNeedsRecord | Self::NewTokenAboveRemoved => Scenario::REMOVAL,
             Self::GrantAfterDurable
             | Self::AnswerMatchesAttempt
             | Self::AdoptOnlyHigherToken
             | Self::ForgetAfterWriteBack
             | Self::NoForgettingMidAttempt => Scenario::HANDOFFS,
             Self::MovedAfterDurable | Self::MovedIsNotAdopted => Scenario::REDIRECTS,
-            Self::ShareAfterDurable | Self::ClaimKeepsSharers => Scenario::SHARE_RECOVERY,
-            Self::ShareMatchesAttempt
-            | Self::EveryShareRaisesVersion
-            | Self::RecallBeforeWrite
-            | Self::NoShareDuringRecall
+            Self::ReadLeaseAfterDurable | Self::ClaimKeepsSharers => Scenario::READ_LEASE_RECOVERY,
+            Self::ReadLeaseMatchesAttempt
+            | Self::EveryReadLeaseRaisesVersion
+            | Self::RevocationBeforeWrite
+            | Self::NoReadLeaseDuringRevocation
             | Self::ReleaseMatchesStamp
             | Self::SilentSharerIsAwaited
-            | Self::RecallEndsShare
-            | Self::RecalledShareIsIgnored
-            | Self::HighestRecallIsKept => Scenario::RECALLS,
-            Self::HandoffKeepsSharers | Self::SharedRecordStays => Scenario::SHARE_HANDOFFS,
+            | Self::RevocationEndsReadLease
+            | Self::RevokedReadLeaseIsIgnored
+            | Self::HighestRevocationIsKept => Scenario::REVOCATIONS,
+            Self::HandoffKeepsSharers | Self::SharedRecordStays => Scenario::READ_LEASE_HANDOFFS,
         }
     }
 }

@@ -69,7 +69,7 @@ impl Scenario {
         },
     };
 
-    /// A key is deleted, removed and made again, while old facts are still about.
+    /// A key is deleted, removed and made again, while old after-images are still about.
     pub const REMOVAL: Self = Self {
         tenures: 2,
         keys: 1,
@@ -100,7 +100,7 @@ impl Scenario {
         },
     };
 
-    /// A recovered tail has facts about a key that has since been removed.
+    /// A recovered tail has after-images about a key that has since been removed.
     pub const REMOVAL_RECOVERY: Self = Self {
         tenures: 2,
         keys: 1,
@@ -129,23 +129,30 @@ impl Scenario {
         budget: Budget { attempts: 4, writes: 1, reads: 1, handoffs: 1, ..NOTHING },
     };
 
-    /// Shares and recalls overtake one another.
-    pub const RECALLS: Self = Self {
-        tenures: 2,
-        keys: 1,
-        budget: Budget { attempts: 3, writes: 1, reads: 1, shares: 2, recalls: 2, ..NOTHING },
-    };
-
-    /// A shared key changes hands.
-    pub const SHARE_HANDOFFS: Self = Self {
+    /// Shares and revokes overtake one another.
+    pub const REVOCATIONS: Self = Self {
         tenures: 2,
         keys: 1,
         budget: Budget {
             attempts: 3,
             writes: 1,
             reads: 1,
-            shares: 1,
-            recalls: 1,
+            read_leases: 2,
+            revocations: 2,
+            ..NOTHING
+        },
+    };
+
+    /// A shared key changes hands.
+    pub const READ_LEASE_HANDOFFS: Self = Self {
+        tenures: 2,
+        keys: 1,
+        budget: Budget {
+            attempts: 3,
+            writes: 1,
+            reads: 1,
+            read_leases: 1,
+            revocations: 1,
             handoffs: 1,
             releases: 1,
             ..NOTHING
@@ -153,25 +160,32 @@ impl Scenario {
     };
 
     /// The holder of a shared key is recovered, or its sharer is.
-    pub const SHARE_RECOVERY: Self = Self {
+    pub const READ_LEASE_RECOVERY: Self = Self {
         tenures: 3,
         keys: 1,
         budget: Budget {
             attempts: 3,
             writes: 1,
             reads: 1,
-            shares: 1,
-            recalls: 1,
+            read_leases: 1,
+            revocations: 1,
             recoveries: 1,
             ..NOTHING
         },
     };
 
     /// One transaction reads a shared key and writes a held one.
-    pub const SHARE_TWO_KEYS: Self = Self {
+    pub const READ_LEASE_TWO_KEYS: Self = Self {
         tenures: 2,
         keys: 2,
-        budget: Budget { attempts: 3, writes: 2, reads: 1, shares: 1, recalls: 1, ..NOTHING },
+        budget: Budget {
+            attempts: 3,
+            writes: 2,
+            reads: 1,
+            read_leases: 1,
+            revocations: 1,
+            ..NOTHING
+        },
     };
 
     pub(super) const ALL: [(&str, Self); 13] = [
@@ -184,9 +198,9 @@ impl Scenario {
         ("removal recovery", Self::REMOVAL_RECOVERY),
         ("two keys", Self::TWO_KEYS),
         ("two keys handoffs", Self::TWO_KEYS_HANDOFFS),
-        ("recalls", Self::RECALLS),
-        ("share handoffs", Self::SHARE_HANDOFFS),
-        ("share recovery", Self::SHARE_RECOVERY),
-        ("share two keys", Self::SHARE_TWO_KEYS),
+        ("recalls", Self::REVOCATIONS),
+        ("share handoffs", Self::READ_LEASE_HANDOFFS),
+        ("share recovery", Self::READ_LEASE_RECOVERY),
+        ("share two keys", Self::READ_LEASE_TWO_KEYS),
     ];
 }

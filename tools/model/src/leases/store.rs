@@ -4,7 +4,7 @@
 //! shard is linearizable and loses nothing.
 
 use super::Rule;
-use super::network::{Answer, Attempt, Facts, Message, Sequence};
+use super::network::{AfterImages, Answer, Attempt, Message, Sequence};
 use super::world::World;
 use crate::record::{Key, Record, Stamp, Tenure, Tenures, Value};
 use crate::step::{require, spend, tell};
@@ -12,7 +12,7 @@ use crate::step::{require, spend, tell};
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Journal {
     /// The entries not yet trimmed.
-    pub tail: Vec<(Sequence, Facts)>,
+    pub tail: Vec<(Sequence, AfterImages)>,
     end: Sequence,
     sealed: bool,
 }
@@ -36,7 +36,7 @@ impl World {
         &mut self,
         from: Tenure,
         sequence: Sequence,
-        facts: Facts,
+        images: AfterImages,
     ) -> Option<()> {
         require(self.takes_appends(from))?;
         let next = self.journals[from].end + 1;
@@ -46,7 +46,7 @@ impl World {
         }
         let journal = &mut self.journals[from];
         journal.end = next.max(sequence);
-        journal.tail.push((journal.end, facts));
+        journal.tail.push((journal.end, images));
         let end = journal.end;
         tell!(self, "{from}'s journal takes entry {sequence}, and says that it ends at {end}.");
         self.on_durable(from, end);
@@ -60,31 +60,31 @@ impl World {
         Some(())
     }
 
-    fn apply(&mut self, key: Key, fact: Record) {
+    fn apply(&mut self, key: Key, image: Record) {
         let applies = match self.shards[key].record {
-            Some(record) => fact.stamp > record.stamp || self.lacks(Rule::FactNeedsNewerStamp),
-            None => self.lacks(Rule::FactNeedsRecord),
+            Some(record) => image.stamp > record.stamp || self.lacks(Rule::ImageNeedsNewerStamp),
+            None => self.lacks(Rule::ImageNeedsRecord),
         };
         if !applies {
             return;
         }
-        let is_unshared = fact.sharers == Tenures::NONE || self.lacks(Rule::SharedRecordStays);
+        let is_unshared = image.sharers == Tenures::NONE || self.lacks(Rule::SharedRecordStays);
         let shard = &mut self.shards[key];
-        if fact.value == Value(None) && fact.holder.is_none() && is_unshared {
+        if image.value == Value(None) && image.holder.is_none() && is_unshared {
             shard.record = None;
-            shard.highest_removed_token = shard.highest_removed_token.max(fact.stamp.token);
+            shard.highest_removed_token = shard.highest_removed_token.max(image.stamp.token);
             tell!(self, "The store removes the record of {key}.");
         } else {
-            shard.record = Some(fact);
+            shard.record = Some(image);
         }
     }
 
     pub(crate) fn on_claim(&mut self, attempt: Attempt, known: Option<Record>) -> Option<()> {
         let Attempt { tenure, key, number } = attempt;
         tell!(self, "{tenure}'s claim of {key} for attempt {number} reaches the store.");
-        if let Some(fact) = known {
-            tell!(self, "It carries the fact {fact}.");
-            self.apply(key, fact);
+        if let Some(image) = known {
+            tell!(self, "It carries the after-image {image}.");
+            self.apply(key, image);
         }
         let mut record = self.shards[key].record.unwrap_or_else(|| self.blank_record(key));
         if self.is_free(key, record) && !self.shards[key].retired.contains(tenure) {
@@ -131,9 +131,9 @@ impl World {
         require(self.journals[tenure].sealed || self.lacks(Rule::SealBeforeReadingTail))?;
         require(!self.shards[key].recovered.contains(tenure))?;
         tell!(self, "Recovery writes back what {tenure}'s journal says of {key}.");
-        for (_, facts) in self.journals[tenure].tail.clone() {
-            if let Some(fact) = facts[key] {
-                self.apply(key, fact);
+        for (_, images) in self.journals[tenure].tail.clone() {
+            if let Some(image) = images[key] {
+                self.apply(key, image);
             }
         }
         self.shards[key].recovered.insert(tenure);

@@ -43,9 +43,9 @@ pub(crate) enum Step {
     Run(Tenure, PerKey<Access>),
     Trim(Tenure),
 
-    Share(Tenure, Attempt),
-    DropShare(Tenure, Key),
-    Recall(Tenure, Key),
+    ReadLease(Tenure, Attempt),
+    DropReadLease(Tenure, Key),
+    Revocation(Tenure, Key),
     ClearSharers(Tenure, Key),
 
     Seal(Tenure),
@@ -92,9 +92,9 @@ impl State for World {
             Step::Forget(tenure, key) => self.forget(tenure, key),
             Step::Run(tenure, accesses) => self.run(tenure, accesses),
             Step::Trim(tenure) => self.trim(tenure),
-            Step::Share(holder, ask) => self.share(holder, ask),
-            Step::DropShare(sharer, key) => self.drop_share(sharer, key),
-            Step::Recall(holder, key) => self.recall(holder, key),
+            Step::ReadLease(holder, ask) => self.read_lease(holder, ask),
+            Step::DropReadLease(sharer, key) => self.drop_read_lease(sharer, key),
+            Step::Revocation(holder, key) => self.revocation(holder, key),
             Step::ClearSharers(holder, key) => self.clear_sharers(holder, key),
             Step::Seal(tenure) => self.seal(tenure),
             Step::WriteTailBack(tenure, key) => self.write_tail_back(tenure, key),
@@ -131,12 +131,14 @@ impl World {
             // A worker has a choice of answers, so each is a step of its own.
             Message::Ask(_) => None,
             Message::Claim { attempt, known } => self.on_claim(attempt, known),
-            Message::Answer(Answer::Share, attempt, record) => self.on_share(attempt, record),
+            Message::Answer(Answer::ReadLease, attempt, record) => {
+                self.on_read_lease(attempt, record)
+            }
             Message::Answer(answer, attempt, record) => self.on_answer(answer, attempt, record),
-            Message::Append { from, sequence, facts } => self.on_append(from, sequence, facts),
+            Message::Append { from, sequence, images } => self.on_append(from, sequence, images),
             Message::WriteBack { from, key, record } => self.on_write_back(from, key, record),
-            Message::Recall(recall) => self.on_recall(recall),
-            Message::Released(recall) => self.on_released(recall),
+            Message::Revocation(revocation) => self.on_revocation(revocation),
+            Message::Released(revocation) => self.on_released(revocation),
         }
     }
 
@@ -157,12 +159,12 @@ impl World {
 const STEPS_ON_A_KEY: [fn(Tenure, Key) -> Step; 7] = [
     Step::HandToNobody,
     Step::Forget,
-    Step::DropShare,
-    Step::Recall,
+    Step::DropReadLease,
+    Step::Revocation,
     Step::ClearSharers,
     Step::WriteTailBack,
     Step::Retire,
 ];
 
 const STEPS_ON_AN_ASK: [fn(Tenure, Attempt) -> Step; 3] =
-    [Step::HandOff, Step::Redirect, Step::Share];
+    [Step::HandOff, Step::Redirect, Step::ReadLease];

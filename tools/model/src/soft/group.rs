@@ -56,10 +56,11 @@ impl World {
         Some(())
     }
 
-    pub(super) fn apply_fact(&mut self, record: Record) {
+    pub(super) fn apply_image(&mut self, record: Record) {
         let Leader { group, read, .. } = *self.leader();
-        let is_above = record.stamp.token >= group.floor || self.lacks(Rule::FactObeysFloor);
-        let operand = Operand { record, may_create: is_above && self.follows(Rule::FactMayCreate) };
+        let is_above = record.stamp.token >= group.floor || self.lacks(Rule::ImageObeysFloor);
+        let operand =
+            Operand { record, may_create: is_above && self.follows(Rule::ImageMayCreate) };
         self.leader_mut().group.table = self.merge(group.table, operand);
         if self.follows(Rule::StaleRowIsUpdated) {
             self.leader_mut().read = read.map(|(row, floor)| (self.merge(row, operand), floor));
@@ -72,7 +73,7 @@ impl World {
         let retired = self.leader().group.retired;
         let is_retired = record.holder.is_some_and(|taker| retired.contains(taker));
         if !is_retired || self.lacks(Rule::RetiredGrantIsIgnored) {
-            self.apply_fact(record);
+            self.apply_image(record);
         }
     }
 

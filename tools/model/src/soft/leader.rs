@@ -112,7 +112,7 @@ impl World {
             // A hint that is only used to ask needs no step, since any holder may answer any ask.
             Some(_) => {
                 require(is_soft && self.lacks(Rule::HintIsNoLead))?;
-                self.network.insert(Message::Fact(record));
+                self.network.insert(Message::AfterImage(record));
                 tell!(self, "{taker} is told of {record} by {at}, and passes that on as a lead.");
             }
         }

@@ -24,7 +24,7 @@ pub enum Rule {
     /// S2. Its grants stop when its dismissal is proposed.
     DismissalStopsGrants,
 
-    /// S3. A grant stays in the table until a fact that covers it is applied.
+    /// S3. A grant stays in the table until an after-image that covers it is applied.
     GrantStaysUntilApplied,
     /// S3. A later grant of its key does not push it out.
     GrantOutlivesLaterOne,
@@ -49,7 +49,7 @@ pub enum Rule {
     KeptThoughHandedOn,
     /// S6. A grant is kept though its key is only read.
     KeptThoughOnlyRead,
-    /// S6. A grant is kept though a fact with a lower token is written back.
+    /// S6. A grant is kept though an after-image with a lower token is written back.
     OlderWriteBackCoversNothing,
     /// S6. Only a grant's own epoch can say that it has left the table.
     NumbersAreOfOneEpoch,
@@ -63,10 +63,10 @@ pub enum Rule {
     /// S7. A retired tenure's grants are neither replayed nor persisted.
     RetiredGrantIsIgnored,
 
-    /// S8. A fact may create a record.
-    FactMayCreate,
+    /// S8. An after-image may create a record.
+    ImageMayCreate,
     /// S8. But not below the floor.
-    FactObeysFloor,
+    ImageObeysFloor,
     /// S8. Nor does a lead count there.
     LeadObeysFloor,
     /// S8. A tombstone stays until the floor has passed it.
@@ -125,8 +125,8 @@ impl Rule {
             Self::ConclusionNamesEpoch
             | Self::OlderWriteBackCoversNothing
             | Self::NumbersAreOfOneEpoch => Scenario::TWO_FAILOVERS,
-            Self::FactMayCreate
-            | Self::FactObeysFloor
+            Self::ImageMayCreate
+            | Self::ImageObeysFloor
             | Self::TombstoneAwaitsFloor
             | Self::NewTokenFromMark
             | Self::FloorPassesNoGrant => Scenario::REMOVAL,

@@ -19,12 +19,12 @@ pub struct Scenario {
     /// Soft grants.
     #[arg(long, default_value_t)]
     pub grants: u8,
-    /// Journal entries: writes, deletions, handoffs, shares and recalls.
+    /// Journal entries: writes, deletions, handoffs, shares and revokes.
     #[arg(long, default_value_t)]
     pub entries: u8,
     /// How many of those entries may be shares.
     #[arg(long, default_value_t)]
-    pub shares: u8,
+    pub read_leases: u8,
     /// Tenures sealed and recovered.
     #[arg(long, default_value_t)]
     pub recoveries: u8,
@@ -62,7 +62,7 @@ const TWO_TENURES: Scenario = Scenario {
     attempts: 0,
     grants: 0,
     entries: 0,
-    shares: 0,
+    read_leases: 0,
     recoveries: 0,
     elections: 0,
     transfers: 0,
@@ -113,11 +113,11 @@ impl Scenario {
         entries: 2,
         elections: 1,
         recoveries: 1,
-        shares: 1,
+        read_leases: 1,
         ..TWO_TENURES
     };
 
-    /// A tombstone is dropped while old facts are still about.
+    /// A tombstone is dropped while old after-images are still about.
     pub const REMOVAL: Self = Self { attempts: 3, grants: 2, entries: 3, floors: 1, ..TWO_TENURES };
 
     /// The floor rises around a failover, and the replicas compact at different times.
@@ -132,7 +132,7 @@ impl Scenario {
     pub const OPERANDS: Self =
         Self { attempts: 2, grants: 2, entries: 3, floors: 1, lazy_merges: true, ..TWO_TENURES };
 
-    /// Facts are applied, and tombstones dropped, between a claim's read and its answer.
+    /// After-images are applied, and tombstones dropped, between a claim's read and its answer.
     pub const STALE_ROWS: Self =
         Self { attempts: 3, grants: 3, entries: 2, floors: 1, early_reads: 1, ..TWO_TENURES };
 

@@ -16,7 +16,7 @@ pub(super) struct Worker {
     pub base: Value,
     /// Appended and not yet durable, each with the message that waits for it.
     pipeline: [Option<(Record, Option<Message>)>; 2],
-    /// The newest durable fact, until it is written back.
+    /// The newest durable after-image, until it is written back.
     pub unwritten: Option<Record>,
     pub attempts: u8,
     is_attempting: bool,
@@ -33,9 +33,9 @@ pub(super) enum Change {
     },
     Free,
     HandOff(Tenure),
-    Share(Tenure),
+    ReadLease(Tenure),
     /// One step here. Its races are in the other model.
-    Recall,
+    Revocation,
 }
 
 impl Worker {
@@ -85,12 +85,12 @@ impl World {
         Some(())
     }
 
-    pub(super) fn on_share(&mut self, attempt: Attempt, record: Record) -> Option<()> {
+    pub(super) fn on_read_lease(&mut self, attempt: Attempt, record: Record) -> Option<()> {
         let worker = &mut self.workers[attempt.tenure];
         require(worker.awaits(attempt))?;
         worker.accept(record);
         worker.is_sharer = true;
-        tell!(self, "{} accepts a share of {record}.", attempt.tenure);
+        tell!(self, "{} accepts a read lease of {record}.", attempt.tenure);
         Some(())
     }
 
@@ -101,13 +101,13 @@ impl World {
         let askers = (0..TENURES_MAX as u8).map(Tenure);
         let askers = askers.filter(move |&to| to != tenure && self.workers[to].attempts > 0);
         let writes = [false, true].map(|frees| [Change::Write { frees }, Change::Delete { frees }]);
-        let all = (askers.flat_map(|to| [Change::HandOff(to), Change::Share(to)]))
-            .chain([Change::Free, Change::Recall])
+        let all = (askers.flat_map(|to| [Change::HandOff(to), Change::ReadLease(to)]))
+            .chain([Change::Free, Change::Revocation])
             .chain(writes.into_iter().flatten());
         all.take_while(move |_| is_holder).filter(move |change| match change {
             Change::Free | Change::HandOff(_) => true,
-            Change::Recall => is_shared,
-            Change::Share(_) => !is_shared && self.left.shares > 0,
+            Change::Revocation => is_shared,
+            Change::ReadLease(_) => !is_shared && self.left.read_leases > 0,
             Change::Write { .. } => !is_shared,
             Change::Delete { .. } => !is_shared && record.value != Value(None),
         })
@@ -130,12 +130,12 @@ impl World {
                 record.pass_to(Some(taker));
                 message = Some(Message::DurableGrant(attempt_of(taker), record));
             }
-            Change::Share(sharer) => {
-                self.left.shares -= 1;
+            Change::ReadLease(sharer) => {
+                self.left.read_leases -= 1;
                 record.sharers.insert(sharer);
-                message = Some(Message::Share(attempt_of(sharer), record));
+                message = Some(Message::ReadLease(attempt_of(sharer), record));
             }
-            Change::Recall => {
+            Change::Revocation => {
                 for sharer in std::mem::take(&mut record.sharers).iter() {
                     let sharer = &mut self.workers[sharer];
                     (sharer.is_sharer, sharer.is_attempting) = (false, false);
@@ -158,18 +158,18 @@ impl World {
         let (record, message) = worker.pipeline[0].take()?;
         worker.pipeline.rotate_left(1);
         (worker.unwritten, worker.base, self.truth) = (Some(record), record.value, record.value);
-        self.network.insert(Message::Fact(record));
+        self.network.insert(Message::AfterImage(record));
         message.into_iter().for_each(|message| self.network.insert(message));
         tell!(self, "{tenure}'s entry {record} is durable.");
         Some(())
     }
 
-    pub(super) fn on_write_back(&mut self, fact: Record) -> Option<()> {
-        self.apply_fact(fact);
+    pub(super) fn on_write_back(&mut self, image: Record) -> Option<()> {
+        self.apply_image(image);
         for worker in &mut self.workers {
-            worker.unwritten.take_if(|unwritten| *unwritten == fact);
+            worker.unwritten.take_if(|unwritten| *unwritten == image);
         }
-        tell!(self, "The write-back of {fact} is applied.");
+        tell!(self, "The write-back of {image} is applied.");
         Some(())
     }
 
@@ -186,7 +186,7 @@ impl World {
         Some(())
     }
 
-    /// The journal's tail is the facts in the network.
+    /// The journal's tail is the after-images in the network.
     pub(super) fn retire(&mut self, tenure: Tenure) -> Option<()> {
         require(self.workers[tenure].is_sealed && self.workers[tenure].unwritten.is_none())?;
         self.leader_mut().group.retired.insert(tenure);

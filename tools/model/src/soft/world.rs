@@ -42,12 +42,12 @@ pub(super) struct Attempt {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Message {
     /// A write-back, which is also a lead for anybody's claim.
-    Fact(Record),
+    AfterImage(Record),
     /// A claim's reply, from a leader's memory.
     SoftGrant(Attempt, Grant),
     /// A handoff's grant, or a claim's reply from the log.
     DurableGrant(Attempt, Record),
-    Share(Attempt, Record),
+    ReadLease(Attempt, Record),
     /// A soft grant, sent back by its taker.
     Replay(Record),
 }
@@ -104,10 +104,12 @@ impl State for World {
 
     fn take(&mut self, step: Step) -> Option<()> {
         match step {
-            Step::Deliver(Message::Fact(fact)) => self.on_write_back(fact),
+            Step::Deliver(Message::AfterImage(image)) => self.on_write_back(image),
             Step::Deliver(Message::SoftGrant(attempt, grant)) => self.on_soft_grant(attempt, grant),
             Step::Deliver(Message::DurableGrant(attempt, record)) => self.adopt(attempt, record),
-            Step::Deliver(Message::Share(attempt, record)) => self.on_share(attempt, record),
+            Step::Deliver(Message::ReadLease(attempt, record)) => {
+                self.on_read_lease(attempt, record)
+            }
             Step::Deliver(Message::Replay(record)) => self.on_replay(record),
             Step::Claim { at, attempt, lead } => self.claim(at, attempt, lead),
             Step::ReadRow => self.read_row(),
@@ -226,7 +228,7 @@ impl World {
                 let claim = |lead| Step::Claim { at, attempt: Attempt { tenure, number }, lead };
                 steps.push(claim(None));
                 steps.extend(self.network.iter().filter_map(|message| match message {
-                    Message::Fact(lead) => Some(claim(Some(lead))),
+                    Message::AfterImage(lead) => Some(claim(Some(lead))),
                     _ => None,
                 }));
             }
@@ -238,13 +240,13 @@ impl World {
         self.workers.iter_mut().for_each(Worker::forget_what_it_may);
         let ignores_earlier = self.follows(Rule::EarlierEpochIsIgnored);
         self.network.remove_if(|message| match message {
-            Message::DurableGrant(attempt, _) | Message::Share(attempt, _) => {
+            Message::DurableGrant(attempt, _) | Message::ReadLease(attempt, _) => {
                 !self.workers[attempt.tenure].awaits(attempt)
             }
             Message::SoftGrant(attempt, grant) => {
                 ignores_earlier && grant.epoch < self.clients[attempt.tenure].heard
             }
-            Message::Fact(_) | Message::Replay(_) => false,
+            Message::AfterImage(_) | Message::Replay(_) => false,
         });
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The engine claims that a workflow takes effect when it runs, so the runs that
 //! took effect are replayed in that order, and each must have seen exactly what
-//! the replay does. That covers overdrafts, lost portions and a false "nothing
+//! the replay does. That covers overdrafts, lost escrows and a false "nothing
 //! left". Gets and imports run no user code, so any moment of their calls will do.
 
 use leaseflow_protocol::Value;
@@ -40,7 +40,11 @@ pub(super) fn check_total(
     let runs: Vec<&Run> = runs.iter().copied().filter(|run| !run.counts.is_empty()).collect();
     with_any_import_moment(key, imports.iter().copied(), |import| {
         let due = replay(key, &runs, import)?.pop().and_then(|(_, count)| count);
-        require!(total.and_then(|it| parse(it)) == due, Cut, "{key} is {total:?}, not {due:?}");
+        require!(
+            total.and_then(|it| parse(it)) == due,
+            Snapshot,
+            "{key} is {total:?}, not {due:?}"
+        );
         Ok(())
     })
 }

@@ -23,7 +23,7 @@ pub(super) struct Transaction<'a> {
     pub(super) sent: Moment,
     /// It takes effect before this, if anyone heard of it.
     pub(super) known: Option<Moment>,
-    /// When it ran, or failing that a moment after. Only a clue to which delete it saw.
+    /// When it ran, or failing that a moment after. Only a hint of which delete it saw.
     pub(super) ran: Moment,
     pub(super) reads: Vec<(&'a str, Option<&'a Value>)>,
     pub(super) writes: Vec<(&'a str, Option<&'a Value>)>,

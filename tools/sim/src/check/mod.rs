@@ -2,13 +2,13 @@
 //!
 //! [`ids`] finds each id's one outcome, [`effects`] finds the transactions that
 //! took effect, and [`order`] looks for an order that explains them. [`counters`]
-//! replays those that count, and [`cuts`] judges what backups read.
+//! replays those that count, and [`snapshots`] judges what backups read.
 
 mod counters;
-mod cuts;
 mod effects;
 mod ids;
 mod order;
+mod snapshots;
 #[cfg(test)]
 mod tests;
 
@@ -25,7 +25,7 @@ pub(crate) fn check(history: &History) -> Checked {
     order::check(history, &transactions)?;
     counters::check(history, &transactions)?;
     for snapshot in &history.snapshots {
-        cuts::check(history, &decisions, &transactions, snapshot)?;
+        snapshots::check(history, &decisions, &transactions, snapshot)?;
     }
     check_audits(history)
 }

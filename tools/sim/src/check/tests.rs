@@ -173,7 +173,7 @@ fn an_id_that_was_answered_is_never_again_undecided() {
 
 #[test]
 fn a_cancel_is_not_replayed_before_the_one_that_won_was_sent() {
-    let verdict = |replays: [bool; 2]| {
+    let expiry_reason = |replays: [bool; 2]| {
         let mut history = History::default();
         for replayed in replays {
             let request = history.add_request(Operation::Cancel { id: "id".into() });
@@ -183,8 +183,8 @@ fn a_cancel_is_not_replayed_before_the_one_that_won_was_sent() {
         }
         history.broken()
     };
-    assert_eq!(verdict([false, true]), None);
-    assert_eq!(verdict([true, false]), Some(Property::StrictSerializability));
+    assert_eq!(expiry_reason([false, true]), None);
+    assert_eq!(expiry_reason([true, false]), Some(Property::StrictSerializability));
 }
 
 #[test]

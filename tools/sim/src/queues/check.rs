@@ -19,8 +19,8 @@ const EARLINESS_MS_MAX: u64 = 1200;
 const STANDSTILL_US_MAX: u64 = 20_000 * MS;
 
 impl Log {
-    pub(crate) fn notice_cut(&mut self) {
-        self.excused_from_cuts.push(self.acknowledged.keys().copied().collect());
+    pub(crate) fn notice_snapshot(&mut self) {
+        self.excused_from_snapshots.push(self.acknowledged.keys().copied().collect());
     }
 
     /// `tx.now` comes from the worker's own clock, so it cannot show a timer run by a fast one.
@@ -94,9 +94,10 @@ impl World {
             }
         }
         let has_window = self.clients.id_window_ms.is_some();
-        assert_eq!(self.history.snapshots.len(), log.excused_from_cuts.len());
-        let mut cuts = self.history.snapshots.iter().zip(&log.excused_from_cuts);
-        cuts.try_for_each(|(snapshot, excused)| check_cut(log, has_window, snapshot, excused))
+        assert_eq!(self.history.snapshots.len(), log.excused_from_snapshots.len());
+        let mut snapshots = self.history.snapshots.iter().zip(&log.excused_from_snapshots);
+        snapshots
+            .try_for_each(|(snapshot, excused)| check_snapshot(log, has_window, snapshot, excused))
     }
 
     fn check_timer(&self, log: &Log, place: Place, scheduled: Option<&(String, u64)>) -> Checked {
@@ -115,9 +116,10 @@ impl World {
     }
 }
 
-/// A cut has each event of just the posts that it has, once, unless that was acknowledged by then.
-/// And it has each of their timers, unless it has that timer's outcome, or may have forgotten that.
-fn check_cut(
+/// A snapshot has each event of just the posts that it has, once, unless that was acknowledged by
+/// then. And it has each of their timers, unless it has that timer's outcome, or may have forgotten
+/// that.
+fn check_snapshot(
     log: &Log,
     has_window: bool,
     Snapshot { values, .. }: &Snapshot,
@@ -129,8 +131,12 @@ fn check_cut(
         for (queue, _, body) in messages_in(key.name(), value).expect("the engine wrote it") {
             if TOPICS.contains(&queue) {
                 let (place, _) = parse::<(Place, String)>(&body);
-                require!(events.insert(place), Cut, "it has event {place:?} twice");
-                require!(posted(place.0).is_some(), Cut, "it has event {place:?} without its post");
+                require!(events.insert(place), Snapshot, "it has event {place:?} twice");
+                require!(
+                    posted(place.0).is_some(),
+                    Snapshot,
+                    "it has event {place:?} without its post"
+                );
             } else {
                 timers.push(String::from_utf8_lossy(&body).into_owned());
             }
@@ -139,12 +145,12 @@ fn check_cut(
     for (post, scheduled) in log.posts.iter().filter_map(|it| Some((it, posted(it.number)?))) {
         for place in (0..post.topics.len()).map(|event| (post.number, event)) {
             let is_kept = events.contains(&place) || excused.contains(&place);
-            require!(is_kept, Cut, "it lacks event {place:?}");
+            require!(is_kept, Snapshot, "it lacks event {place:?}");
         }
         for (id, _) in scheduled.iter().flatten().filter(|_| !has_window) {
             let is_kept =
                 values.contains_key(&Key::id(id)) || timers.iter().any(|it| it.contains(id));
-            require!(is_kept, Cut, "it lacks the timer {id}");
+            require!(is_kept, Snapshot, "it lacks the timer {id}");
         }
     }
     Ok(())

@@ -34,8 +34,9 @@ pub(crate) struct Log {
     deliveries: Vec<(usize, u64, String, Place)>,
     /// The events that a consumer has tried to acknowledge, and when it first heard that it had.
     acknowledged: BTreeMap<Place, Option<u64>>,
-    /// For each cut, the events that a consumer had tried to acknowledge by the time it was read.
-    excused_from_cuts: Vec<BTreeSet<Place>>,
+    /// For each snapshot, the events that a consumer had tried to acknowledge by the time it was
+    /// read.
+    excused_from_snapshots: Vec<BTreeSet<Place>>,
     /// The timers that a client has tried to cancel, and those for which it heard that it had.
     cancelling: BTreeSet<String>,
     cancelled: BTreeSet<String>,

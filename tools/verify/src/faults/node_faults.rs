@@ -15,7 +15,7 @@ use super::{CALM, Fault, Injury, Nemesis, TAKEOVER_TIMEOUT};
 /// A second crash comes within this long of the first, or of a start, to land in a recovery.
 const RECOVERY_WINDOW: Duration = Duration::from_millis(800);
 const HANDOFFS_DRAIN: Duration = Duration::from_millis(200);
-const ROSTER_GROUP: &str = "meta";
+const MEMBERSHIP_GROUP: &str = "meta";
 
 impl<'a> Nemesis<'a> {
     pub(super) async fn kill_one(&mut self, role: Role) -> Result<Injury<'a>> {
@@ -29,9 +29,10 @@ impl<'a> Nemesis<'a> {
         Ok(Injury::to(vec![victim], format!("pause {}", victim.name)))
     }
 
-    /// A holder that simply wakes hears from the roster before it can do harm, and the fence goes
-    /// untested. This one wakes in silence, runs the requests that have piled up, and appends them.
-    /// It then hears first from its journal, unless one node leads both that and the roster.
+    /// A holder that simply wakes hears from the membership service before it can do harm, and the
+    /// fence goes untested. This one wakes in silence, runs the requests that have piled up, and
+    /// appends them. It then hears first from its journal, unless one node leads both that and the
+    /// membership service.
     pub(super) async fn stale_holder(&mut self) -> Result<Injury<'a>> {
         let holder = self.aim(Role::Worker).await?;
         let (network, stores) = (&self.testbed.network, self.testbed.nodes(Role::Store));
@@ -47,11 +48,18 @@ impl<'a> Nemesis<'a> {
         holder.resume()?;
         sleep(CALM).await;
         for store in stores {
-            if self.testbed.groups_led_by(store).await?.iter().all(|group| group != ROSTER_GROUP) {
+            if self
+                .testbed
+                .groups_led_by(store)
+                .await?
+                .iter()
+                .all(|group| group != MEMBERSHIP_GROUP)
+            {
                 network.mend(&store.name, &holder.name);
             }
         }
-        let description = format!("pause {}, and wake it deaf to the roster", holder.name);
+        let description =
+            format!("pause {}, and wake it deaf to the membership service", holder.name);
         Ok(Injury::to(vec![holder], description))
     }
 

@@ -7,7 +7,7 @@ use leaseflow_machines::{
     Claim, Directive, Epoch, GrantLimits, Grants, MemoryTable, Records, Sink,
 };
 use leaseflow_protocol::store::{RecordRequest, Request, Shard};
-use leaseflow_protocol::{Fact, Key, Record, Tenure, Token, Version};
+use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Tenure, Version};
 use openraft::storage::RaftStateMachine;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -119,7 +119,7 @@ impl World {
 
     fn raise_floor(&mut self, by: u64) {
         let ((records, table), register) = (&mut self.model, vec![TAKER]);
-        let floor = Token(records.floor().0 + by);
+        let floor = FencingToken(records.floor().0 + by);
         let directive = Directive { register, floor, ..Directive::default() };
         assert!(records.apply_directive(table, &directive));
         assert!(self.machine.applier.write().apply_directive(directive));
@@ -129,31 +129,31 @@ impl World {
         let all =
             (0..).flat_map(|name| [Key::user(&format!("{name}")), Key::id(&format!("{name}"))]);
         let keys = Vec::from_iter(all.filter(|key| key.slot() == usize::from(slot)).take(12));
-        let facts = Vec::from_iter(keys[..6].iter().map(|key| self.next_fact(key, true)));
-        facts.iter().for_each(|fact| self.model.1.offer(&fact.key, &fact.record, true));
+        let images = Vec::from_iter(keys[..6].iter().map(|key| self.next_image(key, true)));
+        images.iter().for_each(|image| self.model.1.offer(&image.key, &image.record, true));
         let places = Place::of_slot(slot)..Place::of_slot(slot + 1);
-        let parcel = Box::new(Parcel { places, facts, records: Records::default() });
+        let parcel = Box::new(Parcel { places, images, records: Records::default() });
         self.machine.applier.write().apply(&Order::Step(Step::Adopt(parcel)), 0, false);
         self.keys.extend(keys);
     }
 
-    fn next_fact(&mut self, key: &Key, has_value: bool) -> Fact {
+    fn next_image(&mut self, key: &Key, has_value: bool) -> AfterImage {
         let last = self.model.1.get(key).map_or(0, |record| record.token.0);
-        let token = Token(self.model.0.floor().0.max(last + 1));
+        let token = FencingToken(self.model.0.floor().0.max(last + 1));
         let value = has_value.then(|| "x".repeat(self.random.random_range(1..40)).into());
-        Fact { key: key.clone(), record: Record { value, token, ..Record::default() } }
+        AfterImage { key: key.clone(), record: Record { value, token, ..Record::default() } }
     }
 
-    fn write_back(&mut self, fact: Fact) {
-        let request = RecordRequest::WriteBack(vec![fact]);
+    fn write_back(&mut self, image: AfterImage) {
+        let request = RecordRequest::WriteBack(vec![image]);
         self.model.0.apply(&mut self.model.1, &request);
         let order = Order::Serve(Request::Records(Shard(0), request));
         self.machine.applier.write().apply(&order, 0, false);
     }
 
     fn write(&mut self, key: &Key) {
-        let fact = self.next_fact(key, true);
-        self.write_back(fact);
+        let image = self.next_image(key, true);
+        self.write_back(image);
     }
 
     fn checkpoint(&self) {
@@ -175,12 +175,12 @@ impl World {
                 let value = Some("late".into());
                 let record = Record { value, version: Version(1), ..Record::default() };
                 if self.model.1.contains_key(&key) {
-                    self.write_back(Fact { key, record });
+                    self.write_back(AfterImage { key, record });
                 }
             }
             kind => {
-                let fact = self.next_fact(&key, kind % 2 == 0);
-                self.write_back(fact);
+                let image = self.next_image(&key, kind % 2 == 0);
+                self.write_back(image);
             }
         }
     }

@@ -6,24 +6,25 @@
 //! is *rehearsed*, in what Calvin calls a reconnaissance run: run in order on copies of the cells, with a guess for each key that they
 //! miss. Each then knows a key of its own, and all are claimed together.
 //!
-//! A rehearsal gives nothing but keys to gather. If it guessed wrong, the real run misses again.
+//! A reconnaissance run gives nothing but keys to gather. If it guessed wrong, the real run misses
+//! again.
 
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{IdWindow, Tenure};
 
-use super::cell::{Cell, Numbering, Run, RunEnd};
+use super::cell::{Cell, Run, RunEnd, SequenceHint};
 use super::perform::{passed_a_limit, perform};
 use super::transaction::Transaction;
 
-pub(super) fn numbering_among<'a>(cells: &'a [Cell], indexes: &[usize]) -> Option<&'a Numbering> {
-    indexes.iter().find_map(|index| cells[*index].numbering.as_deref())
+pub(super) fn sequence_among<'a>(cells: &'a [Cell], indexes: &[usize]) -> Option<&'a SequenceHint> {
+    indexes.iter().find_map(|index| cells[*index].sequence_hint.as_deref())
 }
 
 /// The runs that wait for the first one on a sequence that missed, with the cells of each.
 pub(super) type Chain<'a> = Vec<(&'a mut Run, Vec<usize>)>;
 
 /// A run that turns out to miss nothing is left as it was.
-pub(super) fn rehearse(
+pub(super) fn reconnoitre(
     chain: Chain<'_>,
     cells: &[Cell],
     setting: (Tenure, IdWindow),
@@ -31,9 +32,9 @@ pub(super) fn rehearse(
 ) {
     let mut copies = cells.to_vec();
     for (run, indexes) in chain {
-        let numbering = numbering_among(cells, &indexes);
-        let mut transaction =
-            Transaction::new(&mut copies, &indexes, run.guest).scouting(true, numbering);
+        let sequence_hint = sequence_among(cells, &indexes);
+        let mut transaction = Transaction::new(&mut copies, &indexes, run.escrow_owner)
+            .speculating(true, sequence_hint);
         let answer = perform(&run.submission, setting, &mut transaction, runner);
         if answer.as_ref().is_ok_and(passed_a_limit) {
             // A wrong guess may be what made it endless.
@@ -42,7 +43,8 @@ pub(super) fn rehearse(
         if transaction.has_missed() {
             let wants = transaction.wants();
             let takes_a_number = answer.is_ok() && transaction.writes_a_sequence();
-            run.end = if takes_a_number { RunEnd::Rehearsed(wants) } else { RunEnd::Missed(wants) };
+            run.end =
+                if takes_a_number { RunEnd::Reconnoitred(wants) } else { RunEnd::Missed(wants) };
         }
         if answer.is_ok() {
             transaction.commit();

@@ -10,8 +10,8 @@ use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
-use leaseflow_protocol::roster::View;
 use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request};
 use leaseflow_protocol::{Tenure, Value};
 use serde::de::DeserializeOwned;

@@ -1,22 +1,22 @@
 //! Read leases, for keys that are read everywhere and seldom written.
 //!
-//! A sharer is named in the key's record before its share leaves, so every
+//! A sharer is named in the key's record before its read lease leaves, so every
 //! later holder knows of it. While a record names any, nobody writes the key.
-//! A holder that wants to recalls them, and waits until each has let go or is
+//! A holder that wants to revokes them, and waits until each has let go or is
 //! retired. A paused sharer may go on reading an old value, but what it reads
 //! counts only once its own journal takes an append, and that is sealed.
 
 use leaseflow_protocol::{Key, Record, Stamp, Tenure};
 
-use super::entry::{Lease, Recall, Step};
+use super::entry::{Lease, Revocation, Step};
 use super::table::{Leases, next_version};
 use crate::context::Context;
 use crate::ids::Slot;
-use crate::message::{Ask, AskReply, Message};
+use crate::message::{LeaseReply, LeaseRequest, Message};
 use crate::stats::Counter;
 
 impl Leases {
-    pub(crate) fn share_of(&self, key: &Key) -> Option<&Record> {
+    pub(crate) fn read_lease_of(&self, key: &Key) -> Option<&Record> {
         let entry = &self.cache[self.cache.find(key)?];
         (entry.lease == Lease::Shared).then_some(&entry.record)
     }
@@ -34,26 +34,27 @@ impl Leases {
         });
     }
 
-    pub(super) fn share(&mut self, cx: &mut Context, slot: Slot, ask: Ask) {
-        cx.stats.count(Counter::Shares);
+    pub(super) fn grant_read_lease(&mut self, cx: &mut Context, slot: Slot, request: LeaseRequest) {
+        cx.stats.count(Counter::ReadLeases);
         let sharers = self.cache[slot].record.sharers().iter().copied();
-        let others = sharers.filter(|other| *other != ask.from && !cx.view.is_retired(*other));
-        let sharers = others.chain([ask.from]).collect();
+        let others = sharers.filter(|other| *other != request.from && !cx.view.is_retired(*other));
+        let sharers = others.chain([request.from]).collect();
         self.set_sharers(cx, slot, sharers);
-        let share = self.reply_to(slot, ask, AskReply::Share(self.cache[slot].record.clone()));
-        self.send_once_durable(cx, slot, ask.from, share);
+        let read_lease =
+            self.reply_to(slot, request, LeaseReply::ReadLease(self.cache[slot].record.clone()));
+        self.send_once_durable(cx, slot, request.from, read_lease);
         cx.commit.journal.boundary();
     }
 
-    /// Takes a share that answers the attempt in progress.
-    pub(super) fn handle_share(&mut self, cx: &mut Context, slot: Slot, record: Record) {
+    /// Takes a read lease that answers the attempt in progress.
+    pub(super) fn handle_read_lease(&mut self, cx: &mut Context, slot: Slot, record: Record) {
         let acquisition = self.begin_attempt(cx, slot);
-        if record.stamp() <= acquisition.recalled || record.holder == Some(cx.tenure) {
+        if record.stamp() <= acquisition.revoked || record.holder == Some(cx.tenure) {
             cx.stats.count(Counter::StaleGrants);
             return self.resume(slot, Step::ToAsk);
         }
-        cx.cuts.enter_that_of(&record, &mut cx.commit);
-        self.cache.share(slot, record);
+        cx.snapshots.enter_that_of(&record, &mut cx.commit);
+        self.cache.take_read_lease(slot, record);
         self.end_attempt(slot);
         cx.placement.handle_arrival(&self.cache[slot].key, None, cx.now_ms);
         self.announce(cx, slot, true);
@@ -64,7 +65,7 @@ impl Leases {
 
     /// Lets go at once. A workflow that has already been given the value is
     /// ordered before the coming write, whenever its own append lands.
-    pub(crate) fn handle_recall(
+    pub(crate) fn handle_revocation(
         &mut self,
         cx: &mut Context,
         holder: Tenure,
@@ -72,9 +73,9 @@ impl Leases {
         stamp: Stamp,
     ) {
         if let Some(slot) = self.cache.find(&key) {
-            self.cache.drop_share(slot);
+            self.cache.drop_read_lease(slot);
             if let Some(acquisition) = &mut self.cache[slot].contention_mut().acquisition {
-                acquisition.recalled = acquisition.recalled.max(stamp);
+                acquisition.revoked = acquisition.revoked.max(stamp);
             }
             self.mark_dirty(slot);
         }
@@ -90,13 +91,13 @@ impl Leases {
         }
     }
 
-    pub(super) fn begin_recall(&mut self, cx: &mut Context, slot: Slot) {
+    pub(super) fn begin_revocation(&mut self, cx: &mut Context, slot: Slot) {
         self.count_sharers(cx, slot);
         let entry = &mut self.cache[slot];
-        if entry.contention_mut().recall.is_none() {
-            cx.stats.count(Counter::Recalls);
+        if entry.contention_mut().revocation.is_none() {
+            cx.stats.count(Counter::Revocations);
             let pending = entry.record.sharers().to_vec();
-            entry.contention_mut().recall = Some(Recall { pending, send_at_ms: 0 });
+            entry.contention_mut().revocation = Some(Revocation { pending, send_at_ms: 0 });
         }
         self.mark_dirty(slot);
     }
@@ -104,29 +105,32 @@ impl Leases {
     pub(crate) fn handle_released(&mut self, sharer: Tenure, key: &Key, stamp: Stamp) {
         let slot = self.cache.find(key).filter(|slot| self.cache[*slot].record.stamp() == stamp);
         let Some(slot) = slot else { return };
-        if let Some(recall) = &mut self.cache[slot].contention_mut().recall {
-            recall.pending.retain(|pending| *pending != sharer);
+        if let Some(revocation) = &mut self.cache[slot].contention_mut().revocation {
+            revocation.pending.retain(|pending| *pending != sharer);
         }
         self.mark_dirty(slot);
     }
 
-    pub(super) fn reconcile_recall(&mut self, cx: &mut Context, slot: Slot) {
-        let Some(mut recall) = self.cache[slot].contention_mut().recall.take() else { return };
-        recall.pending.retain(|sharer| *sharer != cx.tenure && !cx.view.is_retired(*sharer));
-        if recall.pending.is_empty() {
+    pub(super) fn reconcile_revocation(&mut self, cx: &mut Context, slot: Slot) {
+        let Some(mut revocation) = self.cache[slot].contention_mut().revocation.take() else {
+            return;
+        };
+        revocation.pending.retain(|sharer| *sharer != cx.tenure && !cx.view.is_retired(*sharer));
+        if revocation.pending.is_empty() {
             self.set_sharers(cx, slot, Box::default());
             cx.commit.journal.boundary();
             return self.announce(cx, slot, true);
         }
-        if cx.now_ms >= recall.send_at_ms {
-            recall.send_at_ms = cx.now_ms + cx.config.ask_timeout_ms;
+        if cx.now_ms >= revocation.send_at_ms {
+            revocation.send_at_ms = cx.now_ms + cx.config.peer_timeout_ms;
             let (key, stamp) = (self.cache[slot].key.clone(), self.cache[slot].record.stamp());
-            for sharer in &recall.pending {
-                // Ahead of its share it would void that, and a stream of writers starve a reader.
-                self.send_once_durable(cx, slot, *sharer, Message::Recall(key.clone(), stamp));
+            for sharer in &revocation.pending {
+                // Ahead of its read lease it would void that, and a stream of writers starve a
+                // reader.
+                self.send_once_durable(cx, slot, *sharer, Message::Revoke(key.clone(), stamp));
             }
         }
-        self.wake_at(cx, recall.send_at_ms, slot);
-        self.cache[slot].contention_mut().recall = Some(recall);
+        self.wake_at(cx, revocation.send_at_ms, slot);
+        self.cache[slot].contention_mut().revocation = Some(revocation);
     }
 }

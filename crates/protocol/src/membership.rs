@@ -1,16 +1,16 @@
 //! Who is in the cluster: the part of the store contract about tenures.
 //!
-//! The roster decides when to give up on a tenure, and sealing its journal is
+//! The membership service decides when to give up on a tenure, and sealing its journal is
 //! what makes that safe. It also carries what every tenure must hear of before
-//! something may happen: a cut, and the horizon of the id window.
+//! something may happen: a snapshot, and the horizon of the id window.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Cut, IdWindow, Tenure};
+use crate::{IdWindow, SnapshotEpoch, Tenure};
 
 /// How many workers are asked whether one can be reached, however many there are.
-const JURORS_MAX: usize = 15;
+const PROBERS_MAX: usize = 15;
 
 /// Numbers deployments from 1. Zero means that nothing is deployed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,14 +42,14 @@ pub struct Profile {
     pub lease_timeout_ms: u32,
 }
 
-/// Why the roster gave up on a tenure.
+/// Why the membership service gave up on a tenure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
+pub enum ExpiryReason {
     /// It stopped renewing.
     Expired,
     /// It missed a renewal, and its address refuses connections.
     Gone,
-    /// It renews, but most of its [`jury`] cannot reach it.
+    /// It renews, but most of its [`probers`] cannot reach it.
     Unreachable,
     /// It renews, but cannot commit, while most other workers can.
     Stalled,
@@ -69,12 +69,13 @@ pub struct Member {
     /// Its worker.
     pub profile: Profile,
     /// `None` while it is live. Otherwise it is waiting to be recovered.
-    pub verdict: Option<Verdict>,
+    #[serde(rename = "verdict")]
+    pub expiry_reason: Option<ExpiryReason>,
     /// The deployment that it last said it serves.
     pub serving: DeploymentId,
 }
 
-/// The roster at one moment.
+/// The membership service at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     /// Rises whenever anything else here changes.
@@ -83,14 +84,16 @@ pub struct View {
     pub members: Vec<Member>,
     /// How many tenures have ever begun.
     pub tenures_begun: u32,
-    /// A few live tenures that somebody cannot reach. Their juries should try them.
+    /// A few live tenures that somebody cannot reach. Their probers should try them.
     pub suspects: Vec<Tenure>,
     /// The code that every worker should serve.
     pub deployment: DeploymentId,
-    /// The latest cut. Every earlier one has ended.
-    pub cut: Cut,
+    /// The latest snapshot. Every earlier one has ended.
+    #[serde(rename = "cut")]
+    pub snapshot: SnapshotEpoch,
     /// Whether somebody is still reading it.
-    pub is_cut_open: bool,
+    #[serde(rename = "is_cut_open")]
+    pub is_snapshot_open: bool,
     /// How long ids are kept.
     pub id_window: IdWindow,
     /// A horizon that every member has heard of. Ids dated before it may be forgotten.
@@ -98,9 +101,9 @@ pub struct View {
 }
 
 impl View {
-    /// Whether `cut` is known to have ended. Once true, it stays true.
-    pub fn has_cut_ended(&self, cut: Cut) -> bool {
-        cut < self.cut || cut == self.cut && !self.is_cut_open
+    /// Whether `snapshot` is known to have ended. Once true, it stays true.
+    pub fn has_snapshot_ended(&self, snapshot: SnapshotEpoch) -> bool {
+        snapshot < self.snapshot || snapshot == self.snapshot && !self.is_snapshot_open
     }
 
     /// The member for `tenure`, unless it is retired or newer than this view.
@@ -109,14 +112,14 @@ impl View {
         Some(&self.members[index])
     }
 
-    /// The members that the roster has not given up on.
+    /// The members that the membership service has not given up on.
     pub fn live(&self) -> impl Iterator<Item = &Member> {
-        self.members.iter().filter(|member| member.verdict.is_none())
+        self.members.iter().filter(|member| member.expiry_reason.is_none())
     }
 
-    /// The [`jury`] of `tenure`.
-    pub fn jury(&self, tenure: Tenure) -> Vec<Tenure> {
-        jury(tenure, self.live().map(|member| member.tenure))
+    /// The [`probers`] of `tenure`.
+    pub fn probers(&self, tenure: Tenure) -> Vec<Tenure> {
+        probers(tenure, self.live().map(|member| member.tenure))
     }
 
     /// Whether `tenure` is known to be retired. Once true, it stays true.
@@ -126,22 +129,22 @@ impl View {
 
     /// Whether `tenure` is known to be retired, or on its way there.
     pub fn has_ended(&self, tenure: Tenure) -> bool {
-        self.member(tenure).map_or(self.is_retired(tenure), |member| member.verdict.is_some())
+        self.member(tenure).map_or(self.is_retired(tenure), |member| member.expiry_reason.is_some())
     }
 }
 
 /// Puts workers in line to look after `tenure`, the lowest first. Each tenure has another line,
 /// and those in it keep their order as others come and go.
-pub fn lot(tenure: Tenure, worker: Tenure) -> u64 {
+pub fn rendezvous_hash(tenure: Tenure, worker: Tenure) -> u64 {
     xxh3_64_with_seed(&worker.0.to_le_bytes(), tenure.0.into())
 }
 
 /// The first few others in line, who speak for all on whether `tenure` can be reached.
-pub fn jury(tenure: Tenure, live: impl Iterator<Item = Tenure>) -> Vec<Tenure> {
+pub fn probers(tenure: Tenure, live: impl Iterator<Item = Tenure>) -> Vec<Tenure> {
     let others = live.filter(|other| *other != tenure);
-    let mut line: Vec<_> = others.map(|other| (lot(tenure, other), other)).collect();
+    let mut line: Vec<_> = others.map(|other| (rendezvous_hash(tenure, other), other)).collect();
     line.sort_unstable();
-    line.into_iter().take(JURORS_MAX).map(|(_, juror)| juror).collect()
+    line.into_iter().take(PROBERS_MAX).map(|(_, prober)| prober).collect()
 }
 
 /// A view, for a worker that has an older one. Whole views for every worker at every change
@@ -173,15 +176,15 @@ pub enum Stall {
     Failing,
 }
 
-/// How a reader stands with the cut that it asked for.
+/// How a reader stands with the snapshot that it asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CutStanding {
-    /// Another reader's cut is open.
+pub enum SnapshotStatus {
+    /// Another reader's snapshot is open.
     Queued,
     /// Some member has yet to enter it.
-    Entering(Cut),
+    Entering(SnapshotEpoch),
     /// Every workflow that is before it is in a journal, or never will be.
-    Entered(Cut),
+    Entered(SnapshotEpoch),
     /// It was ended, or not held in time.
     Ended,
 }
@@ -195,8 +198,8 @@ pub struct Renewal {
     pub revision: u64,
     /// The deployment that it serves.
     pub serving: DeploymentId,
-    /// The latest cut that it has entered, with all that it ran before that durable.
-    pub cut: Cut,
+    /// The latest snapshot that it has entered, with all that it ran before that durable.
+    pub snapshot: SnapshotEpoch,
     /// Tenures that do not answer it. Replaces the list in its last renewal.
     pub silent: Vec<Tenure>,
     /// Tenures whose address refuses its connections.

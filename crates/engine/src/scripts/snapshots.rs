@@ -1,9 +1,9 @@
-//! A cut has whole workflows, all that they read from, and all that was acknowledged.
+//! A snapshot has whole workflows, all that they read from, and all that was acknowledged.
 
+use leaseflow_protocol::membership::SnapshotStatus;
 use leaseflow_protocol::request::{Answer, Operation};
-use leaseflow_protocol::roster::CutStanding;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
-use leaseflow_protocol::{Cut, Key};
+use leaseflow_protocol::{Key, SnapshotEpoch};
 
 use super::packet::Kind;
 use super::world::World;
@@ -14,117 +14,120 @@ use crate::Counter;
 const RENEWAL_MS: u64 = 400;
 
 impl World {
-    fn hold_cut(&mut self, nonce: u64) -> CutStanding {
-        match self.ask(Request::Meta(MetaRequest::HoldCut { nonce, is_stalled: false })) {
-            Reply::Cut(standing) => standing,
-            other => panic!("holding a cut got {other:?}"),
+    fn hold_snapshot(&mut self, nonce: u64) -> SnapshotStatus {
+        match self.ask(Request::Meta(MetaRequest::HoldSnapshot { nonce, is_stalled: false })) {
+            Reply::Snapshot(standing) => standing,
+            other => panic!("holding a snapshot got {other:?}"),
         }
     }
 
     #[track_caller]
-    fn read_cut<const N: usize>(&mut self, keys: [&str; N]) -> [u64; N] {
+    fn read_snapshot<const N: usize>(&mut self, keys: [&str; N]) -> [u64; N] {
         self.wait(RENEWAL_MS);
-        let CutStanding::Entered(cut) = self.hold_cut(1) else { panic!("it is not entered") };
+        let SnapshotStatus::Entered(snapshot) = self.hold_snapshot(1) else {
+            panic!("it is not entered")
+        };
         keys.map(|key| {
             let record = self.record(Key::user(key));
-            record.value_at(cut).map_or(0, |value| serde_json::from_slice(value).unwrap())
+            record.value_at(snapshot).map_or(0, |value| serde_json::from_slice(value).unwrap())
         })
     }
 
-    /// Opens a cut that B hears nothing of, from the roster or in a message.
-    fn open_cut_behind_the_back_of_b(&mut self) {
-        self.hold(B, Kind::Roster);
+    /// Opens a snapshot that B hears nothing of, from the membership service or in a message.
+    fn open_snapshot_behind_the_back_of_b(&mut self) {
+        self.hold(B, Kind::Membership);
         self.hold(B, Kind::Other);
-        self.hold_cut(1);
+        self.hold_snapshot(1);
         self.wait(RENEWAL_MS);
     }
 
     fn let_b_hear(&mut self) {
-        self.release(B, Kind::Roster);
+        self.release(B, Kind::Membership);
         self.release(B, Kind::Other);
     }
 }
 
 #[test]
-fn commits_go_on_while_a_cut_shows_what_came_before() {
+fn commits_go_on_while_a_snapshot_shows_what_came_before() {
     let mut world = World::new();
     world.place(A, "old");
-    world.hold_cut(1);
+    world.hold_snapshot(1);
     world.wait(RENEWAL_MS);
     assert_eq!(world.run(B, "add", &["old", "new"]), [2, 1]);
     assert_eq!(world.run(C, "add", &["old", "new"]), [3, 2]);
-    assert_eq!(world.read_cut(["old", "new"]), [1, 0]);
+    assert_eq!(world.read_snapshot(["old", "new"]), [1, 0]);
 
-    world.ask(Request::Meta(MetaRequest::EndCut { nonce: 1 }));
+    world.ask(Request::Meta(MetaRequest::EndSnapshot { nonce: 1 }));
     world.wait(RENEWAL_MS);
     world.run(C, "add", &["old"]);
     world.wait(RENEWAL_MS);
-    assert_eq!(world.record(Key::user("old")).past(), None);
+    assert_eq!(world.record(Key::user("old")).before_image(), None);
 }
 
 #[test]
-fn rule_13_a_record_takes_its_cut_to_whoever_claims_it() {
-    // The key must go through the store: a grant, like any message, would carry the cut itself.
+fn rule_13_a_record_takes_its_snapshot_to_whoever_claims_it() {
+    // The key must go through the store: a grant, like any message, would carry the snapshot
+    // itself.
     let mut world = World::with(|config| config.idle_timeout_ms = 50);
-    world.open_cut_behind_the_back_of_b();
+    world.open_snapshot_behind_the_back_of_b();
     assert_eq!(world.run(A, "add", &["cause"]), [1]);
     world.wait(RENEWAL_MS);
     assert_eq!(world.run(B, "add", &["cause", "effect"]), [2, 1]);
     assert_eq!(world.count(Counter::Handoffs), 0);
     world.let_b_hear();
-    assert_eq!(world.read_cut(["cause", "effect"]), [0, 0]);
+    assert_eq!(world.read_snapshot(["cause", "effect"]), [0, 0]);
 }
 
 #[test]
-fn a_cut_waits_for_a_workflow_that_began_before_it() {
+fn a_snapshot_waits_for_a_workflow_that_began_before_it() {
     for slow in [Kind::Results, Kind::Append] {
         let mut world = World::new();
         world.hold(A, slow);
         world.start(A, "add", &["x", "y"]);
-        world.hold_cut(1);
+        world.hold_snapshot(1);
         world.wait(RENEWAL_MS);
-        assert_eq!(world.hold_cut(1), CutStanding::Entering(Cut(1)));
+        assert_eq!(world.hold_snapshot(1), SnapshotStatus::Entering(SnapshotEpoch(1)));
         world.release(A, slow);
-        assert_eq!(world.read_cut(["x", "y"]), [1, 1]);
+        assert_eq!(world.read_snapshot(["x", "y"]), [1, 1]);
     }
 }
 
 #[test]
-fn a_cut_waits_for_a_paused_worker_until_it_is_retired() {
+fn a_snapshot_waits_for_a_paused_worker_until_it_is_retired() {
     let mut world = World::new();
     world.place(A, "x");
     world.hold(A, Kind::Append);
     world.start(A, "add", &["x", "y"]);
     world.pause(A);
-    world.hold_cut(1);
+    world.hold_snapshot(1);
     world.wait(RENEWAL_MS);
-    assert_eq!(world.hold_cut(1), CutStanding::Entering(Cut(1)));
+    assert_eq!(world.hold_snapshot(1), SnapshotStatus::Entering(SnapshotEpoch(1)));
     world.wait(FAILOVER_MS);
-    assert_eq!(world.read_cut(["x", "y"]), [1, 0]);
+    assert_eq!(world.read_snapshot(["x", "y"]), [1, 0]);
     world.resume(A);
     world.release(A, Kind::Append);
-    assert_eq!(world.read_cut(["x", "y"]), [1, 0]);
+    assert_eq!(world.read_snapshot(["x", "y"]), [1, 0]);
 }
 
 #[test]
-fn a_reader_that_goes_quiet_loses_its_cut_to_the_next() {
+fn a_reader_that_goes_quiet_loses_its_snapshot_to_the_next() {
     let mut world = World::new();
-    world.hold_cut(1);
-    assert_eq!(world.hold_cut(2), CutStanding::Queued);
+    world.hold_snapshot(1);
+    assert_eq!(world.hold_snapshot(2), SnapshotStatus::Queued);
     world.wait(6000);
-    assert_eq!(world.hold_cut(1), CutStanding::Ended);
-    assert_eq!(world.hold_cut(2), CutStanding::Entering(Cut(2)));
+    assert_eq!(world.hold_snapshot(1), SnapshotStatus::Ended);
+    assert_eq!(world.hold_snapshot(2), SnapshotStatus::Entering(SnapshotEpoch(2)));
 }
 
 #[test]
-fn small_writes_over_large_pasts_do_not_make_an_entry_that_the_store_would_refuse() {
+fn small_writes_over_large_before_images_do_not_make_an_entry_that_the_store_would_refuse() {
     const ENTRY_BYTES_MAX: usize = 1 << 18;
     let mut world = World::with(|config| {
         (config.executors, config.entry_bytes_max) = (1, ENTRY_BYTES_MAX);
     });
     let keys: Vec<String> = (0..100).map(|number| number.to_string()).collect();
     keys.iter().for_each(|key| drop(world.run(A, "bloat", &[key])));
-    world.hold_cut(1);
+    world.hold_snapshot(1);
     world.wait(RENEWAL_MS);
     let adds: Vec<_> = keys.iter().map(|key| world.submit(A, "add", &[key], None)).collect();
     world.settle();
@@ -133,7 +136,7 @@ fn small_writes_over_large_pasts_do_not_make_an_entry_that_the_store_would_refus
 }
 
 #[test]
-fn an_import_that_would_keep_too_many_large_pasts_waits_for_the_cut_to_end() {
+fn an_import_that_would_keep_too_many_large_before_images_waits_for_the_snapshot_to_end() {
     let mut world = World::new();
     let keys: Vec<String> = (0..200).map(|number| number.to_string()).collect();
     keys.iter().for_each(|key| drop(world.run(A, "bloat", &[key])));
@@ -143,13 +146,13 @@ fn an_import_that_would_keep_too_many_large_pasts_waits_for_the_cut_to_end() {
         world.wait(RENEWAL_MS);
         world.answer(ticket).cloned()
     };
-    world.hold_cut(1);
+    world.hold_snapshot(1);
     world.wait(RENEWAL_MS);
     assert!(matches!(import(&mut world, "few", &keys[..10]), Some(Answer::Decided { .. })));
     assert!(matches!(import(&mut world, "all", &keys), Some(Answer::Unknown(_))));
     assert_eq!((world.stored("0"), world.stored("199")), (7, 1));
 
-    world.ask(Request::Meta(MetaRequest::EndCut { nonce: 1 }));
+    world.ask(Request::Meta(MetaRequest::EndSnapshot { nonce: 1 }));
     world.wait(RENEWAL_MS);
     assert!(matches!(import(&mut world, "all", &keys), Some(Answer::Decided { .. })));
     assert_eq!(world.stored("199"), 7);
@@ -157,12 +160,12 @@ fn an_import_that_would_keep_too_many_large_pasts_waits_for_the_cut_to_end() {
 }
 
 #[test]
-fn a_reader_that_has_stalled_keeps_its_cut_until_another_wants_one() {
+fn a_reader_that_has_stalled_keeps_its_snapshot_until_another_wants_one() {
     let mut world = World::new();
-    world.ask(Request::Meta(MetaRequest::HoldCut { nonce: 1, is_stalled: true }));
-    assert_eq!(world.hold_cut(1), CutStanding::Entering(Cut(1)));
-    assert_eq!(world.hold_cut(2), CutStanding::Queued);
-    world.ask(Request::Meta(MetaRequest::HoldCut { nonce: 1, is_stalled: true }));
-    assert_eq!(world.hold_cut(2), CutStanding::Entering(Cut(2)));
-    assert_eq!(world.hold_cut(1), CutStanding::Queued);
+    world.ask(Request::Meta(MetaRequest::HoldSnapshot { nonce: 1, is_stalled: true }));
+    assert_eq!(world.hold_snapshot(1), SnapshotStatus::Entering(SnapshotEpoch(1)));
+    assert_eq!(world.hold_snapshot(2), SnapshotStatus::Queued);
+    world.ask(Request::Meta(MetaRequest::HoldSnapshot { nonce: 1, is_stalled: true }));
+    assert_eq!(world.hold_snapshot(2), SnapshotStatus::Entering(SnapshotEpoch(2)));
+    assert_eq!(world.hold_snapshot(1), SnapshotStatus::Queued);
 }

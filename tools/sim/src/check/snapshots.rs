@@ -1,4 +1,4 @@
-//! A cut holds just what some of the workflows wrote, taken in the order that they ran.
+//! A snapshot holds just what some of the workflows wrote, taken in the order that they ran.
 //!
 //! Those are the ones that were acknowledged before it began, the ones whose
 //! ids or values it shows, and all that any of them read from.
@@ -35,7 +35,7 @@ pub(super) fn check(
             }
         };
         let has_id = history.requests[request].id().is_none_or(|id| has(snapshot, id));
-        require!(has_id, Cut, "it needs {writer:?}, but lacks the id of request {request}");
+        require!(has_id, Snapshot, "it needs {writer:?}, but lacks the id of request {request}");
     }
     let value = |key: &str| snapshot.values.get(&Key::user(key));
     for key in COUNTERS {
@@ -46,11 +46,11 @@ pub(super) fn check(
         let is_imported = matches!(value(key).and_then(writer_of), Some(Writer::Import(_)))
             && !runs.iter().any(|run| overwrote(run, key, value(key)));
         let found = value(key);
-        require!(found == written || is_imported, Cut, "{key} is {found:?}, after {run:?}");
+        require!(found == written || is_imported, Snapshot, "{key} is {found:?}, after {run:?}");
     }
     for (key, _) in imports.iter().flat_map(|import| &import.writes) {
         let is_kept = value(key).is_some() || COUNTERS.contains(key);
-        require!(is_kept, Cut, "{key} is missing from an import that it has");
+        require!(is_kept, Snapshot, "{key} is missing from an import that it has");
     }
     Ok(())
 }
@@ -64,7 +64,11 @@ fn included(
     let mut pending: Vec<Writer> = values.filter_map(|(_, value)| writer_of(value)).collect();
     for (id, decision) in decisions {
         let is_due = decision.known < snapshot.began;
-        require!(has(snapshot, id) || !is_due, Cut, "it lacks {id}, which was answered before it");
+        require!(
+            has(snapshot, id) || !is_due,
+            Snapshot,
+            "it lacks {id}, which was answered before it"
+        );
         if has(snapshot, id) {
             let is_import = matches!(history.requests[decision.request], Operation::Import { .. });
             let import = is_import.then_some(Writer::Import(decision.request));

@@ -4,7 +4,7 @@
 //! it. Anyone may do that, at the same time as anyone else. The cost follows
 //! the tail, never the number of keys held.
 
-use leaseflow_protocol::{Fact, Key, Record, Tenure};
+use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 use std::mem;
 
 use leaseflow_protocol::store::{
@@ -12,7 +12,7 @@ use leaseflow_protocol::store::{
 };
 
 use crate::calls::{CallId, RetriedCalls};
-use crate::commit::{CALL_BYTES_MAX, CALL_KEYS_MAX, Entry, fact_bytes};
+use crate::commit::{CALL_BYTES_MAX, CALL_KEYS_MAX, Entry, image_bytes};
 use crate::ids::Map;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,19 +30,19 @@ enum Step {
 
 /// Writes one journal back, up to where it ends when it is first read.
 ///
-/// Send what [`Settlement::poll`] gives, hand each result to
-/// [`Settlement::handle`], and poll again, if need be after a short pause.
-pub struct Settlement {
+/// Send what [`Redo::poll`] gives, hand each result to
+/// [`Redo::handle`], and poll again, if need be after a short pause.
+pub struct Redo {
     tenure: Tenure,
     layout: Layout,
     retires: bool,
     step: Step,
-    /// The last fact about each key, of those read so far.
-    facts: Map<Key, Record>,
+    /// The last after-image about each key, of those read so far.
+    images: Map<Key, Record>,
     calls: RetriedCalls,
 }
 
-impl Settlement {
+impl Redo {
     /// Leaves the tenure undisturbed.
     pub fn new(tenure: Tenure, layout: Layout) -> Self {
         let first = JournalRequest::Read { after: Sequence::default() };
@@ -55,11 +55,12 @@ impl Settlement {
     }
 
     fn starting_with(first: JournalRequest, step: Step, tenure: Tenure, layout: Layout) -> Self {
-        // One call at a time, so that a shard has the facts before it is told to retire the tenure.
+        // One call at a time, so that a shard has the after-images before it is told to retire the
+        // tenure.
         let mut calls = RetriedCalls::new(1);
         calls.push(Request::Journal(tenure, first));
         let retires = step == Step::Sealing;
-        Self { tenure, layout, retires, step, facts: Map::default(), calls }
+        Self { tenure, layout, retires, step, images: Map::default(), calls }
     }
 
     /// Whether there is nothing left to do.
@@ -101,8 +102,9 @@ impl Settlement {
                 let read = entries.last().map_or(end, |(sequence, _)| *sequence);
                 let entries = entries.iter().map(|(_, entry)| Entry::decode(entry));
                 for entry in entries.collect::<Option<Vec<_>>>()? {
-                    self.facts
-                        .extend(entry.into_facts().into_iter().map(|fact| (fact.key, fact.record)));
+                    self.images.extend(
+                        entry.into_images().into_iter().map(|image| (image.key, image.record)),
+                    );
                 }
                 self.read_on(read, end);
             }
@@ -121,7 +123,8 @@ impl Settlement {
         self.step = Step::WritingBack { end };
         self.write_back();
         if self.retires {
-            // Each shard frees the tenure's keys only after it has their last facts (rule 4).
+            // Each shard frees the tenure's keys only after it has their last after-images (rule
+            // 4).
             for shard in self.layout.shards() {
                 self.calls.push(Request::Records(shard, RecordRequest::Retire(self.tenure)));
             }
@@ -130,15 +133,15 @@ impl Settlement {
 
     fn write_back(&mut self) {
         let mut batches = vec![(Vec::new(), 0); self.layout.shards().len()];
-        let mut send = |shard, facts| {
-            self.calls.push(Request::Records(shard, RecordRequest::WriteBack(facts)))
+        let mut send = |shard, images| {
+            self.calls.push(Request::Records(shard, RecordRequest::WriteBack(images)))
         };
-        for (key, record) in mem::take(&mut self.facts) {
+        for (key, record) in mem::take(&mut self.images) {
             let shard = self.layout.shard_of(&key);
             let (batch, bytes) = &mut batches[usize::from(shard.0)];
-            let fact = Fact { key, record };
-            *bytes += fact_bytes(&fact);
-            batch.push(fact);
+            let image = AfterImage { key, record };
+            *bytes += image_bytes(&image);
+            batch.push(image);
             if batch.len() >= CALL_KEYS_MAX || *bytes >= CALL_BYTES_MAX {
                 send(shard, mem::take(batch));
                 *bytes = 0;

@@ -7,11 +7,11 @@
 //! - Once a later epoch is heard of, no grant of an earlier one is accepted. So when all that
 //!   was kept has been replayed, the client can *conclude* that there will be no more (S7).
 //!
-//! Each tenure must claim through one keeper only, since that concludes for it.
+//! Each tenure must claim through one replay queue only, since that concludes for it.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use leaseflow_protocol::{Fact, Key, Tenure};
+use leaseflow_protocol::{AfterImage, Key, Tenure};
 
 use super::grants::{SoftAnswer, SoftReply};
 use super::{Epoch, Replay};
@@ -21,19 +21,19 @@ const GRANT_OVERHEAD_BYTES: usize = 32;
 
 /// The grants that one client may have to replay to one group.
 #[derive(Clone, Debug, Default)]
-pub struct Keeper {
+pub struct ReplayQueue {
     /// The latest that it has heard of.
     epoch: Epoch,
     /// All that it has claimed for, since one that has ended is awaited until it is retired.
     tenures: BTreeSet<Tenure>,
     /// The grants of `epoch`, reply by reply, each with a number above all of theirs.
-    kept: VecDeque<(u64, Vec<Fact>)>,
+    kept: VecDeque<(u64, Vec<AfterImage>)>,
     /// Those of earlier epochs.
-    unreplayed: VecDeque<Fact>,
+    unreplayed: VecDeque<AfterImage>,
     owes_conclusion: bool,
 }
 
-impl Keeper {
+impl ReplayQueue {
     /// The latest that it has heard of.
     pub fn epoch(&self) -> Epoch {
         self.epoch
@@ -65,7 +65,7 @@ impl Keeper {
         let mut grants = Vec::with_capacity(keys.len());
         for (key, answer) in keys.iter().zip(&reply.answers) {
             if let SoftAnswer::Granted(record) = answer {
-                grants.push(Fact { key: key.clone(), record: record.clone() });
+                grants.push(AfterImage { key: key.clone(), record: record.clone() });
             }
         }
         if !grants.is_empty() {
@@ -80,7 +80,7 @@ impl Keeper {
             return None;
         }
         let mut bytes = 0;
-        let grants = self.unreplayed.iter().take_while(|Fact { key, record }| {
+        let grants = self.unreplayed.iter().take_while(|AfterImage { key, record }| {
             let has_room = bytes <= bytes_max;
             bytes += GRANT_OVERHEAD_BYTES + key.encoded().len() + record.value_bytes();
             has_room

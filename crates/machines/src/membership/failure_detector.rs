@@ -1,0 +1,136 @@
+//! Deciding when to give up on a tenure.
+//!
+//! Giving up on a worker that is only slow makes more work for all, and so more slow workers.
+//! The two can be told apart only afterwards, so the membership service learns from false alarms:
+//! renewals that came late, stalls that ended and accusations that were withdrawn. Each earns
+//! *grace period*, which delays expiries and wears off. Where all is punctual there is none, and a
+//! worker that stops is given just its lease.
+
+use std::mem;
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::membership::{ExpiryReason, Stall, probers};
+
+use super::{MemberState, Membership, RENEWAL_MISSED_MS};
+
+/// The least time between two `Unreachable` expiries, in which reports can catch up with the first.
+const UNREACHABLE_GAP_MS: u64 = 1000;
+/// Two renewals missed.
+const AWAITED_QUIET_MS_MAX: u64 = 500;
+/// TCP doubles its pause at each loss, so this outlasts two more.
+const GRACE_PER_LATE_MS: u64 = 4;
+const GRACE_LEASES_MAX: u64 = 4;
+/// Everyone is given the grace period that more than one worker in this many has earned.
+const WORKERS_PER_STRAGGLER: usize = 16;
+
+impl MemberState {
+    fn lease_ms(&self) -> u64 {
+        self.member.profile.lease_timeout_ms.into()
+    }
+
+    pub(super) fn hear(&mut self, clock_ms: u64) {
+        let gap_ms = clock_ms - mem::replace(&mut self.renewed_ms, clock_ms);
+        self.grace_ms = self.grace_ms.saturating_sub(gap_ms / 2);
+        self.earn_grace(gap_ms.saturating_sub(self.lease_ms() / 4));
+    }
+
+    pub(super) fn hear_stall(&mut self, stall: Option<Stall>, clock_ms: u64) {
+        match (mem::replace(&mut self.stall, stall), stall) {
+            (None, _) => self.stalled_ms = clock_ms,
+            (Some(_), None) => self.earn_grace(clock_ms - self.stalled_ms),
+            (Some(_), Some(_)) => {}
+        }
+    }
+
+    /// A worker that could not reach it has done so after all.
+    pub(super) fn hear_refutation(&mut self, clock_ms: u64) {
+        self.accused_ms = clock_ms;
+        self.earn_grace(self.lease_ms() / 4);
+    }
+
+    fn earn_grace(&mut self, late_ms: u64) {
+        let earned_ms = (GRACE_PER_LATE_MS * late_ms).min(GRACE_LEASES_MAX * self.lease_ms());
+        self.grace_ms = self.grace_ms.max(earned_ms);
+    }
+}
+
+impl Membership {
+    /// Passes the expiries that time and the standing accusations call for.
+    pub(crate) fn judge(&mut self) {
+        let grace_ms = self.common_grace_ms();
+        self.give_up_on_all(ExpiryReason::Expired, |membership, state| {
+            membership.quiet_ms(state) >= state.lease_ms() + state.grace_ms.max(grace_ms)
+        });
+        self.excuse_stalls_in_an_outage();
+        self.give_up_on_all(ExpiryReason::Stalled, |membership, state| {
+            let patience_ms = match state.stall {
+                None => return false,
+                Some(Stall::Failing) => state.lease_ms() * 3 / 4,
+                // By now its journal's group is sick, and a new tenure may get another.
+                Some(Stall::Waiting) => state.lease_ms() * 5 / 2,
+            };
+            membership.clock_ms >= state.stalled_ms + patience_ms + state.grace_ms.max(grace_ms)
+        });
+        if self.clock_ms >= self.next_unreachable_ms
+            && let Some(tenure) = self.most_unreachable(grace_ms)
+        {
+            self.give_up_on(tenure, ExpiryReason::Unreachable);
+            self.next_unreachable_ms = self.clock_ms + UNREACHABLE_GAP_MS;
+        }
+    }
+
+    /// A record group grants nothing while it awaits these, so they are given less time.
+    pub(crate) fn judge_awaited(&mut self, awaited: &[Tenure], waited_ms: u64) {
+        let common_grace_ms = self.common_grace_ms();
+        self.give_up_on_all(ExpiryReason::Awaited, |membership, state| {
+            let grace_ms = state.grace_ms.max(common_grace_ms);
+            awaited.contains(&state.member.tenure)
+                && (membership.quiet_ms(state) >= AWAITED_QUIET_MS_MAX + grace_ms
+                    || waited_ms >= state.lease_ms() + grace_ms)
+        });
+    }
+
+    /// One worker that is late says nothing about the others. Several do.
+    fn common_grace_ms(&self) -> u64 {
+        let mut graces_ms: Vec<_> = self.live().map(|state| state.grace_ms).collect();
+        let stragglers = graces_ms.len().div_ceil(WORKERS_PER_STRAGGLER);
+        graces_ms.retain(|grace_ms| *grace_ms > 0);
+        graces_ms.sort_unstable();
+        graces_ms.into_iter().nth_back(stragglers).unwrap_or(0)
+    }
+
+    fn give_up_on_all(
+        &mut self,
+        expiry_reason: ExpiryReason,
+        is_due: impl Fn(&Self, &MemberState) -> bool,
+    ) {
+        let due = self.live().filter(|state| is_due(self, state));
+        for tenure in due.map(|state| state.member.tenure).collect::<Vec<_>>() {
+            self.give_up_on(tenure, expiry_reason);
+        }
+    }
+
+    /// A stalled tenure's keys are no use to anyone. But if most are stalled, the store has failed.
+    fn excuse_stalls_in_an_outage(&mut self) {
+        if 2 * self.live().filter(|state| state.stall.is_some()).count() > self.live().count() {
+            self.members.values_mut().for_each(|state| state.stalled_ms = self.clock_ms);
+        }
+    }
+
+    /// Ties go against the youngest, so a worker that keeps rejoining unseats nobody.
+    fn most_unreachable(&self, grace_ms: u64) -> Option<Tenure> {
+        let is_unreachable = |state: &&MemberState| {
+            self.quiet_ms(state) < RENEWAL_MISSED_MS
+                && self.clock_ms >= state.accused_ms + state.grace_ms.max(grace_ms)
+                && self.is_unreachable(state.member.tenure)
+        };
+        self.suspects().into_iter().find(is_unreachable).map(|state| state.member.tenure)
+    }
+
+    fn is_unreachable(&self, tenure: Tenure) -> bool {
+        let probers = probers(tenure, self.live().map(|state| state.member.tenure));
+        let accusers =
+            probers.iter().filter(|prober| self.members[prober].silent.contains(&tenure));
+        2 * accusers.count() > probers.len()
+    }
+}

@@ -1,0 +1,285 @@
+//! The list of tenures, and what each last said of itself and of the others.
+//!
+//! The membership service keeps its own clock, which only runs while requests reach it. So
+//! neither an outage of the store nor a jump of the wall clock expires anybody.
+//! An expiry is final, and a tenure that has one accuses nobody.
+
+mod failure_detector;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::mem;
+
+use leaseflow_protocol::membership::{
+    Changes, DeploymentId, ExpiryReason, Member, Profile, Renewal, SnapshotStatus, Stall, View,
+};
+use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure};
+use serde::{Deserialize, Serialize};
+
+use crate::horizon::Horizon;
+use crate::snapshots::Snapshots;
+
+/// The most that one request moves the clock: a little more than the time between renewals.
+const CLOCK_STEP_MS_MAX: u64 = 250;
+/// A tenure that has been quiet this long has missed a renewal.
+const RENEWAL_MISSED_MS: u64 = 300;
+/// Suspects are pinged. If a congested network made suspects of all, that would keep it so.
+const SUSPECTS_MAX: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Membership {
+    members: BTreeMap<Tenure, MemberState>,
+    tenures_begun: u32,
+    deployment: DeploymentId,
+    revision: u64,
+    clock_ms: u64,
+    last_wall_ms: u64,
+    next_unreachable_ms: u64,
+    snapshots: Snapshots,
+    horizon: Horizon,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct MemberState {
+    member: Member,
+    /// The revision that last changed `member`.
+    changed_in: u64,
+    nonce: u64,
+    renewed_ms: u64,
+    /// The extra time that it has earned by being slow rather than lost.
+    grace_ms: u64,
+    stall: Option<Stall>,
+    /// Since when it has been unable to commit, not counting outages that stalled most others too.
+    stalled_ms: u64,
+    /// It runs nothing more on a view older than this.
+    revision: u64,
+    /// All that it will ever commit from before this snapshot is in its journal.
+    snapshot: SnapshotEpoch,
+    /// Those that it cannot reach, in order. All were live when it said so.
+    silent: Vec<Tenure>,
+    /// How many seats have this one in `silent`.
+    accusers: usize,
+    /// Since when it has had some, and none has taken it back.
+    accused_ms: u64,
+}
+
+impl MemberState {
+    fn is_live(&self) -> bool {
+        self.member.expiry_reason.is_none()
+    }
+}
+
+/// A member that was given up on still counts: it can commit until it is sealed.
+fn all_have_heard(members: &BTreeMap<Tenure, MemberState>, revision: u64) -> bool {
+    members.values().all(|state| state.revision >= revision)
+}
+
+impl Membership {
+    pub(crate) fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub(crate) fn view(&self) -> View {
+        self.view_since(0)
+    }
+
+    pub(crate) fn changes_since(&self, revision: u64) -> Changes {
+        Changes { view: self.view_since(revision), tenures: self.members.keys().copied().collect() }
+    }
+
+    fn view_since(&self, revision: u64) -> View {
+        let changed = self.members.values().filter(|state| state.changed_in > revision);
+        let (snapshot, is_snapshot_open) = self.snapshots.latest();
+        View {
+            revision: self.revision,
+            members: changed.map(|state| state.member.clone()).collect(),
+            tenures_begun: self.tenures_begun,
+            suspects: self.suspects().iter().map(|state| state.member.tenure).collect(),
+            deployment: self.deployment,
+            snapshot,
+            is_snapshot_open,
+            id_window: self.horizon.window,
+            forget_ids_before_ms: self.horizon.forget_before_ms,
+        }
+    }
+
+    /// The most accused first.
+    fn suspects(&self) -> Vec<&MemberState> {
+        let mut suspects: Vec<_> = self.live().filter(|state| state.accusers > 0).collect();
+        suspects.sort_by_key(|state| Reverse((state.accusers, state.member.tenure)));
+        suspects.truncate(SUSPECTS_MAX);
+        suspects
+    }
+
+    pub(crate) fn advance_clock(&mut self, wall_ms: u64) {
+        self.clock_ms += wall_ms.saturating_sub(self.last_wall_ms).min(CLOCK_STEP_MS_MAX);
+        self.last_wall_ms = wall_ms;
+        self.change_snapshots(Snapshots::expire);
+        let has_seen = |revision| all_have_heard(&self.members, revision);
+        self.horizon.advance((wall_ms, self.clock_ms), has_seen, &mut self.revision);
+    }
+
+    pub(crate) fn is_heard(&self, revision: u64) -> bool {
+        all_have_heard(&self.members, revision)
+    }
+
+    pub(crate) fn set_id_window(&mut self, window: IdWindow, seen: u64) {
+        self.horizon.set(window, seen, self.clock_ms, &mut self.revision);
+    }
+
+    pub(crate) fn hold_snapshot(&mut self, nonce: u64, is_stalled: bool) -> SnapshotStatus {
+        let entered = self.members.values().map(|state| state.snapshot).min();
+        self.change_snapshots(|snapshots, clock_ms| {
+            snapshots.hold(nonce, is_stalled, entered, clock_ms)
+        })
+    }
+
+    pub(crate) fn end_snapshot(&mut self, nonce: u64) {
+        self.change_snapshots(|snapshots, _| snapshots.end(nonce));
+    }
+
+    fn change_snapshots<T>(&mut self, change: impl FnOnce(&mut Snapshots, u64) -> T) -> T {
+        let before = self.snapshots.latest();
+        let result = change(&mut self.snapshots, self.clock_ms);
+        self.revision += u64::from(self.snapshots.latest() != before);
+        result
+    }
+
+    /// Makes a new deployment current, and returns its id.
+    pub(crate) fn next_deployment(&mut self) -> DeploymentId {
+        self.deployment.0 += 1;
+        self.revision += 1;
+        self.deployment
+    }
+
+    /// `None` if every id has been used.
+    pub(crate) fn begin(&mut self, profile: Profile, nonce: u64) -> Option<Tenure> {
+        let is_here =
+            |state: &&MemberState| state.member.profile.peer_address == profile.peer_address;
+        if let Some(state) =
+            self.members.values().filter(is_here).find(|state| state.nonce == nonce)
+        {
+            // Or a tenure whose reply was slow would expire before its worker had heard of it.
+            let tenure = state.member.tenure;
+            self.members.get_mut(&tenure)?.hear(self.clock_ms);
+            return Some(tenure);
+        }
+        self.tenures_begun = self.tenures_begun.checked_add(1)?;
+        let replaced = self.live().find(is_here).map(|state| state.member.tenure);
+        if let Some(replaced) = replaced {
+            self.give_up_on(replaced, ExpiryReason::Replaced);
+        }
+        let tenure = Tenure(self.tenures_begun);
+        let member =
+            Member { tenure, profile, expiry_reason: None, serving: DeploymentId::default() };
+        self.revision += 1;
+        // It starts from a view that is at least this new.
+        let (renewed_ms, revision, (snapshot, _)) =
+            (self.clock_ms, self.revision, self.snapshots.latest());
+        let state = MemberState {
+            member,
+            changed_in: revision,
+            nonce,
+            renewed_ms,
+            grace_ms: 0,
+            stall: None,
+            stalled_ms: 0,
+            revision,
+            snapshot,
+            silent: vec![],
+            accusers: 0,
+            accused_ms: 0,
+        };
+        self.members.insert(tenure, state);
+        Some(tenure)
+    }
+
+    pub(crate) fn renew(&mut self, renewal: Renewal) {
+        let Renewal { tenure, revision, serving, snapshot, mut silent, gone, stall } = renewal;
+        let Some(state) = self.members.get_mut(&tenure).filter(|state| state.is_live()) else {
+            return;
+        };
+        state.hear(self.clock_ms);
+        (state.revision, state.snapshot) =
+            (state.revision.max(revision), state.snapshot.max(snapshot));
+        state.hear_stall(stall, self.clock_ms);
+        if mem::replace(&mut state.member.serving, serving) != serving {
+            self.revision += 1;
+            state.changed_in = self.revision;
+        }
+        for other in gone {
+            if self
+                .members
+                .get(&other)
+                .is_some_and(|state| self.quiet_ms(state) >= RENEWAL_MISSED_MS)
+            {
+                self.give_up_on(other, ExpiryReason::Gone);
+            }
+        }
+        silent.retain(|other| {
+            *other != tenure && self.members.get(other).is_some_and(MemberState::is_live)
+        });
+        silent.sort_unstable();
+        silent.dedup();
+        for accused in self.replace_accusations(tenure, silent.clone()) {
+            if let Some(state) =
+                self.members.get_mut(&accused).filter(|_| !silent.contains(&accused))
+            {
+                state.hear_refutation(self.clock_ms);
+            }
+        }
+    }
+
+    /// Does nothing unless `tenure` is live.
+    pub(crate) fn give_up_on(&mut self, tenure: Tenure, expiry_reason: ExpiryReason) {
+        let Some(state) = self.members.get_mut(&tenure).filter(|state| state.is_live()) else {
+            return;
+        };
+        state.member.expiry_reason = Some(expiry_reason);
+        self.revision += 1;
+        state.changed_in = self.revision;
+        self.replace_accusations(tenure, Vec::new());
+    }
+
+    pub(crate) fn is_retired(&self, tenure: Tenure) -> bool {
+        (1..=self.tenures_begun).contains(&tenure.0) && !self.members.contains_key(&tenure)
+    }
+
+    pub(crate) fn retire(&mut self, tenure: Tenure) {
+        if self.members.get(&tenure).is_some_and(|state| !state.is_live()) {
+            self.members.remove(&tenure);
+            self.revision += 1;
+        }
+    }
+
+    /// Gives those that `accuser` had accused before.
+    fn replace_accusations(&mut self, accuser: Tenure, silent: Vec<Tenure>) -> Vec<Tenure> {
+        let Some(state) = self.members.get_mut(&accuser) else { return Vec::new() };
+        let withdrawn = mem::replace(&mut state.silent, silent.clone());
+        // Adding comes first, so that an accusation that stands leaves the revision alone.
+        for tenure in silent {
+            if let Some(accused) = self.members.get_mut(&tenure) {
+                accused.accusers += 1;
+                if accused.accusers == 1 {
+                    accused.accused_ms = self.clock_ms;
+                    self.revision += 1;
+                }
+            }
+        }
+        for tenure in &withdrawn {
+            if let Some(accused) = self.members.get_mut(tenure) {
+                accused.accusers -= 1;
+                self.revision += u64::from(accused.accusers == 0 && accused.is_live());
+            }
+        }
+        withdrawn
+    }
+
+    fn live(&self) -> impl Iterator<Item = &MemberState> {
+        self.members.values().filter(|state| state.is_live())
+    }
+
+    fn quiet_ms(&self, state: &MemberState) -> u64 {
+        self.clock_ms - state.renewed_ms
+    }
+}
