@@ -322,7 +322,7 @@ paths:
       x-scope: any
       summary: Switch this connection to the batched protocol
       parameters:
-        - { name: Upgrade, in: header, required: true, schema: { const: leaseflow-batch/3 } }
+        - { name: Upgrade, in: header, required: true, schema: { const: leaseflow-batch/4 } }
       responses:
         "101": { description: Frames follow. }
         default: { $ref: "#/components/responses/NoOutcome" }

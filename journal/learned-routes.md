@@ -19,9 +19,9 @@ Only the last was built, so the others lost on argument and not on figures.
 | Remember the worker for each workflow | All rides are one workflow. |
 | **Advice about a value in the arguments** | |
 
-A hot key is nearly always named after something in the arguments: `fees:oslo` after `"city":"oslo"`. So a worker that has forwarded a request looks for the longest string or number in its arguments that appears in the hot key's name. That is the *argument hash*. With the answer it sends a digest of the workflow, the member and the value, the address of the key's home, and the key's pull.
+A hot key is nearly always named after something in the arguments: `fees:oslo` after `"city":"oslo"`. So a worker that has forwarded a request looks for the longest string or number in its arguments that appears in the hot key's name. With the answer it sends the workflow, the member and the value, the address of the key's home, and the key's pull.
 
-The client scans each request's arguments for argument hashes that it knows, and follows the strongest. So a ride on a global promo goes to the promo, and other rides to their cities, just as the workers would have sent them. Neither side parses the JSON, and only its first kilobyte is searched.
+The client scans each request's arguments for values that it knows, and follows the strongest. So a ride on a global promo goes to the promo, and other rides to their cities, just as the workers would have sent them. Neither side parses the JSON, and only its first kilobyte is searched.
 
 ## Why it is safe, and bounded
 
@@ -42,6 +42,6 @@ Four workers on a quiet 32-core machine, offered 140,000 a second, which is beyo
 
 ## What it does not do
 
-- A key that is not named after an argument, such as a constant or a hash of one, gives no argument hash.
+- A key that is not named after an argument, such as a constant or a hash of one, gives no advice.
 - Cold keys give no advice. Their work runs wherever it enters.
-- Only the Rust client learns. The TypeScript and Python clients use plain HTTP, which carries no advice.
+- Plain HTTP carries no advice, so an SDK that has fallen back to it learns nothing.

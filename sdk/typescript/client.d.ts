@@ -29,6 +29,8 @@ export interface ClientOptions {
   caFile?: string;
   /** The bound on each call, retries included. The default is 10,000. */
   timeoutMs?: number;
+  /** With `false`, each call is one plain HTTP request, and no routes are learned. */
+  batching?: boolean;
 }
 
 export interface CallOptions {
@@ -44,6 +46,17 @@ export interface IdOptions extends CallOptions {
 export interface RunOptions extends IdOptions {
   /** The workflow takes effect at most once for this id. The default is a new one. */
   id?: string;
+  /** A W3C trace context, which the cluster logs if the run fails. */
+  traceparent?: string;
+}
+
+export interface ListOptions extends CallOptions {
+  /** Begins at this key, or at the next one if it has no value. */
+  start?: string;
+  /** From the last key to the first. */
+  reverse?: boolean;
+  /** The most keys to give. The default is all. */
+  limit?: number;
 }
 
 export interface Event<T = any> {
@@ -82,7 +95,10 @@ export class Client<Module = AnyWorkflows> {
   get<T = any>(key: string, options?: CallOptions): Promise<NoInfer<T> | undefined>;
 
   /** The keys that begin with `prefix`, in order. Not a snapshot. The timeout is for each page. */
-  keys(prefix?: string, options?: CallOptions): AsyncGenerator<string, void>;
+  keys(prefix?: string, options?: ListOptions): AsyncGenerator<string, void>;
+
+  /** Like `keys`, with each one's value. */
+  entries<T = any>(prefix?: string, options?: ListOptions): AsyncGenerator<[string, T], void>;
 
   /**
    * An id's outcome, or `undefined` if it has none yet. With `firstSentMs`, an id that the

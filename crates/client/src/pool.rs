@@ -35,7 +35,8 @@ pub(crate) struct Routes {
 }
 
 impl Routes {
-    pub(crate) fn learn(&self, Advice { argument_hash, url, strength }: Advice) {
+    pub(crate) fn learn(&self, advice: Advice) {
+        let (argument_hash, Advice { url, strength, .. }) = (advice.argument_hash(), advice);
         let Some(&worker) = self.workers.get(url.trim_end_matches('/')) else { return };
         let mut learned = self.learned.write();
         if learned.len() >= ROUTES_MAX {

@@ -2,7 +2,7 @@
 //!
 //! A client cannot work out a workflow's keys, since that takes user code. But a
 //! hot key is nearly always named after something in the arguments, such as
-//! `"city":"oslo"`. That *argument hash* is what a worker's advice is about.
+//! `"city":"oslo"`. That value is what a worker's advice is about.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -14,24 +14,57 @@ const SEARCHED_BYTES_MAX: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ArgumentHash(u64);
 
-/// Requests with this argument hash run at that worker. Following it is never necessary.
+/// Requests with this value in their arguments run at that worker. Following it is never necessary.
+///
+/// The value is spelled out, so that a client needs no hash function of ours.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advice {
-    /// Which requests.
-    pub argument_hash: ArgumentHash,
+    /// The workflow's name.
+    pub workflow: String,
+    /// The last member's name before the value, at any depth. Empty if there is none.
+    pub member: String,
+    /// A string's contents or a number's digits, as the arguments spell them.
+    pub value: String,
     /// Which worker.
     pub url: String,
     /// Of two pieces of advice that fit one request, the stronger is right.
     pub strength: u64,
 }
 
+impl Advice {
+    /// Advice to send requests like this one to `url`, if `key` is named after an argument.
+    pub fn new(
+        key: &str,
+        workflow: &str,
+        arguments: &[u8],
+        url: &str,
+        strength: u64,
+    ) -> Option<Self> {
+        let (member, value) = longest_in(key, arguments)?;
+        let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+        let (workflow, url) = (workflow.to_owned(), url.to_owned());
+        Some(Self { workflow, member: text(member), value: text(value), url, strength })
+    }
+
+    /// Which requests it is for.
+    pub fn argument_hash(&self) -> ArgumentHash {
+        ArgumentHash::of(
+            xxh3_64(self.workflow.as_bytes()),
+            self.member.as_bytes(),
+            self.value.as_bytes(),
+        )
+    }
+}
+
 impl ArgumentHash {
-    /// The longest argument hash in `arguments` that appears in the name of `key`.
+    /// Of the longest value in `arguments` that appears in the name of `key`.
     pub fn to(key: &str, workflow: &str, arguments: &[u8]) -> Option<Self> {
-        let appears = |text: &[u8]| str::from_utf8(text).is_ok_and(|text| key.contains(text));
-        let found = argument_hashes(workflow, arguments)
-            .filter(|(_, text)| !text.is_empty() && appears(text));
-        found.max_by_key(|(_, text)| text.len()).map(|(argument_hash, _)| argument_hash)
+        let (member, value) = longest_in(key, arguments)?;
+        Some(Self::of(xxh3_64(workflow.as_bytes()), member, value))
+    }
+
+    fn of(workflow: u64, member: &[u8], value: &[u8]) -> Self {
+        Self(xxh3_64_with_seed(value, xxh3_64_with_seed(member, workflow)))
     }
 }
 
@@ -41,15 +74,26 @@ pub fn argument_hashes<'a>(
     arguments: &'a [u8],
 ) -> impl Iterator<Item = (ArgumentHash, &'a [u8])> + use<'a> {
     let workflow = xxh3_64(workflow.as_bytes());
-    let (mut member, mut rest) = (workflow, &arguments[..arguments.len().min(SEARCHED_BYTES_MAX)]);
+    values(arguments).map(move |(member, value)| (ArgumentHash::of(workflow, member, value), value))
+}
+
+fn longest_in<'a>(key: &str, arguments: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+    let appears = |value: &[u8]| str::from_utf8(value).is_ok_and(|value| key.contains(value));
+    let found = values(arguments).filter(|(_, value)| !value.is_empty() && appears(value));
+    found.max_by_key(|(_, value)| value.len())
+}
+
+/// Each string and number in `arguments`, after the name of the last member before it.
+fn values(arguments: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    let (mut member, mut rest) = (&[][..], &arguments[..arguments.len().min(SEARCHED_BYTES_MAX)]);
     std::iter::from_fn(move || {
         loop {
             let text;
             (text, rest) = next_scalar(rest)?;
             if !rest.trim_ascii_start().starts_with(b":") {
-                return Some((ArgumentHash(xxh3_64_with_seed(text, member)), text));
+                return Some((member, text));
             }
-            member = xxh3_64_with_seed(text, workflow);
+            member = text;
         }
     })
 }
@@ -84,6 +128,11 @@ mod tests {
         assert!(has(argument_hash, "settle", r#"{"city":17,"fare":9}"#));
         assert!(!has(argument_hash, "settle", r#"{"city":9,"fare":17}"#));
         assert!(!has(argument_hash, "refund", r#"{"city":17}"#));
+        let advice = Advice::new("fees/17", "settle", arguments, "", 1).unwrap();
+        assert_eq!(
+            (&*advice.member, &*advice.value, advice.argument_hash()),
+            ("city", "17", argument_hash)
+        );
         assert_eq!(ArgumentHash::to("total", "settle", arguments), None);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A client asks for an HTTP upgrade at [`PATH`]. From then on it sends
 //! [`Call`]s, and the worker sends one [`Return`] for each, in any order.
+//! The SDKs encode these by hand, from docs/batched-protocol.md: change all of them together.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +12,7 @@ use crate::request::{Answer, Operation};
 /// Where a worker offers the upgrade.
 pub const PATH: &str = "/v1/batch";
 /// The `Upgrade` header. Its version rises with any change to the frames.
-pub const UPGRADE: &str = "leaseflow-batch/3";
+pub const UPGRADE: &str = "leaseflow-batch/4";
 /// The longest frame, in either direction.
 pub const FRAME_BYTES_MAX: usize = 2 << 20;
 

@@ -1,8 +1,10 @@
 // What is sent as JSON, and what the answers mean. The client and the testbed share it.
 
-import { randomUUID } from "node:crypto";
+"use strict";
 
-export class LeaseflowError extends Error {
+const { randomUUID } = require("node:crypto");
+
+class LeaseflowError extends Error {
   /** @param {string} code @param {string} message @param {object} [details] */
   constructor(code, message, details) {
     super(message);
@@ -12,16 +14,26 @@ export class LeaseflowError extends Error {
   }
 }
 
-export class AbortedError extends LeaseflowError {}
-export class RefusedError extends LeaseflowError {}
-export class AddressError extends RefusedError {}
-export class UnknownError extends LeaseflowError {}
+class AbortedError extends LeaseflowError {}
+class RefusedError extends LeaseflowError {}
+class AddressError extends RefusedError {}
+class UnknownError extends LeaseflowError {}
+
+/** An attempt got no answer. */
+class Silence extends Error {
+  /** @param {string} message @param {{ mayHaveArrived: boolean, isLate: boolean }} how */
+  constructor(message, { mayHaveArrived, isLate }) {
+    super(message);
+    this.mayHaveArrived = mayHaveArrived;
+    this.isLate = isLate;
+  }
+}
 
 /**
  * The result in an answer's body, if it committed.
  * @param {any} body
  */
-export function resultOf({ status, result, code, message, original }) {
+function resultOf({ status, result, code, message, original }) {
   if (status === "committed") return result;
   if (status === "aborted") throw new AbortedError(code, message);
   throw new RefusedError(code, message, original && { original });
@@ -31,7 +43,7 @@ export function resultOf({ status, result, code, message, original }) {
  * `JSON.stringify`, but what it would silently turn into something else is an error.
  * @param {unknown} value
  */
-export function toJson(value) {
+function toJson(value) {
   return JSON.stringify(value ?? null, (name, member) => {
     const isLost =
       typeof member === "number"
@@ -49,7 +61,7 @@ export function toJson(value) {
  * `JSON.parse`, but an integer beyond 2^53 becomes a bigint, and is not rounded.
  * @param {string} text
  */
-export function fromJson(text) {
+function fromJson(text) {
   if (!/\d{16}/.test(text)) return JSON.parse(text);
   // Node 20 shows a reviver no source text, so each such integer passes as a marked string.
   const mark = randomUUID();
@@ -64,3 +76,15 @@ export function fromJson(text) {
       : member,
   );
 }
+
+module.exports = {
+  LeaseflowError,
+  AbortedError,
+  RefusedError,
+  AddressError,
+  UnknownError,
+  Silence,
+  resultOf,
+  toJson,
+  fromJson,
+};

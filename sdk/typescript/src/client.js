@@ -1,30 +1,30 @@
-// The calls that a program makes, as HTTP requests. ../client.d.ts describes them.
+// The calls that a program makes. ../client.d.ts describes them.
+//
+// The package is CommonJS, which both `import` and `require` can load, and so Jest too.
 
-import { randomUUID } from "node:crypto";
-import { readFileSync } from "node:fs";
-import { setTimeout as sleep } from "node:timers/promises";
-import { AddressError, RefusedError, UnknownError, resultOf, toJson } from "./answers.js";
-import { Worker } from "./worker.js";
-import { PASSING_CODES, Workers } from "./workers.js";
+"use strict";
 
-export {
-  AbortedError,
-  AddressError,
-  LeaseflowError,
-  RefusedError,
-  UnknownError,
-} from "./answers.js";
+const { randomUUID } = require("node:crypto");
+const { readFileSync } = require("node:fs");
+const { setTimeout: sleep } = require("node:timers/promises");
+const { AbortedError, AddressError, LeaseflowError } = require("./answers.js");
+const { RefusedError, UnknownError, resultOf, toJson } = require("./answers.js");
+const { Worker } = require("./worker.js");
+const { PASSING_CODES, Workers } = require("./workers.js");
 
 const URL_DEFAULT = "http://127.0.0.1:7400";
 const TIMEOUT_MS_DEFAULT = 10_000;
+/** Any other is left out, since tracing is no reason to fail a call. */
+const TRACEPARENT = /^[!-~]{1,256}$/;
 const PAGE_KEYS = 1000;
 /** Within the time that a worker is given to answer. */
 const RECEIVE_WAIT_MS = 500;
 
 /** @typedef {import("../client.js").CallOptions} CallOptions */
 /** @typedef {import("../client.js").IdOptions} IdOptions */
+/** @typedef {import("../client.js").ListOptions} ListOptions */
 
-export class Client {
+class Client {
   #workers;
   #timeoutMs;
 
@@ -34,11 +34,12 @@ export class Client {
     token = process.env.LEASEFLOW_TOKEN,
     caFile = process.env.LEASEFLOW_CA,
     timeoutMs = TIMEOUT_MS_DEFAULT,
+    batching = true,
   } = {}) {
     const list = typeof urls === "string" ? urls.split(",") : urls;
     if (list.length === 0) throw new AddressError("bad_address", "no worker's URL was given");
     const ca = caFile ? readFileSync(caFile) : undefined;
-    this.#workers = new Workers(list.map((url) => new Worker(url.trim(), { token, ca })));
+    this.#workers = new Workers(list.map((url) => new Worker(url.trim(), { token, ca, batching })));
     this.#timeoutMs = timeoutMs;
   }
 
@@ -49,40 +50,50 @@ export class Client {
     if (!/^[!-~]+$/.test(id)) {
       throw new RefusedError("bad_request", "an id must be made of visible ASCII characters");
     }
-    const headers = {
-      "content-type": "application/json",
-      "idempotency-key": id,
-      ...firstSentHeader(firstSentMs),
-    };
-    const path = `/v1/workflows/${encodeURIComponent(name)}`;
-    const request = { method: "POST", path, headers, body: toJson(args) };
-    return resultOf(await this.#workers.settle(request, timeoutMs, { id, firstSentMs }));
+    const traceparent = options.traceparent?.match(TRACEPARENT)?.[0];
+    const run = { verb: "run", subject: name, args: toJson(args), id, firstSentMs, traceparent };
+    return resultOf(await this.#workers.settle(run, timeoutMs));
   }
 
-  /** @param {string} key @param {CallOptions} [options] */
-  async get(key, options) {
-    return (await this.#call("GET", `/v1/keys/${encodeURIComponent(key)}`, options)).value;
+  /** @param {string} key @param {CallOptions} options */
+  async get(key, { timeoutMs = this.#timeoutMs } = {}) {
+    return (await this.#workers.settle({ verb: "get", subject: key }, timeoutMs)).value;
   }
 
-  /** @param {CallOptions} [options] */
-  async *keys(prefix = "", options) {
-    for (let start = ""; start !== null;) {
-      const query = new URLSearchParams({ prefix, start, limit: String(PAGE_KEYS) });
-      const page = await this.#call("GET", `/v1/keys?${query}`, options);
-      yield* page.keys;
-      start = page.next;
+  /** @param {string} prefix @param {ListOptions} options */
+  async *keys(prefix = "", options = {}) {
+    for await (const page of this.#pages({ prefix }, options)) yield* page.keys;
+  }
+
+  /** @param {string} prefix @param {ListOptions} options */
+  async *entries(prefix = "", options = {}) {
+    for await (const { keys, values } of this.#pages({ prefix, values: "true" }, options)) {
+      for (const [index, key] of keys.entries()) yield [key, values[index]];
+    }
+  }
+
+  /** @param {Record<string, string>} listing @param {ListOptions} options */
+  async *#pages(listing, { start, reverse, limit = Infinity, timeoutMs = this.#timeoutMs }) {
+    while (start !== null && limit > 0) {
+      const query = new URLSearchParams({ ...listing, limit: `${Math.min(limit, PAGE_KEYS)}` });
+      if (start !== undefined) query.set("start", start);
+      if (reverse) query.set("reverse", "true");
+      const request = { method: "GET", path: `/v1/keys?${query}` };
+      const page = await this.#workers.settle(request, timeoutMs);
+      yield page;
+      [start, limit] = [page.next, limit - page.keys.length];
     }
   }
 
   /** @param {string} id @param {IdOptions} [options] */
   async outcome(id, options) {
-    const body = await this.#call("GET", `/v1/outcomes/${encodeURIComponent(id)}`, options, id);
+    const body = await this.#callId("outcome", id, options);
     return body.status ? body : undefined;
   }
 
   /** @param {string} id @param {IdOptions} [options] */
   async cancel(id, options) {
-    return this.#call("POST", `/v1/outcomes/${encodeURIComponent(id)}/cancel`, options, id);
+    return this.#callId("cancel", id, options);
   }
 
   /** @param {string} topic @param {import("../client.js").EventsOptions} options */
@@ -120,16 +131,11 @@ export class Client {
     return this.#workers.settle({ method: "POST", path, headers, body: toJson(body) }, timeoutMs);
   }
 
-  /** @param {string} method @param {string} path @param {IdOptions} options @param {string} [id] */
-  #call(method, path, { firstSentMs, timeoutMs = this.#timeoutMs } = {}, id) {
-    const headers = firstSentMs ? firstSentHeader(firstSentMs) : undefined;
-    return this.#workers.settle({ method, path, headers }, timeoutMs, { id, firstSentMs });
+  /** @param {string} verb @param {string} id @param {IdOptions} options */
+  #callId(verb, id, { firstSentMs, timeoutMs = this.#timeoutMs } = {}) {
+    const operation = { verb, subject: id, id, firstSentMs: firstSentMs || undefined };
+    return this.#workers.settle(operation, timeoutMs);
   }
-}
-
-/** @param {number} firstSentMs */
-function firstSentHeader(firstSentMs) {
-  return { "leaseflow-first-sent": String(Math.floor(firstSentMs)) };
 }
 
 /** Pauses after an error that will pass, and throws any other. @param {any} error */
@@ -137,3 +143,5 @@ async function outlast(error) {
   if (!(error instanceof UnknownError || PASSING_CODES.includes(error.code))) throw error;
   await sleep(RECEIVE_WAIT_MS);
 }
+
+module.exports = { AbortedError, AddressError, Client, LeaseflowError, RefusedError, UnknownError };

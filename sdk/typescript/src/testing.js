@@ -3,12 +3,14 @@
 //
 // The process keeps Node alive only while it owes an answer, so it need not be closed.
 
-import { spawn } from "node:child_process";
-import { createInterface } from "node:readline";
-import { fileURLToPath } from "node:url";
-import { fromJson, resultOf, toJson } from "./answers.js";
+"use strict";
 
-export class Testbed {
+const { spawn } = require("node:child_process");
+const { createInterface } = require("node:readline");
+const { fileURLToPath } = require("node:url");
+const { fromJson, resultOf, toJson } = require("./answers.js");
+
+class Testbed {
   now = Date.now();
   /** @type {string[]} */
   logs = [];
@@ -103,3 +105,5 @@ export class Testbed {
     }
   }
 }
+
+module.exports = { Testbed };

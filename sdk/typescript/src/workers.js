@@ -3,14 +3,14 @@
 // Every request here can be repeated safely. Once any copy may have arrived,
 // only an outcome settles it: a later refusal speaks for its own copy alone.
 
-import { setTimeout as sleep } from "node:timers/promises";
-import { AddressError, RefusedError, UnknownError } from "./answers.js";
-import { Silence } from "./worker.js";
+"use strict";
+
+const { setTimeout: sleep } = require("node:timers/promises");
+const { AddressError, RefusedError, Silence, UnknownError } = require("./answers.js");
+const { Routes } = require("./routes.js");
 
 /** How long the first worker gets. It doubles, so that slow work still finishes. */
 const PATIENCE_FIRST_MS = 1000;
-/** A worker is asked to give up at this share of our patience, so that we hear why. */
-const WORKER_SHARE = 0.9;
 const PAUSE_FIRST_MS = 5;
 const PAUSE_MAX_MS = 500;
 /** Overload outlasts a fault, and each retry adds to it. */
@@ -21,37 +21,40 @@ const OVERLOAD_PAUSE_MAX_MS = 2000;
  * moving all of its keys is more work for a cluster that has too much.
  */
 const OVERLOAD_TRIES = 3;
-export const PASSING_CODES = ["overloaded", "unavailable", "timeout"];
+const PASSING_CODES = ["overloaded", "unavailable", "timeout"];
 
 /** @typedef {import("./worker.js").Worker} Worker */
-/** @typedef {import("./worker.js").Request} Request */
+/** @typedef {import("./worker.js").Request | import("./frames.js").Operation} Request */
 
-export class Workers {
+class Workers {
   #all;
   /** Staying with one worker keeps this client's keys together. Clients start apart. */
   #preferred;
+  #routes;
 
   /** @param {Worker[]} all */
   constructor(all) {
     this.#all = all;
     this.#preferred = Math.floor(Math.random() * all.length);
+    this.#routes = new Routes(all);
   }
 
   /**
    * @param {Request} request @param {number} timeoutMs
-   * @param {{ id?: string, firstSentMs?: number }} [identity] for an `UnknownError` to carry
    * @returns {Promise<any>} the body of an answer that is neither refused nor unknown
    */
-  async settle(request, timeoutMs, identity) {
+  async settle(request, timeoutMs) {
     const deadline = performance.now() + timeoutMs;
     let [patienceMs, pauseMs, isInDoubt] = [PATIENCE_FIRST_MS, PAUSE_FIRST_MS, false];
     let overloads = 0;
-    /** @type {Map<Worker, string>} */
-    const failures = new Map();
+    let routed = "verb" in request ? this.#routes.choose(request) : undefined;
+    /** @type {Map<Worker, string> | undefined} */
+    let failures;
     for (;;) {
-      const index = this.#preferred + Math.floor(overloads / OVERLOAD_TRIES);
+      const index = (routed ?? this.#preferred) + Math.floor(overloads / OVERLOAD_TRIES);
       const worker = this.#all[index % this.#all.length];
-      const body = await attempt(worker, request, patienceMs, deadline);
+      const { body, advice } = await attempt(worker, request, patienceMs, deadline);
+      if (advice) this.#routes.learn(advice);
       if (body.status !== "refused" && body.status !== "unknown") return body;
       const { status, code, message, original } = body;
       // This refusal speaks for every copy, since the id belongs to another request.
@@ -64,16 +67,18 @@ export class Workers {
         pauseMs = Math.min(Math.max(pauseMs, OVERLOAD_PAUSE_FIRST_MS), OVERLOAD_PAUSE_MAX_MS);
       } else if (isPassing) {
         this.#moveOnFrom(worker);
-        [overloads, pauseMs] = [0, Math.min(pauseMs, PAUSE_MAX_MS)];
+        this.#routes.forget(worker);
+        [routed, overloads, pauseMs] = [undefined, 0, Math.min(pauseMs, PAUSE_MAX_MS)];
       }
+      failures ??= new Map();
       failures.set(worker, message);
       const jitteredMs = pauseMs * (0.5 + Math.random() / 2);
-      const isOutOfTime = performance.now() + jitteredMs >= deadline;
+      const isOutOfTime = !(performance.now() + jitteredMs < deadline);
       if (isOutOfTime || failures.size === this.#all.length) this.#checkAddresses(failures);
       if (isOutOfTime || !isPassing) {
-        throw isInDoubt
-          ? new UnknownError(code, message, identity)
-          : new RefusedError(code, message);
+        if (!isInDoubt) throw new RefusedError(code, message);
+        const identity = "id" in request && { id: request.id, firstSentMs: request.firstSentMs };
+        throw new UnknownError(code, message, identity || {});
       }
       // A worker that has not been tried is no reason to wait.
       if (failures.size < this.#all.length && !worker.hasAnswered) continue;
@@ -99,19 +104,21 @@ export class Workers {
 }
 
 /**
- * Gives the answer's body, or one that stands for there being none.
+ * Gives the worker's reply, or one that stands for there being none.
  * @param {Worker} worker @param {Request} request @param {number} patienceMs @param {number} deadline
+ * @returns {Promise<import("./frames.js").Reply>}
  */
 async function attempt(worker, request, patienceMs, deadline) {
   try {
     if (!worker.hasAnswered) await worker.greet(deadline - performance.now());
     const timeoutMs = Math.max(0, Math.min(patienceMs, deadline - performance.now()));
-    const told = String(Math.ceil(timeoutMs * WORKER_SHARE));
-    const headers = { ...request.headers, "leaseflow-timeout-ms": told };
-    return await worker.ask({ ...request, headers }, timeoutMs);
+    return await worker.ask(request, timeoutMs);
   } catch (error) {
     if (!(error instanceof Silence)) throw error;
     const status = error.mayHaveArrived ? "unknown" : "refused";
-    return { status, code: error.isLate ? "timeout" : "unavailable", message: error.message };
+    const code = error.isLate ? "timeout" : "unavailable";
+    return { body: { status, code, message: error.message } };
   }
 }
+
+module.exports = { PASSING_CODES, Workers };

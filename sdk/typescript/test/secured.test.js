@@ -31,3 +31,14 @@ test("a missing token, a wrong one and an untrusted cluster fail at once", async
   await assert.rejects(connect({ token: "wrong" }).get("a"), refused("unauthenticated"));
   await assert.rejects(connect({ caFile: "" }).get("a"), AddressError);
 });
+
+test("revoking a token reaches a connection that is open", { timeout: PATIENCE_MS }, async () => {
+  const token = await cluster.operate("tokens", "create", "brief", "--scopes", "read");
+  const client = connect({ token: token.trim() });
+  assert.equal(await client.get("absent"), undefined);
+  await cluster.operate("tokens", "revoke", "brief");
+  const reading = async () => {
+    for (;;) await client.get("absent");
+  };
+  await assert.rejects(reading, refused("unauthenticated"));
+});

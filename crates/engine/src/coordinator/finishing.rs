@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use leaseflow_protocol::advice::{Advice, ArgumentHash};
+use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 
 use super::state::Coordinator;
@@ -101,9 +101,8 @@ impl Coordinator {
         };
         let HottestKey { key, home, weight } =
             self.cx.placement.hottest(keys.iter()).filter(|it| !it.weight.is_counter)?;
-        let argument_hash = ArgumentHash::to(key.name(), workflow, arguments)?;
-        let url = self.cx.view.member(home)?.profile.url.clone();
-        Some(Advice { argument_hash, url, strength: weight.strength })
+        let url = &self.cx.view.member(home)?.profile.url;
+        Advice::new(key.name(), workflow, arguments, url, weight.strength)
     }
 
     pub(crate) fn handle_abandoned(&mut self, ticket: Ticket) {

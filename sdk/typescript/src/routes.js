@@ -1,0 +1,77 @@
+// Where runs end up, learned from the advice that comes with a forwarded one's answer.
+//
+// Any worker takes any request, so a wrong route costs a hop and nothing else. Advice
+// counts only for a URL that the client was given, so the token goes nowhere new.
+
+"use strict";
+
+const ROUTES_MAX = 1 << 16;
+/** After this long a run goes its own way again, in case its key has cooled. */
+const ROUTE_LIFETIME_MS = 20_000;
+const SEARCHED_CHARACTERS_MAX = 1024;
+/** A string, with a colon after it if it names a member, or else some digits. */
+const SCALAR = /"([^"\\]*(?:\\.[^"\\]*)*)"(:)?|\d+/g;
+
+/** @typedef {import("./worker.js").Worker} Worker */
+/** @typedef {{ index: number, strength: number, learnedAt: number }} Route */
+
+class Routes {
+  #workers;
+  /** By workflow, member and value. @type {Map<string, Map<string, Map<string, Route>>>} */
+  #learned = new Map();
+  #count = 0;
+  #failedAt;
+
+  /** @param {Worker[]} workers */
+  constructor(workers) {
+    this.#workers = workers;
+    this.#failedAt = workers.map(() => -Infinity);
+  }
+
+  /** @param {import("./frames.js").Advice} advice */
+  learn({ workflow, member, value, url, strength }) {
+    const wanted = url.replace(/\/$/, "");
+    const index = this.#workers.findIndex((worker) => worker.url === wanted);
+    if (index < 0) return;
+    if (this.#count >= ROUTES_MAX) [this.#learned, this.#count] = [new Map(), 0];
+    const values = inner(inner(this.#learned, workflow), member);
+    if (!values.has(value)) this.#count += 1;
+    values.set(value, { index, strength, learnedAt: performance.now() });
+  }
+
+  /** Drops every route to a worker that has failed a request. @param {Worker} worker */
+  forget(worker) {
+    this.#failedAt[this.#workers.indexOf(worker)] = performance.now();
+  }
+
+  /**
+   * The index of the worker that the strongest route names. A run never waits for a
+   * connection to it, since others may reach a worker that this client cannot.
+   * @param {import("./frames.js").Operation} operation
+   */
+  choose({ subject, args }) {
+    const members = this.#learned.get(subject);
+    if (!members || !args) return undefined;
+    const [text, staleAt] = [
+      args.slice(0, SEARCHED_CHARACTERS_MAX),
+      performance.now() - ROUTE_LIFETIME_MS,
+    ];
+    let [values, best] = [members.get(""), /** @type {Route | undefined} */ (undefined)];
+    for (let match; (match = SCALAR.exec(text));) {
+      if (match[2]) values = members.get(match[1]);
+      const route = match[2] ? undefined : values?.get(match[1] ?? match[0]);
+      if (!route || route.learnedAt <= Math.max(staleAt, this.#failedAt[route.index])) continue;
+      if (!best || route.strength > best.strength) best = route;
+    }
+    return best && this.#workers[best.index].isConnected() ? best.index : undefined;
+  }
+}
+
+/** @template T @param {Map<string, Map<string, T>>} outer @param {string} name @returns {Map<string, T>} */
+function inner(outer, name) {
+  const map = outer.get(name) ?? new Map();
+  outer.set(name, map);
+  return map;
+}
+
+module.exports = { Routes };
