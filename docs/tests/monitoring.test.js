@@ -42,3 +42,23 @@ for (const file of ["alerts.yml", "monitoring.md"]) {
     }
   });
 }
+
+test("every query in grafana.json has metrics with the labels that it uses", () => {
+  /** @type {{ panels: { targets?: { expr: string, legendFormat: string }[] }[] }} */
+  const { panels } = JSON.parse(read("grafana.json"));
+  const queries = panels.flatMap((panel) => panel.targets ?? []);
+  assert.ok(queries.length > 10);
+  for (const { expr, legendFormat } of queries) {
+    const names = expr.match(/\b(?:leaseflow|process)_\w+/g) ?? assert.fail(expr);
+    const matchers = expr.match(/\w+="[^"]*"/g) ?? [];
+    const grouped = [...`${expr} ${legendFormat}`.matchAll(/by \((.*?)\)|{{(.*?)}}/g)]
+      .flatMap(([, by, shown]) => (by ?? shown).split(", "))
+      .filter((label) => label !== "instance") // Prometheus adds that one.
+      .map((label) => `${label}="`);
+    for (const name of names) {
+      const series = lines.filter((line) => line.split(/[{ ]/)[0] === name).join();
+      const hasLabels = [...matchers, ...grouped].every((label) => series.includes(label));
+      assert.ok(series && hasLabels, `no node has ${name} as ${expr} needs it`);
+    }
+  }
+});
