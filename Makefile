@@ -8,7 +8,7 @@ PYTHON_READY := target/python/installed
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
-.PHONY: build demo test test-rust test-typescript test-python program-for-tests planted audit setup
+.PHONY: build demo dist dist-test test test-rust test-typescript test-python program-for-tests planted audit setup
 .NOTPARALLEL:
 
 ## Leaves the one program at target/release/leaseflow.
@@ -18,6 +18,16 @@ build: setup
 ## Starts a local cluster, settles rides, checks the books and cleans up.
 demo: build
 	target/release/leaseflow bench steady --rate $(DEMO_RATE) --warm-up 5 --seconds 15 --dir target
+
+## Leaves a tarball, a Debian package, a wheel and an npm package in target/dist.
+## With PROGRAM=path, it packs that program and builds nothing.
+dist: $(if $(PROGRAM),,build)
+	@scripts/setup packages
+	packaging/build $(or $(PROGRAM),target/release/leaseflow)
+
+## Installs each package somewhere clean, and follows the tutorial with it. Needs root.
+dist-test: dist
+	packaging/test
 
 ## Formatting, lints and every test.
 test: test-rust test-typescript test-python

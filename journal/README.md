@@ -54,6 +54,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [Numbers that a double cannot hold](large-numbers.md)
 - [TLS, tokens and settings](security.md)
 - [The dashboard](dashboard.md)
+- [Packages and containers](packaging.md), and who may say that a cluster is new
 - [The local cluster](local-cluster.md), and what 300 workers showed
 
 **Checking and measuring**

@@ -2,15 +2,17 @@
 //
 // A `sh` block must succeed. A `console` block must also print what it shows. A block
 // of code says which file it is to `create`, or to `append` to.
+//
+// `make dist-test` sets LEASEFLOW_BIN and PYTHON_SDK to what each package installed.
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import test from "node:test";
 import { promisify } from "node:util";
-import { CLONE, freePorts } from "../../sdk/typescript/test/cluster.js";
+import { CLONE, PROGRAM, freePorts } from "../../sdk/typescript/test/cluster.js";
 
 const PRELUDE = `
 set -eu
@@ -32,7 +34,6 @@ function toShell(info, text) {
   const [language, verb, file] = info.split(" ");
   if (language === "sh") {
     return text
-      .replace(/^leaseflow init/m, 'cd "$PROJECTS"\n$&')
       .replace(
         /^(leaseflow dev .*) &$/m,
         '$1 --listen 127.0.0.1:$PORT &>"$PROJECTS/dev.log" &\nawait_dev "deployment 1"',
@@ -60,8 +61,15 @@ test("the tutorial works as it is written", async (t) => {
   const PORT = await freePorts();
   // With the first of these, the project's own tests would report to this runner, and never fail.
   const { NODE_TEST_CONTEXT, LEASEFLOW_BIN, ...inherited } = process.env;
-  const env = { ...inherited, PROJECTS, PORT, LEASEFLOW_URL: `http://127.0.0.1:${PORT}` };
-  const following = promisify(execFile)("bash", ["-c", script.join("\n")], { cwd: CLONE, env });
+  const env = {
+    PYTHON_SDK: join(CLONE, "sdk/python"),
+    ...inherited,
+    PATH: `${dirname(PROGRAM)}:${inherited.PATH}`,
+    LEASEFLOW_URL: `http://127.0.0.1:${PORT}`,
+    PROJECTS,
+    PORT,
+  };
+  const following = promisify(execFile)("bash", ["-c", script.join("\n")], { cwd: PROJECTS, env });
   const { stdout } = await following.catch((error) => assert.fail(error.stdout + error.stderr));
   assert.match(stdout, /nobody pays unless everybody can[^]*finished/);
 });

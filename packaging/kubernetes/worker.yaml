@@ -1,0 +1,89 @@
+apiVersion: v1
+kind: Service
+metadata:
+  name: leaseflow
+spec:
+  selector: { app.kubernetes.io/name: leaseflow, app.kubernetes.io/component: worker }
+  ports:
+    - { name: https, port: 7400 }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: leaseflow-worker
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app.kubernetes.io/name: leaseflow, app.kubernetes.io/component: worker }
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: leaseflow-worker
+spec:
+  replicas: 3
+  strategy:
+    rollingUpdate: { maxSurge: 1, maxUnavailable: 0 }
+  # A new worker's cache is empty, so they are replaced at intervals.
+  minReadySeconds: 10
+  selector:
+    matchLabels: &worker { app.kubernetes.io/name: leaseflow, app.kubernetes.io/component: worker }
+  template:
+    metadata:
+      labels: *worker
+    spec:
+      automountServiceAccountToken: false
+      # Their variables would begin with LEASEFLOW_, as settings do.
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 7400
+        seccompProfile: { type: RuntimeDefault }
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: { matchLabels: *worker }
+      containers:
+        - name: worker
+          image: leaseflow
+          args: [worker]
+          envFrom:
+            - configMapRef: { name: leaseflow-settings }
+          env:
+            - { name: LEASEFLOW_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: LEASEFLOW_LISTEN, value: "0.0.0.0:7400" }
+            - { name: LEASEFLOW_ADVERTISE, value: "https://$(POD_IP):7400" }
+            - { name: LEASEFLOW_PEER_LISTEN, value: "$(POD_IP):7401" }
+            - { name: LEASEFLOW_THREADS, value: "2" }
+            - { name: LEASEFLOW_CACHE_MIB, value: "1024" }
+          volumeMounts:
+            - { name: tls, mountPath: /etc/leaseflow/tls, readOnly: true }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          ports:
+            - { name: https, containerPort: 7400 }
+            - { name: peer, containerPort: 7401 }
+          readinessProbe:
+            httpGet: { path: /readyz, port: https, scheme: HTTPS }
+            periodSeconds: 2
+            timeoutSeconds: 2
+          # Not /readyz, or an outage of the store would restart every worker.
+          livenessProbe:
+            httpGet: { path: /healthz, port: https, scheme: HTTPS }
+            timeoutSeconds: 5
+            failureThreshold: 6
+          # A worker turns requests away from SIGTERM on, so it first leaves the service.
+          lifecycle:
+            preStop:
+              exec: { command: [sleep, "5"] }
+          # No limit on CPU, since a throttled worker holds up every key that it has.
+          resources:
+            requests: { cpu: "2", memory: 3Gi }
+            limits: { memory: 3Gi }
+      volumes:
+        - name: tls
+          secret: { secretName: leaseflow-worker-tls, defaultMode: 0440 }
