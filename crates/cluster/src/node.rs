@@ -18,7 +18,7 @@ use rustix::process::{PidfdFlags, Signal, kill_process, pidfd_open, setsid};
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 
-use crate::{lock, postgres};
+use crate::{lock, postgres_programs};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A killed process may first have to finish a write to a busy disk.
@@ -215,7 +215,7 @@ impl Node {
     pub(crate) fn spawn(&self, detached: bool) -> Result<Child> {
         let mut process = self.process()?;
         if self.is_postgres() {
-            postgres::prepare_server(self, &mut process)?;
+            postgres_programs::prepare_server(&self.lock, &self.dir, &mut process)?;
         }
         if detached {
             // SAFETY: `setsid` is one system call, which is safe between fork and exec.

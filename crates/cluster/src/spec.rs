@@ -228,7 +228,7 @@ impl Spec {
 
     fn postgres_command(&self, node: &Node, site: &Site) -> Result<Vec<String>> {
         Ok(vec![
-            postgres::find_program("postgres")?.display().to_string(),
+            crate::find_postgres_program("postgres")?.display().to_string(),
             format!("-D{}", node.dir.display()),
             format!("--port={}", node.peer_address.port()),
             format!("--cluster_name={}", node.name),

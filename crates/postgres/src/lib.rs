@@ -17,9 +17,10 @@ mod durability;
 mod error;
 mod identity;
 mod journals;
-mod lane;
 mod meta;
+mod pool;
 mod records;
+mod rows;
 mod session;
 mod store;
 

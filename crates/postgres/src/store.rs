@@ -1,6 +1,6 @@
-//! Opening the store, and choosing a lane for each request.
+//! Opening the store, and choosing a pool for each request.
 //!
-//! Renewals, appends and claims each have lanes of their own, so that none of them
+//! Renewals, appends and claims each have pools of their own, so that none of them
 //! waits behind another, or behind a write-back.
 
 use std::future::ready;
@@ -16,7 +16,7 @@ use leaseflow_protocol::store::{
 use crate::batch::Batch;
 use crate::database::Database;
 use crate::identity::{self, Identity, in_shard};
-use crate::lane::Lane;
+use crate::pool::Pool;
 use crate::{Durability, Error};
 
 /// With two, an append need not wait for the one before it to be replicated.
@@ -60,14 +60,14 @@ impl Config {
 pub struct PostgresStore {
     cluster_id: u64,
     layout: Layout,
-    meta: Lane,
-    shards: Vec<Lanes>,
+    meta: Pool,
+    shards: Vec<Pools>,
 }
 
-struct Lanes {
-    appends: Lane,
-    claims: Lane,
-    background: Lane,
+struct Pools {
+    appends: Pool,
+    claims: Pool,
+    background: Pool,
 }
 
 impl PostgresStore {
@@ -79,17 +79,17 @@ impl PostgresStore {
         let databases = databases.collect::<Result<Vec<_>, _>>()?;
         let cluster_id = identity::establish(&databases, config.cluster_id).await?;
         let count = databases.len() as u16;
-        let lane = |index: u16, connections| {
+        let pool = |index: u16, connections| {
             let identity = Identity { cluster_id, index, count };
-            Lane::start(&databases[usize::from(index)], identity, connections)
+            Pool::start(&databases[usize::from(index)], identity, connections)
         };
-        let lanes = |index| Lanes {
-            appends: lane(index, APPEND_CONNECTIONS),
-            claims: lane(index, CLAIM_CONNECTIONS),
-            background: lane(index, BACKGROUND_CONNECTIONS),
+        let pools = |index| Pools {
+            appends: pool(index, APPEND_CONNECTIONS),
+            claims: pool(index, CLAIM_CONNECTIONS),
+            background: pool(index, BACKGROUND_CONNECTIONS),
         };
-        let shards = (0..count).map(lanes).collect();
-        Ok(Self { cluster_id, layout: Layout::even(count), meta: lane(0, 1), shards })
+        let shards = (0..count).map(pools).collect();
+        Ok(Self { cluster_id, layout: Layout::even(count), meta: pool(0, 1), shards })
     }
 
     /// Drawn at random when the tables were created.
@@ -97,18 +97,18 @@ impl PostgresStore {
         self.cluster_id
     }
 
-    fn lane_for(&self, request: &Request) -> Option<&Lane> {
+    fn pool_for(&self, request: &Request) -> Option<&Pool> {
         Some(match request {
             Request::Meta(_) => &self.meta,
             Request::Journal(tenure, request) => {
-                let lanes = &self.shards[tenure.0 as usize % self.shards.len()];
+                let pools = &self.shards[tenure.0 as usize % self.shards.len()];
                 let is_append = matches!(request, JournalRequest::Append { .. });
-                if is_append { &lanes.appends } else { &lanes.background }
+                if is_append { &pools.appends } else { &pools.background }
             }
             Request::Records(shard, request) => {
-                let lanes = self.shards.get(usize::from(shard.0))?;
+                let pools = self.shards.get(usize::from(shard.0))?;
                 let is_claim = matches!(request, RecordRequest::Claim { .. });
-                if is_claim { &lanes.claims } else { &lanes.background }
+                if is_claim { &pools.claims } else { &pools.background }
             }
         })
     }
@@ -124,21 +124,21 @@ impl Store for PostgresStore {
     }
 
     fn call(&self, request: Request) -> PendingReply {
-        let Some(lane) = self.lane_for(&request) else {
+        let Some(pool) = self.pool_for(&request) else {
             return Box::pin(ready(Err(Unavailable("there is no such shard".to_owned()))));
         };
         match Batch::new(request) {
-            Batch::Records(RecordRequest::WriteBack(images)) => write_back(lane, images),
-            batch => lane.call(batch),
+            Batch::Records(RecordRequest::WriteBack(images)) => write_back(pool, images),
+            batch => pool.call(batch),
         }
     }
 }
 
-fn write_back(lane: &Lane, mut images: Vec<AfterImage>) -> PendingReply {
+fn write_back(pool: &Pool, mut images: Vec<AfterImage>) -> PendingReply {
     // Each connection then works in its own part of the index.
     images.sort_unstable_by(|one, other| one.key.cmp(&other.key));
     let slices = images
         .chunks(WRITE_BACK_IMAGES_MAX)
-        .map(|slice| lane.call(Batch::Records(RecordRequest::WriteBack(slice.to_vec()))));
+        .map(|slice| pool.call(Batch::Records(RecordRequest::WriteBack(slice.to_vec()))));
     Box::pin(try_join_all(slices).map_ok(|_| Reply::Done))
 }

@@ -8,9 +8,8 @@ use clap::{ValueEnum, value_parser};
 use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::scenario::{P99_MS_MAX, Scenario};
-use crate::system::System;
-use crate::testbed::Protocol;
+use crate::choices::{Protocol, Scenario, System};
+use crate::finding::P99_MS_MAX;
 use crate::traffic::Share;
 
 /// Enough to keep every core busy while most sessions wait for a standby.

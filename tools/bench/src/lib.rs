@@ -13,8 +13,12 @@
 
 mod args;
 mod check;
+mod choices;
+mod finding;
+mod floors;
 mod job;
 mod load;
+mod meter;
 mod peers;
 mod postgres_tuning;
 mod report;
@@ -23,6 +27,7 @@ mod system;
 mod testbed;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod traffic;
 mod workload;
 
@@ -30,10 +35,9 @@ use anyhow::{Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use args::Args;
+use choices::{Scenario, System};
 use peers::{Postgres, Redis};
 use report::{Comparison, Ranges, Report};
-use scenario::Scenario;
-use system::System;
 use testbed::Testbed;
 
 /// Runs the scenarios and prints their reports. Fails on a wrong answer or on books

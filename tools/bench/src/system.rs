@@ -1,39 +1,16 @@
 //! The systems that can be given Kestrel's job, and what a workload needs of each.
 
-use std::fmt;
-
 use anyhow::Result;
-use clap::ValueEnum;
 use indicatif::ProgressBar;
 use serde::Serialize;
 
 use crate::args::LoadArgs;
 use crate::check::{Audit, Books, Page};
+use crate::choices::System;
+use crate::floors::Floors;
 use crate::job::{Names, Population};
 use crate::load::Gateway;
-use crate::report::Setting;
-use crate::testbed::{Floors, Meter};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub(crate) enum System {
-    /// A workflow in TypeScript
-    Leaseflow,
-    /// A stored function, retried when it fails to serialize
-    PostgresSerializable,
-    /// The same function, relying on row locks
-    PostgresReadCommitted,
-    /// The same again, but many rides share one wait for a standby, and hold no locks in it
-    PostgresPipelined,
-    /// A Lua script, which can lose acknowledged rides in a failover
-    Redis,
-}
-
-impl fmt::Display for System {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(self.to_possible_value().expect("no system is hidden").get_name())
-    }
-}
+use crate::meter::Meter;
 
 /// A system that is running, and can be put under load.
 pub(crate) trait Subject {
@@ -90,4 +67,16 @@ pub(crate) trait Subject {
         audit: &mut Audit<'_>,
         progress: &ProgressBar,
     ) -> Result<()>;
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Setting {
+    pub(crate) system: System,
+    /// Of the generator's machine.
+    pub(crate) cores: usize,
+    pub(crate) workers: usize,
+    /// Those whose metrics were read.
+    pub(crate) stores: usize,
+    pub(crate) accounts: u64,
+    pub(crate) protocol: &'static str,
 }

@@ -15,8 +15,10 @@ use crate::args::LoadArgs;
 use crate::check::{Audit, Books, Page, Referee};
 use crate::job::{Names, Population};
 use crate::load::{Load, Timeline};
+use crate::meter::Reading;
 use crate::system::Subject;
-use crate::testbed::{Reading, Testbed, ThreadWatch};
+use crate::testbed::Testbed;
+use crate::threads::ThreadWatch;
 use crate::traffic::{Plan, Traffic};
 
 pub(crate) struct Workload<'a, S = Testbed> {

@@ -2,30 +2,22 @@
 //!
 //! A commit is on one standby at least, and nobody knows which. So both are cut off
 //! from the old primary first, which also keeps that from confirming anything more,
-//! and only then are their logs compared.
+//! and only then are tprimary logs compared.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
-use super::{make_standby, programs, remove_folder, source_setting};
-use crate::Node;
+use super::{STANDBY_MARK, Shard, make_standby, remove_folder, source_setting};
 use crate::node::POLL_INTERVAL;
+use crate::{Node, postgres_programs as programs};
 
-/// A server starts as a standby while its folder has this file. Promotion removes it.
-pub(super) const STANDBY_MARK: &str = "standby.signal";
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// True once a standby receives nothing, and has replayed all that it has.
 const IS_DETACHED: &str = "select 1 from pg_stat_activity \
     where backend_type = 'startup' and wait_event = 'RecoveryRetrieveRetryInterval' \
     and current_setting('primary_conninfo') = '' and not exists (select from pg_stat_wal_receiver)";
-
-/// The PostgreSQL servers of one shard.
-#[derive(Clone, Copy, Debug)]
-pub struct Shard<'a> {
-    pub(crate) servers: &'a [Node],
-}
 
 impl<'a> Shard<'a> {
     /// Names every server, so it reaches whichever is the primary.
@@ -68,23 +60,23 @@ impl<'a> Shard<'a> {
             positions.push((position.unwrap_or_default().parse::<u64>()?, standby));
         }
         let best = positions.into_iter().max_by_key(|(position, _)| *position);
-        let (_, heir) = best.context("there is no standby to promote")?;
-        let promoted = heir.sql("select 1 where pg_promote()").await?;
-        ensure!(promoted.is_some(), "{} was not promoted. {}", heir.name, heir.log_tail());
+        let (_, primary) = best.context("there is no standby to promote")?;
+        let promoted = primary.sql("select 1 where pg_promote()").await?;
+        ensure!(promoted.is_some(), "{} was not promoted. {}", primary.name, primary.log_tail());
         for standby in self.standbys() {
-            set(standby, &source_setting(heir)).await?;
+            set(standby, &source_setting(primary)).await?;
         }
-        Ok(heir)
+        Ok(primary)
     }
 
-    /// Kills a deposed primary, whose log has diverged, and leaves it a new standby of `heir`.
-    pub async fn rebuild(deposed: &Node, heir: &Node) -> Result<()> {
+    /// Kills a deposed primary, whose log has diverged, and leaves it a new standby of `primary`.
+    pub async fn rebuild(deposed: &Node, primary: &Node) -> Result<()> {
         deposed.kill()?;
         remove_folder(&deposed.dir)?;
         programs::make_folder(&deposed.dir)?;
-        let flags = ["--no-sync", "--checkpoint=fast", "--dbname", &heir.url, "--pgdata"];
+        let flags = ["--no-sync", "--checkpoint=fast", "--dbname", &primary.url, "--pgdata"];
         programs::run(programs::find_program("pg_basebackup")?, &flags, &deposed.dir).await?;
-        make_standby(deposed, heir).await
+        make_standby(deposed, primary).await
     }
 }
 

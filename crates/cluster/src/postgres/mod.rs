@@ -4,7 +4,6 @@
 //! listen only on loopback, and trust whoever connects there.
 
 mod failover;
-mod programs;
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -15,12 +14,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tokio_postgres::{NoTls, SimpleQueryMessage};
 
-pub use self::failover::Shard;
-pub use self::programs::find_program;
-pub(crate) use self::programs::prepare_server;
 use crate::Node;
+use crate::postgres_programs::{self as programs, find_program};
 
 pub(crate) const SERVERS_PER_SHARD: usize = 3;
+/// A server starts as a standby while its folder has this file. Promotion removes it.
+const STANDBY_MARK: &str = "standby.signal";
 const USER: &str = "postgres";
 const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -68,6 +67,12 @@ pub(crate) async fn probe(server: &Node) -> Result<()> {
     Ok(())
 }
 
+/// The PostgreSQL servers of one shard.
+#[derive(Clone, Copy, Debug)]
+pub struct Shard<'a> {
+    pub(crate) servers: &'a [Node],
+}
+
 impl Shard<'_> {
     /// Makes the folders of servers that have never run. The first is the primary.
     pub(crate) async fn create(&self) -> Result<()> {
@@ -91,7 +96,7 @@ impl Shard<'_> {
 /// For a server that is not running.
 async fn make_standby(standby: &Node, primary: &Node) -> Result<()> {
     append(&standby.dir.join("postgresql.auto.conf"), &source_setting(primary))?;
-    programs::run("touch".into(), &[], &standby.dir.join(failover::STANDBY_MARK)).await
+    programs::run("touch".into(), &[], &standby.dir.join(STANDBY_MARK)).await
 }
 
 fn source_setting(primary: &Node) -> String {

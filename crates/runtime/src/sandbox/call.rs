@@ -9,11 +9,11 @@ use std::ptr;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::workflow::Transaction;
+use rquickjs_sys as sys;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Console;
-use super::load::Program;
-use super::quickjs::{Context, Handle, Items, Thrown, quickjs};
+use super::quickjs::{Atom, Context, Handle, Items, Permanent, Thrown, quickjs};
 use crate::bundle::Bundle;
 use crate::limits::{Limit, Limits};
 use crate::machine::{allow_tick, halt};
@@ -69,6 +69,18 @@ impl Buffers {
         items.clear();
         keys.clear();
     }
+}
+
+/// The parts of the snapshot that calls start from.
+pub(super) struct Program {
+    pub context: Context,
+    pub tx: Permanent,
+    pub show: Permanent,
+    pub describe_error: Permanent,
+    pub reject_value: Permanent,
+    pub to_json: ManuallyDrop<Atom>,
+    /// The class of `{}` and of instances of user classes.
+    pub plain_class: sys::JSClassID,
 }
 
 pub(super) struct Call<'a> {

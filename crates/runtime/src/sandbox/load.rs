@@ -10,9 +10,9 @@ use std::{ptr, str};
 use foldhash::HashMap;
 use rquickjs_sys as sys;
 
-use super::call::{Call, Failure, MESSAGE_BYTES_MAX};
+use super::call::{Call, Failure, MESSAGE_BYTES_MAX, Program};
 use super::host;
-use super::quickjs::{Atom, Context, Handle, Kind, Permanent, Thrown, quickjs};
+use super::quickjs::{Context, Handle, Kind, Permanent, Thrown, quickjs};
 use crate::bundle::{BUILT_IN_MODULE, Module};
 use crate::limits::Limit;
 use crate::machine::Allocator;
@@ -24,18 +24,6 @@ const WORKFLOWS_MAX: u32 = 10_000;
 /// Collecting cycles writes to every page of the snapshot, and the rollback
 /// frees everything anyway. So only a call that allocates this much collects.
 const BYTES_BEFORE_COLLECTING: i64 = 8 << 20;
-
-/// The parts of the snapshot that calls start from.
-pub(super) struct Program {
-    pub context: Context,
-    pub tx: Permanent,
-    pub show: Permanent,
-    pub describe_error: Permanent,
-    pub reject_value: Permanent,
-    pub to_json: ManuallyDrop<Atom>,
-    /// The class of `{}` and of instances of user classes.
-    pub plain_class: sys::JSClassID,
-}
 
 pub(super) struct Workflow {
     pub definition: Permanent,

@@ -19,9 +19,9 @@ use leaseflow_protocol::limits::{KEY_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
 
-use self::call::{Buffers, Call, Failure, Progress, Report, lossy};
+use self::call::{Buffers, Call, Failure, Program, Progress, Report, lossy};
 use self::json::Purpose;
-use self::load::{Program, Workflow, Workflows};
+use self::load::{Workflow, Workflows};
 use self::quickjs::{Handle, Kind, Thrown};
 use crate::bundle::Bundle;
 use crate::limits::{Limit, Limits};

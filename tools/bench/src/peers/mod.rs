@@ -12,9 +12,9 @@ use anyhow::{Result, ensure};
 pub(crate) use self::postgres::Postgres;
 pub(crate) use self::redis::Redis;
 use crate::args::core_count;
+use crate::choices::System;
 use crate::job::{Call, Names, Request, Ride};
-use crate::report::Setting;
-use crate::system::System;
+use crate::system::Setting;
 
 const REPLICAS: usize = 3;
 

@@ -5,7 +5,7 @@ use std::fmt::{Display, Formatter, Result};
 
 use super::text::number;
 use super::{Figures, Measured, Report};
-use crate::system::System;
+use crate::choices::System;
 
 pub(crate) struct Comparison<'a>(pub(crate) &'a [Report]);
 

@@ -12,10 +12,13 @@ use serde::Serialize;
 pub(crate) use self::comparison::Comparison;
 pub(crate) use self::text::Ranges;
 use crate::check::Books;
+use crate::choices::Scenario;
+use crate::finding::Finding;
+use crate::floors::Floors;
 use crate::load::Summary;
-use crate::scenario::Scenario;
-use crate::system::System;
-use crate::testbed::{Floors, Metric, ThreadCpu};
+use crate::meter::Metric;
+use crate::system::Setting;
+use crate::threads::ThreadCpu;
 use crate::traffic::Class;
 use crate::workload::Stretch;
 
@@ -33,18 +36,6 @@ pub(crate) struct Report {
     #[serde(flatten)]
     pub(crate) measured: Measured,
     pub(crate) books: Books,
-}
-
-#[derive(Debug, Serialize)]
-pub(crate) struct Setting {
-    pub(crate) system: System,
-    /// Of the generator's machine.
-    pub(crate) cores: usize,
-    pub(crate) workers: usize,
-    /// Those whose metrics were read.
-    pub(crate) stores: usize,
-    pub(crate) accounts: u64,
-    pub(crate) protocol: &'static str,
 }
 
 #[derive(Debug, Serialize)]
@@ -187,37 +178,6 @@ impl Point {
 
     pub(crate) fn holds(&self) -> bool {
         self.all.p99_ms <= self.p99_ms_max && self.keeps_up()
-    }
-}
-
-/// A figure that a scenario is run for.
-#[derive(Debug, Serialize)]
-pub(crate) struct Finding {
-    name: String,
-    value: f64,
-    unit: &'static str,
-    goal: Option<Goal>,
-    met: Option<bool>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum Goal {
-    AtMost(f64),
-    AtLeast(f64),
-}
-
-impl Finding {
-    pub(crate) fn plain(name: impl Into<String>, value: f64, unit: &'static str) -> Self {
-        Self { name: name.into(), value, unit, goal: None, met: None }
-    }
-
-    pub(crate) fn new(name: impl Into<String>, value: f64, unit: &'static str, goal: Goal) -> Self {
-        let met = match goal {
-            Goal::AtMost(limit) => value <= limit,
-            Goal::AtLeast(limit) => value >= limit,
-        };
-        Self { goal: Some(goal), met: Some(met), ..Self::plain(name, value, unit) }
     }
 }
 

@@ -9,7 +9,7 @@ use plotters::coord::ranged1d::{AsRangedCoord, ValueFormatter};
 use plotters::prelude::*;
 
 use super::{Figures, Measured, Moment, Report};
-use crate::system::System;
+use crate::choices::System;
 
 const WIDTH_PX: u32 = 900;
 const LEGEND_WIDTH_PX: u32 = 130;

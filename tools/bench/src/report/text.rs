@@ -4,12 +4,14 @@ use std::fmt::{Display, Formatter, Result};
 
 use indicatif::HumanCount;
 
-use super::{ClassSummary, Cost, Figures, Finding, Goal, Measured, Point, Report, Setting};
+use super::{ClassSummary, Cost, Figures, Measured, Point, Report};
 use crate::check::Books;
+use crate::choices::System;
+use crate::finding::{Finding, Goal, P99_MS_MAX};
+use crate::floors::{Floor, Floors};
 use crate::load::Summary;
-use crate::scenario::P99_MS_MAX;
-use crate::system::System;
-use crate::testbed::{Floor, Floors, ThreadCpu};
+use crate::system::Setting;
+use crate::threads::ThreadCpu;
 use crate::traffic::Class;
 
 /// A shorter run may not see compaction.

@@ -10,9 +10,9 @@ use leaseflow_cluster::{Node, Role};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, sleep_until};
 
-use super::findings::normal_p99_ms;
-use crate::report::Finding;
-use crate::report::Goal::AtMost;
+use super::findings::{normal_p99_ms, worst_seconds_ms};
+use crate::finding::Finding;
+use crate::finding::Goal::AtMost;
 use crate::traffic::{Class, Plan};
 use crate::workload::{Stretch, Workload, sleep_until_second};
 
@@ -121,12 +121,6 @@ pub(super) async fn stall(
         Finding::plain("  from then on", worst_ms, "ms"),
     ];
     Ok((stretch, findings))
-}
-
-/// The worst second's p99 before the event, and from its start on.
-pub(super) fn worst_seconds_ms(Stretch { plan, timeline, .. }: &Stretch) -> [f64; 2] {
-    [0..plan.event_s.start, plan.event_s.start..plan.length_s]
-        .map(|seconds| timeline.summary(&Class::ALL, plan.window(seconds)).worst_second_p99_ms)
 }
 
 async fn blocking(node: &Node, action: fn(&Node) -> Result<()>) -> Result<()> {

@@ -2,11 +2,9 @@
 
 use std::ops::Range;
 
-use super::P99_MS_MAX;
-use super::faults::worst_seconds_ms;
-use crate::report::Finding;
-use crate::report::Goal::{AtLeast, AtMost};
-use crate::testbed::Metric;
+use crate::finding::Goal::{AtLeast, AtMost};
+use crate::finding::{Finding, P99_MS_MAX};
+use crate::meter::Metric;
 use crate::traffic::Class;
 use crate::workload::Stretch;
 
@@ -99,4 +97,10 @@ pub(super) fn recovery(stretch: &Stretch) -> Finding {
     };
     let name = format!("p99 stays within {normal_ms:.0} ms again after");
     Finding::new(name, recovery_s, "s", AtMost(RECOVERY_S_MAX))
+}
+
+/// The worst second's p99 before the event, and from its start on.
+pub(super) fn worst_seconds_ms(Stretch { plan, timeline, .. }: &Stretch) -> [f64; 2] {
+    [0..plan.event_s.start, plan.event_s.start..plan.length_s]
+        .map(|seconds| timeline.summary(&Class::ALL, plan.window(seconds)).worst_second_p99_ms)
 }

@@ -2,11 +2,10 @@
 
 use anyhow::Result;
 
-use super::P99_MS_MAX;
 use super::findings::{GOODPUT_PERCENT_MIN, recovery};
 use super::plans::Plans;
-use crate::report::Finding;
-use crate::report::Goal::{AtLeast, AtMost};
+use crate::finding::Goal::{AtLeast, AtMost};
+use crate::finding::{Finding, P99_MS_MAX};
 use crate::traffic::{Class, Plan, Source, Stream};
 use crate::workload::{Stretch, Workload};
 

@@ -8,70 +8,20 @@ mod promo;
 mod search;
 mod transfer;
 
-use std::fmt;
-
 use anyhow::{Result, ensure};
-use clap::ValueEnum;
-use serde::Serialize;
 
 use self::plans::Plans;
-pub(crate) use self::search::P99_MS_MAX;
 use self::search::Search;
 use crate::args::{Args, ClusterArgs, LoadArgs};
+use crate::choices::Scenario;
+use crate::choices::System;
 use crate::report::{Figures, Measured, Report};
-use crate::system::{Subject, System};
+use crate::system::Subject;
 use crate::testbed::{Consumers, Testbed};
 use crate::workload::Workload;
 
 /// Below this, an event and the calm on each side of it do not fit in whole seconds.
 const EVENTFUL_SECONDS_MIN: u32 = 6;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub(crate) enum Scenario {
-    /// Rides settle, and each city's enter at its own workers
-    Steady,
-    /// Every ride enters at a random worker
-    Scattered,
-    /// 30% only read, and all read a tariff that is rewritten each second
-    Mixed,
-    /// More rides draw on one global promo, which runs out
-    HotPromo,
-    /// As hot-promo, and the promo's holder is stopped for 3 s
-    PausedOwner,
-    /// storm-wake, then storm-reroute
-    Storm,
-    /// Idle cities become the busiest, on cold keys
-    StormWake,
-    /// Every city's entry worker changes
-    StormReroute,
-    /// Each worker wants thousands of other workers' keys a second
-    StormFlood,
-    /// A multiple of the sustainable rate, then half of it
-    Overload,
-    /// One key is offered a multiple of what it can take
-    HotKey,
-    /// Short spikes of orders that each touch several hot keys
-    Spikes,
-    /// The store node that leads most groups is killed
-    KilledLeader,
-    /// That node and a worker are killed together
-    KilledLeaderAndWorker,
-    /// That node is stopped cleanly, and started again
-    RestartedStore,
-    /// Two store nodes are frozen for 330 ms, ten times, while each id goes to two workers
-    StalledStores,
-    /// Transfers between random accounts at random workers, with no locality at all
-    Uniform,
-    /// The cost of a lease move, beside a local hit and a store read
-    Transfer,
-}
-
-impl fmt::Display for Scenario {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(self.to_possible_value().expect("no scenario is hidden").get_name())
-    }
-}
 
 impl Scenario {
     /// What is run when this is asked for.

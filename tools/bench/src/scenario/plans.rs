@@ -5,8 +5,9 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use super::{Scenario, promo, transfer};
+use super::{promo, transfer};
 use crate::args::LoadArgs;
+use crate::choices::Scenario;
 use crate::job::{DISCOUNT_CENTS, Kind, Population};
 use crate::traffic::{Plan, SELLER_COUNT, Shape, Source, Storm, Stream};
 

@@ -7,10 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use tokio::time::sleep;
 
-use super::P99_MS_MAX;
+use crate::finding::Goal::AtMost;
+use crate::finding::{Finding, P99_MS_MAX};
 use crate::job::Kind;
-use crate::report::Finding;
-use crate::report::Goal::AtMost;
 use crate::traffic::{Class, Plan};
 use crate::workload::{Stretch, Workload, sleep_until_second};
 

@@ -9,12 +9,12 @@ use anyhow::Result;
 
 use super::plans::Plans;
 use crate::args::core_count;
-use crate::report::{Finding, Goal, Point};
+use crate::finding::{Finding, Goal};
+use crate::report::Point;
 use crate::system::Subject;
 use crate::traffic::{Class, Plan};
 use crate::workload::{Stretch, Workload};
 
-pub(crate) const P99_MS_MAX: f64 = 10.0;
 const FIRST_RATE_PER_CORE: f64 = 125.0;
 const RATE_MIN: f64 = 50.0;
 /// How near the lowest miss must be to the highest rate that held, among probes,
@@ -150,7 +150,7 @@ mod tests {
     fn point(rate: f64, p99_ms: f64) -> Point {
         let mut all = Timeline::default().summary(&Class::ALL, 0..1);
         (all.due, all.committed, all.p99_ms) = (rate as u64, rate.min(100_000.0) as u64, p99_ms);
-        Point { offered_per_second: rate, seconds: 1, p99_ms_max: P99_MS_MAX, all }
+        Point { offered_per_second: rate, seconds: 1, p99_ms_max: crate::finding::P99_MS_MAX, all }
     }
 
     /// `p99_ms` is given a rate, and how many probes came before.

@@ -18,9 +18,10 @@ use futures::future::try_join_all;
 use crate::check::Page;
 use crate::job::{Call, Reply, Request, Transfer};
 use crate::load::{Attempt, Gateway, Waits};
+use crate::meter::{Meter, Metric, Reading};
 use crate::report::Cost;
 use crate::system::Subject;
-use crate::testbed::{Clients, Meter, Metric, Reading};
+use crate::testbed::Clients;
 use crate::workload::{Workload, progress};
 
 /// Clients, and the keys that each takes in a round. One client shows latency and

@@ -13,6 +13,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::http::Http;
+use crate::choices::Protocol;
 use crate::job::{Call, Kind, Names, Order, Reply, Request, Ride, fee_percent};
 use crate::load::{Attempt, Gateway};
 
@@ -23,15 +24,6 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct Clients {
     names: Names,
     transport: Transport,
-}
-
-/// How requests reach the workers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Protocol {
-    Batched,
-    /// Batched, through a client that learns where requests run.
-    Routed,
-    Http,
 }
 
 impl Protocol {

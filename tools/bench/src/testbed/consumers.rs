@@ -16,8 +16,8 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::{ADMIN_TIMEOUT, Testbed};
-use crate::report::Finding;
-use crate::report::Goal::AtMost;
+use crate::finding::Finding;
+use crate::finding::Goal::AtMost;
 
 const P99_MS_MAX: f64 = 100.0;
 const RECEIVE: &str = r#"{"max": 5000, "waitMs": 1000}"#;

@@ -6,13 +6,10 @@
 mod books;
 mod clients;
 mod consumers;
-mod floors;
 mod history;
 mod http;
-mod meter;
 mod parts;
 mod subject;
-mod threads;
 
 use std::env;
 use std::path::{Path, PathBuf};
@@ -24,11 +21,8 @@ use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec};
 use tempfile::TempDir;
 use tokio::process::Command;
 
-pub(crate) use self::clients::{Clients, Protocol};
+pub(crate) use self::clients::Clients;
 pub(crate) use self::consumers::Consumers;
-pub(crate) use self::floors::{Floor, Floors};
-pub(crate) use self::meter::{Meter, Metric, Reading};
-pub(crate) use self::threads::{ThreadCpu, ThreadWatch};
 use crate::args::{ClusterArgs, LoadArgs};
 use crate::postgres_tuning;
 use crate::traffic::Share;

@@ -6,13 +6,16 @@ use anyhow::Result;
 use indicatif::ProgressBar;
 use leaseflow_cluster::{Cluster, Node, Role, UsageWatch};
 
-use super::{Clients, Floors, Meter, Protocol, Testbed};
+use super::{Clients, Testbed};
 use crate::args::{LoadArgs, core_count};
 use crate::check::{Audit, Books, Page};
+use crate::choices::{Protocol, System};
+use crate::floors::Floors;
 use crate::job::{Names, Population};
+use crate::meter::Meter;
 use crate::postgres_tuning;
-use crate::report::Setting;
-use crate::system::{Subject, System};
+use crate::system::Setting;
+use crate::system::Subject;
 
 const BATCHED_SENDER_PER_SECOND: f64 = 60_000.0;
 const HTTP_SENDER_PER_SECOND: f64 = 25_000.0;

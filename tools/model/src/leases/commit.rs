@@ -4,11 +4,10 @@
 //! yet. Nothing that depends on an append leaves the worker until it is durable.
 
 use super::Rule;
-use super::custody::Role;
 use super::ledger::{Effect, Transaction};
 use super::network::{AfterImages, Message, Sequence};
-use super::world::World;
-use crate::record::{KEYS, Key, PerKey, Record, Stamp, Tenure, Tenures, Value};
+use super::state::{Role, Unwritten, World};
+use crate::record::{KEYS, Key, PerKey, Record, Tenure, Tenures, Value};
 use crate::step::{require, spend, tell};
 
 /// What a transaction does with one key. It reads whatever it changes.
@@ -18,43 +17,6 @@ pub(crate) enum Access {
     Read,
     Write,
     Delete,
-}
-
-/// A worker's side of its journal.
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Pipeline {
-    appended: Sequence,
-    durable: Sequence,
-    /// Messages that wait for an entry to be durable.
-    held_back: Vec<(Sequence, Message)>,
-    /// After-images that no acknowledged write-back covers yet.
-    unwritten: Vec<Unwritten>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Unwritten {
-    sequence: Sequence,
-    key: Key,
-    stamp: Stamp,
-}
-
-impl Pipeline {
-    pub(crate) fn has_sent(&self, sequence: Sequence) -> bool {
-        sequence <= self.appended
-    }
-
-    pub(crate) fn has_written_back(&self, key: Key) -> bool {
-        self.newest_unwritten(key).is_none()
-    }
-
-    fn newest_unwritten(&self, key: Key) -> Option<Sequence> {
-        self.unwritten.iter().rfind(|image| image.key == key).map(|image| image.sequence)
-    }
-
-    /// An after-image is a key's whole state, so it covers all those before it.
-    pub(crate) fn on_written_back(&mut self, key: Key, stamp: Stamp) {
-        self.unwritten.retain(|image| image.key != key || image.stamp > stamp);
-    }
 }
 
 impl World {

@@ -8,49 +8,9 @@
 
 use super::Rule;
 use super::network::{Answer, Attempt, Message};
-use super::sharing::Revoking;
-use super::world::World;
-use crate::record::{Key, Record, Stamp, Tenure, Tenures};
+use super::state::{Lease, Role, World};
+use crate::record::{Key, Record, Tenure, Tenures};
 use crate::step::{require, spend, tell};
-
-/// All that one worker knows about one key.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Lease {
-    pub record: Record,
-    pub role: Role,
-    /// The number of the latest attempt. Numbers are never reused.
-    pub attempts: u8,
-    pub attempting: bool,
-    /// The highest stamp revoked during the attempt in progress.
-    pub revoked: Option<Stamp>,
-    /// Set while the holder waits for its sharers to let go.
-    pub revoking: Option<Revoking>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(crate) enum Role {
-    #[default]
-    Bystander,
-    Sharer,
-    Holder,
-}
-
-impl Lease {
-    pub(crate) fn is_untried(&self) -> bool {
-        self.attempts == 0
-    }
-
-    pub(crate) fn keep_if_newer(&mut self, record: Record) {
-        if record.stamp > self.record.stamp {
-            self.record = record;
-        }
-    }
-
-    fn end_attempt(&mut self) {
-        self.attempting = false;
-        self.revoked = None;
-    }
-}
 
 impl Answer {
     /// The rule that ties this kind of answer to its attempt.

@@ -7,7 +7,7 @@
 //! | Module | Says |
 //! |---|---|
 //! | `network` | What is sent |
-//! | `world` | The whole state, and every step that can follow it |
+//! | `state`, `steps` | The variables, and every step that can change them |
 //! | `custody`, `commit`, `sharing` | What a worker does |
 //! | `store` | What the store and recovery do |
 //! | `ledger` | What it means to be right |
@@ -21,13 +21,14 @@ mod network;
 mod rule;
 mod scenario;
 mod sharing;
+mod state;
+mod steps;
 mod store;
-mod world;
 
 pub use self::budget::Budget;
 pub use self::rule::Rule;
 pub use self::scenario::Scenario;
-use self::world::World;
+use self::state::World;
 use crate::{Model, Verdict, search};
 
 impl Model for Scenario {

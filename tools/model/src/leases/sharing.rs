@@ -5,18 +5,10 @@
 //! lists it, and nobody writes the key.
 
 use super::Rule;
-use super::custody::{Lease, Role};
 use super::network::{Answer, Attempt, Message, Revocation};
-use super::world::World;
-use crate::record::{Key, Record, Stamp, Tenure, Tenures};
+use super::state::{Lease, Revoking, Role, World};
+use crate::record::{Key, Record, Tenure, Tenures};
 use crate::step::{require, spend, tell};
-
-/// A revocation in progress, as the holder sees it.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct Revoking {
-    stamp: Stamp,
-    awaited: Tenures,
-}
 
 impl World {
     /// Answers any ask ever made. To do so, the holder gives up any revoke in progress.

@@ -5,27 +5,9 @@
 
 use super::Rule;
 use super::network::{AfterImages, Answer, Attempt, Message, Sequence};
-use super::world::World;
+use super::state::World;
 use crate::record::{Key, Record, Stamp, Tenure, Tenures, Value};
 use crate::step::{require, spend, tell};
-
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Journal {
-    /// The entries not yet trimmed.
-    pub tail: Vec<(Sequence, AfterImages)>,
-    end: Sequence,
-    sealed: bool,
-}
-
-/// A record shard, with its one key.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Shard {
-    record: Option<Record>,
-    highest_removed_token: u8,
-    retired: Tenures,
-    /// Tenures whose tails have been written back here. Only recovery knows this.
-    recovered: Tenures,
-}
 
 impl World {
     pub(crate) fn takes_appends(&self, tenure: Tenure) -> bool {

@@ -3,20 +3,9 @@
 //! It goes on doing so after its tenure is sealed, or even retired.
 
 use super::Rule;
-use super::leader::{Grant, Leader};
-use super::world::{Attempt, Message, World};
+use super::state::{Attempt, Client, Grant, Leader, Message, World};
 use crate::record::{Record, Tenure};
-use crate::set::Set;
 use crate::step::{require, tell};
-
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub(super) struct Client {
-    pub kept: Set<Grant>,
-    /// The latest epoch for which it has begun to replay.
-    pub heard: u8,
-    /// The latest for which it has finished. The conclusion may arrive at any later step.
-    pub concluded: u8,
-}
 
 impl World {
     /// Grants of an epoch before the one heard of are dropped from the network.

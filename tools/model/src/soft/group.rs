@@ -3,28 +3,9 @@
 //! Raft is taken for granted. Only the latest leader can commit, so only it takes these steps.
 
 use super::Rule;
-use super::leader::{Leader, LeaderId, Proposal};
-use super::table::{Operand, Table};
-use super::world::{Attempt, Message, World};
-use crate::record::{PerTenure, Record, Tenure, Tenures};
+use super::state::{Attempt, Group, Leader, LeaderId, Message, Operand, Proposal, Table, World};
+use crate::record::{PerTenure, Record, Tenure};
 use crate::step::{require, spend, tell};
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(super) struct Group {
-    pub table: Table,
-    pub epoch: u8,
-    /// No record is created under a lower token, so tombstones below it may be dropped.
-    pub floor: u8,
-    /// The registered clients, each with the epoch in which it registered or last concluded.
-    pub clients: PerTenure<Option<u8>>,
-    pub retired: Tenures,
-}
-
-impl Group {
-    pub(super) fn is_in_grace(&self) -> bool {
-        self.clients.iter().flatten().any(|&epoch| epoch < self.epoch)
-    }
-}
 
 impl World {
     pub(super) fn register(&mut self, tenure: Tenure) -> Option<()> {

@@ -1,67 +1,10 @@
 //! What a leader does from memory: it answers claims, and makes proposals of its own.
 
-use std::fmt::{self, Display, Formatter};
-use std::ops::{Index, IndexMut};
-
 use super::Rule;
-use super::group::Group;
-use super::table::Table;
-use super::world::{Attempt, Message, World};
+use super::state::{Attempt, Grant, Leader, LeaderId, Message, Proposal, Table, World};
 use crate::record::{Record, Tenure};
 use crate::set::Set;
 use crate::step::{require, spend, tell};
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct LeaderId(pub u8);
-
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub(super) struct Leader {
-    /// As far as it has applied the log.
-    pub group: Group,
-    /// The one that it opened.
-    pub epoch: u8,
-    /// Its soft table.
-    pub grants: Set<Grant>,
-    granted: u8,
-    /// No grant has a lower token.
-    pub mark: u8,
-    /// Sent to the log, and not yet applied.
-    pub proposal: Option<Proposal>,
-    /// The row and the floor, as they were read ahead for a claim.
-    pub read: Option<(Table, u8)>,
-    /// A tombstone that it has dropped, and that its successor may still have.
-    pub dropped: Option<Record>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct Grant {
-    pub epoch: u8,
-    /// Counts the grants of one epoch.
-    pub number: u8,
-    pub record: Record,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Proposal {
-    Persist(Record),
-    RaiseFloor(u8),
-    Dismiss(Tenure),
-}
-
-impl Leader {
-    pub(super) fn first() -> Self {
-        Self::of(Group { epoch: 1, floor: 1, ..Group::default() })
-    }
-
-    pub(super) fn of(group: Group) -> Self {
-        Self { group, epoch: group.epoch, mark: group.floor, ..Self::default() }
-    }
-
-    /// Every grant with a lower number has left the table. Each reply says so.
-    pub(super) fn oldest_grant(&self) -> u8 {
-        self.grants.iter().map(|grant| grant.number).min().unwrap_or(self.granted)
-    }
-}
 
 impl World {
     /// The claim that uses this row may come at any later step.
@@ -186,25 +129,5 @@ impl World {
         spend(&mut self.left.dismissals)?;
         tell!(self, "The leader proposes to dismiss {tenure}.");
         Some(())
-    }
-}
-
-impl Index<LeaderId> for Vec<Leader> {
-    type Output = Leader;
-
-    fn index(&self, id: LeaderId) -> &Leader {
-        &self[usize::from(id.0)]
-    }
-}
-
-impl IndexMut<LeaderId> for Vec<Leader> {
-    fn index_mut(&mut self, id: LeaderId) -> &mut Leader {
-        &mut self[usize::from(id.0)]
-    }
-}
-
-impl Display for LeaderId {
-    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        write!(formatter, "leader {}", self.0 + 1)
     }
 }

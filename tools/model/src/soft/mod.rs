@@ -9,7 +9,7 @@
 //!
 //! | Module | Says |
 //! |---|---|
-//! | `world` | The whole state, what it means to be right, and every step |
+//! | `state`, `steps` | The variables, what it means to be right, and every step |
 //! | `table` | How a replica stores the key: merge operands and tombstones |
 //! | `group` | What is replicated, and how leaders succeed one another |
 //! | `leader` | What a leader does from memory: grants, and its own proposals |
@@ -22,13 +22,14 @@ mod group;
 mod leader;
 mod rule;
 mod scenario;
+mod state;
+mod steps;
 mod table;
 mod worker;
-mod world;
 
 pub use self::rule::Rule;
 pub use self::scenario::Scenario;
-use self::world::World;
+use self::state::World;
 use crate::{Model, Verdict, search};
 
 impl Model for Scenario {

@@ -5,39 +5,9 @@
 //! files that a compaction of the whole table takes in, and the *unsaved* for all that is newer.
 
 use super::Rule;
-use super::group::Group;
-use super::world::World;
+use super::state::{Group, Operand, Table, World};
 use crate::record::{Record, Tenures, Value};
 use crate::step::{require, spend, tell};
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(super) struct Table {
-    saved: Option<Record>,
-    /// The group's floor as of the last checkpoint. Kept only where checkpoints are steps.
-    saved_floor: u8,
-    /// What the last checkpoint saved, if that is still read from memory against the rule.
-    lingering: Option<Operand>,
-    unsaved: Option<Operand>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct Operand {
-    pub record: Record,
-    pub may_create: bool,
-}
-
-impl Table {
-    pub(super) fn of(row: Option<Record>) -> Self {
-        Self { saved: row, ..Self::default() }
-    }
-
-    pub(super) fn row(&self) -> Option<Record> {
-        let operands = [self.lingering, self.unsaved].into_iter().flatten();
-        operands.fold(self.saved, |row, Operand { record, may_create }| {
-            if row.map_or(may_create, |row| record.stamp > row.stamp) { Some(record) } else { row }
-        })
-    }
-}
 
 impl World {
     pub(super) fn merge(&self, mut table: Table, operand: Operand) -> Table {

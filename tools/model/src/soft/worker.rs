@@ -1,26 +1,9 @@
 //! The engine and recovery, which do not know a soft grant from any other.
 
 use super::Rule;
-use super::world::{Attempt, Message, World};
+use super::state::{Attempt, Message, Worker, World};
 use crate::record::{Record, TENURES_MAX, Tenure, Tenures, Value};
 use crate::step::{require, spend, tell};
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(super) struct Worker {
-    /// As the store sees it. The worker is never told.
-    pub is_sealed: bool,
-    is_holder: bool,
-    pub is_sharer: bool,
-    pub record: Record,
-    /// The value that its next commit rests on.
-    pub base: Value,
-    /// Appended and not yet durable, each with the message that waits for it.
-    pipeline: [Option<(Record, Option<Message>)>; 2],
-    /// The newest durable after-image, until it is written back.
-    pub unwritten: Option<Record>,
-    pub attempts: u8,
-    is_attempting: bool,
-}
 
 /// What a holder may journal.
 #[derive(Clone, Copy)]
@@ -36,33 +19,6 @@ pub(super) enum Change {
     ReadLease(Tenure),
     /// One step here. Its races are in the other model.
     Revocation,
-}
-
-impl Worker {
-    pub(super) fn awaits(&self, attempt: Attempt) -> bool {
-        self.is_attempting && attempt.number == self.attempts
-    }
-
-    pub(super) fn can_write(&self) -> bool {
-        self.is_holder || self.pipeline[0].is_some()
-    }
-
-    /// As early as rules 8 and 9 allow, which only makes the worker easier to deceive.
-    pub(super) fn forget_what_it_may(&mut self) {
-        if !self.can_write() {
-            self.base = Value(None);
-            if !self.is_sharer && !self.is_attempting && self.unwritten.is_none() {
-                self.record = Record::default();
-            }
-        }
-    }
-
-    fn accept(&mut self, record: Record) {
-        if self.pipeline[0].is_none() {
-            self.base = record.value;
-        }
-        (self.record, self.is_attempting) = (record, false);
-    }
 }
 
 impl World {

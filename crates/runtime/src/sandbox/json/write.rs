@@ -12,8 +12,7 @@ use leaseflow_protocol::number::{EXACT_INTEGER_MAX, is_inexact_integer};
 use super::plain_prefix;
 use crate::limits::Limit;
 use crate::machine::halt;
-use crate::sandbox::call::{Buffers, Call, Failure};
-use crate::sandbox::load::Program;
+use crate::sandbox::call::{Buffers, Call, Failure, Program};
 use crate::sandbox::quickjs::{Handle, Kind, Text, Thrown};
 
 /// serde_json, and so many a client, reads no deeper.

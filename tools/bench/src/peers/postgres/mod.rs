@@ -16,11 +16,13 @@ use self::sessions::Sessions;
 use super::REPLICAS;
 use crate::args::{ClusterArgs, LoadArgs};
 use crate::check::Audit;
+use crate::choices::System;
+use crate::floors::Floors;
 use crate::job::{Names, Population};
+use crate::meter::Meter;
 use crate::postgres_tuning;
-use crate::report::Setting;
-use crate::system::{Subject, System};
-use crate::testbed::{Floors, Meter};
+use crate::system::Setting;
+use crate::system::Subject;
 
 const SENDER_PER_SECOND: f64 = 8_000.0;
 

@@ -22,10 +22,12 @@ pub(super) use self::servers::check_installed;
 use super::REPLICAS;
 use crate::args::{ClusterArgs, LoadArgs};
 use crate::check::Audit;
+use crate::choices::System;
+use crate::floors::Floors;
 use crate::job::{Names, Population};
-use crate::report::Setting;
-use crate::system::{Subject, System};
-use crate::testbed::{Floors, Meter};
+use crate::meter::Meter;
+use crate::system::Setting;
+use crate::system::Subject;
 
 const SCRIPT: &str = include_str!("settle.lua");
 const SENDER_PER_SECOND: f64 = 12_000.0;

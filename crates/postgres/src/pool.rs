@@ -1,4 +1,4 @@
-//! A queue of calls to one shard, and the connections that serve it.
+//! A connection pool for one shard, with one queue of calls that its connections share.
 //!
 //! A connection that is free takes all that has queued up and fits in one batch, so
 //! batches are small at light load and large at heavy load. Connections are made
@@ -34,9 +34,9 @@ type Caller = oneshot::Sender<Result<Reply, Unavailable>>;
 type Turn = OwnedMutexGuard<Queue>;
 
 /// Its connections close once it is dropped.
-pub(crate) struct Lane(mpsc::Sender<(Batch, Caller)>);
+pub(crate) struct Pool(mpsc::Sender<(Batch, Caller)>);
 
-impl Lane {
+impl Pool {
     pub(crate) fn start(database: &Database, identity: Identity, connections: usize) -> Self {
         let (sender, calls) = mpsc::channel(QUEUED_CALLS_MAX);
         let queue = Arc::new(Mutex::new(Queue { calls, next: None }));
@@ -92,7 +92,7 @@ impl Queue {
 struct Connection {
     database: Database,
     identity: Identity,
-    /// The lane's. It rises when a connection fails, and the older ones are then dropped.
+    /// The pool's. It rises when a connection fails, and the older ones are then dropped.
     generation: Arc<AtomicU64>,
     open: Option<Open>,
 }

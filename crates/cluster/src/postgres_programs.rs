@@ -12,8 +12,6 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::geteuid;
 use tokio::process::Command;
 
-use crate::Node;
-
 /// Debian and Ubuntu keep each version in a folder of its own here, off the path.
 const VERSIONS_DIR: &str = "/usr/lib/postgresql";
 /// The user and the group `nobody`, which stand in for root.
@@ -34,7 +32,7 @@ pub fn find_program(name: &str) -> Result<PathBuf> {
 }
 
 /// Makes an empty folder that only the programs' user can enter, as a server demands.
-pub(super) fn make_folder(dir: &Path) -> Result<()> {
+pub(crate) fn make_folder(dir: &Path) -> Result<()> {
     let owner = geteuid().is_root().then_some(NOBODY);
     let made = fs::create_dir_all(dir).and_then(|()| chown(dir, owner, owner));
     let made = made.and_then(|()| fs::set_permissions(dir, Permissions::from_mode(0o700)));
@@ -42,7 +40,7 @@ pub(super) fn make_folder(dir: &Path) -> Result<()> {
 }
 
 /// Runs `program` to its end, with `path` as its last argument.
-pub(super) async fn run(program: PathBuf, flags: &[&str], path: &Path) -> Result<()> {
+pub(crate) async fn run(program: PathBuf, flags: &[&str], path: &Path) -> Result<()> {
     let mut process = Command::new(&program);
     leave_root(process.args(flags).arg(path).kill_on_drop(true));
     let output = process.output().await;
@@ -57,13 +55,12 @@ pub(super) async fn run(program: PathBuf, flags: &[&str], path: &Path) -> Result
 }
 
 /// Makes `process` hold the node's lock, which a server knows nothing about.
-pub(crate) fn prepare_server(server: &Node, process: &mut Command) -> Result<()> {
-    let context = || format!("cannot lock {}", server.lock.display());
-    fs::create_dir_all(server.lock.parent().with_context(context)?).with_context(context)?;
-    let lock =
-        File::options().create(true).append(true).open(&server.lock).with_context(context)?;
+pub(crate) fn prepare_server(lock: &Path, dir: &Path, process: &mut Command) -> Result<()> {
+    let context = || format!("cannot lock {}", lock.display());
+    fs::create_dir_all(lock.parent().with_context(context)?).with_context(context)?;
+    let lock = File::options().create(true).append(true).open(lock).with_context(context)?;
     // The lock says that the last server is gone. Its id may live on, in a zombie or a stranger.
-    match fs::remove_file(server.dir.join("postmaster.pid")) {
+    match fs::remove_file(dir.join("postmaster.pid")) {
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
         _ => leave_root(process),
     }

@@ -1,56 +1,13 @@
-//! The whole state of the model, what it means to be right, and every step that can follow.
+//! What it means for a state to be right, and every step that can follow it.
 //!
 //! The network keeps every message for ever, and may deliver any at any step. Claims and asks
 //! are not stored in it: any attempt ever begun may be answered, by any leader or holder.
 
-use super::client::Client;
-use super::leader::{Grant, Leader, LeaderId, Proposal};
-use super::worker::{Change, Worker};
+use super::state::{Attempt, Grant, Leader, LeaderId, Message, Proposal, Worker, World};
+use super::worker::Change;
 use super::{Rule, Scenario};
-use crate::record::{PerTenure, Record, Tenure, Value};
+use crate::record::{Record, Tenure, Value};
 use crate::search::State;
-use crate::set::Set;
-
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub(super) struct World {
-    /// All that there have been. The last has the committed state, and the others' stands still.
-    pub leaders: Vec<Leader>,
-    /// The floor of a child group that has been born, and has yet to be given the key.
-    pub child_floor: Option<u8>,
-    pub clients: PerTenure<Client>,
-    pub workers: PerTenure<Worker>,
-    pub network: Set<Message>,
-    /// What was last committed.
-    pub truth: Value,
-    pub values_written: u8,
-    /// Values up to this one are ids behind the horizon, and mean the same as none.
-    pub forgotten: Value,
-    pub token_max: u8,
-    /// What the scenario still allows.
-    pub left: Scenario,
-    pub without: Option<Rule>,
-    pub story: Option<Vec<String>>,
-}
-
-/// One tenure's try at getting the key.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct Attempt {
-    pub tenure: Tenure,
-    pub number: u8,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Message {
-    /// A write-back, which is also a lead for anybody's claim.
-    AfterImage(Record),
-    /// A claim's reply, from a leader's memory.
-    SoftGrant(Attempt, Grant),
-    /// A handoff's grant, or a claim's reply from the log.
-    DurableGrant(Attempt, Record),
-    ReadLease(Attempt, Record),
-    /// A soft grant, sent back by its taker.
-    Replay(Record),
-}
 
 #[derive(Clone, Copy)]
 pub(super) enum Step {

@@ -1,34 +1,16 @@
-//! The whole state of the model, and every step that can follow it.
+//! Every step that can follow a state.
 //!
 //! A step is a method on [`World`] that returns `None` where it is not allowed.
 //! Each looks only at what its own actor could know, with one shortcut: the
 //! store's acknowledgements arrive at once. What they report stays true, so a
 //! late one is the same as a worker that is slow to act on it.
 
-use super::commit::{Access, Pipeline};
-use super::custody::Lease;
-use super::ledger::Ledger;
+use super::commit::Access;
 use super::network::{Answer, Attempt, Message};
-use super::store::{Journal, Shard};
-use super::{Budget, Rule, Scenario};
-use crate::record::{Key, PerKey, PerTenure, Tenure};
+use super::state::{Lease, World};
+use super::{Rule, Scenario};
+use crate::record::{Key, PerKey, Tenure};
 use crate::search::State;
-use crate::set::Set;
-
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub(crate) struct World {
-    pub leases: PerTenure<PerKey<Lease>>,
-    pub pipelines: PerTenure<Pipeline>,
-    pub journals: PerTenure<Journal>,
-    pub shards: PerKey<Shard>,
-    pub network: Set<Message>,
-    pub ledger: Ledger,
-    /// What the scenario still allows.
-    pub left: Budget,
-    pub without: Option<Rule>,
-    /// Kept only while a counterexample is retold.
-    pub story: Option<Vec<String>>,
-}
 
 #[derive(Clone, Copy)]
 pub(crate) enum Step {
