@@ -49,7 +49,11 @@ impl Routes {
     }
 
     fn choose(&self, operation: &Operation) -> Option<usize> {
-        let Operation::Run { workflow, arguments, .. } = operation else { return None };
+        let (Operation::Run { workflow, arguments, .. }
+        | Operation::RunWith { workflow, arguments, .. }) = operation
+        else {
+            return None;
+        };
         let learned = Some(self.learned.read()).filter(|learned| !learned.is_empty())?;
         let routes = argument_hashes(workflow, arguments)
             .filter_map(|(argument_hash, _)| learned.get(&argument_hash));

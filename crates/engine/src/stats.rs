@@ -75,7 +75,6 @@ counters! {
     TimersQueued "timers_queued" "Timers that this worker put in their queue",
     TimersRun "timers_run" "Timers that came due here and have an outcome",
     TimersDeferred "timers_deferred" "Tries of a timer that got no outcome, and will be made again",
-    TimersExpired "timers_expired" "Timers dropped for being later than the id window is long",
 }
 
 /// A value for each [`Counter`].

@@ -5,7 +5,7 @@ use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
     VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX,
 };
-use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Problem};
 use leaseflow_protocol::workflow::{Invocation, Runner};
 use leaseflow_protocol::{Fingerprint, Key, Value, check_json};
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,9 @@ const KEY_OVERHEAD_BYTES: usize = 192;
 /// An [`Operation`] that is within the limits, with the keys that it is expected to touch.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Submission {
+    /// Never [`Operation::RunWith`], which becomes a plain run and a `mode`.
     pub(crate) operation: Operation,
+    pub(crate) mode: Option<Box<Mode>>,
     /// What a later request with the same id must match.
     pub(crate) fingerprint: Option<Fingerprint>,
     /// The id's key comes first, if there is one.
@@ -47,6 +49,13 @@ impl Submission {
         seed: u64,
         runner: &mut dyn Runner,
     ) -> Result<Self, Problem> {
+        let size_bytes = operation.size_bytes();
+        let (operation, mode) = match operation {
+            Operation::RunWith { workflow, arguments, id, mode } => {
+                (Operation::Run { workflow, arguments, id }, Some(Box::new(mode)))
+            }
+            plain => (plain, None),
+        };
         let mut keys = Vec::with_capacity(8);
         if let Some(id) = operation.id() {
             check_id(id)?;
@@ -54,7 +63,8 @@ impl Submission {
         }
         let mut fingerprint = None;
         match &operation {
-            Operation::Run { workflow, arguments, .. } => {
+            Operation::Run { workflow, arguments, .. }
+            | Operation::RunWith { workflow, arguments, .. } => {
                 check_size("the workflow's name", workflow.len(), KEY_BYTES_MAX)?;
                 check_size("the arguments", arguments.len(), ARGUMENTS_BYTES_MAX)?;
                 fingerprint = Some(Fingerprint::of(workflow, arguments).map_err(|error| {
@@ -94,9 +104,9 @@ impl Submission {
         let priority = Priority { unix_ms: now_unix_ms, seed };
         let key_bytes: usize =
             keys.iter().map(|key| key.encoded().len() + KEY_OVERHEAD_BYTES).sum();
-        let bytes = (JOB_OVERHEAD_BYTES + operation.size_bytes() + key_bytes) as u32;
+        let bytes = (JOB_OVERHEAD_BYTES + size_bytes + key_bytes) as u32;
         let workflow = workflow_hash(&operation);
-        Ok(Self { operation, fingerprint, keys, priority, timeout_ms, workflow, bytes })
+        Ok(Self { operation, mode, fingerprint, keys, priority, timeout_ms, workflow, bytes })
     }
 
     /// What the client asked for.
@@ -129,7 +139,9 @@ impl Submission {
 /// Tells workflows apart, and the operations that run none, where a collision does no harm.
 pub(crate) fn workflow_hash(operation: &Operation) -> u64 {
     match operation {
-        Operation::Run { workflow, .. } => xxh3_64(workflow.as_bytes()),
+        Operation::Run { workflow, .. } | Operation::RunWith { workflow, .. } => {
+            xxh3_64(workflow.as_bytes())
+        }
         Operation::Get { .. } | Operation::Outcome { .. } | Operation::Cancel { .. } => 1,
         Operation::Import { .. } | Operation::Restore { .. } | Operation::RestoreQueues { .. } => 2,
         Operation::Queue(_) => 3,

@@ -44,6 +44,7 @@ impl Horizon {
         &mut self,
         (wall_ms, clock_ms): (u64, u64),
         has_seen: impl FnOnce(u64) -> bool,
+        is_snapshot_open: bool,
         revision: &mut u64,
     ) {
         let IdWindow { length_ms: Some(length_ms), horizon_ms } = self.window else { return };
@@ -51,7 +52,10 @@ impl Horizon {
         if elapsed_ms < STEP_MS_MIN.max(length_ms / STEPS_PER_WINDOW) || !has_seen(self.moved_in) {
             return;
         }
-        if horizon_ms - self.forget_before_ms >= length_ms / FORGETTINGS_PER_WINDOW {
+        // A backup that had a timer and lacked its outcome would run it again.
+        if horizon_ms - self.forget_before_ms >= length_ms / FORGETTINGS_PER_WINDOW
+            && !is_snapshot_open
+        {
             self.forget_before_ms = horizon_ms;
         }
         let reach_ms = horizon_ms.saturating_add(elapsed_ms + elapsed_ms / CATCH_UP_DIVISOR);

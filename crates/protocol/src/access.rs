@@ -59,7 +59,9 @@ impl<'a> Need<'a> {
     /// What `operation` asks of its caller.
     pub fn of(operation: &'a Operation) -> Self {
         match operation {
-            Operation::Run { workflow, .. } => Self::Run(workflow),
+            Operation::Run { workflow, .. } | Operation::RunWith { workflow, .. } => {
+                Self::Run(workflow)
+            }
             Operation::Get { .. } | Operation::Outcome { .. } => Self::Read,
             Operation::Cancel { .. } => Self::Cancel,
             Operation::Import { .. }

@@ -58,6 +58,9 @@ impl IdWindow {
     }
 }
 
+/// The date of an id that is *pinned*: it is not forgotten until it is given another.
+pub const PINNED_DATE_MS: u64 = u64::MAX;
+
 /// The start of the value of an id that is dated `date_ms`. Bytes sort as dates do.
 pub fn encode_date(date_ms: u64) -> [u8; 8] {
     date_ms.to_be_bytes()

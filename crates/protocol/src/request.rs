@@ -57,6 +57,26 @@ pub enum Operation {
     /// One step in the delivery of events and timers, which only a worker itself asks for.
     /// Answered by [`Answer::Found`].
     Queue(Value),
+    /// [`Operation::Run`], in a way that few requests need.
+    RunWith {
+        /// The name that it is exported under.
+        workflow: String,
+        /// JSON text.
+        arguments: Value,
+        /// With an id, it takes effect at most once however often it is sent.
+        id: Option<Id>,
+        /// What is different.
+        mode: Mode,
+    },
+}
+
+/// What sets an [`Operation::RunWith`] apart. It is no part of what an id stands for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    /// If it fails, this W3C `traceparent` is logged with it. One that is malformed is ignored.
+    Traced(String),
+    /// It is a timer that has come due, which only a worker itself may say.
+    Timer,
 }
 
 impl Operation {
@@ -68,7 +88,7 @@ impl Operation {
     /// The client's id, with when it was first sent.
     pub fn dated_id(&self) -> Option<&Id> {
         match self {
-            Self::Run { id, .. } => id.as_ref(),
+            Self::Run { id, .. } | Self::RunWith { id, .. } => id.as_ref(),
             Self::Get { .. } | Self::Queue(_) => None,
             Self::Outcome { id }
             | Self::Cancel { id }
@@ -80,14 +100,27 @@ impl Operation {
 
     /// Whether running it twice is as good as running it once.
     pub fn is_repeatable(&self) -> bool {
-        !matches!(self, Self::Run { id: None, .. } | Self::Queue(_))
+        !matches!(
+            self,
+            Self::Run { id: None, .. } | Self::RunWith { id: None, .. } | Self::Queue(_)
+        )
+    }
+
+    /// Whether only a worker itself may ask for it.
+    pub fn is_internal(&self) -> bool {
+        matches!(self, Self::Queue(_) | Self::RunWith { mode: Mode::Timer, .. })
     }
 
     /// About what it takes up in a queue, and no less than it takes up in a frame.
     pub fn size_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 64;
         let contents = match self {
-            Self::Run { workflow, arguments, .. } => workflow.len() + arguments.len(),
+            Self::RunWith { workflow, arguments, mode: Mode::Traced(parent), .. } => {
+                workflow.len() + arguments.len() + parent.len()
+            }
+            Self::Run { workflow, arguments, .. } | Self::RunWith { workflow, arguments, .. } => {
+                workflow.len() + arguments.len()
+            }
             Self::Get { key } => key.len(),
             Self::Queue(step) => step.len(),
             Self::Outcome { .. } | Self::Cancel { .. } => 0,

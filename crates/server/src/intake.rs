@@ -34,9 +34,7 @@ impl<'a> Intake<'a> {
     }
 
     pub(crate) fn submit(&mut self, operation: Operation, responder: Responder) {
-        if matches!(operation, Operation::Queue(_))
-            && !matches!(responder.reply_to, ReplyTo::Step(_))
-        {
+        if operation.is_internal() && matches!(responder.reply_to, ReplyTo::Batch { .. }) {
             let problem = Problem::new(Code::Forbidden, "only a worker moves its queues' messages");
             return responder.send(Answer::Refused(problem), None, self.shell);
         }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use leaseflow_engine::Entry;
 use leaseflow_machines::SoftAnswer;
-use leaseflow_protocol::id::forgettable_date_ms;
+use leaseflow_protocol::id::{PINNED_DATE_MS, forgettable_date_ms, split_date};
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::store::{
     Claimed, JournalRequest, Layout, RecordRequest, Reply, Request, Sequence, Shard,
@@ -216,7 +216,9 @@ impl Ledger {
         require!(is_in_order, Fencing, "{writer} took {key:?} from {latest:?} to {record:?}");
         let is_unshared = latest.sharers().is_empty() || record.value == latest.value;
         require!(is_unshared, Invariant, "{writer} wrote {key:?} while it was shared: {latest:?}");
-        let decides = key.space() == Space::Id && record.value != latest.value;
+        let decides = key.space() == Space::Id
+            && record.value != latest.value
+            && !only_redates(latest, &record);
         require!(
             !(decides && self.has_had_a_value(&key)),
             ExactlyOnce,
@@ -289,4 +291,12 @@ impl Ledger {
         }
         Ok(())
     }
+}
+
+/// Whether an id's outcome is the same, and is now kept for longer or is no longer pinned.
+fn only_redates(old: &Record, new: &Record) -> bool {
+    let [old, new] = [old, new].map(|record| record.value.as_deref().and_then(split_date));
+    old.zip(new).is_some_and(|((old_ms, old), (new_ms, new))| {
+        old == new && (old_ms == PINNED_DATE_MS || old_ms < new_ms)
+    })
 }

@@ -62,9 +62,12 @@ impl Quotas {
             return None;
         }
         let by_argument = match operation {
-            Operation::Run { workflow, arguments, .. } => argument_hashes(workflow, arguments)
-                .map(|(argument_hash, _)| Classifier::ArgumentHash(argument_hash))
-                .find(|classifier| self.by_classifier.contains_key(classifier)),
+            Operation::Run { workflow, arguments, .. }
+            | Operation::RunWith { workflow, arguments, .. } => {
+                argument_hashes(workflow, arguments)
+                    .map(|(argument_hash, _)| Classifier::ArgumentHash(argument_hash))
+                    .find(|classifier| self.by_classifier.contains_key(classifier))
+            }
             _ => None,
         };
         by_argument.or_else(|| Some(Classifier::Workflow(workflow_hash(operation))))

@@ -1,7 +1,7 @@
 //! What each kind of operation does to its keys.
 
-use leaseflow_protocol::id::encode_date;
-use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
+use leaseflow_protocol::id::{PINNED_DATE_MS, encode_date};
+use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
 use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
 
@@ -24,8 +24,11 @@ pub(crate) fn passed_a_limit(answer: &Answer) -> bool {
 /// An id is kept for a window after it was first sent, and after it was decided
 /// by this worker's reckoning and the store's. Only the first matters to safety.
 fn date_ms(id: &Id, submission: &Submission, window: IdWindow) -> u64 {
-    let store_ms = window.horizon_ms.saturating_add(window.length_ms.unwrap_or(0));
-    id.first_sent_ms.unwrap_or(0).max(submission.priority.unix_ms).max(store_ms)
+    id.first_sent_ms.unwrap_or(0).max(submission.priority.unix_ms).max(store_ms(window))
+}
+
+fn store_ms(window: IdWindow) -> u64 {
+    window.horizon_ms.saturating_add(window.length_ms.unwrap_or(0))
 }
 
 /// The answer for an id with no outcome, if it may have had one that is forgotten (rule 14).
@@ -44,7 +47,7 @@ pub(super) fn perform(
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
-    let Submission { operation, fingerprint, .. } = submission;
+    let Submission { operation, mode, fingerprint, .. } = submission;
     if let Some(id) = operation.id()
         && let Some(stored) = transaction.read(Space::Id, id)?
     {
@@ -53,16 +56,17 @@ pub(super) fn perform(
     if let Some(refusal) = refuse_if_expired(operation, id_window) {
         return Ok(refusal);
     }
-    let (mut has_room, mut kept_until_ms) = (true, 0);
+    let (mut has_room, mut is_timer) = (true, mode.as_deref() == Some(&Mode::Timer));
     let outcome = match operation {
         Operation::Queue(step) => {
             let step = Step::decode(step).expect("a submission has been checked");
-            return Ok(Answer::Found(Some(step.run(transaction, submission.priority)?)));
+            let reply = step.run(transaction, submission.priority, store_ms(id_window))?;
+            return Ok(Answer::Found(Some(reply)));
         }
         Operation::Get { key } => return Ok(Answer::Found(transaction.read_whole(key)?)),
         Operation::Outcome { .. } => return Ok(Answer::Undecided),
         Operation::Cancel { id } => {
-            kept_until_ms = queues::timer_due_ms(transaction, &id.name)?;
+            is_timer = queues::is_timer(transaction, &id.name)?;
             aborted("cancelled", "the id was cancelled before it ran".into())
         }
         Operation::Import { pairs, .. } => {
@@ -79,7 +83,8 @@ pub(super) fn perform(
             has_room = queues::restore(transaction, tenure, submission.priority, pairs)?;
             Outcome::Committed { result: "null".into() }
         }
-        Operation::Run { workflow, arguments, .. } => {
+        Operation::Run { workflow, arguments, .. }
+        | Operation::RunWith { workflow, arguments, .. } => {
             let Priority { unix_ms: now_unix_ms, seed } = submission.priority;
             let invocation = Invocation { workflow, arguments, now_unix_ms, seed };
             let mut posting = Posting::new(transaction, submission);
@@ -108,7 +113,8 @@ pub(super) fn perform(
     let decision = Decision { fingerprint: *fingerprint, outcome };
     if let Some(id) = operation.dated_id() {
         let mut date = Vec::with_capacity(USUAL_OUTCOME_BYTES);
-        date.extend(encode_date(date_ms(id, submission, id_window).max(kept_until_ms)));
+        let date_ms = if is_timer { PINNED_DATE_MS } else { date_ms(id, submission, id_window) };
+        date.extend(encode_date(date_ms));
         let stored = postcard::to_extend(&decision, date).expect("an outcome can be encoded");
         transaction.write(Space::Id, &id.name, Some(stored.into()));
     }

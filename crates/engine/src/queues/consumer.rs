@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use leaseflow_protocol::Value;
 use leaseflow_protocol::id::Id;
-use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
+use leaseflow_protocol::{Key, Value};
 
-use super::format::{Message, TIMERS, Timer, decode};
+use super::format::{Message, TIMERS, Timer, decode, marker_key};
 use super::index::{Due, Name, Pointer};
 use super::relay::{Host, Queues, RETRY_PAUSE_MS, sleep, step, steps};
 use super::steps::{Opened, Removed, STEP_CHUNKS_MAX, Step, Taken};
@@ -179,35 +179,31 @@ impl Queues {
     async fn run_batch(&self, host: &impl Host, messages: Vec<(Name, Message)>, now_ms: u64) {
         let timer = |(name, it): (Name, Message)| ((name, it.number), decode::<Timer>(&it.body));
         let mut timers: Vec<_> = messages.into_iter().map(timer).collect();
-        let (mut done, mut markers) = (Vec::new(), Vec::new());
+        let (mut done, mut keys) = (Vec::new(), Vec::new());
+        // The end of the lease, which the message keeps.
+        let first_sent_ms = Some(now_ms + TIMER_LEASE_MS);
         for _ in 0..TIMER_TRIES_MAX {
             if timers.is_empty() {
                 break;
             }
             let run = |(_, timer): &(_, Timer)| {
                 assert!(timer.at_ms <= now_ms, "a timer never runs early");
-                let id = Some(Id { name: timer.id.clone(), first_sent_ms: Some(timer.at_ms) });
+                let id = Some(Id { name: timer.id.clone(), first_sent_ms });
                 let (workflow, arguments) = (timer.workflow.clone(), timer.arguments.clone());
-                Operation::Run { workflow, arguments, id }
+                Operation::RunWith { workflow, arguments, id, mode: Mode::Timer }
             };
             let runs = timers.iter().map(run).collect();
             let answers = host.perform(runs, now_ms, TIMER_TIMEOUT_MS).await;
             let mut overloaded = Vec::new();
             for ((place, timer), answer) in timers.into_iter().zip(answers) {
-                let counter = match &answer {
-                    Answer::Decided { .. } | Answer::IdReused { .. } => Counter::TimersRun,
-                    Answer::Refused(Problem { code: Code::IdExpired, .. }) => {
-                        tracing::warn!(timer.id, "a timer is later than the id window is long");
-                        Counter::TimersExpired
-                    }
-                    _ => Counter::TimersDeferred,
-                };
-                self.state().stats.count(counter);
-                if counter != Counter::TimersDeferred {
+                if matches!(answer, Answer::Decided { .. } | Answer::IdReused { .. }) {
+                    self.state().stats.count(Counter::TimersRun);
                     done.push(place);
-                    markers.extend(timer.has_marker.then_some(timer.id));
-                } else if answer.is_overloaded() {
-                    overloaded.push((place, timer));
+                    keys.push(Key::id(&timer.id));
+                    keys.extend(timer.has_marker.then(|| marker_key(&timer.id)));
+                } else {
+                    self.state().stats.count(Counter::TimersDeferred);
+                    overloaded.extend(answer.is_overloaded().then_some((place, timer)));
                 }
             }
             timers = overloaded;
@@ -215,7 +211,7 @@ impl Queues {
                 sleep(host, RETRY_PAUSE_MS).await;
             }
         }
-        drop(remove(host, TIMERS, done, markers).await);
+        drop(remove(host, TIMERS, done, keys).await);
     }
 }
 
@@ -224,7 +220,7 @@ async fn remove(
     host: &impl Host,
     queue: &str,
     mut places: Vec<(Name, u16)>,
-    mut timers: Vec<String>,
+    mut timer_keys: Vec<Key>,
 ) -> Result<usize, Problem> {
     places.sort_unstable();
     let mut chunks = BTreeMap::<Name, Vec<u16>>::new();
@@ -236,7 +232,7 @@ async fn remove(
     let removal = |messages: &[_]| Step::Remove {
         queue: queue.into(),
         messages: messages.to_vec(),
-        timers: std::mem::take(&mut timers),
+        timer_keys: std::mem::take(&mut timer_keys),
     };
     let removals = chunks.chunks(STEP_CHUNKS_MAX).map(removal).collect();
     let (mut count, mut emptied) = (0, Vec::new());

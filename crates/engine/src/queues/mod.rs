@@ -20,6 +20,9 @@
 //! - Only its own tenure appends to an outbox, and only once the *registry* names that tenure.
 //!   So when it is retired, others can find its outboxes and empty them for good.
 //! - A timer runs under an id, so however often it is delivered, it takes effect once.
+//! - While a timer's message exists, the outcome of its run or its cancellation is pinned, so no
+//!   id window forgets it. That is why a timer may run however late. Removing the message unpins
+//!   the id, at a date no earlier than any delivery said that it was first sent (rule 14).
 //!
 //! Nothing is ever scanned, so removed messages cost nothing, and a backlog rests in the store.
 //!
@@ -41,6 +44,6 @@ mod steps;
 pub use self::consumer::{Event, Receive};
 pub(crate) use self::format::{OUTBOXES, is_index, is_marker, marker_key, outbox_key, outbox_of};
 pub use self::format::{is_backed_up, messages_in};
-pub(crate) use self::posting::{Posting, check_restored, restore, timer_due_ms};
+pub(crate) use self::posting::{Posting, check_restored, is_timer, restore};
 pub use self::relay::{Host, Queues};
 pub(crate) use self::steps::Step;

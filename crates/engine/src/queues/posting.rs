@@ -102,7 +102,7 @@ impl workflow::Transaction for Posting<'_, '_> {
         Ok(())
     }
 
-    /// An id that is made up here says when it is due, and needs no marker.
+    /// An id that is made up here is known by its form, and needs no marker.
     fn schedule(&mut self, timer: Schedule<'_>) -> Result<String, Stop> {
         let Schedule { workflow, arguments, at_ms, id } = timer;
         assert!(id.is_none_or(is_id), "the runner checks an id");
@@ -156,11 +156,12 @@ fn register(transaction: &mut Transaction<'_>, tenure: Tenure) -> Result<(), Sto
     Ok(())
 }
 
-/// When the timer with this id is due, or zero if there is none. If it is cancelled, that must be
-/// remembered until then, whatever the id window.
-pub(crate) fn timer_due_ms(transaction: &mut Transaction<'_>, id: &str) -> Result<u64, Stop> {
-    let made_up = || id.strip_prefix(MADE_UP_ID_PREFIX)?.split_once('-')?.0.parse().ok();
-    Ok(read(transaction, &marker_key(id))?.or_else(made_up).unwrap_or(0))
+/// Whether a timer with this id may be waiting.
+pub(crate) fn is_timer(transaction: &mut Transaction<'_>, id: &str) -> Result<bool, Stop> {
+    let is_made_up = id.strip_prefix(MADE_UP_ID_PREFIX).is_some_and(
+        |rest| matches!(rest.split('-').collect::<Vec<_>>()[..], [_, seed, _] if seed.len() == 16),
+    );
+    Ok(is_made_up || read::<u64>(transaction, &marker_key(id))?.is_some())
 }
 
 /// Whether a key from a backup is fit to [`restore`].

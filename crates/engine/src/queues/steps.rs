@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use leaseflow_protocol::id::{PINNED_DATE_MS, encode_date, split_date};
 use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use serde::de::DeserializeOwned;
@@ -53,8 +54,13 @@ pub(crate) enum Step {
     Take { queue: String, max: usize },
     /// Leases up to `max` messages that are due. → [`Opened`]
     Open { queue: String, chunks: Vec<Name>, max: usize, lease_ms: u64 },
-    /// Removes messages, by chunk and number. `timers` are the ids that have markers. → [`Removed`]
-    Remove { queue: String, messages: Vec<(Name, Vec<u16>)>, timers: Vec<String> },
+    /// Removes messages, by chunk and number. → [`Removed`]
+    Remove {
+        queue: String,
+        messages: Vec<(Name, Vec<u16>)>,
+        /// If they are timers, their ids and markers.
+        timer_keys: Vec<Key>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,15 +109,21 @@ impl Step {
             Self::Open { queue, chunks, .. } => {
                 chunks.iter().map(|name| chunk_key(queue, *name)).collect()
             }
-            Self::Remove { queue, messages, timers } => {
+            Self::Remove { queue, messages, timer_keys } => {
                 let chunks = messages.iter().map(|(name, _)| chunk_key(queue, *name));
-                chunks.chain(timers.iter().map(|id| marker_key(id))).collect()
+                chunks.chain(timer_keys.iter().cloned()).collect()
             }
         }
     }
 
     /// Gives its reply. One request must not commit twice, since it names new keys after itself.
-    pub(crate) fn run(self, keys: &mut Transaction<'_>, priority: Priority) -> Result<Value, Stop> {
+    /// An id that is dated `store_ms` is kept for a whole window.
+    pub(crate) fn run(
+        self,
+        keys: &mut Transaction<'_>,
+        priority: Priority,
+        store_ms: u64,
+    ) -> Result<Value, Stop> {
         let (names, now_ms) = (&mut Names::of(priority), priority.unix_ms);
         Ok(match self {
             Self::Sort { tenure, outboxes, linked, is_retired } => {
@@ -139,7 +151,9 @@ impl Step {
             Self::Open { queue, chunks, max, lease_ms } => {
                 encode(&open(keys, &queue, &chunks, max, (now_ms, now_ms + lease_ms))?)
             }
-            Self::Remove { queue, messages, .. } => encode(&remove(keys, &queue, &messages)?),
+            Self::Remove { queue, messages, .. } => {
+                encode(&remove(keys, &queue, &messages, store_ms)?)
+            }
         })
     }
 }
@@ -350,6 +364,7 @@ fn remove(
     keys: &mut Transaction<'_>,
     queue: &str,
     messages: &[(Name, Vec<u16>)],
+    store_ms: u64,
 ) -> Result<Removed, Stop> {
     let mut removed = Removed { count: 0, emptied: Vec::new() };
     for (name, numbers) in messages {
@@ -358,11 +373,9 @@ fn remove(
         let count_before = removed.count;
         for message in chunk.extract_if(.., |it| numbers.binary_search(&it.number).is_ok()) {
             removed.count += 1;
-            // From now on it is the id's outcome that keeps it from being scheduled again.
-            if queue == TIMERS
-                && let Timer { id, has_marker: true, .. } = decode(&message.body)
-            {
-                delete(keys, &marker_key(&id));
+            if queue == TIMERS {
+                let timer = decode(&message.body);
+                release_id(keys, &timer, message.due_ms.max(store_ms))?;
             }
         }
         if removed.count > count_before {
@@ -371,4 +384,18 @@ fn remove(
         }
     }
     Ok(removed)
+}
+
+/// From now on it is the id's outcome that keeps it from being scheduled again, for a window.
+fn release_id(keys: &mut Transaction<'_>, timer: &Timer, date_ms: u64) -> Result<(), Stop> {
+    if timer.has_marker {
+        delete(keys, &marker_key(&timer.id));
+    }
+    let stored = keys.read(Space::Id, &timer.id)?;
+    if let Some((old_ms, outcome)) = stored.as_deref().and_then(split_date)
+        && (old_ms == PINNED_DATE_MS || old_ms < date_ms)
+    {
+        keys.write(Space::Id, &timer.id, Some([&encode_date(date_ms), outcome].concat().into()));
+    }
+    Ok(())
 }

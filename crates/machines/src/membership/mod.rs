@@ -116,7 +116,8 @@ impl Membership {
         self.last_wall_ms = wall_ms;
         self.change_snapshots(Snapshots::expire);
         let has_seen = |revision| all_have_heard(&self.members, revision);
-        self.horizon.advance((wall_ms, self.clock_ms), has_seen, &mut self.revision);
+        let (_, is_open) = self.snapshots.latest();
+        self.horizon.advance((wall_ms, self.clock_ms), has_seen, is_open, &mut self.revision);
     }
 
     pub(crate) fn is_heard(&self, revision: u64) -> bool {

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_engine::messages_in;
-use leaseflow_protocol::request::Operation;
+use leaseflow_protocol::request::{Mode, Operation};
 use leaseflow_protocol::{Key, Space, Tenure};
 
 use super::Log;
-use super::workflows::{POST, Place, Posted, TOPICS, fired_key, parse, posted_key};
+use super::workflows::{Place, Posted, TOPICS, fired_key, parse, posted_key};
 use crate::agenda::MS;
 use crate::history::Snapshot;
 use crate::violation::{Checked, require};
@@ -24,11 +24,10 @@ impl Log {
     }
 
     /// `tx.now` comes from the worker's own clock, so it cannot show a timer run by a fast one.
-    pub(super) fn notice_if_early(&mut self, operation: &Operation, true_ms: u64) {
+    pub(super) fn notice_if_early(&mut self, operation: &Operation, now_ms: u64, true_ms: u64) {
         let latest_ms = true_ms.saturating_add_signed(self.store_lead_ms) + EARLINESS_MS_MAX;
-        if let Operation::Run { workflow, id: Some(id), .. } = operation
-            && workflow != POST
-            && id.first_sent_ms > Some(latest_ms)
+        if let Operation::RunWith { id: Some(id), mode: Mode::Timer, .. } = operation
+            && now_ms > latest_ms
         {
             self.early = Some(id.name.clone());
         }
@@ -109,9 +108,7 @@ impl World {
         };
         require!(times.len() <= 1, ExactlyOnce, "{id} ran at {times:?}");
         require!(times.iter().all(|now_ms| now_ms >= at_ms), Invariant, "{id} ran at {times:?}");
-        let is_excused =
-            log.cancelling.contains(id) || *at_ms < self.store.meta().view().id_window.horizon_ms;
-        require!(!times.is_empty() || is_excused, Durability, "{id} never ran");
+        require!(!times.is_empty() || log.cancelling.contains(id), Durability, "{id} never ran");
         Ok(())
     }
 }

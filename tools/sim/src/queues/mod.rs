@@ -151,7 +151,7 @@ impl World {
         tasks.poll();
         for (ticket, operation, unix_ms, timeout_ms) in host.requests.take() {
             debug!("{now_us} worker {index} asks itself {ticket:?}, {operation:?}");
-            log.borrow_mut().notice_if_early(&operation, true_ms);
+            log.borrow_mut().notice_if_early(&operation, unix_ms, true_ms);
             let (seed, runner) = (self.dice.seed(), &mut self.history);
             let submission = Submission::new(operation, timeout_ms, unix_ms, seed, runner);
             engine.handle_request(now_ms, ticket, submission.expect("it is within the limits"));
