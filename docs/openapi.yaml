@@ -620,7 +620,7 @@ components:
     Overview:
       type: object
       required:
-        [gathered_by, gathered_unix_ms, deployment, traffic, workers, stores, hot_keys, workflows, latest_aborts, is_data_withheld]
+        [gathered_by, gathered_unix_ms, deployment, traffic, workers, stores, hot_keys, workflows, latest_aborts, backlog, is_data_withheld]
       properties:
         gathered_by: { type: string }
         gathered_unix_ms: { type: integer }
@@ -631,6 +631,13 @@ components:
         hot_keys: { type: array, items: { $ref: "#/components/schemas/HotKey" } }
         workflows: { type: array, items: { $ref: "#/components/schemas/WorkflowCounts" } }
         latest_aborts: { type: array, items: { $ref: "#/components/schemas/LatestAbort" } }
+        backlog:
+          type: [object, "null"]
+          description: About how many events and timers wait. Null if the worker that counts them did not answer.
+          required: [topics, timers]
+          properties:
+            topics: { type: object, additionalProperties: { type: integer } }
+            timers: { type: integer }
         is_data_withheld:
           type: boolean
           description: Whether `hot_keys` and `latest_aborts` are empty for want of the `read` scope.

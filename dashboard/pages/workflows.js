@@ -15,7 +15,7 @@ const codeBadge = (code, text = code) => badge(isError(code) ? "bad" : "warn", t
 
 const series = (label, tone, counter) => [label, tone, (traffic) => rate(traffic, counter)];
 
-export function draw({ overview: { workflows, latest_aborts, gathered_unix_ms }, history }) {
+export function draw({ overview: { workflows, latest_aborts, backlog, gathered_unix_ms }, history }) {
   const latest = (aborts, ifEmpty) => abortTable(aborts, gathered_unix_ms, ifEmpty);
   const errors = latest_aborts.filter(({ code }) => isError(code));
   const others = latest_aborts.filter(({ code }) => !isError(code));
@@ -43,6 +43,7 @@ export function draw({ overview: { workflows, latest_aborts, gathered_unix_ms },
         series("put off", "warn", "timers_deferred"),
       ]),
     ),
+    card("Backlog", hint("About what is waiting"), backlogTable(backlog)),
     card("Latest errors", false, latest(errors, "No error to show.")),
     card("Latest aborts", hint("The last of each kind"), latest(others, "No abort to show.")),
   ];
@@ -63,6 +64,15 @@ export const workflowTable = (workflows, ...details) =>
     ],
     ["Nothing is deployed. Try ", element("code", "leaseflow deploy FILE"), "."],
   );
+
+function backlogTable(backlog) {
+  const topics = Object.entries(backlog?.topics ?? {}).sort(([, one], [, other]) => other - one);
+  return table(
+    backlog ? [...topics, ["(timers)", backlog.timers]] : [],
+    [column("Topic", ([topic]) => name(topic)), numeric("Waiting", ([, size]) => count(size))],
+    "The worker that counts it has not answered.",
+  );
+}
 
 const byCode = (aborted) =>
   Object.entries(aborted)

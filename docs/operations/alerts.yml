@@ -29,6 +29,13 @@ groups:
           summary: "{{ $labels.workflow }} aborts with {{ $labels.code }}."
           action: The dashboard's Workflows page has the message. Fix it, or `leaseflow rollback`.
 
+      - alert: LeaseflowConsumersAreBehind
+        expr: min_over_time(max by (topic) (leaseflow_backlog_events)[15m:]) > 10000
+        labels: { severity: ticket }
+        annotations:
+          summary: "Many events wait in {{ $labels.topic }}."
+          action: None is lost. Check that its consumers run, keep up and acknowledge.
+
   - name: leaseflow-workers
     rules:
       - alert: LeaseflowWorkerIsDown

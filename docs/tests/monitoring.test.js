@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import test, { after } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { CLONE, startCluster } from "../../sdk/typescript/test/cluster.js";
 
 const cluster = await startCluster();
@@ -14,13 +15,17 @@ const read = (name) => readFileSync(join(CLONE, "docs/operations", name), "utf8"
 /** @param {{ url: string }} node */
 const scrape = async ({ url }) => (await fetch(`${url}/metrics`)).text();
 
-/** Both kinds of node, while a key is hot: until then, that metric is absent. */
+/** Both kinds of node, while a key is hot and an event waits: until then, those are absent. */
 async function scrapeAll() {
   const request = { method: "POST", body: '{"keys": ["hot"]}' };
   const use = async () =>
     (await fetch(`${cluster.urls[0]}/v1/workflows/increment`, request)).text();
+  const news = { method: "POST", body: '{"topic": "news", "values": [1]}' };
+  await fetch(`${cluster.urls[0]}/v1/workflows/announce`, news);
+  const scrapeWorkers = async () => (await Promise.all(cluster.workers.map(scrape))).join("");
+  while (!(await scrapeWorkers()).includes('{topic="news"} 1')) await sleep(100);
   for (let round = 0; round < 10; round++) await Promise.all(Array.from({ length: 32 }, use));
-  const texts = await Promise.all([cluster.workers[0], cluster.stores[0]].map(scrape));
+  const texts = await Promise.all([...cluster.workers, cluster.stores[0]].map(scrape));
   return texts.join("").split("\n");
 }
 

@@ -32,6 +32,8 @@ pub struct Overview {
     pub workflows: Vec<WorkflowCounts>,
     /// The last abort of each kind, newest first.
     pub latest_aborts: Vec<LatestAbort>,
+    /// `None` if the worker that watches the queues, or the store, did not answer.
+    pub backlog: Option<Backlog>,
     /// Whether `hot_keys` and `latest_aborts` are empty because the caller may not read.
     pub is_data_withheld: bool,
 }
@@ -43,6 +45,15 @@ impl Overview {
         self.latest_aborts.clear();
         self.is_data_withheld = true;
     }
+}
+
+/// About how many events and timers are waiting. What has lately been acknowledged may still count.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// Events that are not acknowledged, for each of the first few hundred topics to have any.
+    pub topics: BTreeMap<String, u64>,
+    /// Timers that have not run, whether or not they are due.
+    pub timers: u64,
 }
 
 /// What happened in the last second.

@@ -8,7 +8,7 @@ use leaseflow_engine::Host;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use leaseflow_protocol::store::{Reply, Request};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::clock::unix_ms;
 use crate::intake::Intake;
@@ -17,6 +17,7 @@ use crate::shell::Shell;
 
 /// Batches of timers that a worker runs at once.
 const TIMER_BATCHES_MAX: usize = 4;
+const BACKLOG_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn start(shell: &Arc<Shell>) {
     let (courier, sweeper) = (shell.clone(), shell.clone());
@@ -24,6 +25,15 @@ pub(crate) fn start(shell: &Arc<Shell>) {
     shell.tasks.spawn(async move { sweeper.queues.sweep(&*sweeper).await });
     for runner in std::iter::repeat_n(shell.clone(), TIMER_BATCHES_MAX) {
         shell.tasks.spawn(async move { runner.queues.run_timers(&*runner).await });
+    }
+    shell.tasks.spawn(watch_backlog(shell.clone()));
+}
+
+async fn watch_backlog(shell: Arc<Shell>) {
+    loop {
+        let backlog = shell.queues.backlog(&*shell).await;
+        *shell.queued.lock() = backlog;
+        sleep(BACKLOG_INTERVAL).await;
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use leaseflow_protocol::admin::HotKey;
-use leaseflow_protocol::overview::{LatestAbort, Vitals, WorkflowCounts};
+use leaseflow_protocol::overview::{Backlog, LatestAbort, Vitals, WorkflowCounts};
 use serde::{Deserialize, Serialize};
 
 use crate::metrics::LatencyCounts;
@@ -16,4 +16,6 @@ pub(crate) struct Sample {
     pub(crate) hot_keys: Vec<HotKey>,
     pub(crate) workflows: Vec<WorkflowCounts>,
     pub(crate) latest_aborts: Vec<LatestAbort>,
+    /// Only one worker has it.
+    pub(crate) backlog: Option<Backlog>,
 }

@@ -7,6 +7,7 @@ use leaseflow_engine::{Queues, Quotas};
 use leaseflow_net::access::Caller;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::membership::View;
+use leaseflow_protocol::overview;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request as StoreRequest, Store};
 use parking_lot::Mutex;
@@ -40,6 +41,8 @@ pub(crate) struct Shell {
     pub(crate) backlog: Backlog,
     pub(crate) metrics: Metrics,
     pub(crate) queues: Queues,
+    /// What is waiting in them, if this is the worker that watches that.
+    pub(crate) queued: Mutex<Option<overview::Backlog>>,
     /// Wakes the queues' loops.
     pub(crate) queue_news: Notify,
     /// The latest, unless the engine has stopped answering.

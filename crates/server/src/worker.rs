@@ -96,6 +96,7 @@ impl Worker {
             offload: Arc::new(Offload::new(on_intake, tasks.clone())),
             sandboxes: Arc::new(Sandboxes::new(config.intake_threads + 1, config.executors)),
             queues: Queues::new(store.layout().clone()),
+            queued: Default::default(),
             queue_news: Default::default(),
             config,
             store,

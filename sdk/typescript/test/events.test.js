@@ -96,6 +96,42 @@ test("a backup keeps events with their ids, and timers; an export has none", pat
   assert.equal(await eventually(() => client.get("woken")), 1);
 });
 
+test("a timer later than the id window runs once, unless it was cancelled", patient, async (t) => {
+  const old = await startCluster();
+  t.after(old.stop);
+  const before = new Client({ urls: old.urls, timeoutMs: PATIENCE_MS });
+  const atMs = Date.now() + 4000;
+  const later = (/** @type {string} */ key, /** @type {string | undefined} */ id) =>
+    before.run("later", { name: "increment", args: { keys: [key] }, options: { atMs, id } });
+  for (const id of [await later("never", undefined), await later("never", "named")]) {
+    await before.cancel(id);
+  }
+  await Promise.all([later("late", undefined), later("late", "kept")]);
+  await old.operate("id-window", "1s");
+  const file = join(old.dir, "backup");
+  await old.operate("backup", file);
+  const fresh = await startCluster();
+  t.after(fresh.stop);
+  await sleep(atMs + 2000 - Date.now());
+  await fresh.operate("restore", file);
+
+  const client = new Client({ urls: fresh.urls, timeoutMs: PATIENCE_MS });
+  await eventually(async () => (await client.get("late")) >= 2);
+  // They have left the queue once their ids are forgotten.
+  await eventually(async () => !(await client.outcome("kept")) && !(await client.outcome("named")));
+  assert.deepEqual([await client.get("late"), await client.get("never")], [2, undefined]);
+});
+
+test("the backlog is counted, and falls to nothing", patient, async () => {
+  const backlog = async () => (await (await fetch(`${cluster.urls[1]}/v1/overview`)).json()).backlog;
+  const values = Array(200).fill(1);
+  await Promise.all([one, other].map((it) => it.run("announce", { topic: "counted", values })));
+  await eventually(async () => (await backlog())?.topics.counted === 400);
+  const ids = (await take(one, "counted", 400)).map(({ id }) => id);
+  await other.ack("counted", ids);
+  await eventually(async () => (await backlog())?.topics.counted === 0);
+});
+
 test("the example's mailer hears of a top-up, and its hold expires", patient, async (t) => {
   await cluster.operate("deploy", join(CLONE, "examples/holds/index.ts"));
   const env = { ...process.env, LEASEFLOW_URL: cluster.urls[2] };

@@ -10,7 +10,7 @@ use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::{Key, Value};
 
-use super::format::{Message, TIMERS, Timer, decode, marker_key};
+use super::format::{Message, TIMERS, Timer, decode, event_id, marker_key, parse_event_id};
 use super::index::{Due, Name, Pointer};
 use super::relay::{Host, Queues, RETRY_PAUSE_MS, sleep, step, steps};
 use super::steps::{Opened, Removed, STEP_CHUNKS_MAX, Step, Taken};
@@ -62,7 +62,7 @@ impl Queues {
         let (messages, _, next) = self.lease(host, topic, receive).await?;
         self.state().stats.add(Counter::EventsDelivered, messages.len());
         let event = |(name, Message { number, body, .. })| Event {
-            id: format!("{name:x}-{number}"),
+            id: event_id(name, number),
             value: body,
         };
         Ok((messages.into_iter().map(event).collect(), matches!(next, Some(Due::Ready(_)))))
@@ -75,11 +75,8 @@ impl Queues {
         topic: &str,
         ids: &[String],
     ) -> Result<(), Problem> {
-        let parse = |id: &String| {
-            let (name, number) = id.split_once('-')?;
-            Some((Name::from_str_radix(name, 16).ok()?, number.parse().ok()?))
-        };
-        let count = remove(host, topic, ids.iter().filter_map(parse).collect(), Vec::new()).await?;
+        let places = ids.iter().filter_map(|id| parse_event_id(id)).collect();
+        let count = remove(host, topic, places, Vec::new()).await?;
         self.state().stats.add(Counter::EventsAcknowledged, count);
         Ok(())
     }

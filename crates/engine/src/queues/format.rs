@@ -3,7 +3,8 @@
 //! | Name | Holds |
 //! |---|---|
 //! | `r` | The registry: the tenures that have outboxes |
-//! | `o/TENURE/N` | An outbox: [`Post`]s, end to end |
+//! | `q` | The names of the first queues to have an index, for the metrics |
+//! | `o/TENURE/N` | An outbox: [`Post`]s end to end, of which the first is its [`Names`] |
 //! | `l/TENURE` | The [`Link`]s that may not have reached their indexes |
 //! | `c/QUEUE/NAME` | A chunk: [`Message`]s |
 //! | `i/QUEUE`, `p/QUEUE/NAME` | A queue's index, and a page that it has spilled |
@@ -12,6 +13,7 @@
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::index::{Due, Name, Pointer};
 use crate::ids::Priority;
@@ -22,10 +24,9 @@ pub(crate) const OUTBOXES: u32 = u64::BITS;
 pub(super) const TIMERS: &str = "#timers";
 /// Every value starts with this. A new format has a new one.
 pub(super) const FORMAT: u8 = 1;
-/// Timers this close together are as good as due at once.
-pub(super) const TOGETHER_MS: u64 = 50;
 
 /// The names that one request may give out: its time, its random seed, and a count.
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Names(Name);
 
 impl Names {
@@ -33,8 +34,13 @@ impl Names {
         Self(u128::from(unix_ms) << 80 | u128::from(seed) << 16)
     }
 
+    /// For an outbox that brings none, as in a backup from before outboxes had names.
+    pub(super) fn of_key(name: &str) -> Self {
+        Self(xxh3_128(name.as_bytes()))
+    }
+
     pub(super) fn next(&mut self) -> Name {
-        self.0 += 1;
+        self.0 = self.0.wrapping_add(1);
         self.0
     }
 }
@@ -49,6 +55,8 @@ pub(super) enum Post<'a> {
     },
     /// For a chunk that a restore has made.
     Link(Link),
+    /// For the chunks that the events after it go into.
+    Names(Names),
 }
 
 /// A pointer, and the queue whose index should have it.
@@ -76,8 +84,16 @@ pub(super) struct Timer {
 /// What an index should know of a chunk, unless that is empty.
 pub(super) fn pointer_to(name: Name, messages: &[Message]) -> Option<Pointer> {
     let due_ms = messages.iter().map(|message| message.due_ms).min()?;
-    let count = messages.iter().filter(|message| message.due_ms - due_ms <= TOGETHER_MS).count();
-    Some(Pointer { due: Due::At(due_ms), name, height: 0, count: count as u16 })
+    Some(Pointer { due: Due::At(due_ms), name, height: 0, count: messages.len() as u64 })
+}
+
+pub(super) fn event_id(chunk: Name, number: u16) -> String {
+    format!("{chunk:x}-{number}")
+}
+
+pub(super) fn parse_event_id(id: &str) -> Option<(Name, u16)> {
+    let (chunk, number) = id.split_once('-')?;
+    Some((Name::from_str_radix(chunk, 16).ok()?, number.parse().ok()?))
 }
 
 pub(super) fn encode(contents: &impl Serialize) -> Value {
@@ -90,6 +106,10 @@ pub(super) fn try_decode<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
 
 pub(super) fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
     try_decode(value).expect("only this module writes a queue's keys, and it checks a backup's")
+}
+
+pub(super) fn push(posts: &mut Vec<u8>, post: &Post<'_>) {
+    postcard::to_io(post, posts).expect("a post is plain data");
 }
 
 /// Takes the first post off `rest`. `None` if it has no whole one.
@@ -105,6 +125,10 @@ fn key(name: &str) -> Key {
 
 pub(super) fn registry_key() -> Key {
     key("r")
+}
+
+pub(super) fn directory_key() -> Key {
+    key("q")
 }
 
 pub(crate) fn outbox_key(tenure: Tenure, number: u32) -> Key {
@@ -158,20 +182,4 @@ pub(super) fn parse_chunk(name: &str) -> Option<(&str, Name)> {
 /// Whether a backup needs this key of [`Space::Queue`]. A restore makes the rest anew.
 pub fn is_backed_up(name: &str) -> bool {
     ["o/", "c/", "t/"].iter().any(|prefix| name.starts_with(prefix))
-}
-
-/// The queue, time and body of each message in a key of [`Space::Queue`], unless it is damaged.
-pub fn messages_in<'a>(name: &'a str, value: &'a [u8]) -> Option<Vec<(&'a str, u64, Value)>> {
-    if name.starts_with("c/") {
-        let (queue, _) = parse_chunk(name)?;
-        let messages: Vec<Message> = try_decode(value)?;
-        return Some(messages.into_iter().map(|it| (queue, it.due_ms, it.body)).collect());
-    }
-    let (mut messages, mut rest) = (Vec::new(), value.strip_prefix(&[FORMAT])?);
-    while name.starts_with("o/") && !rest.is_empty() {
-        if let Post::Message { queue, due_ms, body } = next_post(&mut rest)? {
-            messages.push((queue, due_ms, body));
-        }
-    }
-    Some(messages)
 }

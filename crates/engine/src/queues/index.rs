@@ -44,8 +44,8 @@ pub(crate) struct Pointer {
     pub(super) name: Name,
     /// Zero for a chunk. Otherwise it is a page of pointers that are one lower.
     pub(super) height: u8,
-    /// About how many messages a chunk has that are due then.
-    pub(super) count: u16,
+    /// How many messages it led to when it was made.
+    pub(super) count: u64,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -89,7 +89,8 @@ impl Index {
         for place in run[1..].iter().rev() {
             self.pointers.remove(*place);
         }
-        self.pointers[run[0]] = Pointer { name, height: page[0].height + 1, count: 0, ..page[0] };
+        let (height, count) = (page[0].height + 1, page.iter().map(|it| it.count).sum());
+        self.pointers[run[0]] = Pointer { name, height, count, ..page[0] };
         Some(page)
     }
 }
@@ -119,6 +120,7 @@ mod tests {
             index.pointers.push(Pointer { due: *due, name: 0, height: 0, count: 1 });
             spill(&mut index, &mut pages);
         }
+        assert_eq!(index.pointers.iter().map(|pointer| pointer.count).sum::<u64>(), 20_000);
         let mut taken = Vec::new();
         while !index.pointers.is_empty() {
             match index.pointers.remove(0) {

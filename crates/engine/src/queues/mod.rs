@@ -31,6 +31,7 @@
 //! | `format` | The keys, and what they hold |
 //! | `index` | A priority queue that spills to keys |
 //! | `posting` | What a workflow's commit adds |
+//! | `sorting` | How an outbox becomes chunks, which gives each event its id |
 //! | `steps` | Each transaction after that |
 //! | `relay`, `consumer` | The loops that ask for those, through any [`Host`] |
 
@@ -39,11 +40,13 @@ mod format;
 mod index;
 mod posting;
 mod relay;
+mod sorting;
 mod steps;
 
 pub use self::consumer::{Event, Receive};
+pub use self::format::is_backed_up;
 pub(crate) use self::format::{OUTBOXES, is_index, is_marker, marker_key, outbox_key, outbox_of};
-pub use self::format::{is_backed_up, messages_in};
 pub(crate) use self::posting::{Posting, check_restored, is_timer, restore};
 pub use self::relay::{Host, Queues};
+pub use self::sorting::{Waiting, messages_in};
 pub(crate) use self::steps::Step;

@@ -10,11 +10,11 @@ use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Stop, is_topic};
 use leaseflow_protocol::{Key, Space, Tenure, Value, check_json};
 
 use super::format::{
-    FORMAT, Message, Names, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up,
-    links_key, marker_key, messages_in, next_post, outbox_key, outbox_of, parse_chunk, pointer_to,
-    registry_key, try_decode,
+    Message, Names, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up, links_key,
+    marker_key, outbox_key, outbox_of, parse_chunk, pointer_to, push, registry_key, try_decode,
 };
-use super::steps::{Sorting, read, write};
+use super::sorting::{Sorting, Waiting, messages_in};
+use super::steps::{read, write, write_chunks};
 use crate::execute::Transaction;
 use crate::ids::Priority;
 use crate::submission::Submission;
@@ -70,7 +70,7 @@ impl<'a, 'b> Posting<'a, 'b> {
         if posts.is_empty() || transaction.has_missed() {
             return Ok(true);
         }
-        append(transaction, tenure, submission.priority, &posts)
+        append(transaction, tenure, submission.priority, Names::of(submission.priority), &posts)
     }
 }
 
@@ -116,15 +116,13 @@ impl workflow::Transaction for Posting<'_, '_> {
     }
 }
 
-fn push(posts: &mut Vec<u8>, post: &Post<'_>) {
-    postcard::to_io(post, posts).expect("a post is plain data");
-}
-
-/// Uses any of the tenure's outboxes that is at hand. With none, the run misses one.
+/// Uses any of the tenure's outboxes that is at hand. With none, the run misses one. If it is
+/// empty, its events' chunks will have `names`.
 fn append(
     transaction: &mut Transaction<'_>,
     tenure: Tenure,
     priority: Priority,
+    names: Names,
     posts: &[u8],
 ) -> Result<bool, Stop> {
     let has_room = |value: Option<&Value>| value.is_none_or(|it| it.len() < OUTBOX_BYTES_MAX);
@@ -139,7 +137,10 @@ fn append(
     if outbox.is_none() {
         register(transaction, tenure)?;
     }
-    let value = [outbox.as_deref().unwrap_or(&[FORMAT]), posts].concat();
+    let value = match outbox.filter(|outbox| outbox.len() > 1) {
+        Some(outbox) => [&outbox[..], posts].concat(),
+        None => [&encode(&Post::Names(names))[..], posts].concat(),
+    };
     transaction.write(Space::Queue, key.name(), Some(value.into()));
     Ok(true)
 }
@@ -166,7 +167,7 @@ pub(crate) fn is_timer(transaction: &mut Transaction<'_>, id: &str) -> Result<bo
 
 /// Whether a key from a backup is fit to [`restore`].
 pub(crate) fn check_restored(name: &str, value: &[u8]) -> bool {
-    let is_fit = |(queue, due_ms, body): &(&str, u64, Value)| match *queue {
+    let is_fit = |Waiting { queue, due_ms, body, .. }: &Waiting<'_>| match *queue {
         TIMERS => try_decode::<Timer>(body).is_some_and(|timer| timer.at_ms <= *due_ms),
         _ => is_topic(queue) && body.len() <= VALUE_BYTES_MAX && check_json(body).is_ok(),
     };
@@ -176,7 +177,8 @@ pub(crate) fn check_restored(name: &str, value: &[u8]) -> bool {
         && (!name.starts_with("t/") || try_decode::<u64>(value).is_some())
 }
 
-/// Chunks keep their names, and so events their ids. Says whether there was room.
+/// Chunks get the names that they had or would have had, and so events keep their ids.
+/// Says whether there was room.
 pub(crate) fn restore(
     transaction: &mut Transaction<'_>,
     tenure: Tenure,
@@ -192,18 +194,15 @@ pub(crate) fn restore(
                 links.push((queue.to_owned(), pointer));
             }
         } else if name.starts_with("o/") {
-            let mut rest = &value[1..];
-            while let Some(post) = next_post(&mut rest) {
-                if let Post::Message { queue, due_ms, body } = post {
-                    sorting.add(queue, due_ms, body);
-                }
-            }
+            sorting.take_all(name, value).expect("a submission has been checked");
         } else {
             write(transaction, &Key::new(Space::Queue, name), Some(&decode::<u64>(value)));
         }
     }
-    links.extend(sorting.write_chunks(transaction, &mut Names::of(priority)));
+    // Any links that the outboxes had are to chunks that the backup has too.
+    let mut names = Names::of(priority);
+    links.extend(write_chunks(transaction, sorting, &mut names));
     let mut posts = Vec::new();
     links.into_iter().for_each(|link| push(&mut posts, &Post::Link(link)));
-    Ok(posts.is_empty() || append(transaction, tenure, priority, &posts)?)
+    Ok(posts.is_empty() || append(transaction, tenure, priority, names, &posts)?)
 }

@@ -11,13 +11,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::membership::View;
+use leaseflow_protocol::overview::Backlog;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request};
-use leaseflow_protocol::{Tenure, Value};
+use leaseflow_protocol::{Key, Tenure, Value};
 use serde::de::DeserializeOwned;
 
-use super::format::{OUTBOXES, TIMERS, decode, encode, registry_key};
-use super::index::{Name, Pointer};
+use super::format::{OUTBOXES, TIMERS, decode, directory_key, encode, index_key, registry_key};
+use super::index::{Index, Name, Pointer};
 use super::steps::{Sorted, Step};
 use crate::engine::Engine;
 use crate::stats::{Counter, Stats};
@@ -160,7 +161,7 @@ impl Queues {
                 (state.retirements(), Arc::clone(&state.view))
             };
             // A retired tenure's journal is written back, so the record has whatever it wrote.
-            let Some(registry) = self.read_registry(host).await else {
+            let Some(registry) = self.read_record(host, registry_key()).await else {
                 sleep(host, RETRY_PAUSE_MS).await;
                 continue;
             };
@@ -180,8 +181,26 @@ impl Queues {
         }
     }
 
-    async fn read_registry(&self, host: &impl Host) -> Option<Option<Value>> {
-        let key = registry_key();
+    /// About how many messages each queue has, if this worker is the sweeper and the store
+    /// answers. It reads only the indexes' records, so it moves no lease and scans nothing.
+    pub async fn backlog(&self, host: &impl Host) -> Option<Backlog> {
+        self.state().retirements()?;
+        let directory = self.read_record(host, directory_key()).await?;
+        let mut backlog = Backlog::default();
+        for queue in directory.map_or_else(Vec::<String>::new, |value| decode(&value)) {
+            let index = self.read_record(host, index_key(&queue)).await?;
+            let pointers = index.map_or_else(Index::default, |value| decode(&value)).pointers;
+            let count = pointers.iter().map(|pointer| pointer.count).sum();
+            if queue == TIMERS {
+                backlog.timers = count;
+            } else {
+                backlog.topics.insert(queue, count);
+            }
+        }
+        Some(backlog)
+    }
+
+    async fn read_record(&self, host: &impl Host, key: Key) -> Option<Option<Value>> {
         let request = Request::Records(self.layout.shard_of(&key), RecordRequest::Read(vec![key]));
         let Reply::Records(mut records) = host.call_store(request).await? else { return None };
         Some(records.pop()?.value)

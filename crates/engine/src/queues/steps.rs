@@ -3,8 +3,6 @@
 //! Those on an index carry only pointers. That key is hot, so they go to its home. Those on
 //! chunks run where they are asked for, so a message goes straight from producer to consumer.
 
-use std::collections::BTreeMap;
-
 use leaseflow_protocol::id::{PINNED_DATE_MS, encode_date, split_date};
 use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space, Tenure, Value};
@@ -12,27 +10,23 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::format::{
-    FORMAT, Link, Message, Names, OUTBOXES, Post, TIMERS, TOGETHER_MS, Timer, chunk_key, decode,
-    encode, index_key, links_key, marker_key, next_post, outbox_key, page_key, pointer_to,
-    registry_key, try_decode,
+    FORMAT, Link, Message, Names, OUTBOXES, TIMERS, Timer, chunk_key, decode, directory_key,
+    encode, index_key, links_key, marker_key, outbox_key, page_key, pointer_to, registry_key,
+    try_decode,
 };
 use super::index::{Due, Index, Name, Pointer};
+use super::sorting::{CHUNK_SCATTERED_MAX, Chunk, Outbox, Sorting};
 use crate::execute::Transaction;
 use crate::ids::{Priority, Set};
 
-/// A chunk is written again whenever some of it is leased or removed, so it must be small.
-const CHUNK_MESSAGES_MAX: usize = 256;
-const CHUNK_BYTES_MAX: usize = 32 << 10;
-/// Timers that are far apart share a chunk only up to this many.
-const CHUNK_SCATTERED_MAX: usize = 16;
-/// What one step sorts or opens.
+/// What one step opens.
 const STEP_BYTES_MAX: usize = 1 << 20;
-const SORTED_QUEUES_MAX: usize = 256;
-const SORTED_MESSAGES_MAX: usize = 8192;
 pub(super) const STEP_CHUNKS_MAX: usize = 64;
 const STEP_PAGES_MAX: usize = 8;
 /// With this many chunks not yet linked, sorting waits, and so in the end do workflows.
 const LINKS_MAX: usize = 2048;
+/// Each is a series in Prometheus.
+const DIRECTORY_QUEUES_MAX: usize = 256;
 /// Whoever takes a pointer has this long to open its chunk and link it again.
 const TAKEN_MS: u64 = 2000;
 
@@ -177,52 +171,17 @@ fn numbers(outboxes: u64) -> impl Iterator<Item = u32> {
     (0..OUTBOXES).filter(move |number| outboxes >> number & 1 == 1)
 }
 
-/// Messages on their way into chunks.
-#[derive(Default)]
-pub(super) struct Sorting {
-    queues: BTreeMap<String, Vec<Message>>,
-    count: usize,
-    bytes: usize,
-}
-
-impl Sorting {
-    pub(super) fn add(&mut self, queue: &str, due_ms: u64, body: Value) {
-        (self.count, self.bytes) = (self.count + 1, self.bytes + body.len());
-        let message = Message { number: 0, due_ms, body };
-        match self.queues.get_mut(queue) {
-            Some(messages) => messages.push(message),
-            None => drop(self.queues.insert(queue.to_owned(), vec![message])),
-        }
-    }
-
-    fn is_full(&self) -> bool {
-        self.bytes >= STEP_BYTES_MAX
-            || self.count >= SORTED_MESSAGES_MAX
-            || self.queues.len() >= SORTED_QUEUES_MAX
-    }
-
-    pub(super) fn write_chunks(self, keys: &mut Transaction<'_>, names: &mut Names) -> Vec<Link> {
-        let mut links = Vec::new();
-        for (queue, mut messages) in self.queues {
-            messages.sort_by_key(|message| message.due_ms);
-            let mut messages = messages.into_iter().peekable();
-            while let Some(first_ms) = messages.peek().map(|message| message.due_ms) {
-                let (mut chunk, mut bytes) = (Vec::new(), 0);
-                while let Some(message) = messages.next_if(|next| {
-                    let is_close = next.due_ms - first_ms <= TOGETHER_MS;
-                    let count_max = if is_close { CHUNK_MESSAGES_MAX } else { CHUNK_SCATTERED_MAX };
-                    chunk.len() < count_max && bytes < CHUNK_BYTES_MAX
-                }) {
-                    bytes += message.body.len();
-                    chunk.push(Message { number: chunk.len() as u16, ..message });
-                }
-                let name = names.next();
-                write(keys, &chunk_key(&queue, name), Some(&chunk));
-                links.extend(pointer_to(name, &chunk).map(|pointer| (queue.clone(), pointer)));
-            }
-        }
-        links
-    }
+/// Gives the links to them. `names` are for the timers' chunks.
+pub(super) fn write_chunks(
+    keys: &mut Transaction<'_>,
+    sorting: Sorting<'_>,
+    names: &mut Names,
+) -> Vec<Link> {
+    let write_one = |Chunk { queue, name, messages }| {
+        write(keys, &chunk_key(queue, name), Some(&messages));
+        Some((queue.to_owned(), pointer_to(name, &messages)?))
+    };
+    sorting.into_chunks(names).into_iter().filter_map(write_one).collect()
 }
 
 fn sort(
@@ -237,29 +196,30 @@ fn sort(
     };
     let linked: Set<_> = linked.iter().collect();
     links.retain(|(_, pointer)| !linked.contains(&pointer.name));
-    let (mut sorting, mut left) = (Sorting::default(), 0);
+    let mut values = Vec::new();
     for number in numbers(outboxes) {
         let key = outbox_key(tenure, number);
-        let Some(outbox) = keys.read(Space::Queue, key.name())? else {
+        match keys.read(Space::Queue, key.name())? {
+            Some(value) => values.push((number, key, value)),
             // With a value it stays in the cache, where a part can be given it.
-            keys.write(Space::Queue, key.name(), Some([FORMAT][..].into()));
-            continue;
-        };
-        let mut rest = &outbox[1..];
-        while !rest.is_empty() && !sorting.is_full() && links.len() < LINKS_MAX {
-            match next_post(&mut rest).expect("an outbox has whole posts") {
-                Post::Message { queue, due_ms, body } => sorting.add(queue, due_ms, body),
-                Post::Link(link) => links.push(link),
-            }
-        }
-        left |= u64::from(!rest.is_empty()) << number;
-        if 1 + rest.len() < outbox.len() {
-            keys.write(Space::Queue, key.name(), Some([&[FORMAT], rest].concat().into()));
+            None => keys.write(Space::Queue, key.name(), Some([FORMAT][..].into())),
         }
     }
-    let timers = sorting.queues.get(TIMERS).map_or(0, Vec::len);
-    let events = sorting.count - timers;
-    links.extend(sorting.write_chunks(keys, names));
+    let (mut sorting, mut left) = (Sorting::default(), 0);
+    for (number, key, value) in &values {
+        let mut outbox = Outbox::of(key.name(), value).expect("it is in this format");
+        let is_sorted = !outbox.is_empty() && !sorting.is_full() && links.len() < LINKS_MAX;
+        if is_sorted {
+            sorting.take_from(&mut outbox).expect("an outbox has whole posts");
+        }
+        left |= u64::from(!outbox.is_empty()) << number;
+        if is_sorted {
+            keys.write(Space::Queue, key.name(), Some(outbox.encode()));
+        }
+    }
+    let (events, timers) = sorting.counts();
+    links.append(&mut sorting.links);
+    links.extend(write_chunks(keys, sorting, names));
     write(keys, &links_key(tenure), Some(&links));
     Ok(Sorted { links, left, events, timers })
 }
@@ -281,7 +241,8 @@ fn change_index<T>(
     change: impl FnOnce(&mut Transaction<'_>, &mut Index) -> Result<T, Stop>,
 ) -> Result<T, Stop> {
     let key = index_key(queue);
-    let mut index: Index = read(keys, &key)?.unwrap_or_default();
+    let stored: Option<Index> = read(keys, &key)?;
+    let (is_new, mut index) = (stored.is_none(), stored.unwrap_or_default());
     let before = index.pointers.clone();
     let reply = change(keys, &mut index)?;
     while let name = names.next()
@@ -291,8 +252,20 @@ fn change_index<T>(
     }
     if index.pointers != before {
         write(keys, &key, Some(&index));
+        if is_new {
+            add_to_directory(keys, queue)?;
+        }
     }
     Ok(reply)
+}
+
+fn add_to_directory(keys: &mut Transaction<'_>, queue: &str) -> Result<(), Stop> {
+    let mut queues: Vec<String> = read(keys, &directory_key())?.unwrap_or_default();
+    if queues.len() < DIRECTORY_QUEUES_MAX || queue == TIMERS {
+        queues.push(queue.to_owned());
+        write(keys, &directory_key(), Some(&queues));
+    }
+    Ok(())
 }
 
 fn take(
@@ -318,7 +291,9 @@ fn take(
     {
         index.pointers.remove(0);
         if first.height == 0 {
-            count += usize::from(first.count);
+            // Of a few timers, which may be far apart, perhaps only one is due.
+            let is_scattered = queue == TIMERS && first.count <= CHUNK_SCATTERED_MAX as u64;
+            count += if is_scattered { 1 } else { first.count as usize };
             pointers.push(first);
             continue;
         }

@@ -3,7 +3,7 @@
 use leaseflow_engine::Counter as EngineCounter;
 use leaseflow_net::access::register_process;
 use leaseflow_protocol::admin::HotKey;
-use leaseflow_protocol::overview::WorkflowCounts;
+use leaseflow_protocol::overview::{Backlog, WorkflowCounts};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -27,6 +27,7 @@ pub(super) fn render(shell: &Shell, report: &Report) -> String {
     register_worker(ours, shell, report);
     register_workflows(ours, &report.workflows);
     register_hot_keys(ours, &report.hot_keys);
+    shell.queued.lock().iter().for_each(|backlog| register_backlog(ours, backlog));
     register_process(&mut registry);
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string takes any text");
@@ -78,6 +79,16 @@ fn register_workflows(registry: &mut Registry, workflows: &[WorkflowCounts]) {
     }
     registry.register("workflow_answers", "Answers to each deployed workflow's requests", answers);
     registry.register("workflow_aborts", "Its aborts, by their code", aborts);
+}
+
+fn register_backlog(registry: &mut Registry, backlog: &Backlog) {
+    let topics = Family::<[(&str, String); 1], Gauge>::default();
+    for (topic, count) in &backlog.topics {
+        topics.get_or_create(&[("topic", topic.clone())]).set(*count as i64);
+    }
+    registry.register("backlog_events", "The cluster's events that are not acknowledged", topics);
+    let help = "The cluster's timers that have not run";
+    registry.register("backlog_timers", help, ConstGauge::new(backlog.timers as i64));
 }
 
 fn register_hot_keys(registry: &mut Registry, hot_keys: &[HotKey]) {

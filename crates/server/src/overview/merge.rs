@@ -35,6 +35,7 @@ pub(super) fn merge(surveyed: Vec<Surveyed>) -> Overview {
             let held = |hot| HeldKey { holder: worker.name.clone(), hot };
             overview.hot_keys.extend(sample.hot_keys.iter().cloned().map(held));
             aborts.extend_from_slice(&sample.latest_aborts);
+            overview.backlog = overview.backlog.take().or_else(|| sample.backlog.clone());
             worker.vitals = Some(sample.vitals.clone());
         }
         overview.workers.push(worker);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use leaseflow_engine::messages_in;
+use leaseflow_engine::{Waiting, messages_in};
 use leaseflow_protocol::request::{Mode, Operation};
 use leaseflow_protocol::{Key, Space, Tenure};
 
@@ -40,7 +40,7 @@ impl World {
         let (mut least, mut since_us) = (usize::MAX, self.now_us());
         loop {
             let left: BTreeMap<_, _> = (self.ledger.queue_values())
-                .filter(|(name, _)| !name.starts_with(['r', 'i']))
+                .filter(|(name, _)| !name.starts_with(['r', 'i', 'q']))
                 .map(|(name, value)| (name, value.len()))
                 // The lists and outboxes of live tenures stay, empty.
                 .filter(|(name, bytes)| *bytes > 2 || self.is_of_a_retired_tenure(name))
@@ -125,9 +125,14 @@ fn check_snapshot(
     let posted = |number| values.get(&Key::user(&posted_key(number))).map(|it| parse::<Posted>(it));
     let (mut events, mut timers) = (BTreeSet::new(), Vec::new());
     for (key, value) in values.iter().filter(|(key, _)| key.space() == Space::Queue) {
-        for (queue, _, body) in messages_in(key.name(), value).expect("the engine wrote it") {
+        for Waiting { queue, id, body, .. } in
+            messages_in(key.name(), value).expect("the engine wrote it")
+        {
             if TOPICS.contains(&queue) {
                 let (place, _) = parse::<(Place, String)>(&body);
+                let delivery = log.deliveries.iter().find(|(.., delivered)| *delivered == place);
+                let is_same = delivery.is_none_or(|(_, _, seen, _)| *seen == id);
+                require!(is_same, Snapshot, "a restore would give {delivery:?} the id {id}");
                 require!(events.insert(place), Snapshot, "it has event {place:?} twice");
                 require!(
                     posted(place.0).is_some(),
