@@ -15,7 +15,10 @@ const codeBadge = (code, text = code) => badge(isError(code) ? "bad" : "warn", t
 
 const series = (label, tone, counter) => [label, tone, (traffic) => rate(traffic, counter)];
 
-export function draw({ overview: { workflows, latest_aborts, backlog, gathered_unix_ms }, history }) {
+export function draw({
+  overview: { workflows, latest_aborts, backlog, gathered_unix_ms },
+  history,
+}) {
   const latest = (aborts, ifEmpty) => abortTable(aborts, gathered_unix_ms, ifEmpty);
   const errors = latest_aborts.filter(({ code }) => isError(code));
   const others = latest_aborts.filter(({ code }) => !isError(code));

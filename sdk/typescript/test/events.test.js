@@ -123,7 +123,9 @@ test("a timer later than the id window runs once, unless it was cancelled", pati
 });
 
 test("the backlog is counted, and falls to nothing", patient, async () => {
-  const backlog = async () => (await (await fetch(`${cluster.urls[1]}/v1/overview`)).json()).backlog;
+  /** @type {() => Promise<any>} */
+  const overview = async () => (await fetch(`${cluster.urls[1]}/v1/overview`)).json();
+  const backlog = async () => (await overview()).backlog;
   const values = Array(200).fill(1);
   await Promise.all([one, other].map((it) => it.run("announce", { topic: "counted", values })));
   await eventually(async () => (await backlog())?.topics.counted === 400);
