@@ -112,13 +112,17 @@ pub(super) fn perform(
     }
     let decision = Decision { fingerprint: *fingerprint, outcome };
     if let Some(id) = operation.dated_id() {
-        let mut date = Vec::with_capacity(USUAL_OUTCOME_BYTES);
         let date_ms = if is_timer { PINNED_DATE_MS } else { date_ms(id, submission, id_window) };
-        date.extend(encode_date(date_ms));
-        let stored = postcard::to_extend(&decision, date).expect("an outcome can be encoded");
-        transaction.write(Space::Id, &id.name, Some(stored.into()));
+        store_decision(transaction, id, date_ms, &decision);
     }
     Ok(Answer::Decided { outcome: decision.outcome, replayed: false })
+}
+
+fn store_decision(transaction: &mut Transaction<'_>, id: &Id, date_ms: u64, decision: &Decision) {
+    let mut date = Vec::with_capacity(USUAL_OUTCOME_BYTES);
+    date.extend(encode_date(date_ms));
+    let stored = postcard::to_extend(decision, date).expect("an outcome can be encoded");
+    transaction.write(Space::Id, &id.name, Some(stored.into()));
 }
 
 fn restore_ids(transaction: &mut Transaction<'_>, pairs: &[(String, Value)]) -> Result<(), Stop> {
