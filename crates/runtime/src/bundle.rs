@@ -89,9 +89,9 @@ impl Bundle {
         self.modules.iter().find(|module| module.name == name)
     }
 
-    /// The original `file:line` of the innermost frame that is the user's own.
+    /// The original `file:line` of the innermost frame that is the user's own, or else a package's.
     pub(crate) fn locate(&self, stack: &str) -> Option<String> {
-        stack.lines().find_map(|frame| {
+        let places = stack.lines().filter_map(|frame| {
             let (frame, column) = frame.strip_suffix(')')?.rsplit_once(':')?;
             let (frame, line) = frame.rsplit_once(':')?;
             let module = self.module(frame.split_once(" (")?.1)?;
@@ -99,6 +99,7 @@ impl Bundle {
             let passed = module.origins.partition_point(|at| (at.line, at.column) <= position);
             let origin = module.origins.get(passed.saturating_sub(1))?;
             Some(format!("{}:{}", module.name, origin.source_line))
-        })
+        });
+        places.min_by_key(|place| place.contains("node_modules/"))
     }
 }

@@ -50,9 +50,11 @@ impl Watch {
             Some(Ok(bundle)) => bundle.sources(),
             Some(Err(error)) => &error.sources[..],
         };
-        // A folder changes when a missing import is created in it.
+        // A folder changes when a missing import is created in it, or a package installed.
         let paths = sources.iter().flat_map(|source| source.ancestors().take(2));
-        paths.chain([self.entry.as_path()]).map(mark).collect()
+        let packages = sources.iter().take(1).flat_map(|entry| entry.ancestors());
+        let packages = packages.map(|folder| mark(&folder.join("node_modules")));
+        paths.chain([self.entry.as_path()]).map(mark).chain(packages).collect()
     }
 }
 

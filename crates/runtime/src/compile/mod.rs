@@ -4,7 +4,10 @@
 //! and `export` means exactly what the language says. Types are removed, not checked.
 
 mod adapt;
+mod commonjs;
+mod resolve;
 mod transpile;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -14,10 +17,10 @@ use std::{fmt, io, iter};
 
 use leaseflow_protocol::limits::DEPLOYMENT_BYTES_MAX;
 
+use self::resolve::Resolver;
+use self::transpile::Format;
+use self::usage::Usage;
 use crate::bundle::{BUILT_IN_MODULE, Bundle, DecodeError, Module};
-
-/// Tried in this order when an import names no file exactly.
-const EXTENSIONS: [&str; 5] = ["ts", "mts", "js", "mjs", "json"];
 
 /// Why a module does not compile.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,16 +65,23 @@ impl Flaw {
     }
 }
 
-/// Compiles a TypeScript or JavaScript module with the local files that it imports.
+/// A file that is compiled, and not yet linked with the CommonJS files around it.
+struct Unit {
+    module: Module,
+    format: Format,
+    usage: Usage,
+}
+
+/// Compiles a TypeScript or JavaScript module with the files and packages that it imports.
 pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
     let unreadable = |error| Flaw::from(error).in_file(entry, &[entry.to_owned()]);
     let mut sources = vec![entry.canonicalize().map_err(unreadable)?];
-    let mut modules = Vec::new();
-    while let Some(file) = sources.get(modules.len()).cloned() {
-        let module = compile_file(&file, &mut sources);
-        modules.push(module.map_err(|flaw| flaw.in_file(&file, &sources))?);
+    let (resolver, mut units) = (Resolver::new(), Vec::new());
+    while let Some(file) = sources.get(units.len()).cloned() {
+        let unit = compile_file(&file, &resolver, &mut sources);
+        units.push(unit.map_err(|flaw| flaw.in_file(&file, &sources))?);
     }
-    let bundle = Bundle { modules, sources };
+    let bundle = Bundle { modules: commonjs::link(&units), sources };
     if bundle.encode().len() > DEPLOYMENT_BYTES_MAX {
         return Err(Flaw::too_large().in_file(entry, &bundle.sources));
     }
@@ -79,57 +89,38 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
 }
 
 /// Compiles one file, and adds those that it imports to `sources`.
-fn compile_file(file: &Path, sources: &mut Vec<PathBuf>) -> Result<Module, Flaw> {
+fn compile_file(
+    file: &Path,
+    resolver: &Resolver,
+    sources: &mut Vec<PathBuf>,
+) -> Result<Unit, Flaw> {
     let mut text = Vec::new();
     File::open(file)?.take(DEPLOYMENT_BYTES_MAX as u64 + 1).read_to_end(&mut text)?;
     if text.len() > DEPLOYMENT_BYTES_MAX {
         return Err(Flaw::too_large());
     }
     let text = String::from_utf8(text).map_err(io::Error::other)?;
-    let output = transpile::transpile(file, text.trim_start_matches('\u{feff}'))?;
+    let text = text.trim_start_matches('\u{feff}');
+    let transpile::Output { code, origins, format, usage } = transpile::transpile(file, text)?;
 
     let mut imports = BTreeMap::new();
-    for (specifier, line) in output.imports {
-        if specifier == BUILT_IN_MODULE {
-            continue;
-        }
-        let imported =
-            resolve(file, &specifier).map_err(|message| Flaw { line: Some(line), message })?;
-        imports.insert(specifier, name(&imported, &sources[0]));
+    for (specifier, offset) in &usage.specifiers {
+        let imported = match resolver.resolve(file, specifier, format) {
+            _ if specifier == BUILT_IN_MODULE => continue,
+            Ok(imported) => imported,
+            // Packages try for Node's modules and do without, so `require` throws only if called.
+            Err(_) if format == Format::CommonJs => continue,
+            Err(message) => {
+                return Err(Flaw { line: Some(transpile::line_at(text, *offset)), message });
+            }
+        };
+        imports.insert(specifier.clone(), name(&imported, &sources[0]));
         if !sources.contains(&imported) {
             sources.push(imported);
         }
     }
-    Ok(Module {
-        name: name(file, &sources[0]),
-        code: output.code,
-        imports,
-        origins: output.origins,
-    })
-}
-
-/// Finds an imported file the way TypeScript's bundler resolution does.
-fn resolve(importer: &Path, specifier: &str) -> Result<PathBuf, String> {
-    if !specifier.starts_with(['.', '/']) {
-        return Err(format!(
-            "cannot import \"{specifier}\"; workflows may import only \"{BUILT_IN_MODULE}\" and \
-             local files, such as \"./money.ts\""
-        ));
-    }
-    let path = importer.with_file_name(specifier);
-    let typed = match path.extension().and_then(|extension| extension.to_str()) {
-        Some("js") => Some(path.with_extension("ts")),
-        Some("mjs") => Some(path.with_extension("mts")),
-        _ => None,
-    };
-    typed
-        .into_iter()
-        .chain([path.clone()])
-        .chain(EXTENSIONS.map(|extension| path.with_added_extension(extension)))
-        .chain(EXTENSIONS.map(|extension| path.join("index").with_extension(extension)))
-        .filter(|candidate| candidate.is_file())
-        .find_map(|found| found.canonicalize().ok())
-        .ok_or_else(|| format!("cannot find \"{specifier}\"; check the path"))
+    let module = Module { name: name(file, &sources[0]), code, imports, origins };
+    Ok(Unit { module, format, usage })
 }
 
 /// The path from the entry's folder, so that a bundle is the same wherever it is compiled.

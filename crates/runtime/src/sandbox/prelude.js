@@ -85,6 +85,8 @@ Error.prepareStackTrace = (error, frames) => {
   return latestStack;
 };
 delete Error.prepareStackTrace;
+// Enough to reach the user's own code from deep inside a package.
+Error.stackTraceLimit = 32;
 
 host.describeError = (error) => {
   const stack = error instanceof Error ? error.stack : latestStack;

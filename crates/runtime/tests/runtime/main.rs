@@ -4,6 +4,7 @@ mod compiling;
 mod fuzzing;
 mod isolation;
 mod limits;
+mod packages;
 mod patterns;
 mod support;
 mod values;

@@ -1,0 +1,92 @@
+//! Packages in `node_modules`, as ES modules and as CommonJS.
+
+use leaseflow_protocol::workflow::Ending;
+use leaseflow_runtime::{Limits, Sandbox};
+
+use crate::support::*;
+
+const PACKAGES: [(&str, &str); 14] = [
+    (
+        "node_modules/@ours/modern/package.json",
+        r#"{"exports": {
+            ".": {"node": "./node.js", "import": "./index.js", "require": "./index.cjs"},
+            "./fees": "./fees.js"}}"#,
+    ),
+    (
+        "node_modules/@ours/modern/index.js",
+        "export const build = process.env.NODE_ENV; export * from 'compiled';
+        export function fail(depth) { if (depth) fail(depth - 1); throw new Error('inside') }",
+    ),
+    ("node_modules/@ours/modern/index.cjs", "exports.build = 'required'"),
+    ("node_modules/@ours/modern/fees.js", "export default 20"),
+    ("node_modules/@ours/modern/node.js", "import 'node:fs'"),
+    ("node_modules/old/package.json", r#"{"main": "lib/main", "version": "1.2.3"}"#),
+    (
+        "node_modules/old/lib/main.js",
+        "#!/usr/bin/env node
+        exports.early = 1;
+        const cycle = require('./cycle');
+        let fs; try { fs = require('fs') } catch { fs = 'no fs' }
+        if (false) require('./explodes');
+        module.exports = Object.assign(() => 'called', { cycle, fs, isGlobal: global === globalThis,
+            version: require('../package.json').version, build: require('@ours/modern').build,
+            fees: require('@ours/modern/fees').default, nested: require('compiled') });
+        return; // The end.",
+    ),
+    ("node_modules/old/lib/cycle.js", "module.exports = require('./main').early + 1"),
+    ("node_modules/old/lib/explodes.js", "throw new Error('never required')"),
+    ("node_modules/old/node_modules/compiled/index.js", "module.exports = 'its own copy'"),
+    (
+        "node_modules/compiled/index.js",
+        "Object.defineProperty(exports, '__esModule', { value: true });
+        Object.defineProperty(exports, 'defined', { enumerable: true, get: () => 5 });
+        exports.default = 'was default'; exports.assigned = 6;",
+    ),
+    ("node_modules/needy/index.mjs", "\nimport 'path'"),
+    ("app/legacy.cjs", "// A comment.\n\n\nexports.fail = () => {\n  throw new Error('old') }"),
+    ("app/native.mjs", "import all from 'compiled'; export default all.assigned"),
+];
+
+fn run_with(imports: &str, body: &str) -> Ending {
+    let main = format!("{IMPORT}{imports};\n{}", main_with(body));
+    let bundle = compile_files(&[&[("app/main.ts", main.as_str())], &PACKAGES[..]].concat());
+    run(&mut Sandbox::load(&bundle.unwrap(), Limits::default()).unwrap(), "main")
+}
+
+#[test]
+fn packages_are_found_and_linked_as_by_a_bundler() {
+    for (imports, value, expected) in [
+        ("import { build } from '@ours/modern'", "build", r#""production""#),
+        ("import fees from '@ours/modern/fees'", "fees", "20"),
+        ("import { defined, assigned } from '@ours/modern'", "[defined, assigned]", "[5,6]"),
+        ("import old, { cycle, fs } from 'old'", "[old(), cycle, fs]", r#"["called",2,"no fs"]"#),
+        ("import * as old from 'old'", "[old.version, old.isGlobal]", r#"["1.2.3",true]"#),
+        ("import { build, fees } from 'old'", "[build, fees]", r#"["required",20]"#),
+        ("import { nested } from 'old'", "nested", r#""its own copy""#),
+        ("import was from 'compiled'", "was", r#""was default""#),
+        ("import native from './native.mjs'", "native", "6"),
+    ] {
+        assert_eq!(run_with(imports, &format!("return {value}")), committed(expected), "{imports}");
+    }
+}
+
+#[test]
+fn an_exception_names_the_users_own_line() {
+    let in_package = run_with("import { fail } from '@ours/modern'", "\nfail(20)");
+    assert_eq!(in_package, aborted("exception", "Error: inside (at main.ts:3)"));
+    let in_commonjs = run_with("import { fail } from './legacy.cjs'", "fail()");
+    assert_eq!(in_commonjs, aborted("exception", "Error: old (at legacy.cjs:5)"));
+}
+
+#[test]
+fn a_package_that_cannot_be_used_says_why() {
+    for (specifier, expected) in [
+        ("absent", "main.ts:1: cannot find \"absent\"; install it with npm"),
+        ("needy", "index.mjs:2: cannot import \"path\"; workflows have none of Node's"),
+        ("@ours/modern/node.js", "is not exported"),
+    ] {
+        let main = format!("import '{specifier}'");
+        let error = compile_files(&[&[("app/main.ts", main.as_str())], &PACKAGES[..]].concat());
+        assert!(error.as_ref().unwrap_err().to_string().contains(expected), "{error:?}");
+    }
+}
