@@ -137,8 +137,16 @@ paths:
         - { name: prefix, in: query, schema: { type: string, default: "" } }
         - name: start
           in: query
-          description: The `next` of the page before.
-          schema: { type: string, default: "" }
+          description: The `next` of the page before. Leave it out for the first page.
+          schema: { type: string }
+        - name: reverse
+          in: query
+          description: From the last name to the first.
+          schema: { type: boolean, default: false }
+        - name: values
+          in: query
+          description: Gives each key's value too. Each was committed, but not all at one moment.
+          schema: { type: boolean, default: false }
         - name: limit
           in: query
           schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }
@@ -220,6 +228,7 @@ paths:
       x-scope: read
       summary: Every user key, with its value at one consistent cut
       parameters:
+        - { name: prefix, in: query, schema: { type: string, default: "" } }
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
@@ -530,6 +539,7 @@ components:
       required: [keys, next]
       properties:
         keys: { $ref: "#/components/schemas/Names" }
+        values: { type: array, description: "If they were asked for, one for each key." }
         next: { type: [string, "null"] }
     Lease:
       type: object

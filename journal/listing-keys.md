@@ -32,7 +32,13 @@ Listing all 3,000,000 took 92 s, where `export` took 5.6 s. That is the price of
 
 Records lag journals, so the first page writes every journal back, as an export does. Later pages need not: records never go back, and no promise is made about changes after the listing began.
 
-A page has names and no values. A value read outside a transaction looks like an answer and is not one.
+Values were left out at first, since one that is read outside a transaction looks like an answer and is not one. But people then fetched each with a `GET`, which moves its lease. So the worker now reads the records of a page's names. Only a split counter is read by a transaction: its records lag by different amounts, and their sum may be a count that never was.
+
+## One workflow for each key
+
+`leaseflow each` could have been a job inside the cluster, with a cursor in a key, an owner and a failover. It is a loop in the client instead, because ids already give what matters: a key's run has the id `JOB:KEY`, so a repeat is a replay. The checkpoint only saves time, and remembers an id that was made up. The price is an outcome stored for each key, and that somebody must run the command again.
+
+`export --prefix` filters a whole scan at the worker. A listing cannot stand in for it, since that leaves out keys that were deleted after the snapshot.
 
 ## Left open
 

@@ -113,6 +113,7 @@ test("answers fit their descriptions", async () => {
   await expect(404, "GET /v1/keys/absent");
   await expect(200, "GET /v1/keys");
   await expect(200, "GET /v1/keys?prefix=&start=a&limit=1");
+  await expect(200, "GET /v1/keys?reverse=true&values=true");
   await expect(400, "GET /v1/keys?limit=1001");
   await expect(200, "GET /v1/leases/a");
   await expect(200, "GET /v1/leases/absent");

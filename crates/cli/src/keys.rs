@@ -1,8 +1,10 @@
-//! `leaseflow keys`: the names of the keys that begin with a prefix.
+//! `leaseflow keys`: the keys that begin with a prefix.
 
 use std::io::{self, BufWriter, Write};
 
 use anyhow::Result;
+use leaseflow_client::KeyQuery;
+use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 
 use crate::remote::Remote;
 use crate::terminal::printable;
@@ -14,6 +16,15 @@ pub(crate) struct Args {
     /// Stop after this many.
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
+    /// Begin at this name.
+    #[arg(long, value_name = "KEY")]
+    start: Option<String>,
+    /// Go from the last name to the first.
+    #[arg(long)]
+    reverse: bool,
+    /// Print JSON lines of {"key", "value"}. Unlike an export, they are not of one moment.
+    #[arg(long)]
+    values: bool,
     /// Print each name as a JSON string, which is exact even if it has control characters.
     #[arg(long)]
     json: bool,
@@ -22,20 +33,29 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let client = args.remote.connect().await?;
-    let prefix = args.prefix.unwrap_or_default();
-    let mut wanted = args.limit.unwrap_or(usize::MAX);
-    let mut next = Some(String::new());
+    let Args { prefix, limit, start, reverse, values, json, remote } = args;
+    let client = remote.connect().await?;
+    let mut query =
+        KeyQuery { prefix: prefix.unwrap_or_default(), start, limit: None, reverse, values };
+    let mut wanted = limit.unwrap_or(usize::MAX);
     let mut out = BufWriter::new(io::stdout());
-    while let Some(start) = next.filter(|_| wanted > 0) {
-        let page = client.keys(&prefix, &start).await?;
-        for key in page.keys.into_iter().take(wanted) {
-            let name = if args.json { serde_json::to_string(&key)? } else { printable(&key) };
-            writeln!(out, "{name}")?;
-            wanted -= 1;
+    while wanted > 0 {
+        query.limit = Some(wanted.min(LISTING_KEYS_MAX.into()) as u16);
+        let (page, values) = client.list(&query).await?;
+        for (index, key) in page.keys.iter().enumerate() {
+            let name = serde_json::to_string(key)?;
+            match values.get(index) {
+                Some(value) => {
+                    // An imported value keeps its spacing. No line break is inside a string.
+                    let value = str::from_utf8(value)?.replace(['\n', '\r'], "");
+                    writeln!(out, r#"{{"key":{name},"value":{value}}}"#)?;
+                }
+                None => writeln!(out, "{}", if json { name } else { printable(key) })?,
+            }
         }
         out.flush()?;
-        next = page.next;
+        wanted = if page.next.is_some() { wanted.saturating_sub(page.keys.len()) } else { 0 };
+        query.start = page.next;
     }
     Ok(())
 }

@@ -9,6 +9,7 @@ mod cluster;
 mod deploy;
 mod deployments;
 mod dev;
+mod each;
 mod export;
 mod get;
 mod go_on_without;
@@ -68,6 +69,8 @@ enum Command {
     Get(get::Args),
     /// List the keys that begin with a prefix, in order.
     Keys(keys::Args),
+    /// Run a workflow once for each key that begins with a prefix.
+    Each(each::Args),
     /// Show the nodes, the deployment, and what the store is waiting for.
     Status(status::Args),
     /// Write keys from JSON lines.
@@ -170,6 +173,7 @@ fn run(command: Command) -> Result<ExitCode> {
     runtime.block_on(async {
         match command {
             Command::Run(args) => return run::run(args).await,
+            Command::Each(args) => return each::run(args).await,
             Command::Init(args) => init::run(args)?,
             Command::Testbed(args) => testbed::run(args)?,
             Command::Dev(args) => dev::run(args).await?,

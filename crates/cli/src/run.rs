@@ -12,7 +12,7 @@ use serde::de::IgnoredAny;
 use crate::remote::Remote;
 use crate::terminal::printable;
 
-const EXIT_ABORTED: u8 = 3;
+pub(crate) const EXIT_ABORTED: u8 = 3;
 const EXIT_UNKNOWN: u8 = 4;
 
 #[derive(Debug, clap::Args)]

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use leaseflow_protocol::access::{NewToken, TokenSpec, TokenSpecs};
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
+use leaseflow_protocol::{item_texts, member_text};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Deserialize;
@@ -15,7 +16,8 @@ use serde::de::DeserializeOwned;
 use crate::client::{is_passing, unix_ms};
 use crate::endpoint::Endpoint;
 use crate::{
-    Client, Code, Deployed, Deployments, Error, IdWindow, KeyPage, Lease, Problem, Status,
+    Client, Code, Deployed, Deployments, Error, IdWindow, KeyPage, KeyQuery, Lease, Problem,
+    Status, Value,
 };
 
 #[derive(Deserialize)]
@@ -45,9 +47,21 @@ impl Client {
     /// A page of the keys that begin with `prefix`, in order. `start` is empty for
     /// the first page, and then the `next` of the page before.
     pub async fn keys(&self, prefix: &str, start: &str) -> Result<KeyPage, Error> {
-        let [prefix, start] = [prefix, start].map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
-        let path = format!("/v1/keys?prefix={prefix}&start={start}&limit={LISTING_KEYS_MAX}");
-        parse(self.request(Method::GET, &path, Bytes::new()).await?).await
+        let (prefix, start) = (prefix.to_owned(), Some(start.to_owned()));
+        Ok(self.list(&KeyQuery { prefix, start, ..KeyQuery::default() }).await?.0)
+    }
+
+    /// A page of any listing, as long as it can be unless `query` has a limit. If that asks for
+    /// values, there is one for each key.
+    pub async fn list(&self, query: &KeyQuery) -> Result<(KeyPage, Vec<Value>), Error> {
+        let query = KeyQuery { limit: query.limit.or(Some(LISTING_KEYS_MAX)), ..query.clone() };
+        let query = serde_urlencoded::to_string(query).expect("a query is plain data");
+        let path = format!("/v1/keys?{query}");
+        let response = self.request(Method::GET, &path, Bytes::new()).await?;
+        let body = response.bytes().await.map_err(unreadable)?;
+        let page = serde_json::from_slice(&body).map_err(unreadable)?;
+        let values = item_texts(member_text(&body, "values").unwrap_or_default());
+        Ok((page, values.map(Value::from).collect()))
     }
 
     /// One worker's state, and its view of the others.
@@ -71,12 +85,21 @@ impl Client {
     /// that has every write acknowledged before the call. Chunks may end in the middle
     /// of a line. The export is complete only if the stream ends without an error.
     pub async fn export(&self) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
-        self.download("export").await
+        self.export_prefix("").await
+    }
+
+    /// The same, for the keys that begin with `prefix`.
+    pub async fn export_prefix(
+        &self,
+        prefix: &str,
+    ) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
+        let prefix = utf8_percent_encode(prefix, NON_ALPHANUMERIC);
+        self.download("export", &format!("?prefix={prefix}")).await
     }
 
     /// The bytes of a [backup](leaseflow_protocol::backup).
     pub async fn backup(&self) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
-        self.download("backup").await
+        self.download("backup", "").await
     }
 
     /// Keeps ids for `length_ms` from now on, or for ever, and refuses those first sent before
@@ -95,8 +118,10 @@ impl Client {
     async fn download(
         &self,
         what: &'static str,
+        query: &str,
     ) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
-        let response = self.request(Method::GET, &format!("/v1/{what}"), Bytes::new()).await?;
+        let response =
+            self.request(Method::GET, &format!("/v1/{what}{query}"), Bytes::new()).await?;
         let cut_short = move |_| unknown(format!("the {what} was cut short; run it again"));
         Ok(response.bytes_stream().map_err(cut_short).boxed())
     }
@@ -166,7 +191,11 @@ impl Client {
 }
 
 async fn parse<T: DeserializeOwned>(response: Response) -> Result<T, Error> {
-    response.json().await.map_err(|error| unknown(format!("the answer is unreadable: {error}")))
+    response.json().await.map_err(unreadable)
+}
+
+fn unreadable(error: impl std::fmt::Display) -> Error {
+    unknown(format!("the answer is unreadable: {error}"))
 }
 
 fn unknown(message: String) -> Error {

@@ -24,6 +24,9 @@ pub trait Table {
 
     /// The records in the space of `first`, from `first` on, in the order of their keys.
     fn sorted_from(&self, first: &Key) -> impl Iterator<Item = Result<AfterImage, Self::Error>>;
+
+    /// The same, from `last` down.
+    fn reversed_from(&self, last: &Key) -> impl Iterator<Item = Result<AfterImage, Self::Error>>;
 }
 
 /// Where after-images go, to show in a [`Table`] from then on.
@@ -65,6 +68,11 @@ impl Table for MemoryTable {
         let own =
             own.map(|(key, record)| Ok(AfterImage { key: key.clone(), record: record.clone() }));
         own.into_iter().chain(self.scan(first.space(), Some(first)))
+    }
+
+    fn reversed_from(&self, last: &Key) -> impl Iterator<Item = Result<AfterImage, Infallible>> {
+        let rows = self.range(..=last).rev().take_while(|(key, _)| key.space() == last.space());
+        rows.map(|(key, record)| Ok(AfterImage { key: key.clone(), record: record.clone() }))
     }
 }
 

@@ -33,7 +33,8 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
             in_order_of(&keys, row.try_get(0)?).map(Reply::Records)
         }
         RecordRequest::Scan { space, cursor } => scan(session, space, cursor).await,
-        RecordRequest::List(listing) => list(session, &listing).await.map(Reply::Keys),
+        RecordRequest::List(listing) => list(session, &listing, false).await.map(Reply::Keys),
+        RecordRequest::ListReverse(listing) => list(session, &listing, true).await.map(Reply::Keys),
         RecordRequest::ForgetIds { before_ms, cursor } => {
             let (first, beyond) = rest_of(Space::Id, cursor);
             let sql = "call leaseflow.forget_ids($1, $2, $3, null)";
@@ -62,13 +63,19 @@ async fn scan(session: &mut Session, space: Space, cursor: Option<Value>) -> Res
     Ok(Reply::Page { images, cursor })
 }
 
-async fn list(session: &mut Session, listing: &Listing) -> Result<KeyPage, Error> {
-    // No UTF-8 has this byte, so it comes after every name with the prefix.
-    let beyond = [Key::user(&listing.prefix).encoded(), &[0xff]].concat();
-    let (first, limit) = (listing.first(), listing.limit.min(LISTING_KEYS_MAX));
-    let sql = "select key, value is not null from leaseflow.records \
-               where key >= $1 and key < $2 order by key limit $3";
-    let rows = session.call(sql, &[&first.encoded(), &beyond, &(i64::from(limit) + 1)]).await?;
+async fn list(session: &mut Session, listing: &Listing, reverse: bool) -> Result<KeyPage, Error> {
+    let (first, last, sql) = if reverse {
+        let sql = "select key, value is not null from leaseflow.records \
+                   where key between $1 and $2 order by key desc limit $3";
+        (Key::user(&listing.prefix), listing.last(), sql)
+    } else {
+        let sql = "select key, value is not null from leaseflow.records \
+                   where key between $1 and $2 order by key limit $3";
+        (listing.first(), Key::user(&Listing::end_of(&listing.prefix)), sql)
+    };
+    let limit = listing.limit.min(LISTING_KEYS_MAX);
+    let rows =
+        session.call(sql, &[&first.encoded(), &last.encoded(), &(i64::from(limit) + 1)]).await?;
     let mut page = KeyPage::default();
     for (index, row) in rows.iter().enumerate() {
         let name = decode_key(row.try_get(0)?)?.name().to_owned();

@@ -30,14 +30,32 @@ pub struct KeyPage {
     pub next: Option<String>,
 }
 
+/// The query of `GET /v1/keys`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct KeyQuery {
+    /// What the names begin with.
+    pub prefix: String,
+    /// The first name that may be given: the `next` of the page before, if there was one.
+    pub start: Option<String>,
+    /// The most keys to give.
+    pub limit: Option<u16>,
+    /// From the last name to the first.
+    pub reverse: bool,
+    /// Adds `values` to the page, one for each key.
+    pub values: bool,
+}
+
 impl KeyPage {
     /// Joins pages that start at one place. It goes only as far as all of them have looked, or
     /// a key of the slowest would be skipped. A key that was moving may be in two.
-    pub fn merge(pages: Vec<Self>, limit: usize) -> Self {
-        let frontier = pages.iter().filter_map(|page| page.next.clone()).min();
+    pub fn merge(pages: Vec<Self>, limit: usize, reverse: bool) -> Self {
+        let order =
+            |one: &String, other: &String| if reverse { other.cmp(one) } else { one.cmp(other) };
+        let frontier = pages.iter().filter_map(|page| page.next.clone()).min_by(order);
         let mut keys: Vec<_> = pages.into_iter().flat_map(|page| page.keys).collect();
-        keys.retain(|key| frontier.as_ref().is_none_or(|frontier| key < frontier));
-        keys.sort_unstable();
+        keys.retain(|key| frontier.as_ref().is_none_or(|frontier| order(key, frontier).is_lt()));
+        keys.sort_unstable_by(order);
         keys.dedup();
         let next = keys.get(limit).cloned().or(frontier);
         keys.truncate(limit);
@@ -104,7 +122,9 @@ mod tests {
     #[test]
     fn a_page_ends_at_its_limit_or_where_a_shard_stopped_looking() {
         let shards = || vec![page(&["a", "c"], Some("d")), page(&["b", "e"], None)];
-        assert_eq!(KeyPage::merge(shards(), 2), page(&["a", "b"], Some("c")));
-        assert_eq!(KeyPage::merge(shards(), 4), page(&["a", "b", "c"], Some("d")));
+        assert_eq!(KeyPage::merge(shards(), 2, false), page(&["a", "b"], Some("c")));
+        assert_eq!(KeyPage::merge(shards(), 4, false), page(&["a", "b", "c"], Some("d")));
+        let reversed = vec![page(&["e", "c"], Some("b")), page(&["d", "a"], None)];
+        assert_eq!(KeyPage::merge(reversed, 4, true), page(&["e", "d", "c"], Some("b")));
     }
 }

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess};
+use serde::de::{self, DeserializeOwned, DeserializeSeed, IgnoredAny, MapAccess, SeqAccess};
 use serde::{Deserialize, Deserializer, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -51,6 +51,34 @@ impl Fingerprint {
 /// `serde_json::Value` or `RawValue` would not do: they reserve a member's name.
 pub fn check_json(text: &[u8]) -> serde_json::Result<()> {
     canonical(text).map(drop)
+}
+
+/// A member of a well-formed object, as it is spelled. `RawValue` would refuse some that a
+/// workflow can write.
+pub fn member_text<'a>(object: &'a [u8], wanted: &str) -> Option<&'a [u8]> {
+    let mut rest = object.trim_ascii_start().strip_prefix(b"{")?;
+    loop {
+        let (name, _) = take::<String>(&mut rest)?;
+        let (IgnoredAny, text) = take(&mut rest)?;
+        if name == wanted {
+            return Some(text);
+        }
+    }
+}
+
+/// The same for the items of an array.
+pub fn item_texts(array: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut rest = array.trim_ascii_start().strip_prefix(b"[").unwrap_or_default();
+    std::iter::from_fn(move || take(&mut rest).map(|(IgnoredAny, text)| text))
+}
+
+/// Takes a name or a value with its text from well-formed JSON, and the mark that follows it.
+fn take<'a, T: DeserializeOwned>(rest: &mut &'a [u8]) -> Option<(T, &'a [u8])> {
+    let mut items = serde_json::Deserializer::from_slice(rest).into_iter();
+    let item = items.next()?.ok()?;
+    let (text, after) = rest.split_at(items.byte_offset());
+    *rest = after.trim_ascii_start().get(1..)?;
+    Some((item, text.trim_ascii_start()))
 }
 
 fn canonical(text: &[u8]) -> serde_json::Result<Vec<u8>> {

@@ -24,7 +24,7 @@ mod value;
 pub mod workflow;
 
 pub use id::{Id, IdWindow};
-pub use json::{Fingerprint, check_json};
+pub use json::{Fingerprint, check_json, item_texts, member_text};
 pub use key::{Key, SLOT_COUNT, Space};
 pub use record::{
     AfterImage, BeforeImage, Extras, FencingToken, Record, SnapshotEpoch, Stamp, Tenure, Version,

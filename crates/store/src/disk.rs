@@ -122,6 +122,9 @@ pub(crate) trait Table: Send + Sync + 'static {
 
     fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor;
 
+    /// The rows before `end`, last first.
+    fn cursor_back(self: Arc<Self>, end: &[u8]) -> Cursor;
+
     /// Makes all of `changes` at once.
     fn write(&self, changes: Sorted<'_, '_>) -> io::Result<()>;
 

@@ -80,7 +80,10 @@ pub(crate) type Answer = Result<Outcome, String>;
 /// Whether every group that serves the shard must be sent `request`.
 pub(crate) fn is_for_whole_shard(request: &RecordRequest) -> bool {
     match request {
-        RecordRequest::Retire(_) | RecordRequest::List(_) | RecordRequest::ForgetIds { .. } => true,
+        RecordRequest::Retire(_)
+        | RecordRequest::List(_)
+        | RecordRequest::ListReverse(_)
+        | RecordRequest::ForgetIds { .. } => true,
         RecordRequest::Claim { .. }
         | RecordRequest::WriteBack(_)
         | RecordRequest::Read(_)

@@ -132,7 +132,7 @@ pub async fn a_late_image_does_not_bring_a_removed_record_back(store: &dyn Store
     assert_eq!(read(store, &key).await, reborn);
 }
 
-/// Over several pages, and leaving out keys that are only claimed.
+/// Both ways, over several pages, and leaving out keys that are only claimed.
 pub async fn a_scan_gives_each_value_of_its_space_once(store: &dyn Store) {
     let count = 60 * store.layout().shards().len();
     let entry = |n: usize| (Key::user(&format!("é/{n}")), Value::from(vec![n as u8; 40 << 10]));
@@ -147,20 +147,25 @@ pub async fn a_scan_gives_each_value_of_its_space_once(store: &dyn Store) {
 /// Over several pages, and leaving out other spaces and keys that are only claimed.
 pub async fn a_listing_gives_the_keys_with_a_prefix_in_order(store: &dyn Store) {
     let mut wanted: Vec<_> = (0..400).map(|number| Key::user(&format!("é/{number}"))).collect();
-    wanted.push(Key::user("é/"));
+    wanted.extend([Key::user("é/"), Key::user("é/\u{10ffff}\u{10ffff}")]);
     wanted.sort();
     let others = [Key::user("a"), Key::user("é"), Key::user("é0"), Key::id("é/id")];
     join_all(wanted.iter().chain(&others).map(|key| put(store, key, "1".into()))).await;
     claim(store, 1, &Key::user("é/unwritten"), Vec::new()).await;
-    for shard in store.layout().shards() {
-        let (mut listed, mut next) = (Vec::new(), Some(String::new()));
+    let both_ways = |shard| [(shard, false), (shard, true)];
+    for (shard, reverse) in store.layout().shards().flat_map(both_ways) {
+        let (mut listed, mut next) = (Vec::new(), Some(if reverse { "ÿ" } else { "" }.to_owned()));
         while let Some(start) = next {
-            let list = RecordRequest::List(Listing { prefix: "é/".into(), start, limit: 7 });
+            let list = if reverse { RecordRequest::ListReverse } else { RecordRequest::List };
+            let list = list(Listing { prefix: "é/".into(), start, limit: 7 });
             let reply = insist(store, Request::Records(shard, list)).await;
             let Reply::Keys(page) = reply else { panic!("a listing got {reply:?}") };
             assert!(page.keys.len() <= 7);
             listed.extend(page.keys);
             next = page.next;
+        }
+        if reverse {
+            listed.reverse();
         }
         let own = wanted.iter().filter(|key| store.layout().shard_of(key) == shard);
         assert_eq!(listed, own.map(Key::name).collect::<Vec<_>>());

@@ -7,9 +7,9 @@ use std::io::{BufRead, Read};
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use leaseflow_protocol::number::check_numbers;
 use leaseflow_protocol::workflow::count_of;
-use leaseflow_protocol::{Value, check_json};
+use leaseflow_protocol::{Value, check_json, member_text};
 use serde::Deserialize;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::IgnoredAny;
 
 /// Room for the largest key and value, however they are spaced and escaped.
 const LINE_BYTES_MAX: usize = 2 * VALUE_BYTES_MAX;
@@ -69,7 +69,7 @@ impl<R: BufRead> Iterator for Lines<R> {
 fn parse(line: &[u8]) -> Result<(String, Value), String> {
     let Pair { key, .. } = serde_json::from_slice(line)
         .map_err(|error| format!(r#"it is not {{"key": …, "value": …}}: {}"#, cause(&error)))?;
-    let value = value_text(line).ok_or("it is not an object")?;
+    let value = member_text(line, "value").ok_or("it is not an object")?;
     if key.len() > KEY_BYTES_MAX {
         return Err(format!("the key has {} bytes, over the limit of {KEY_BYTES_MAX}", key.len()));
     }
@@ -84,27 +84,6 @@ fn parse(line: &[u8]) -> Result<(String, Value), String> {
         check_numbers(value).map_err(|inexact| inexact.to_string())?;
     }
     Ok((key, value.into()))
-}
-
-/// The member `value`, as it is spelled. `RawValue` would refuse some that a workflow can write.
-fn value_text(line: &[u8]) -> Option<&[u8]> {
-    let mut rest = line.trim_ascii_start().strip_prefix(b"{")?;
-    loop {
-        let (name, _) = take::<String>(&mut rest)?;
-        let (IgnoredAny, text) = take(&mut rest)?;
-        if name == "value" {
-            return Some(text);
-        }
-    }
-}
-
-/// Takes a name or a value with its text from well-formed JSON, and the mark that follows it.
-fn take<'a, T: DeserializeOwned>(rest: &mut &'a [u8]) -> Option<(T, &'a [u8])> {
-    let mut items = serde_json::Deserializer::from_slice(rest).into_iter();
-    let item = items.next()?.ok()?;
-    let (text, after) = rest.split_at(items.byte_offset());
-    *rest = after.trim_ascii_start().get(1..)?;
-    Some((item, text.trim_ascii_start()))
 }
 
 /// The parser's message without its position, whose "line 1" would mislead.

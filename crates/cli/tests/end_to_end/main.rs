@@ -12,6 +12,7 @@ mod harness;
 mod id_window;
 mod ids;
 mod lifecycle;
+mod many_keys;
 mod operations;
 mod readme;
 mod security;

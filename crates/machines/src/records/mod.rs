@@ -102,7 +102,10 @@ impl Records {
             RecordRequest::ForgetIds { before_ms, .. } => {
                 self.ids_forgotten_before_ms = self.ids_forgotten_before_ms.max(*before_ms);
             }
-            RecordRequest::Read(_) | RecordRequest::Scan { .. } | RecordRequest::List(_) => {}
+            RecordRequest::Read(_)
+            | RecordRequest::Scan { .. }
+            | RecordRequest::List(_)
+            | RecordRequest::ListReverse(_) => {}
         }
     }
 

@@ -20,7 +20,10 @@ impl Records {
             }
             RecordRequest::Read(keys) => Reply::Records(self.read(table, keys)?),
             RecordRequest::Scan { space, cursor } => self.scan(table, *space, cursor.as_ref())?,
-            RecordRequest::List(listing) => list(table, listing)?,
+            RecordRequest::List(listing) => list(listing, table.sorted_from(&listing.first()))?,
+            RecordRequest::ListReverse(listing) => {
+                list(listing, table.reversed_from(&listing.last()))?
+            }
             RecordRequest::WriteBack(_) | RecordRequest::Retire(_) => Reply::Done,
             RecordRequest::ForgetIds { .. } => Reply::Page { images: Vec::new(), cursor: None },
         })
@@ -63,10 +66,13 @@ impl Records {
     }
 }
 
-fn list<T: Table>(table: &T, listing: &Listing) -> Result<Reply, T::Error> {
+fn list<E>(
+    listing: &Listing,
+    rows: impl Iterator<Item = Result<AfterImage, E>>,
+) -> Result<Reply, E> {
     let limit = usize::from(listing.limit.min(LISTING_KEYS_MAX));
     let mut page = KeyPage::default();
-    for (index, image) in table.sorted_from(&listing.first()).enumerate() {
+    for (index, image) in rows.enumerate() {
         let AfterImage { key, record } = image?;
         if !key.name().starts_with(&listing.prefix) {
             break;

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Shard;
 use crate::access::TokenList;
 use crate::admin::KeyPage;
+use crate::limits::KEY_BYTES_MAX;
 use crate::membership::{
     Changes, Deployment, DeploymentId, Profile, Renewal, SnapshotStatus, View,
 };
@@ -175,6 +176,8 @@ pub enum RecordRequest {
         /// From the page before, if any.
         cursor: Option<Value>,
     },
+    /// As [`Self::List`], from the listing's `start` down. → [`Reply::Keys`]
+    ListReverse(Listing),
 }
 
 impl RecordRequest {
@@ -189,9 +192,11 @@ impl RecordRequest {
             Self::Claim { keys, known, .. } => (keys, known),
             Self::WriteBack(images) => (&[], images),
             Self::Read(keys) => (keys, &[]),
-            Self::Retire(_) | Self::Scan { .. } | Self::List(_) | Self::ForgetIds { .. } => {
-                (&[], &[])
-            }
+            Self::Retire(_)
+            | Self::Scan { .. }
+            | Self::List(_)
+            | Self::ListReverse(_)
+            | Self::ForgetIds { .. } => (&[], &[]),
         };
         keys.iter().chain(images.iter().map(|image| &image.key))
     }
@@ -202,7 +207,7 @@ impl RecordRequest {
 pub struct Listing {
     /// Every name begins with this.
     pub prefix: String,
-    /// No name is before this.
+    /// No name is before this, or in reverse after it.
     pub start: String,
     /// The most names to give.
     pub limit: u16,
@@ -212,6 +217,16 @@ impl Listing {
     /// The lowest key that can be listed.
     pub fn first(&self) -> Key {
         Key::user(self.prefix.as_str().max(&self.start))
+    }
+
+    /// The highest key that can be listed in reverse.
+    pub fn last(&self) -> Key {
+        Key::user(Self::end_of(&self.prefix).as_str().min(&self.start))
+    }
+
+    /// Has `prefix`, and comes after every key's name that does.
+    pub fn end_of(prefix: &str) -> String {
+        prefix.chars().chain([char::MAX; KEY_BYTES_MAX / char::MAX.len_utf8() + 1]).collect()
     }
 }
 

@@ -4,32 +4,29 @@ use std::sync::Arc;
 
 use axum::extract::{Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use leaseflow_net::access::Caller;
 use leaseflow_protocol::access::Need;
-use leaseflow_protocol::admin::{Deployed, Deployments, KeyPage, Lease, Status};
+use leaseflow_protocol::admin::{Deployed, Deployments, KeyQuery, Lease, Status};
 use leaseflow_protocol::limits::{
     DEPLOYMENT_BYTES_MAX, ID_WINDOW_MS_MIN, KEY_BYTES_MAX, LISTING_KEYS_MAX,
 };
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::store::Listing;
 use leaseflow_protocol::{IdWindow, Key, Value};
-use serde::Deserialize;
 use tokio::sync::{Mutex, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
 use super::deadlines::{STORE_IS_LATE, acquire, by, deadline};
-use super::spelling::Failure;
+use super::spelling::{self, Failure};
 use super::{prometheus, reading};
 use crate::clock::unix_ms;
 use crate::overview::Survey;
 use crate::shell::Shell;
 use crate::{deployments, id_window, listing, records};
 
-const LISTING_KEYS_DEFAULT: u16 = 100;
 const SETTING_BYTES_MAX: usize = 1024;
 
 pub(super) async fn deploy(
@@ -79,29 +76,25 @@ pub(super) async fn deployments(
     Ok(Json(by(deadline, STORE_IS_LATE, deployments::list(&shell)).await?))
 }
 
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-struct KeysQuery {
-    prefix: String,
-    start: String,
-    limit: Option<u16>,
-}
-
 pub(super) async fn keys(
     State(shell): State<Arc<Shell>>,
     uri: Uri,
     headers: HeaderMap,
-) -> Result<Json<KeyPage>, Failure> {
+) -> Result<Response, Failure> {
     let query = Query::try_from_uri(&uri).map_err(|error| reading::malformed(error.body_text()))?;
-    let Query(KeysQuery { prefix, start, limit }) = query;
-    let (limit, deadline) = (limit.unwrap_or(LISTING_KEYS_DEFAULT), deadline(&headers)?);
-    if !(1..=LISTING_KEYS_MAX).contains(&limit) {
+    let (Query::<KeyQuery>(query), deadline) = (query, deadline(&headers)?);
+    if query.limit.is_some_and(|limit| !(1..=LISTING_KEYS_MAX).contains(&limit)) {
         return Err(reading::malformed(format!("limit is from 1 to {LISTING_KEYS_MAX}")).into());
     }
-    check_key(&prefix).and(check_key(&start))?;
+    check_key(&query.prefix).and(check_key(query.start.as_deref().unwrap_or_default()))?;
     let _permit = acquire(&shell.limits.listings, deadline).await?;
-    let listing = listing::page(&shell, Listing { prefix, start, limit });
-    Ok(Json(by(deadline, STORE_IS_LATE, listing).await?))
+    let has_values = query.values;
+    let mut page = by(deadline, STORE_IS_LATE, listing::page(&shell, query)).await?;
+    if !has_values {
+        return Ok(Json(page).into_response());
+    }
+    let values = by(deadline, STORE_IS_LATE, listing::values(&shell, &mut page)).await?;
+    Ok(spelling::page_with_values(&page, &values))
 }
 
 pub(super) async fn lease(

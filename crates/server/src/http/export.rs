@@ -7,8 +7,8 @@ use std::io;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, Uri, header};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_engine::is_backed_up;
@@ -17,21 +17,35 @@ use leaseflow_protocol::backup::{Ending, Section, Writer};
 use leaseflow_protocol::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX};
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::Problem;
+use serde::Deserialize;
 use tokio::time::Instant;
 
 use super::deadlines::{STORE_IS_LATE, acquire, by, deadline};
+use super::reading::malformed;
 use super::spelling::{self, Failure};
 use crate::clock::unix_ms;
 use crate::deployments;
 use crate::shell::Shell;
 use crate::snapshot::{Pairs, Snapshot};
 
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct ExportQuery {
+    prefix: String,
+}
+
 pub(super) async fn export(
     State(shell): State<Arc<Shell>>,
+    uri: Uri,
     headers: HeaderMap,
 ) -> Result<Response, Failure> {
+    let query = Query::try_from_uri(&uri).map_err(|error| malformed(error.body_text()))?;
+    let Query(ExportQuery { prefix }) = query;
     let snapshot = snapshot(&shell, deadline(&headers)?).await?;
-    let pages = snapshot.clone().scan(Space::User).map_ok(|pairs| lines(&pairs));
+    let pages = snapshot.clone().scan(Space::User).map_ok(move |mut pairs| {
+        pairs.retain(|(name, _)| name.starts_with(&prefix));
+        lines(&pairs)
+    });
     let end = stream::once(async move { snapshot.confirm().await.map(|_| Vec::new()) });
     Ok(streamed("application/jsonl", pages.chain(end)))
 }

@@ -6,6 +6,8 @@
 use axum::body::Body;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use leaseflow_protocol::Value;
+use leaseflow_protocol::admin::KeyPage;
 use leaseflow_protocol::request::{Answer, Code, Outcome, Problem};
 use serde::Serialize;
 
@@ -97,6 +99,12 @@ pub(super) fn push_pair(text: &mut Vec<u8>, key: &str, value: &[u8]) {
     text.extend_from_slice(br#","value":"#);
     text.extend_from_slice(value);
     text.push(b'}');
+}
+
+pub(super) fn page_with_values(page: &KeyPage, values: &[Value]) -> Response {
+    let values: Vec<&[u8]> = values.iter().map(|value| &**value).collect();
+    let array = [b"[", &*values.join(&b','), b"]"].concat();
+    json(StatusCode::OK, with_member(encode(page), "values", &array))
 }
 
 /// Has no `status`, because each of those says something about effects.

@@ -144,6 +144,16 @@ impl Changes {
         buckets.flat_map(move |(_, bucket)| bucket.sorted_from(&first))
     }
 
+    /// Those to keys before `end`, last first.
+    pub(crate) fn reversed_before(&self, end: Vec<u8>) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let last_stem: Stem = first_bytes(&end);
+        let buckets = self.buckets().filter(|(stem, _)| **stem <= last_stem);
+        let buckets = buckets.sorted_unstable_by_key(|(stem, _)| **stem).rev();
+        let rows =
+            buckets.flat_map(|(_, bucket)| bucket.sorted_from(&[]).collect_vec().into_iter().rev());
+        rows.skip_while(move |(key, _)| **key >= *end)
+    }
+
     /// Keeps most of the memory that was used.
     pub(crate) fn clear(&mut self) {
         self.size_bytes = 0;

@@ -162,19 +162,20 @@ impl Router {
     }
 
     fn send_to_all(self: &Arc<Self>, root: Group, request: Request) -> PendingReply {
-        let limit = match &request {
-            Request::Records(_, RecordRequest::List(listing)) => Some(listing.limit),
+        let listing = match &request {
+            Request::Records(_, RecordRequest::List(listing)) => Some((listing.limit, false)),
+            Request::Records(_, RecordRequest::ListReverse(listing)) => Some((listing.limit, true)),
             _ => None,
         };
         let sweeping = self.sweep(root, Arc::new(Order::Serve(request)), Place::default());
         Box::pin(async move {
             let mut replies = sweeping.await?;
-            let Some(limit) = limit else { return Ok(replies.swap_remove(0)) };
+            let Some((limit, reverse)) = listing else { return Ok(replies.swap_remove(0)) };
             let pages = replies.into_iter().map(|reply| match reply {
                 Reply::Keys(page) => Ok(page),
                 _ => Err(misfit(root)),
             });
-            Ok(Reply::Keys(KeyPage::merge(pages.try_collect()?, limit.into())))
+            Ok(Reply::Keys(KeyPage::merge(pages.try_collect()?, limit.into(), reverse)))
         })
     }
 

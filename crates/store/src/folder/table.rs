@@ -112,6 +112,19 @@ impl RocksTable {
         self.check(self.database.ingest_external_file_opts(&options, vec![path]))
     }
 
+    fn rows(
+        self: Arc<Self>,
+        mut options: ReadOptions,
+        seek: impl FnOnce(&mut DBRawIterator<'_>),
+        step: fn(&mut DBRawIterator<'_>),
+    ) -> Cursor {
+        options.fill_cache(false);
+        let mut rows = Rows::new(self, |table| table.database.raw_iterator_opt(options));
+        rows.with_dependent_mut(|_, rows| seek(rows));
+        let rows = iter::from_fn(move || rows.read(step));
+        Box::new(rows.filter(|row| !matches!(row, Ok((_, row)) if row.is_empty())))
+    }
+
     fn check<T>(&self, result: Result<T, rocksdb::Error>) -> io::Result<T> {
         let place = Place::Table(self.generation.group);
         result.map_err(|error| self.suspects.report(place, fault_of(&error)))
@@ -144,14 +157,13 @@ impl Table for RocksTable {
     }
 
     fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor {
-        let rows = Rows::new(self, |table| {
-            let mut options = ReadOptions::default();
-            options.fill_cache(false);
-            let mut rows = table.database.raw_iterator_opt(options);
-            rows.seek(from);
-            rows
-        });
-        Box::new(rows.filter(|row| !matches!(row, Ok((_, row)) if row.is_empty())))
+        self.rows(ReadOptions::default(), |rows| rows.seek(from), |rows| rows.next())
+    }
+
+    fn cursor_back(self: Arc<Self>, end: &[u8]) -> Cursor {
+        let mut options = ReadOptions::default();
+        options.set_iterate_upper_bound(end);
+        self.rows(options, |rows| rows.seek_to_last(), |rows| rows.prev())
     }
 
     fn write(&self, changes: Sorted<'_, '_>) -> io::Result<()> {
@@ -222,16 +234,14 @@ self_cell::self_cell!(
     }
 );
 
-impl Iterator for Rows {
-    type Item = io::Result<(Vec<u8>, Vec<u8>)>;
-
-    fn next(&mut self) -> Option<Self::Item> {
+impl Rows {
+    fn read(&mut self, step: fn(&mut DBRawIterator<'_>)) -> Option<io::Result<(Vec<u8>, Vec<u8>)>> {
         self.with_dependent_mut(|table, rows| {
             let Some((key, value)) = rows.item() else {
                 return table.check(rows.status()).err().map(Err);
             };
             let row = (key.to_vec(), value.to_vec());
-            rows.next();
+            step(rows);
             Some(Ok(row))
         })
     }

@@ -69,8 +69,19 @@ impl Buffer {
         stored: impl Iterator<Item = Row>,
         first: Vec<u8>,
     ) -> impl Iterator<Item = Row> {
-        let older = changed(stored, self.frozen.sorted_from(first.clone()));
-        changed(older, self.fresh.sorted_from(first))
+        let older = changed(stored, self.frozen.sorted_from(first.clone()), Ord::cmp);
+        changed(older, self.fresh.sorted_from(first), Ord::cmp)
+    }
+
+    /// The same for the rows before `end`, last first.
+    pub(super) fn over_reversed(
+        &self,
+        stored: impl Iterator<Item = Row>,
+        end: Vec<u8>,
+    ) -> impl Iterator<Item = Row> {
+        let order = |one: &[u8], other: &[u8]| other.cmp(one);
+        let older = changed(stored, self.frozen.reversed_before(end.clone()), order);
+        changed(older, self.fresh.reversed_before(end), order)
     }
 
     /// Gives up the frozen half, which the table must have by now. It must go before the table is
@@ -99,10 +110,11 @@ impl Sink for Buffer {
 fn changed<'a>(
     rows: impl Iterator<Item = Row>,
     offers: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+    order: impl Fn(&[u8], &[u8]) -> Ordering,
 ) -> impl Iterator<Item = Row> {
     // An error comes first, or the rows behind it would silently be left out.
-    let pairs = rows.merge_join_by(offers, |row, (changed, _)| {
-        row.as_ref().map_or(Ordering::Less, |(key, _)| key.as_slice().cmp(changed))
+    let pairs = rows.merge_join_by(offers, move |row, (changed, _)| {
+        row.as_ref().map_or(Ordering::Less, |(key, _)| order(key, changed))
     });
     let rows = pairs.map(|pair| match pair {
         EitherOrBoth::Left(row) => row,

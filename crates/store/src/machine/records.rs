@@ -41,6 +41,20 @@ impl Rows<'_> {
             .map(|row| row.and_then(|(key, value)| image_of(&key, &value)))
     }
 
+    /// The records in `space`, from the last row before `end` down.
+    fn rows_back(
+        &self,
+        space: Space,
+        end: Vec<u8>,
+    ) -> impl Iterator<Item = io::Result<AfterImage>> {
+        let first = first_row_key(space, &self.places.start);
+        let end = end.min(first_row_key(space, &self.places.end));
+        self.buffer
+            .over_reversed(self.table.clone().cursor_back(&end), end)
+            .take_while(move |row| !matches!(row, Ok((key, _)) if *key < first))
+            .map(|row| row.and_then(|(key, value)| image_of(&key, &value)))
+    }
+
     /// The records of every space.
     pub(super) fn in_order_of_places(&self) -> impl Iterator<Item = io::Result<AfterImage>> {
         merged(Space::ALL.map(|space| self.rows(space, Vec::new())), |one, other| {
@@ -69,23 +83,37 @@ impl leaseflow_machines::Table for Rows<'_> {
     }
 
     fn sorted_from(&self, first: &Key) -> impl Iterator<Item = io::Result<AfterImage>> {
-        let mut slots = Vec::new();
-        let mut slot = 0;
-        while slot < SLOT_COUNT {
-            let mut rows = self.rows(first.space(), row_key_in(slot, first).to_vec()).peekable();
-            match rows.peek() {
-                None => break,
-                // Most slots are other groups', and one seek passes over all those.
-                Some(Ok(image)) if image.key.slot() > slot => slot = image.key.slot(),
-                Some(_) => {
-                    let is_in_slot = move |image: &AfterImage| image.key.slot() == slot;
-                    slots.push(rows.take_while(move |row| row.as_ref().map_or(true, is_in_slot)));
-                    slot += 1;
-                }
-            }
-        }
-        merged(slots, |one, other| one < other)
+        let rows_from = |slot| self.rows(first.space(), row_key_in(slot, first).to_vec());
+        merged(each_slot(0..SLOT_COUNT, rows_from), |one, other| one < other)
     }
+
+    fn reversed_from(&self, last: &Key) -> impl Iterator<Item = io::Result<AfterImage>> {
+        let rows_from =
+            |slot| self.rows_back(last.space(), [&row_key_in(slot, last), &[0][..]].concat());
+        merged(each_slot((0..SLOT_COUNT).rev(), rows_from), |one, other| one > other)
+    }
+}
+
+/// Seeks in each slot that has rows, and gives those of that slot alone.
+fn each_slot<R: Iterator<Item = io::Result<AfterImage>>>(
+    mut slots: impl Iterator<Item = usize>,
+    rows_from: impl Fn(usize) -> R,
+) -> Vec<impl Iterator<Item = io::Result<AfterImage>>> {
+    let (mut runs, mut next) = (Vec::new(), slots.next());
+    while let Some(slot) = next {
+        let mut rows = rows_from(slot).peekable();
+        next = match rows.peek() {
+            None => None,
+            // Most slots are other groups', and one seek passes over all those.
+            Some(Ok(image)) if image.key.slot() != slot => slots.find(|it| *it == image.key.slot()),
+            Some(_) => {
+                let is_in_slot = move |image: &AfterImage| image.key.slot() == slot;
+                runs.push(rows.take_while(move |row| row.as_ref().map_or(true, is_in_slot)));
+                slots.next()
+            }
+        };
+    }
+    runs
 }
 
 fn merged(

@@ -185,7 +185,9 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
         replicas.call(images).await;
     }
     let start = keys[4000].name().to_owned();
-    replicas.call(RecordRequest::List(Listing { prefix: String::new(), start, limit: 999 })).await;
+    let listing = Listing { prefix: String::new(), start, limit: 999 };
+    replicas.call(RecordRequest::List(listing.clone())).await;
+    replicas.call(RecordRequest::ListReverse(listing)).await;
 
     let (mut scanned, mut next) = (MemoryTable::new(), Some(None));
     while let Some(cursor) = next {

@@ -214,6 +214,12 @@ impl Table for SimulatedTable {
         Box::new(self.rows.lock().unwrap().clone().split_off(from).into_iter().map(Ok))
     }
 
+    fn cursor_back(self: Arc<Self>, end: &[u8]) -> Cursor {
+        let mut rows = self.rows.lock().unwrap().clone();
+        rows.split_off(end);
+        Box::new(rows.into_iter().rev().map(Ok))
+    }
+
     fn write(&self, changes: Sorted<'_, '_>) -> io::Result<()> {
         for (key, change) in changes {
             let mut rows = self.rows.lock().unwrap();

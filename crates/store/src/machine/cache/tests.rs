@@ -63,6 +63,10 @@ impl Table for TestTable {
         unreachable!()
     }
 
+    fn cursor_back(self: Arc<Self>, _: &[u8]) -> Cursor {
+        unreachable!()
+    }
+
     fn write(&self, changes: Sorted<'_, '_>) -> io::Result<()> {
         let mut rows = self.rows.lock();
         for (key, change) in changes {

@@ -1,0 +1,113 @@
+//! Listings with values and in reverse, an export of one prefix, and `each`.
+
+use std::collections::BTreeMap;
+use std::process::{Command, Stdio};
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::harness::{Api, BINARY, TestCluster, WORKFLOWS, eventually, leaseflow};
+
+const VISIT: &str = r#"
+    import { workflow, abort } from "leaseflow";
+    export const visit = workflow({
+      keys: (a) => [a.key],
+      run(tx, { key, by = 1 }) {
+        if (tx.get(key) < 0) abort("negative", key);
+        tx.put(key, tx.get(key) + by);
+        tx.add("visits", 1);
+      },
+    });"#;
+
+fn lines(pairs: impl IntoIterator<Item = (String, Value)>) -> Vec<String> {
+    let line = |(key, value)| format!("{{\"key\":{},\"value\":{value}}}\n", json!(key));
+    pairs.into_iter().map(line).collect()
+}
+
+fn import(worker: &Api, lines: &[String]) {
+    worker.command_with_input(&["import", "-"], &lines.concat()).succeeds();
+}
+
+fn exported(worker: &Api, prefix: &str) -> BTreeMap<String, Value> {
+    let pair = |line: &str| {
+        let pair: Value = serde_json::from_str(line).unwrap();
+        (pair["key"].as_str().unwrap().to_owned(), pair["value"].clone())
+    };
+    worker.command(&["export", "--prefix", prefix]).succeeds().lines().map(pair).collect()
+}
+
+#[tokio::test]
+async fn listings_give_values_either_way_and_an_export_takes_a_prefix() {
+    let cluster = TestCluster::start().await;
+    let worker = cluster.worker(0);
+    // The large ones cut pages short.
+    let value = |n: usize| if n < 40 { json!("x".repeat(60_000)) } else { json!({"n": n}) };
+    let wanted: Vec<_> = (0..2300).map(|n| (format!("é &{n:04}"), value(n))).collect();
+    let mut expected = lines(wanted.clone());
+    import(worker, &expected);
+    import(worker, &lines(["", "a", "é ", "é '"].map(|key| (key.to_owned(), json!(0)))));
+
+    let list = |flags: &[&str]| cluster.worker(1).command(&[&["keys"], flags].concat()).succeeds();
+    assert!(list(&["é &", "--values"]) == expected.concat());
+    expected.reverse();
+    assert!(list(&["é &", "--values", "--reverse"]) == expected.concat());
+    assert_eq!(list(&["é &", "--reverse", "--limit", "2"]), "é &2299\né &2298\n");
+    assert_eq!(list(&["--reverse", "--start", "é "]), "é \na\n\n");
+    assert!(exported(worker, "é &") == wanted.into_iter().collect());
+
+    let page = async |query| worker.call(Method::GET, &format!("/v1/keys?{query}")).await;
+    let before_last = page("reverse=true&start=b&limit=1&values=true").await;
+    assert_eq!(before_last.body, json!({"keys": ["a"], "values": [0], "next": ""}));
+    assert_eq!(page("reverse=true&start=").await.body, json!({"keys": [""], "next": null}));
+    let large = page("prefix=%C3%A9+%26&values=true").await;
+    assert!(large.text.len() < 1_200_000 && large.body["next"] == "é &0018");
+    page("reverse=backwards").await.message(400, "refused", "bad_request");
+
+    let odd = "{\"key\":\"z\",\"value\":{\"$serde_json::private::RawValue\":[1.50]}}\n";
+    import(worker, &[odd.to_owned()]);
+    assert_eq!(list(&["z", "--values"]), odd);
+}
+
+#[tokio::test]
+async fn each_does_every_key_once_though_it_is_killed() {
+    const KEYS: usize = 12_000;
+    let cluster = TestCluster::start().await;
+    let (worker, place) = (cluster.worker(0), &cluster.place);
+    let module = place.write("visit.ts", &format!("export * from {WORKFLOWS:?};{VISIT}"));
+    worker.command(&["deploy", &module]).succeeds();
+    // Half of the names are not fit to be part of an id.
+    let name = |n: usize| format!("k:{n:05}{}", if n.is_multiple_of(2) { "" } else { " é" });
+    let pairs = (0..KEYS).map(|n| (name(n), json!(if n == KEYS - 2 { -1 } else { 0 })));
+    import(worker, &lines(pairs.chain([("l".to_owned(), json!(0))])));
+    let each = ["each", "k:", "--run", "visit", "--url", &worker.url];
+    let run = |flags: &[&str]| leaseflow(&place.path(""), &[&each[..], flags].concat());
+    let assert_all = |count: i64| {
+        let mut values = exported(worker, "k:");
+        assert_eq!(values.remove(&name(KEYS - 2)), Some(json!(-1)));
+        assert!(values.len() == KEYS - 1 && values.values().all(|value| *value == count));
+    };
+
+    let mut slow = Command::new(BINARY);
+    slow.args(each).args(["--parallel", "8"]).current_dir(place.path("")).stderr(Stdio::null());
+    let mut slow = slow.spawn().unwrap();
+    let is_under_way = async || worker.get("visits").await.filter(|it| it.as_u64() > Some(1100));
+    eventually("a second page", is_under_way).await;
+    slow.kill().and_then(|()| slow.wait()).unwrap();
+    let resumed = run(&[]);
+    assert!(resumed.code == Some(3) && resumed.stderr.contains("resumes at \"k:0"), "{resumed:?}");
+    assert!(resumed.stderr.contains("11999 committed, 1 aborted"), "{resumed:?}");
+    let abort: Value = serde_json::from_str(&resumed.stdout).unwrap();
+    assert_eq!((&abort["key"], &abort["code"]), (&json!(name(KEYS - 2)), &json!("negative")));
+    assert_all(1);
+
+    // That job is over. One with a name can be repeated, even with no checkpoint.
+    for dir in ["one", "one", "another"] {
+        assert_eq!(run(&["--id", "twice", "--args", r#"{"by": 2}"#, "--dir", dir]).code, Some(3));
+    }
+    assert_all(3);
+    assert_eq!(worker.get("l").await, Some(json!(0)));
+    run(&["--id", "twice"]).fails_saying("use a new id");
+    run(&["--args", "[]"]).fails_saying("not an object");
+    let absent = ["each", "k:", "--run", "absent", "--url", &worker.url];
+    leaseflow(&place.path(""), &absent).fails_saying("no workflow named");
+}
