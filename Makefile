@@ -8,7 +8,7 @@ PYTHON_READY := target/python/installed
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
-.PHONY: build demo dist dist-test test test-rust test-typescript test-python program-for-tests planted audit setup
+.PHONY: build demo dist dist-test test test-rust test-typescript test-python test-go program-for-tests planted audit setup
 .NOTPARALLEL:
 
 ## Leaves the one program at target/release/leaseflow.
@@ -30,7 +30,7 @@ dist-test: dist
 	packaging/test
 
 ## Formatting, lints and every test.
-test: test-rust test-typescript test-python
+test: test-rust test-typescript test-python test-go
 
 test-rust: setup
 	@scripts/setup servers
@@ -48,6 +48,9 @@ test-python: program-for-tests $(PYTHON_READY)
 	cd sdk/python && $(PYTHON) -m ruff format --check --no-cache && $(PYTHON) -m ruff check --no-cache
 	cd sdk/python && $(PYTHON) -m mypy --cache-dir $(CURDIR)/target/mypy leaseflow
 	cd sdk/python && $(PYTHON) -m pytest -p no:cacheprovider
+
+test-go: program-for-tests
+	cd sdk/go && ! gofmt -l . | grep . && go vet ./... && go test -race -count=1 ./...
 
 # Built as `cargo test` builds it, so that nothing is compiled twice.
 program-for-tests: setup

@@ -1,0 +1,230 @@
+// What the client does when the way to a worker, or the worker, fails.
+
+package leaseflow_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"sort"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"leaseflow"
+)
+
+func TestTheWayToAWorker(t *testing.T) {
+	c := startCluster(t)
+
+	t.Run("a wrong address fails without waiting for the deadline", func(t *testing.T) {
+		website := httptest.NewServer(http.NotFoundHandler())
+		defer website.Close()
+		for index, url := range []string{"http://127.0.0.1:1", website.URL, c.stores[0].URL} {
+			_, err := increment(connect(t, at(url)), "address")
+			equal(t, refusal(t, err), "bad_address")
+			equal(t, []bool{strings.Contains(err.Error(), url), errors.Is(err, context.DeadlineExceeded)}, []bool{true, false})
+			counts(t, index+1, connect(t, at(url, c.urls[0])), "address")
+		}
+		_, err := leaseflow.New(at("localhost:7400"))
+		equal(t, refusal(t, err), "bad_address")
+	})
+
+	t.Run("calls share one connection, and each gets its own answer", func(t *testing.T) {
+		seen := newTunnel(t, c.urls[0], nil)
+		client := connect(t, at(seen.url))
+		counts(t, 1, client, "warm")
+		atOnce(t, 300, func(index int) error {
+			key, got := fmt.Sprint("shared:", index), -1
+			_ = client.Run(ctx, "put", object{"key": key, "value": index}, nil)
+			if _, err := client.Get(ctx, key, &got); got != index {
+				return fmt.Errorf("%s is %d: %v", key, got, err)
+			}
+			return nil
+		})
+		equal(t, []bool{seen.upgrades.Load() > 0, seen.connections.Load() < 10}, []bool{true, true})
+		client.Close()
+		_, err := increment(client, "warm")
+		equal(t, errors.Is(err, net.ErrClosed), true)
+	})
+
+	for how, lose := range map[string]func(net.Conn){
+		"closed":  func(client net.Conn) { client.Close() },
+		"garbled": func(client net.Conn) { _, _ = client.Write([]byte{2, 0, 0, 0, 0, 99}) },
+		"silent":  func(net.Conn) {},
+	} {
+		how, lose := how, lose
+		t.Run("a run counts once though its connection is "+how, func(t *testing.T) {
+			seen := newTunnel(t, c.urls[0], func(nth int32, sent []byte, client net.Conn) {
+				if nth == 1 {
+					lose(client)
+				} else {
+					_, _ = client.Write(sent)
+				}
+			})
+			counts(t, 1, connect(t, at(seen.url)), how)
+			equal(t, seen.upgrades.Load() > 1, true)
+		})
+	}
+
+	t.Run("a refusal that follows a lost return is unknown", func(t *testing.T) {
+		seen := newTunnel(t, c.urls[0], func(nth int32, _ []byte, client net.Conn) {
+			if nth == 1 {
+				client.Close()
+			}
+			// Call 0 is refused as unknown_workflow, with no message and no advice.
+			_, _ = client.Write([]byte{5, 0, 0, 0, 0, 4, 2, 0, 0})
+		})
+		_, err := increment(connect(t, at(seen.url)), "doubt", named("doubt"))
+		unknown := as[*leaseflow.UnknownError](t, err)
+		equal(t, []string{unknown.Code, unknown.ID.Name}, []string{"unknown_workflow", "doubt"})
+	})
+
+	t.Run("so it is through a proxy, which net/http would try again by itself", func(t *testing.T) {
+		var runs atomic.Int32
+		client := connect(t, at(newProxy(t, c.urls[0], func(w http.ResponseWriter, _ *http.Request) bool {
+			switch runs.Add(1) {
+			case 1:
+				return false
+			case 2:
+				panic(http.ErrAbortHandler)
+			}
+			http.Error(w, `{"status": "refused", "code": "unknown_workflow"}`, http.StatusNotFound)
+			return true
+		})))
+		counts(t, 1, client, "proxied")
+		_, err := increment(client, "proxied")
+		as[*leaseflow.UnknownError](t, err)
+	})
+
+	t.Run("overload moves a request to another worker, but not its client", func(t *testing.T) {
+		hosts := make(chan string, 100)
+		var proxies []string
+		for _, url := range c.urls {
+			proxies = append(proxies, newProxy(t, url, func(w http.ResponseWriter, r *http.Request) bool {
+				if hosts <- r.Host; len(hosts) > 3 {
+					return false
+				}
+				http.Error(w, `{"status": "unknown", "code": "overloaded"}`, http.StatusTooManyRequests)
+				return true
+			}))
+		}
+		client := connect(t, at(proxies...))
+		counts(t, 1, client, "busy")
+		counts(t, 2, client, "busy")
+		first := <-hosts
+		equal(t, []bool{<-hosts == first, <-hosts == first, <-hosts == first, <-hosts == first}, []bool{true, true, false, true})
+	})
+
+	t.Run("the end of a context gives unknown, and its id then settles it", func(t *testing.T) {
+		client := connect(t, at(c.urls...))
+		counts(t, 1, client, "late")
+		for _, store := range c.stores {
+			store.signal(syscall.SIGSTOP)
+		}
+		args := object{"keys": []string{"late"}}
+		expiring, stop := context.WithTimeout(ctx, 1500*time.Millisecond)
+		defer stop()
+		late := client.Run(expiring, "increment", args, nil)
+		ending, end := context.WithCancel(ctx)
+		time.AfterFunc(500*time.Millisecond, end)
+		cancelled := client.Run(ending, "increment", args, nil)
+		for _, store := range c.stores {
+			store.signal(syscall.SIGCONT)
+		}
+		equal(t, []bool{errors.Is(late, context.DeadlineExceeded), errors.Is(cancelled, context.Canceled)}, []bool{true, true})
+		for _, err := range []error{late, cancelled} {
+			ok(t, client.Run(ctx, "increment", args, nil, leaseflow.WithID(as[*leaseflow.UnknownError](t, err).ID)))
+		}
+		counts(t, 4, client, "late")
+	})
+}
+
+func TestEachRunCountsOnceWhileOneWorkerIsKilledAndAnotherPaused(t *testing.T) {
+	eachWay(t, func(t *testing.T, config leaseflow.Config) {
+		const callers, runsEach = 48, 20
+		c := startCluster(t)
+		defer c.workers[1].signal(syscall.SIGCONT)
+		config.URLs = c.urls
+		var clients []*leaseflow.Client
+		for len(clients) < 12 {
+			clients = append(clients, connect(t, config))
+		}
+		var mutex sync.Mutex
+		var seen []int
+		atOnce(t, callers, func(index int) error {
+			for run := 0; run < runsEach; run++ {
+				count, err := increment(clients[index%len(clients)], "count")
+				if err != nil {
+					return err
+				} else if count == 200 {
+					c.workers[0].signal(syscall.SIGKILL)
+				} else if count == 500 {
+					c.workers[1].signal(syscall.SIGSTOP)
+				}
+				mutex.Lock()
+				seen = append(seen, count)
+				mutex.Unlock()
+			}
+			return nil
+		})
+		sort.Ints(seen)
+		for index, count := range seen {
+			equal(t, count, index+1)
+		}
+		counts(t, callers*runsEach+1, clients[0], "count")
+	})
+}
+
+func TestRunsLearnWhereTheirHotKeyIsAndLeaveItWhenItDies(t *testing.T) {
+	c := startCluster(t)
+	forwards := func() (sum int) {
+		for _, url := range c.urls {
+			response, err := http.Get(url + "/metrics")
+			ok(t, err)
+			page, _ := io.ReadAll(response.Body)
+			response.Body.Close()
+			count, _ := strconv.Atoi(regexp.MustCompile(`(?m)^leaseflow_forwards_total\S* (\d+)`).FindStringSubmatch(string(page))[1])
+			sum += count
+		}
+		return sum
+	}
+	rounds := 0
+	// round runs on three keys, each through its own client, and gives how many were forwarded.
+	round := func(clients ...*leaseflow.Client) int {
+		before := forwards()
+		atOnce(t, 3, func(index int) (err error) {
+			for run := 0; run < 20 && err == nil; run++ {
+				_, err = increment(clients[index], fmt.Sprint("hot:", index))
+			}
+			return err
+		})
+		rounds++
+		return forwards() - before
+	}
+	// Each worker becomes the home of one key, so no one worker is right for all.
+	a, b, last := connect(t, at(c.urls[0])), connect(t, at(c.urls[1])), connect(t, at(c.urls[2]))
+	for isPlaced := false; !isPlaced && rounds < 100; isPlaced = round(a, a, a) >= 30 {
+		for warming := 0; warming < 5; warming++ {
+			round(a, b, last)
+		}
+	}
+
+	client := connect(t, at(c.urls...))
+	if learning, learned := round(client, client, client), round(client, client, client); learning == 0 || learned >= 10 {
+		t.Errorf("%d were forwarded, and then %d", learning, learned)
+	}
+	c.workers[1].signal(syscall.SIGKILL)
+	for index := 0; index < 3; index++ {
+		counts(t, 20*rounds+1, client, fmt.Sprint("hot:", index))
+	}
+}

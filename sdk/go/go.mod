@@ -1,0 +1,3 @@
+module leaseflow
+
+go 1.19

@@ -1,0 +1,196 @@
+// Sending a request to one worker after another, until it has a lasting answer.
+//
+// Every request here can be repeated safely. Once any copy may have arrived, only an outcome
+// settles it: a later refusal speaks for its own copy alone.
+
+package leaseflow
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"strings"
+	"time"
+)
+
+const (
+	// patienceFirst is how long the first worker gets. It doubles, so that slow work still finishes.
+	patienceFirst = time.Second
+	pauseFirst    = 5 * time.Millisecond
+	pauseMax      = 500 * time.Millisecond
+	// Overload outlasts a fault, and each retry adds to it.
+	overloadPauseFirst = 100 * time.Millisecond
+	overloadPauseMax   = 2 * time.Second
+	// A request leaves an overloaded worker after this many tries. The client stays, since
+	// moving all of its keys is more work for a cluster that has too much.
+	overloadTries = 3
+)
+
+type verb uint64
+
+// The first four are numbered as in the batched protocol. The rest are only in HTTP.
+const (
+	verbRun verb = iota
+	verbGet
+	verbOutcome
+	verbCancel
+	verbList
+	verbReceive
+	verbAck
+	verbGreet
+)
+
+type request struct {
+	verb verb
+	// subject is the workflow, the key, the id's name, the query or the topic.
+	subject     string
+	body        []byte
+	id          *ID
+	traceparent string
+}
+
+// answer is the body of an HTTP answer, or what that would have been.
+type answer struct {
+	Status, Code, Message string
+	Result, Value         json.RawMessage
+	Original              *answer
+	Keys                  []string
+	Values                []json.RawMessage
+	Next                  *string
+	Events                []Event
+	advice                *advice
+}
+
+func (a *answer) outcome() *Outcome {
+	switch {
+	case a != nil && a.Status == "committed":
+		return &Outcome{Result: a.Result}
+	case a != nil && a.Status == "aborted":
+		return &Outcome{Aborted: &AbortedError{Code: a.Code, Message: a.Message}}
+	}
+	return nil
+}
+
+func isPassing(code string) bool {
+	return code == "overloaded" || code == "unavailable" || code == "timeout"
+}
+
+// settle gives an answer that is neither refused nor unknown, or else an empty one and an error.
+func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		deadline = time.Now().Add(c.timeout)
+	}
+	patience, pause, overloads, isInDoubt := patienceFirst, pauseFirst, 0, false
+	fail := func(code, message string, cause error) (answer, error) {
+		if !isInDoubt {
+			return answer{}, &RefusedError{Code: code, Message: message, cause: cause}
+		}
+		return answer{}, &UnknownError{Code: code, Message: message, ID: *or(r.id, &ID{}), cause: cause}
+	}
+	routed, isRouted := c.routes.choose(r)
+	failures := map[*worker]string{}
+	for {
+		if err := ctx.Err(); err == context.DeadlineExceeded {
+			return fail("timeout", "the deadline has passed", err)
+		} else if err != nil {
+			return fail("interrupted", "the context was cancelled", err)
+		} else if c.life.Err() != nil {
+			return fail("interrupted", "the client is closed", net.ErrClosed)
+		}
+		index := int(c.preferred.Load())
+		if isRouted {
+			index = routed
+		}
+		index = (index + overloads/overloadTries) % len(c.workers)
+		w := c.workers[index]
+		a := w.attempt(ctx, r, patience, deadline)
+		if a.advice != nil {
+			c.routes.learn(a.advice)
+		}
+		if a.Status != "refused" && a.Status != "unknown" {
+			return a, nil
+		}
+		// This refusal speaks for every copy, since the id belongs to another request.
+		if a.Code == "id_reused" {
+			return answer{}, &RefusedError{Code: a.Code, Message: a.Message, Original: a.Original.outcome()}
+		}
+		isInDoubt = isInDoubt || a.Status == "unknown"
+		if a.Status == "refused" && !isPassing(a.Code) {
+			return fail(a.Code, a.Message, nil)
+		}
+		// A caller that has lost interest says nothing about the worker.
+		if ctx.Err() == context.Canceled || c.life.Err() != nil {
+			continue
+		}
+
+		if a.Code == "overloaded" {
+			overloads++
+			if pause = lesser(pause, overloadPauseMax); pause < overloadPauseFirst {
+				pause = overloadPauseFirst
+			}
+		} else {
+			// Requests that fail together move the preference only once.
+			c.preferred.CompareAndSwap(int64(index), int64((index+1)%len(c.workers)))
+			c.routes.forget(w)
+			isRouted, overloads, pause = false, 0, lesser(pause, pauseMax)
+		}
+		failures[w] = a.Message
+		jittered := time.Duration(float64(pause) * (1 + randomFraction()) / 2)
+		isOutOfTime, hasTriedAll := time.Until(deadline) <= jittered, len(failures) == len(c.workers)
+		var cause error
+		if isOutOfTime {
+			cause = context.DeadlineExceeded
+		}
+		if (isOutOfTime || hasTriedAll) && !c.hasAnswered() {
+			return fail("bad_address", unreachable(failures), cause)
+		} else if isOutOfTime {
+			return fail(a.Code, a.Message, cause)
+		}
+		// A worker that has not been tried is no reason to wait.
+		if !hasTriedAll && !w.hasAnswered.Load() {
+			continue
+		}
+		sleep(ctx, jittered)
+		pause *= 2
+		if a.Code == "timeout" {
+			patience = lesser(2*patience, time.Hour)
+		}
+	}
+}
+
+// hasAnswered reports whether the cluster is known to be there, and so is worth waiting for.
+func (c *Client) hasAnswered() bool {
+	for _, w := range c.workers {
+		if w.hasAnswered.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+func unreachable(failures map[*worker]string) string {
+	var places []string
+	for _, message := range failures {
+		places = append(places, message)
+	}
+	return "cannot reach a worker at " + strings.Join(places, ", or at ") +
+		"; check the address, and that the worker is running"
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	await(ctx, nil, duration)
+}
+
+// await waits until done is closed, which it reports, or the time is up, or ctx ends.
+func await(ctx context.Context, done <-chan struct{}, timeout time.Duration) bool {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-done:
+		return true
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return false
+}

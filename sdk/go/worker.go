@@ -1,0 +1,292 @@
+// One worker's address, and one attempt at it.
+//
+// Nothing is sent to an address until it has answered as a worker does. So a wrong address is
+// told from a lost answer, and certainly had no effects.
+//
+// A request goes by the batched protocol if it can, and otherwise by plain HTTP. That is chosen
+// before any of it is sent, so an attempt is never more than one copy.
+
+package leaseflow
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	greetingTimeout = 2 * time.Second
+	upgradePause    = time.Second
+	// idleTimeout is shorter than a worker's, so that it never closes a connection under us.
+	idleTimeout = time.Minute
+	// bodyBytesMax is more than any answer needs.
+	bodyBytesMax = 8 << 20
+)
+
+var errNotAWorker = errors.New("it is not a Leaseflow worker")
+
+type worker struct {
+	url, token  string
+	isBatching  bool
+	transport   *http.Transport
+	life        context.Context
+	hasAnswered atomic.Bool
+	connection  atomic.Pointer[connection]
+
+	mutex     sync.Mutex
+	greeting  *greeting
+	upgrading chan struct{}
+	// retryAt is set while the last upgrade has failed: when to try another.
+	retryAt time.Time
+}
+
+type greeting struct {
+	done    chan struct{}
+	failure answer
+}
+
+// newTransport speaks only HTTP/1.1, since it has a dialer of its own. HTTP/2 has no upgrades.
+func newTransport(trust *tls.Config) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: timeoutDefault}).DialContext,
+		TLSClientConfig:     trust,
+		TLSHandshakeTimeout: timeoutDefault,
+		IdleConnTimeout:     idleTimeout,
+		MaxIdleConnsPerHost: 256,
+	}
+}
+
+func newWorker(life context.Context, address string, transport *http.Transport, config Config) (*worker, error) {
+	parsed, err := url.Parse(address)
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
+		message := fmt.Sprintf("%q is not a worker's URL, such as %s", address, urlDefault)
+		return nil, &RefusedError{Code: "bad_address", Message: message}
+	}
+	root := parsed.Scheme + "://" + parsed.Host + strings.TrimSuffix(parsed.EscapedPath(), "/")
+	return &worker{url: root, token: config.Token, isBatching: !config.DisableBatching, transport: transport, life: life}, nil
+}
+
+// attempt gives the worker's answer, or one that stands for there being none.
+func (w *worker) attempt(ctx context.Context, r *request, patience time.Duration, deadline time.Time) answer {
+	if !w.hasAnswered.Load() {
+		g := w.greet()
+		if !await(ctx, g.done, time.Until(deadline)) {
+			return w.silence(context.DeadlineExceeded, false)
+		} else if !w.hasAnswered.Load() {
+			return g.failure
+		}
+	}
+	timeout := lesser(patience, time.Until(deadline))
+	if !fitsFrame(r) {
+		return w.exchange(ctx, r, timeout)
+	}
+	open, upgrading := w.connect()
+	if upgrading != nil {
+		// A proxy may leave an upgrade hanging, so half of the time is kept for plain HTTP.
+		start := time.Now()
+		await(ctx, upgrading, timeout/2)
+		open, _ = w.connect()
+		timeout -= time.Since(start)
+	}
+	if open == nil || ctx.Err() != nil {
+		return w.exchange(ctx, r, timeout)
+	}
+	a, err := open.call(ctx, r, timeout)
+	if err != nil {
+		return w.silence(err, true)
+	}
+	return a
+}
+
+// greet checks that a worker is there, by how it refuses a call that does not exist.
+// Calls that start together share one greeting.
+func (w *worker) greet() *greeting {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.greeting != nil {
+		return w.greeting
+	}
+	g := &greeting{done: make(chan struct{})}
+	w.greeting = g
+	go func() {
+		defer close(g.done)
+		a, _, err := w.send(w.life, &request{verb: verbGreet}, greetingTimeout)
+		if err == nil && a.Status == "refused" {
+			w.hasAnswered.Store(true)
+		} else if err == nil {
+			err = errNotAWorker
+		}
+		if err != nil {
+			g.failure = w.silence(err, false)
+		}
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.greeting = nil
+	}()
+	return g
+}
+
+// connect gives the batched connection, if one is open. Otherwise it starts to make one, and
+// gives what to wait for, unless the last try failed.
+func (w *worker) connect() (open *connection, upgrading <-chan struct{}) {
+	if c := w.connection.Load(); c.isOpen() || !w.isBatching {
+		return c, nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if c := w.connection.Load(); c.isOpen() {
+		return c, nil
+	}
+	if w.upgrading == nil && time.Now().After(w.retryAt) {
+		w.upgrading = make(chan struct{})
+		go func() {
+			c := w.upgrade()
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			w.retryAt = time.Now().Add(upgradePause)
+			if c != nil {
+				w.retryAt = time.Time{}
+				w.hasAnswered.Store(true)
+			}
+			w.connection.Store(c)
+			close(w.upgrading)
+			w.upgrading = nil
+		}()
+	}
+	if !w.retryAt.IsZero() {
+		return nil, nil
+	}
+	return nil, w.upgrading
+}
+
+func (w *worker) upgrade() *connection {
+	ctx, cancel := context.WithTimeout(w.life, greetingTimeout)
+	defer cancel()
+	header := http.Header{"Connection": {"upgrade"}, "Upgrade": {upgrade}}
+	response, err := w.roundTrip(ctx, "GET", "/v1/batch", header, nil)
+	if err != nil {
+		return nil
+	}
+	stream, isSwitched := response.Body.(io.ReadWriteCloser)
+	if !isSwitched || response.Header.Get("Upgrade") != upgrade {
+		response.Body.Close()
+		return nil
+	}
+	return newConnection(w.life, stream)
+}
+
+// exchange makes one request in plain HTTP.
+func (w *worker) exchange(ctx context.Context, r *request, timeout time.Duration) answer {
+	a, mayHaveArrived, err := w.send(ctx, r, timeout)
+	if err != nil {
+		return w.silence(err, mayHaveArrived)
+	}
+	return a
+}
+
+func (w *worker) send(ctx context.Context, r *request, timeout time.Duration) (a answer, mayHaveArrived bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var hasConnected atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnected.Store(true) }}
+	method, path, header := toHTTP(r)
+	header.Set("Leaseflow-Timeout-Ms", strconv.FormatUint(toldMs(timeout), 10))
+	response, err := w.roundTrip(httptrace.WithClientTrace(ctx, trace), method, path, header, r.body)
+	if err != nil {
+		return a, hasConnected.Load(), err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, bodyBytesMax))
+	if err == nil && (json.Unmarshal(body, &a) != nil || !isFromWorker(response.StatusCode, &a)) {
+		err = fmt.Errorf("%w (it answered %d)", errNotAWorker, response.StatusCode)
+	}
+	return a, true, err
+}
+
+func (w *worker) roundTrip(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
+	sending, err := http.NewRequestWithContext(ctx, method, w.url+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	// With this, net/http would resend a run by itself, and we would take a refusal of the
+	// second copy for the answer to the first.
+	sending.GetBody = nil
+	sending.Header = header
+	if w.token != "" {
+		header.Set("Authorization", "Bearer "+w.token)
+	}
+	return w.transport.RoundTrip(sending)
+}
+
+func (w *worker) silence(err error, mayHaveArrived bool) answer {
+	a := answer{Status: "refused", Code: "unavailable", Message: w.url + ": " + err.Error()}
+	if errors.Is(err, context.DeadlineExceeded) {
+		a.Code, a.Message = "timeout", w.url+": it did not answer in time"
+	}
+	if mayHaveArrived {
+		a.Status = "unknown"
+	}
+	return a
+}
+
+// toldMs is when a worker is asked to give up: a little before we do, so that we hear why.
+func toldMs(timeout time.Duration) uint64 {
+	return uint64(math.Max(0, math.Ceil(timeout.Seconds()*900)))
+}
+
+func toHTTP(r *request) (method, path string, header http.Header) {
+	name := url.PathEscape(r.subject)
+	header = http.Header{}
+	if r.body != nil {
+		header.Set("Content-Type", "application/json")
+	}
+	if r.id != nil && !r.id.FirstSent.IsZero() {
+		header.Set("Leaseflow-First-Sent", strconv.FormatInt(r.id.FirstSent.UnixMilli(), 10))
+	}
+	if r.traceparent != "" {
+		header.Set("Traceparent", r.traceparent)
+	}
+	switch r.verb {
+	case verbRun:
+		header.Set("Idempotency-Key", r.id.Name)
+		return "POST", "/v1/workflows/" + name, header
+	case verbGet:
+		return "GET", "/v1/keys/" + name, header
+	case verbOutcome:
+		return "GET", "/v1/outcomes/" + name, header
+	case verbCancel:
+		return "POST", "/v1/outcomes/" + name + "/cancel", header
+	case verbList:
+		return "GET", "/v1/keys?" + r.subject, header
+	case verbReceive:
+		return "POST", "/v1/topics/" + name + "/receive", header
+	case verbAck:
+		return "POST", "/v1/topics/" + name + "/ack", header
+	}
+	return "GET", "/v1/", header
+}
+
+// isFromWorker is false for a proxy's error page, which says nothing about effects, even in JSON.
+func isFromWorker(status int, a *answer) bool {
+	switch {
+	case status == http.StatusOK:
+		return a.Status == "committed" || a.Value != nil || a.Keys != nil || a.Events != nil
+	case a.Status == "":
+		return status == http.StatusNotFound && a.Code == "not_found"
+	}
+	return a.Status == "aborted" || a.Status == "refused" || a.Status == "unknown"
+}
