@@ -1,7 +1,7 @@
 """A Leaseflow client: `Client` blocks, and `AsyncClient` is for asyncio.
 
-Both make ids, and retry under them on other workers until a deadline. All that
-they decide is in `_calls` and `_workers`, which do no I/O, so they cannot differ.
+Both make ids, and retry under them on other workers until a deadline. The first is
+the second on a thread of its own, so they cannot differ.
 """
 
 from ._answers import (

@@ -1,32 +1,57 @@
-"""The asyncio client: follows plans on streams."""
+"""The asyncio client: the calls that a program makes."""
 
 import asyncio
-from collections.abc import AsyncGenerator, AsyncIterator, Iterable
+import json
+import os
+import re
+import ssl
+import time
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Coroutine, Iterable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
+from urllib.parse import quote, urlencode
 
-from ._answers import Event, Outcome
-from ._calls import (
-    EVENTS_MAX_DEFAULT,
-    LEASE_S_DEFAULT,
-    TIMEOUT_S_DEFAULT,
-    Calls,
-    File,
-    Urls,
-    outlast,
+from ._answers import (
+    AbortedError,
+    AddressError,
+    Event,
+    LeaseflowError,
+    Outcome,
+    RefusedError,
+    outcome_of,
 )
-from ._http import READ_BYTES, Body, Exchange, Pool
-from ._workers import Plan, T
+from ._frames import Body, Operation
+from ._http import Request
+from ._worker import Address, Worker
+from ._workers import PASSING_CODES, Workers
+
+URL_DEFAULT = "http://127.0.0.1:7400"
+TIMEOUT_S_DEFAULT = 10.0
+PAGE_KEYS = 1000
+EVENTS_MAX_DEFAULT = 100
+LEASE_S_DEFAULT = 30.0
+# Within the time that a worker is given to answer.
+RECEIVE_WAIT_S = 0.5
+VISIBLE_ASCII = re.compile("[!-~]+")
+# Any other is left out, since tracing is no reason to fail a call.
+TRACEPARENT = re.compile("[!-~]{1,256}")
+
+T = TypeVar("T")
+Urls = str | Iterable[str] | None
+File = str | os.PathLike[str] | None
+
+_to_json = json.JSONEncoder(allow_nan=False, ensure_ascii=False, separators=(",", ":")).encode
 
 
 @dataclass
-class Link:
-    reader: asyncio.StreamReader
-    writer: asyncio.StreamWriter
+class Listing:
+    """What is left of a listing. It is over once `limit` is 0."""
 
-    def close(self) -> None:
-        # A polite close would wait for a worker that may be paused.
-        self.writer.transport.abort()
+    prefix: str
+    start: str | None
+    reverse: bool
+    limit: int | None
+    values: bool = False
 
 
 class AsyncClient:
@@ -43,9 +68,26 @@ class AsyncClient:
         token: str | None = None,
         ca_file: File = None,
         timeout_s: float = TIMEOUT_S_DEFAULT,
+        batching: bool = True,
     ) -> None:
-        self._calls = Calls(urls, token, ca_file, timeout_s)
-        self._pools = {worker: Pool[Link]() for worker in self._calls.workers.all}
+        if urls is None:
+            urls = os.environ.get("LEASEFLOW_URL") or URL_DEFAULT
+        token = token or os.environ.get("LEASEFLOW_TOKEN")
+        # HTTP's own complaint would print the token.
+        if token and not VISIBLE_ASCII.fullmatch(token):
+            raise ValueError("a token is made of visible ASCII characters, with no line break")
+        listed = urls.split(",") if isinstance(urls, str) else urls
+        addresses = [Address.of(url.strip()) for url in listed]
+        if not addresses:
+            raise AddressError("bad_address", "no worker's URL was given")
+        tls = None
+        if any(address.scheme == "https" for address in addresses):
+            ca_file = ca_file or os.environ.get("LEASEFLOW_CA") or None
+            tls = ssl.create_default_context(cafile=ca_file)
+        self._settings = [(address, token, tls, batching) for address in addresses]
+        self._workers: Workers
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._timeout_s = timeout_s
 
     async def run(
         self,
@@ -54,25 +96,58 @@ class AsyncClient:
         *,
         id: str | None = None,
         first_sent_ms: int | None = None,
+        traceparent: str | None = None,
         timeout_s: float | None = None,
     ) -> Any:
         """Runs a workflow at most once for `id`, and gives its result once it has committed.
 
         Otherwise it raises `AbortedError`, `RefusedError` or `UnknownError`.
         """
-        return await self._follow(self._calls.run(name, args, id, first_sent_ms, timeout_s))
+        if id is None:
+            id = os.urandom(16).hex()
+        elif not VISIBLE_ASCII.fullmatch(id):
+            raise RefusedError("bad_request", "an id must be made of visible ASCII characters")
+        first_sent_ms = first_sent_ms or time.time_ns() // 1_000_000
+        traceparent = traceparent if traceparent and TRACEPARENT.fullmatch(traceparent) else None
+        run = Operation("run", name, id, first_sent_ms, _to_json(args), traceparent)
+        body = await self._settle(run, timeout_s)
+        if body["status"] == "aborted":
+            raise AbortedError(body["code"], body["message"])
+        return body["result"]
 
     async def get(self, key: str, default: Any = None, *, timeout_s: float | None = None) -> Any:
         """A key's value, or `default`. The read is strictly serializable."""
-        return await self._follow(self._calls.get(key, default, timeout_s))
+        return (await self._settle(Operation("get", key), timeout_s)).get("value", default)
 
-    async def keys(self, prefix: str = "", *, timeout_s: float | None = None) -> AsyncIterator[str]:
+    async def keys(
+        self,
+        prefix: str = "",
+        *,
+        start: str | None = None,
+        reverse: bool = False,
+        limit: int | None = None,
+        timeout_s: float | None = None,
+    ) -> AsyncIterator[str]:
         """The keys that begin with `prefix`, in order. The timeout is for each page."""
-        start: str | None = ""
-        while start is not None:
-            keys, start = await self._follow(self._calls.page(prefix, start, timeout_s))
-            for key in keys:
+        listing = Listing(prefix, start, reverse, limit)
+        while listing.limit != 0:
+            for key in await self._page(listing, timeout_s):
                 yield key
+
+    async def entries(
+        self,
+        prefix: str = "",
+        *,
+        start: str | None = None,
+        reverse: bool = False,
+        limit: int | None = None,
+        timeout_s: float | None = None,
+    ) -> AsyncIterator[tuple[str, Any]]:
+        """Like `keys`, with each one's value."""
+        listing = Listing(prefix, start, reverse, limit, values=True)
+        while listing.limit != 0:
+            for entry in await self._page(listing, timeout_s):
+                yield entry
 
     async def outcome(
         self, id: str, *, first_sent_ms: int | None = None, timeout_s: float | None = None
@@ -81,7 +156,8 @@ class AsyncClient:
 
         With `first_sent_ms`, an id that may have been forgotten is refused as `id_expired`.
         """
-        return await self._follow(self._calls.outcome(id, first_sent_ms, timeout_s))
+        body = await self._settle(Operation("outcome", id, id, first_sent_ms or None), timeout_s)
+        return outcome_of(body) if "status" in body else None
 
     async def cancel(
         self, id: str, *, first_sent_ms: int | None = None, timeout_s: float | None = None
@@ -90,7 +166,8 @@ class AsyncClient:
 
         A cluster with an id window needs `first_sent_ms`.
         """
-        return await self._follow(self._calls.cancel(id, first_sent_ms, timeout_s))
+        cancel = Operation("cancel", id, id, first_sent_ms or None)
+        return outcome_of(await self._settle(cancel, timeout_s))
 
     async def events(
         self, topic: str, *, max: int = EVENTS_MAX_DEFAULT, lease_s: float = LEASE_S_DEFAULT
@@ -103,14 +180,13 @@ class AsyncClient:
         while True:
             done: list[str] = []
             try:
-                receiving = outlast(self._calls.receive(topic, max, lease_s, None))
-                for event in await self._follow(receiving) or []:
+                for event in await outlast(self.receive(topic, max=max, lease_s=lease_s)) or []:
                     yield event
                     done.append(event.id)
             finally:
                 # If this is lost, they are only offered again.
                 if done:
-                    await self._follow(outlast(self._calls.ack(topic, done, None)))
+                    await outlast(self.ack(topic, done))
 
     async def receive(
         self,
@@ -121,16 +197,18 @@ class AsyncClient:
         timeout_s: float | None = None,
     ) -> list[Event]:
         """Leases some events. If there are none, it first waits for up to half a second."""
-        return await self._follow(self._calls.receive(topic, max, lease_s, timeout_s))
+        ask = {"max": max, "leaseMs": round(lease_s * 1000), "waitMs": round(RECEIVE_WAIT_S * 1000)}
+        body = await self._settle(_to_topic(topic, "receive", ask), timeout_s)
+        return [Event(event["id"], event["value"]) for event in body["events"]]
 
     async def ack(self, topic: str, ids: Iterable[str], *, timeout_s: float | None = None) -> None:
         """Removes events for good. A repeat or an unknown id is no error."""
-        await self._follow(self._calls.ack(topic, ids, timeout_s))
+        await self._settle(_to_topic(topic, "ack", {"ids": list(ids)}), timeout_s)
 
     async def close(self) -> None:
-        """Closes the idle connections."""
-        for pool in self._pools.values():
-            pool.close()
+        """Closes the connections. Another call would open them again."""
+        for worker in self._own_workers().all:
+            worker.close()
 
     async def __aenter__(self) -> "AsyncClient":
         return self
@@ -138,37 +216,42 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def _follow(self, plan: Plan[T]) -> T:
-        reply: Body | OSError | None = None
-        while True:
-            try:
-                step = plan.send(reply)
-            except StopIteration as end:
-                result: T = end.value
-                return result
-            if not isinstance(step, Exchange):
-                await asyncio.sleep(step)
-                continue
-            try:
-                remaining_s = step.remaining_s()
-                reply = await asyncio.wait_for(self._exchange(step), remaining_s)
-            # Before Python 3.11 this is not an OSError.
-            except asyncio.TimeoutError:
-                reply = TimeoutError()
-            except OSError as error:
-                reply = error
+    async def _page(self, listing: Listing, timeout_s: float | None) -> list[Any]:
+        """Takes the next keys, or keys and values, off the front of `listing`."""
+        query = {"prefix": listing.prefix, "limit": min(listing.limit or PAGE_KEYS, PAGE_KEYS)}
+        query |= {} if listing.start is None else {"start": listing.start}
+        query |= {"reverse": "true"} if listing.reverse else {}
+        query |= {"values": "true"} if listing.values else {}
+        page = await self._settle(Request("GET", f"/v1/keys?{urlencode(query)}", {}), timeout_s)
+        listing.start = page["next"]
+        if listing.start is None:
+            listing.limit = 0
+        elif listing.limit:
+            listing.limit -= len(page["keys"])
+        return list(zip(page["keys"], page["values"]) if listing.values else page["keys"])
 
-    async def _exchange(self, exchange: Exchange) -> Body:
-        worker = exchange.worker
-        pool, tls = self._pools[worker], self._calls.tls if worker.is_secure else None
-        link = pool.take() or Link(
-            *await asyncio.open_connection(worker.host, worker.port, ssl=tls)
-        )
-        try:
-            link.writer.write(exchange.sending)
-            body = None
-            while body is None:
-                body = exchange.receive(await link.reader.read(READ_BYTES))
-            return body
-        finally:
-            pool.give_back(link, exchange)
+    def _settle(self, request: Operation | Request, timeout_s: float | None) -> Awaitable[Body]:
+        timeout_s = self._timeout_s if timeout_s is None else timeout_s
+        return self._own_workers().settle(request, timeout_s)
+
+    def _own_workers(self) -> Workers:
+        """Connections belong to one event loop. So another, as after a fork, starts afresh."""
+        if self._loop is not (loop := asyncio.get_running_loop()):
+            self._loop, self._workers = loop, Workers([Worker(*each) for each in self._settings])
+        return self._workers
+
+
+async def outlast(call: Coroutine[Any, Any, T]) -> T | None:
+    """Pauses and gives `None` after an error that will pass."""
+    try:
+        return await call
+    except LeaseflowError as error:
+        if error.code not in PASSING_CODES:
+            raise
+    await asyncio.sleep(RECEIVE_WAIT_S)
+    return None
+
+
+def _to_topic(topic: str, verb: str, body: Body) -> Request:
+    path = f"/v1/topics/{quote(topic, safe='')}/{verb}"
+    return Request("POST", path, {"content-type": "application/json"}, json.dumps(body).encode())

@@ -1,29 +1,72 @@
-"""The blocking client: follows plans on sockets."""
+"""The blocking client: an `AsyncClient` on one thread, which all the process's clients share.
 
-import socket
-import time
-from collections.abc import Generator, Iterable, Iterator
+That is how the calls of many threads come to travel together.
+"""
+
+import asyncio
+import os
+import sys
+import threading
+from collections.abc import Coroutine, Generator, Iterable, Iterator
 from typing import Any
 
 from ._answers import Event, Outcome
-from ._calls import (
+from ._async import (
     EVENTS_MAX_DEFAULT,
     LEASE_S_DEFAULT,
     TIMEOUT_S_DEFAULT,
-    Calls,
+    AsyncClient,
     File,
+    Listing,
+    T,
     Urls,
     outlast,
 )
-from ._http import READ_BYTES, Body, Exchange, Pool
-from ._workers import Plan, T
+
+
+class LoopThread:
+    """An event loop, which is started when it is first needed."""
+
+    def __init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        self._lock = threading.Lock()
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._thread: threading.Thread | None = None
+
+    def wait(self, call: Coroutine[Any, Any, T]) -> T:
+        with self._lock:
+            if not self._loop:
+                loop = asyncio.new_event_loop()
+                self._thread = threading.Thread(
+                    target=loop.run_forever, name="leaseflow", daemon=True
+                )
+                self._thread.start()
+                self._loop = loop
+        future = asyncio.run_coroutine_threadsafe(call, self._loop)
+        try:
+            return future.result()
+        finally:
+            # The wait may have been interrupted.
+            future.cancel()
+
+    def can_wait(self) -> bool:
+        """What cleans up may be collected on the loop's own thread, or after that has stopped."""
+        return threading.current_thread() is not self._thread and not sys.is_finalizing()
+
+
+_thread = LoopThread()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_thread.reset)
 
 
 class Client:
     """A client of a whole cluster. Make one in each process, and share it between threads.
 
     `urls`, `token` and `ca_file` default to LEASEFLOW_URL, LEASEFLOW_TOKEN and
-    LEASEFLOW_CA. `timeout_s` bounds each call, retries included.
+    LEASEFLOW_CA. `timeout_s` bounds each call, retries included. Without `batching`, each
+    call is one plain HTTP request.
     """
 
     def __init__(
@@ -33,9 +76,11 @@ class Client:
         token: str | None = None,
         ca_file: File = None,
         timeout_s: float = TIMEOUT_S_DEFAULT,
+        batching: bool = True,
     ) -> None:
-        self._calls = Calls(urls, token, ca_file, timeout_s)
-        self._pools = {worker: Pool[socket.socket]() for worker in self._calls.workers.all}
+        self._client = AsyncClient(
+            urls, token=token, ca_file=ca_file, timeout_s=timeout_s, batching=batching
+        )
 
     def run(
         self,
@@ -44,24 +89,51 @@ class Client:
         *,
         id: str | None = None,
         first_sent_ms: int | None = None,
+        traceparent: str | None = None,
         timeout_s: float | None = None,
     ) -> Any:
         """Runs a workflow at most once for `id`, and gives its result once it has committed.
 
         Otherwise it raises `AbortedError`, `RefusedError` or `UnknownError`.
         """
-        return self._follow(self._calls.run(name, args, id, first_sent_ms, timeout_s))
+        return _thread.wait(
+            self._client.run(
+                name,
+                args,
+                id=id,
+                first_sent_ms=first_sent_ms,
+                traceparent=traceparent,
+                timeout_s=timeout_s,
+            )
+        )
 
     def get(self, key: str, default: Any = None, *, timeout_s: float | None = None) -> Any:
         """A key's value, or `default`. The read is strictly serializable."""
-        return self._follow(self._calls.get(key, default, timeout_s))
+        return _thread.wait(self._client.get(key, default, timeout_s=timeout_s))
 
-    def keys(self, prefix: str = "", *, timeout_s: float | None = None) -> Iterator[str]:
+    def keys(
+        self,
+        prefix: str = "",
+        *,
+        start: str | None = None,
+        reverse: bool = False,
+        limit: int | None = None,
+        timeout_s: float | None = None,
+    ) -> Iterator[str]:
         """The keys that begin with `prefix`, in order. The timeout is for each page."""
-        start: str | None = ""
-        while start is not None:
-            keys, start = self._follow(self._calls.page(prefix, start, timeout_s))
-            yield from keys
+        return self._list(Listing(prefix, start, reverse, limit), timeout_s)
+
+    def entries(
+        self,
+        prefix: str = "",
+        *,
+        start: str | None = None,
+        reverse: bool = False,
+        limit: int | None = None,
+        timeout_s: float | None = None,
+    ) -> Iterator[tuple[str, Any]]:
+        """Like `keys`, with each one's value."""
+        return self._list(Listing(prefix, start, reverse, limit, values=True), timeout_s)
 
     def outcome(
         self, id: str, *, first_sent_ms: int | None = None, timeout_s: float | None = None
@@ -70,7 +142,9 @@ class Client:
 
         With `first_sent_ms`, an id that may have been forgotten is refused as `id_expired`.
         """
-        return self._follow(self._calls.outcome(id, first_sent_ms, timeout_s))
+        return _thread.wait(
+            self._client.outcome(id, first_sent_ms=first_sent_ms, timeout_s=timeout_s)
+        )
 
     def cancel(
         self, id: str, *, first_sent_ms: int | None = None, timeout_s: float | None = None
@@ -79,7 +153,9 @@ class Client:
 
         A cluster with an id window needs `first_sent_ms`.
         """
-        return self._follow(self._calls.cancel(id, first_sent_ms, timeout_s))
+        return _thread.wait(
+            self._client.cancel(id, first_sent_ms=first_sent_ms, timeout_s=timeout_s)
+        )
 
     def events(
         self, topic: str, *, max: int = EVENTS_MAX_DEFAULT, lease_s: float = LEASE_S_DEFAULT
@@ -92,14 +168,14 @@ class Client:
         while True:
             done: list[str] = []
             try:
-                receiving = outlast(self._calls.receive(topic, max, lease_s, None))
-                for event in self._follow(receiving) or []:
+                receiving = outlast(self._client.receive(topic, max=max, lease_s=lease_s))
+                for event in _thread.wait(receiving) or []:
                     yield event
                     done.append(event.id)
             finally:
                 # If this is lost, they are only offered again.
-                if done:
-                    self._follow(outlast(self._calls.ack(topic, done, None)))
+                if done and _thread.can_wait():
+                    _thread.wait(outlast(self._client.ack(topic, done)))
 
     def receive(
         self,
@@ -110,16 +186,18 @@ class Client:
         timeout_s: float | None = None,
     ) -> list[Event]:
         """Leases some events. If there are none, it first waits for up to half a second."""
-        return self._follow(self._calls.receive(topic, max, lease_s, timeout_s))
+        return _thread.wait(
+            self._client.receive(topic, max=max, lease_s=lease_s, timeout_s=timeout_s)
+        )
 
     def ack(self, topic: str, ids: Iterable[str], *, timeout_s: float | None = None) -> None:
         """Removes events for good. A repeat or an unknown id is no error."""
-        self._follow(self._calls.ack(topic, ids, timeout_s))
+        _thread.wait(self._client.ack(topic, list(ids), timeout_s=timeout_s))
 
     def close(self) -> None:
-        """Closes the idle connections."""
-        for pool in self._pools.values():
-            pool.close()
+        """Closes the connections. Another call would open them again."""
+        if _thread.can_wait():
+            _thread.wait(self._client.close())
 
     def __enter__(self) -> "Client":
         return self
@@ -127,40 +205,6 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _follow(self, plan: Plan[T]) -> T:
-        reply: Body | OSError | None = None
-        while True:
-            try:
-                step = plan.send(reply)
-            except StopIteration as end:
-                result: T = end.value
-                return result
-            if not isinstance(step, Exchange):
-                time.sleep(step)
-                continue
-            try:
-                reply = self._exchange(step)
-            except OSError as error:
-                reply = error
-
-    def _exchange(self, exchange: Exchange) -> Body:
-        pool = self._pools[exchange.worker]
-        link = pool.take() or self._connect(exchange)
-        try:
-            link.settimeout(exchange.remaining_s())
-            link.sendall(exchange.sending)
-            body = None
-            while body is None:
-                link.settimeout(exchange.remaining_s())
-                body = exchange.receive(link.recv(READ_BYTES))
-            return body
-        finally:
-            pool.give_back(link, exchange)
-
-    def _connect(self, exchange: Exchange) -> socket.socket:
-        worker, tls = exchange.worker, self._calls.tls
-        link = socket.create_connection((worker.host, worker.port), exchange.remaining_s())
-        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-        if tls and worker.is_secure:
-            return tls.wrap_socket(link, server_hostname=worker.host)
-        return link
+    def _list(self, listing: Listing, timeout_s: float | None) -> Iterator[Any]:
+        while listing.limit != 0:
+            yield from _thread.wait(self._client._page(listing, timeout_s))

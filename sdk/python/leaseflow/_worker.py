@@ -1,0 +1,191 @@
+"""One worker's address, and one attempt at it.
+
+Nothing is sent to an address until it has answered as a worker does. So a wrong address is
+told from a lost answer, and certainly had no effects.
+
+An operation goes by the batched protocol if it can, and otherwise by plain HTTP. That is
+chosen before any of it is sent, so an attempt is never more than one copy.
+"""
+
+import asyncio
+import math
+import ssl
+from time import monotonic
+from typing import NamedTuple
+from urllib.parse import urlsplit
+
+from ._answers import AddressError
+from ._connection import Connection
+from ._frames import UPGRADE, Body, Operation, fits_frame
+from ._http import IDLE_TIMEOUT_S, Link, Request, to_http
+
+GREETING_TIMEOUT_S = 2.0
+UPGRADE_PAUSE_S = 1.0
+# A worker is asked to give up at this share of our patience, so that we hear why.
+WORKER_SHARE = 0.9
+IDLE_LINKS_MAX = 256
+# Before Python 3.11, asyncio's timeout is not an OSError.
+FAILURES = (OSError, asyncio.TimeoutError)
+
+
+class Address(NamedTuple):
+    scheme: str
+    authority: str
+    host: str
+    port: int
+    root: str
+
+    @staticmethod
+    def of(url: str) -> "Address":
+        message = f"{url!r} is not a worker's URL, such as http://127.0.0.1:7400"
+        try:
+            parts = urlsplit(url)
+            port = parts.port or {"http": 80, "https": 443}.get(parts.scheme, 0)
+        except ValueError:
+            raise AddressError("bad_address", message) from None
+        if parts.scheme not in ("http", "https") or not parts.hostname:
+            raise AddressError("bad_address", message)
+        authority = parts.netloc.rpartition("@")[2]
+        return Address(parts.scheme, authority, parts.hostname, port, parts.path.rstrip("/"))
+
+
+class Worker:
+    def __init__(
+        self, address: Address, token: str | None, tls: ssl.SSLContext | None, batching: bool
+    ) -> None:
+        self.url = f"{address.scheme}://{address.authority}{address.root}"
+        self.has_answered = False
+        self._address = address
+        self._tls = tls if address.scheme == "https" else None
+        self._headers = {"host": address.authority}
+        self._headers |= {"authorization": f"Bearer {token}"} if token else {}
+        self._idle: list[Link] = []
+        self._connection: Connection | None = None
+        self._greeting: asyncio.Task[Body] | None = None
+        self._upgrading: asyncio.Task[None] | None = None
+        # Set while the last upgrade has failed: when to try another.
+        self._retry_at = None if batching else math.inf
+
+    async def attempt(
+        self, request: Operation | Request, patience_s: float, deadline: float
+    ) -> Body:
+        """Gives the answer's body, or one that stands for there being none."""
+        if not self.has_answered and (failure := await self._greet(deadline - monotonic())):
+            return failure
+        deadline = min(deadline, monotonic() + patience_s)
+        if isinstance(request, Request):
+            return await self._exchange(request, deadline)
+        if not fits_frame(request):
+            return await self._exchange(to_http(request), deadline)
+        if not self.is_connected() and self._upgrading and self._retry_at is None:
+            # A proxy may leave an upgrade hanging, so half of the time is kept for plain HTTP.
+            await asyncio.wait([self._upgrading], timeout=(deadline - monotonic()) / 2)
+        if not (self._connection and self._connection.is_open):
+            return await self._exchange(to_http(request), deadline)
+        timeout_s = deadline - monotonic()
+        try:
+            return await self._connection.call(request, timeout_s, _told_ms(timeout_s))
+        except OSError as error:
+            return self._silence("unknown", error)
+
+    def is_connected(self) -> bool:
+        """Whether a batched connection is open. If not, this starts to make one."""
+        if self._connection and self._connection.is_open:
+            return True
+        if (not self._upgrading or self._upgrading.done()) and monotonic() >= (self._retry_at or 0):
+            self._upgrading = asyncio.create_task(self._upgrade())
+        return False
+
+    def close(self) -> None:
+        if self._upgrading:
+            self._upgrading.cancel()
+        if self._connection:
+            self._connection.close()
+        self._close_idle()
+
+    async def _greet(self, timeout_s: float) -> Body | None:
+        """A worker is known by how it refuses a call that does not exist. Gives any failure."""
+        if not self._greeting or self._greeting.done():
+            asking = self._exchange(Request("GET", "/v1/", {}), monotonic() + GREETING_TIMEOUT_S)
+            self._greeting = asyncio.create_task(asking)
+        # Calls that start together share it.
+        greeting = self._greeting
+        await asyncio.wait([greeting], timeout=min(timeout_s, 2 * GREETING_TIMEOUT_S))
+        body = greeting.result() if greeting.done() else self._silence("refused", TimeoutError())
+        if "is_silence" in body:
+            return {**body, "status": "refused"}
+        if body.get("status") != "refused":
+            return self._silence("refused", OSError("it is not a Leaseflow worker"))
+        self.has_answered = True
+        return None
+
+    async def _upgrade(self) -> None:
+        deadline, link = monotonic() + GREETING_TIMEOUT_S, None
+        request = Request("GET", "/v1/batch", {"connection": "upgrade", "upgrade": UPGRADE})
+        try:
+            link = await self._take_link(deadline)
+            if not await self._send(link, request, deadline):
+                self._connection, link = Connection(link.transport), None
+                self.has_answered, self._retry_at = True, None
+                return
+        except FAILURES:
+            pass
+        finally:
+            if link:
+                link.close()
+        self._retry_at = monotonic() + UPGRADE_PAUSE_S
+
+    async def _exchange(self, request: Request, deadline: float) -> Body:
+        """One request in plain HTTP."""
+        try:
+            link = await self._take_link(deadline)
+        except FAILURES as error:
+            return self._silence("refused", error)
+        try:
+            return await self._send(link, request, deadline)
+        except FAILURES as error:
+            # If the worker has restarted unseen, each of the others would waste an attempt.
+            self._close_idle()
+            return self._silence("unknown", error)
+        finally:
+            if link.recycle() and len(self._idle) < IDLE_LINKS_MAX:
+                link.idle_since = monotonic()
+                self._idle.append(link)
+            else:
+                link.close()
+
+    async def _take_link(self, deadline: float) -> Link:
+        while self._idle:
+            link = self._idle.pop()
+            if monotonic() - link.idle_since < IDLE_TIMEOUT_S and not link.transport.is_closing():
+                return link
+            link.close()
+        loop, address = asyncio.get_running_loop(), self._address
+        connecting = loop.create_connection(Link, address.host, address.port, ssl=self._tls)
+        return (await asyncio.wait_for(connecting, deadline - monotonic()))[1]
+
+    async def _send(self, link: Link, request: Request, deadline: float) -> Body:
+        timeout_s = deadline - monotonic()
+        told = {"leaseflow-timeout-ms": str(_told_ms(timeout_s))}
+        path, headers = self._address.root + request.path, self._headers | request.headers | told
+        sending = link.exchange(request._replace(path=path, headers=headers))
+        return await asyncio.wait_for(sending, timeout_s)
+
+    def _close_idle(self) -> None:
+        while self._idle:
+            self._idle.pop().close()
+
+    def _silence(self, status: str, error: Exception) -> Body:
+        is_late = isinstance(error, TimeoutError | asyncio.TimeoutError)
+        reason = "it did not answer in time" if is_late else error
+        code = "timeout" if is_late else "unavailable"
+        return {
+            "status": status,
+            "code": code,
+            "message": f"{self.url}: {reason}",
+            "is_silence": True,
+        }
+
+
+def _told_ms(timeout_s: float) -> int:
+    return max(0, math.ceil(timeout_s * WORKER_SHARE * 1000))
