@@ -1,4 +1,4 @@
-//! What the lease table and the scheduler act on, besides their own state.
+//! What the lease table and the scheduler act on besides their own state, passed to them as `cx`.
 
 use std::sync::Arc;
 

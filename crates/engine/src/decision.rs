@@ -1,8 +1,8 @@
-//! An id's outcome, as it is stored.
+//! The outcome that is stored under a client's id, or idempotency key.
 //!
-//! An id is a key like any other, whose value is the outcome. So an outcome is
-//! written in the same transaction as the effects, and exactly-once needs no
-//! mechanism of its own.
+//! An id is a key like any other, whose value is the outcome. So an outcome is written in the same
+//! transaction as the effects, and running at most once needs no mechanism of its own. A retry
+//! finds the value, and is given that if its fingerprint matches. An outcome is never overwritten.
 
 use leaseflow_protocol::Fingerprint;
 use leaseflow_protocol::id::split_date;

@@ -1,4 +1,8 @@
-//! The engine's face: one worker, across all of its tenures.
+//! The engine's public interface: one worker, across all of its tenures.
+//!
+//! It holds what outlasts a tenure, and hands every other event to the [`Coordinator`] of the
+//! current one. When that is fenced it is dropped whole, and late replies to it are ignored (rule
+//! 12).
 
 use std::sync::Arc;
 
@@ -163,6 +167,7 @@ impl Engine {
 
     /// A new tenure starts with no cache and no attempts (rule 12).
     fn begin(&mut self, tenure: Tenure) {
+        assert!(self.current.is_none(), "rule 12: nothing is left of the last tenure");
         let is_rejoining = self.stats.get(Counter::TenuresBegun) > 0;
         self.stats.count(Counter::TenuresBegun);
         let (config, layout) = (self.config.clone(), self.layout.clone());

@@ -2,7 +2,7 @@
 //!
 //! An [`Engine`] takes events through its `handle_*` methods and gives out
 //! [`Action`]s through [`Engine::poll_actions`]. The server performs them on a
-//! real network, and the simulator on a hostile one.
+//! real network, and the simulator on a hostile one. Either is called the *shell*.
 //!
 //! A workflow runs on one worker, once that worker holds the lease of every key
 //! that it touches. So a commit is one append to that worker's journal, and
@@ -13,7 +13,7 @@
 //!
 //! | Module | Is |
 //! |---|---|
-//! | `engine` | The face: one worker, across its tenures |
+//! | `engine` | The interface: one worker, across its tenures |
 //! | `coordinator` | One tenure. It takes each request through the parts below. |
 //! | `admission` | Which requests start, wait or are refused: fair queueing with CoDel |
 //! | `scheduler` | Which of the ready ones run next, and on which executor |
@@ -23,7 +23,7 @@
 //! | `placement` | Advice on where keys and work should meet |
 //! | `execute` | Running workflows on copies of their keys, on any thread |
 //! | `queues` | Events and timers: what a run posts, and the clients of the engine that deliver that |
-//! | `recovery`, `membership` | Other tenures' journals, and our own standing. They outlast a tenure. |
+//! | `recovery`, `membership` | Other tenures' journals, and our own heartbeats. They outlast a tenure. |
 //!
 //! Comments cite the safety rules by their numbers in `docs/architecture.md`.
 

@@ -1,4 +1,4 @@
-//! A worker's standing with the membership service.
+//! A worker's side of the membership service: beginning a tenure, heartbeats, and the latest view.
 //!
 //! This outlives any one tenure: a worker that has been fenced begins another.
 

@@ -1,9 +1,13 @@
-//! Consistent snapshots, or snapshot epochs, which let a backup read one state while commits go on.
+//! Snapshot epochs, which let a backup read one consistent state while commits go on.
 //!
-//! A workflow is *after* a snapshot if this tenure had entered the snapshot when it gave
-//! the workflow to an executor. The first such write to a key keeps the old value
-//! in the record, as its *before-image*. A tenure enters a snapshot before it uses a record
-//! with such a before-image (rule 13), so nothing before a snapshot depends on anything after it.
+//! This is a Chandy-Lamport cut, with copy-on-write. A workflow is *after* a snapshot if this
+//! tenure had entered that epoch when it gave the workflow to an executor. The first such write to
+//! a key keeps the old value in the record, as its *before-image*, which is what the backup reads.
+//!
+//! Workers enter at different moments. If A has entered and writes `x`, B must not copy `x` to `y`
+//! before it has entered too, or the backup would have the new `y` and the old `x`. So every
+//! message carries its sender's epoch, and a tenure enters that of a before-image before it uses
+//! the record (rule 13).
 
 use leaseflow_protocol::{Record, SnapshotEpoch};
 

@@ -1,9 +1,9 @@
-//! Moving the id window's horizon.
+//! Moving the *horizon*, the old end of the window in which clients' ids are remembered.
 //!
-//! The horizon trails the wall clock, but never runs much faster than the
-//! membership service's own. So a wall clock that leaps ahead, and is put right, costs only
-//! a little of the window. Ids are forgotten up to a horizon only once every
-//! member has heard of it, and so refuses the requests that they belonged to.
+//! It trails the wall clock, but never runs much faster than the membership service's logical one.
+//! So a wall clock that leaps ahead, and is put right, costs only a little of the window. Ids are
+//! forgotten up to a horizon only once every member has heard of it, and so refuses the requests
+//! that they belonged to (rule 14).
 
 use leaseflow_protocol::IdWindow;
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,7 @@ impl Horizon {
         }
         let reach_ms = horizon_ms.saturating_add(elapsed_ms + elapsed_ms / CATCH_UP_DIVISOR);
         self.window.horizon_ms = wall_ms.saturating_sub(length_ms).clamp(horizon_ms, reach_ms);
+        assert!(self.forget_before_ms <= horizon_ms, "rule 14: ids outlast an unheard horizon");
         *revision += 1;
         (self.moved_in, self.moved_ms) = (*revision, clock_ms);
     }

@@ -1,8 +1,13 @@
-//! The journals of one shard.
+//! The journals of one shard: an append-only log for each tenure, fenced as a BookKeeper ledger is.
 //!
-//! A journal's end never moves once it is sealed, and a seal is never
-//! forgotten, because its owner may wake from a pause of any length. All that
-//! stays of a sealed and trimmed journal is where it ended.
+//! A worker commits by appending. To take all of its leases away, anyone *seals* its journal. If
+//! that ends at entry 7, an append of 8 is taken, a repeat of 7 is acknowledged, and 9 is ignored.
+//! After a seal, all three are told that it ends at 7, for ever.
+//!
+//! - A sealed journal's end never moves (rule 1).
+//! - The end moves by one entry at a time, so there are no gaps (rule 10).
+//! - A seal is never forgotten, because the owner may wake from a pause of any length. All that
+//!   stays of a sealed and trimmed journal is where it ended.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -35,7 +40,7 @@ impl Journals {
             JournalRequest::Seal => {
                 let journal = self.journals.entry(tenure).or_default();
                 journal.sealed = true;
-                journal.standing()
+                journal.status()
             }
             JournalRequest::Read { after } => self.read(tenure, after),
             JournalRequest::Trim { through } => {
@@ -78,17 +83,20 @@ impl Journals {
 
     fn append(&mut self, tenure: Tenure, sequence: Sequence, entry: Value) -> Reply {
         let journal = self.journals.entry(tenure).or_default();
+        let end = journal.end;
         if !journal.sealed && sequence == journal.end.next() {
             self.untrimmed_bytes += entry.len() as u64;
             journal.tail.push_back(entry);
             journal.end = sequence;
         }
-        journal.standing()
+        assert!(!journal.sealed || journal.end == end, "rule 1: a sealed journal takes no append");
+        assert!((end..=end.next()).contains(&journal.end), "rule 10: a journal has no gaps");
+        journal.status()
     }
 }
 
 impl Journal {
-    fn standing(&self) -> Reply {
+    fn status(&self) -> Reply {
         Reply::Journal { end: self.end, sealed: self.sealed }
     }
 

@@ -1,8 +1,9 @@
-//! Numbering consistent snapshots, of which at most one is open.
+//! Numbering snapshot epochs, of which at most one is open.
 //!
-//! A snapshot stays open only while its reader keeps holding it, so one that dies or
-//! hangs needs no cleaning up after. One that has stalled keeps its snapshot only until
-//! another wants a turn. A snapshot that has ended never opens again.
+//! A backup opens one, waits until every member has entered it, and reads. It stays open only while
+//! its reader keeps renewing it, so one that dies or hangs needs no cleaning up after. A reader
+//! that has stalled keeps it only until another wants a turn. An epoch that has ended never opens
+//! again.
 
 use leaseflow_protocol::SnapshotEpoch;
 use leaseflow_protocol::membership::SnapshotStatus;

@@ -1,8 +1,9 @@
-//! Telling a client where to send its next request, so that it skips a hop.
+//! Routing hints, like Redis Cluster's `MOVED`: where a client should send its next request to skip
+//! a hop.
 //!
-//! A client cannot work out a workflow's keys, since that takes user code. But a
-//! hot key is nearly always named after something in the arguments, such as
-//! `"city":"oslo"`. That value is what a worker's advice is about.
+//! A client cannot work out a workflow's keys, since that takes user code. But a hot key is nearly
+//! always named after one argument, as `fees/oslo` is after `"city":"oslo"`. So a hint names that
+//! argument, by its [`ArgumentHash`].
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};

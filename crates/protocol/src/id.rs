@@ -1,10 +1,10 @@
-//! Clients' ids, and the window after which they are forgotten.
+//! Clients' ids, which are idempotency keys, and the window after which they are forgotten.
 //!
-//! An id's value starts with a *date*, which is no earlier than the time that
-//! its request was first sent. The store forgets only ids that are dated before
-//! the horizon, and a request first sent before the horizon never runs. Both
-//! compare the client's own number with the same rising one, so a wrong clock
-//! can get a request refused, but never run twice.
+//! An id's value starts with a *date*, which is no earlier than the time that its request was first
+//! sent. The *horizon* is the old end of the window. The store forgets only ids that are dated
+//! before it, and a request first sent before it never runs (rule 14). Both compare the client's
+//! own number with the same rising one, so a wrong clock can get a request refused, but never run
+//! twice.
 
 use serde::{Deserialize, Serialize};
 

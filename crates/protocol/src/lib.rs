@@ -1,8 +1,8 @@
-//! The words that Leaseflow's parts share.
+//! The types and contracts that Leaseflow's crates share. It has no logic of its own to speak of.
 //!
-//! This crate holds types and contracts only: what a [`Key`] and a [`Record`]
-//! are, what a client may ask ([`request`]), what a worker may ask of the
-//! store ([`store`]) and what it expects of user code ([`workflow`]).
+//! Start at [`Record`], which is a key's value and its lease. Then [`request`] is what a client may
+//! ask of a worker, [`store`] what a worker may ask of the store, [`membership`] how workers join
+//! and are expired, and [`workflow`] the boundary with user code. `docs/glossary.md` has the terms.
 
 pub mod access;
 pub mod admin;

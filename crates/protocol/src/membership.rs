@@ -1,8 +1,16 @@
-//! Who is in the cluster: the part of the store contract about tenures.
+//! Group membership: the part of the store contract about which workers are alive.
 //!
-//! The membership service decides when to give up on a tenure, and sealing its journal is
-//! what makes that safe. It also carries what every tenure must hear of before
-//! something may happen: a snapshot, and the horizon of the id window.
+//! The *membership service* is a replicated state machine in the store. A worker begins a
+//! [`Tenure`] there, keeps it with heartbeats ([`Renewal`]s), and is sent a [`View`] of all the
+//! others.
+//!
+//! ```text
+//!   live ── expired ──▶ ended ── journal sealed and redone ──▶ retired
+//! ```
+//!
+//! Expiry is only a failure detector's guess, and changes nothing by itself. Sealing the journal is
+//! what makes it safe. A view also carries what every tenure must acknowledge before something may
+//! happen: a new snapshot epoch, and the horizon of the id window.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -133,13 +141,13 @@ impl View {
     }
 }
 
-/// Puts workers in line to look after `tenure`, the lowest first. Each tenure has another line,
-/// and those in it keep their order as others come and go.
+/// Ranks workers, the lowest first, for looking after `tenure`. Each tenure gets another order,
+/// and workers keep their places in it as others come and go.
 pub fn rendezvous_hash(tenure: Tenure, worker: Tenure) -> u64 {
     xxh3_64_with_seed(&worker.0.to_le_bytes(), tenure.0.into())
 }
 
-/// The first few others in line, who speak for all on whether `tenure` can be reached.
+/// The first few others in that order, who vote for all on whether `tenure` can be reached.
 pub fn probers(tenure: Tenure, live: impl Iterator<Item = Tenure>) -> Vec<Tenure> {
     let others = live.filter(|other| *other != tenure);
     let mut line: Vec<_> = others.map(|other| (rendezvous_hash(tenure, other), other)).collect();
@@ -189,7 +197,7 @@ pub enum SnapshotStatus {
     Ended,
 }
 
-/// A worker's sign of life, with what it has seen of the others.
+/// A worker's heartbeat, with what it has seen of the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
     /// Who is renewing.

@@ -1,4 +1,17 @@
-//! What the store knows about a key, and the numbers that order that knowledge.
+//! A key's record: its value, its lease, and the numbers that order its states.
+//!
+//! Journals log whole records, or *after-images*, and one key's are spread over the journals of all
+//! who have held it. They may reach the store late, twice or out of order. So each carries a
+//! [`Stamp`], and the store keeps the highest (the Thomas write rule):
+//!
+//! | Event | Holder | Token | Version |
+//! |---|---|---|---|
+//! | A claims a new key | A | 1 | 0 |
+//! | A writes it | A | 1 | 1 |
+//! | A hands it to B | B | 2 | 1 |
+//! | B writes it | B | 2 | 2 |
+//!
+//! If A's write arrives last, (1, 1) loses to (2, 2).
 
 use std::fmt;
 
@@ -6,7 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Key, Value};
 
-/// One life of a worker. Ids rise from 1, and are never reused.
+/// One incarnation of a worker, like a ZooKeeper session. Its leases and its journal last only as
+/// long. Ids rise from 1, and are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tenure(pub u32);
 
@@ -70,7 +84,7 @@ pub struct Record {
     pub token: FencingToken,
     /// Counts the holders' changes.
     pub version: Version,
-    /// Its [sharers](Self::sharers) and its [past](Self::before_image).
+    /// Its [sharers](Self::sharers) and its [before-image](Self::before_image).
     pub extras: Extras,
 }
 
@@ -91,7 +105,7 @@ impl Record {
         self.extras.0.as_ref()?.before_image.as_ref()
     }
 
-    /// Replaces the [past](Self::before_image).
+    /// Replaces the [before-image](Self::before_image).
     pub fn set_before_image(&mut self, before_image: Option<BeforeImage>) {
         self.extras.change(|rare| rare.before_image = before_image);
     }
@@ -111,7 +125,7 @@ impl Record {
             || self.before_image().is_some_and(|before_image| before_image.value.is_some())
     }
 
-    /// The length of its value, and of its before-image one.
+    /// The length of its value, and of its before-image.
     pub fn value_bytes(&self) -> usize {
         let before_image = self.before_image().and_then(|before_image| before_image.value.as_ref());
         self.value.iter().chain(before_image).map(|value| value.len()).sum()
@@ -134,7 +148,7 @@ impl Record {
     }
 }
 
-/// A state that a key's record has had. Journals are made of these.
+/// A record as some change left it. Journals are made of these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AfterImage {
     /// Which key.

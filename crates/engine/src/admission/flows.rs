@@ -113,7 +113,7 @@ pub(crate) struct Admission {
     by_name: Map<FlowName, usize>,
     /// The flows with jobs in their queues, in the order of their turns.
     turns: VecDeque<usize>,
-    /// The flows that have a sign.
+    /// The flows that have a classifier.
     flooded: Vec<usize>,
     started: usize,
     bytes: usize,

@@ -1,7 +1,7 @@
 //! How many jobs may gather and run at once: a congestion window.
 //!
 //! A worker's own queues show nothing of a backlog in the network, at the store or at other
-//! workers. That shows only as keys that are slow to come. Left alone, it grows until asks time out
+//! workers. That shows only as keys that are slow to come. Left alone, it grows until peers time out
 //! and clients try again elsewhere, which adds to it. So the window narrows while *most* jobs are
 //! slow to gather. The excess then waits in its flow's queue, where [`super::codel`] deals with it.
 //!

@@ -1,12 +1,15 @@
-//! A tenure's journal, from the writer's side: a pipelined group commit.
+//! A tenure's write-ahead log, from the writer's side: pipelined group commit.
 //!
-//! After-images gather in an open entry, along with whatever must wait for them. An entry closes as
-//! soon as the pipeline is ready for it, so entries are small at light load and large at heavy
-//! load.
+//! After-images gather in an open entry, along with the answers and grants that wait for them. An
+//! entry closes as soon as the pipeline is ready for it, so entries are small at light load and
+//! large at heavy load. Say that 5 and 6 are in flight when a payment runs. Its writes and its
+//! answer join 7, and the answer leaves once the store says that the journal ends at 7 or later. If
+//! 6 is lost, 6 and 7 are both sent again (go-back-N).
 //!
 //! - Entries are numbered, are sent without waiting for earlier ones, and become durable in order.
 //! - An entry closes only between workflows (rule 10), and is encoded once.
-//! - A waiter is released only by an append that was first sent after it was held (rule 2).
+//! - A waiter is released only by an append that was first sent after it was held (rule 2). So even
+//!   a read proves that the tenure was not yet fenced, as Raft's ReadIndex does of a leader.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -181,6 +184,7 @@ impl Journal {
         if self.open.images.is_empty() && self.waiters.is_empty() {
             return;
         }
+        assert!(self.sent <= self.closed.len(), "rule 2: waiters join an entry that is unsent");
         let next = Batch { images: Vec::with_capacity(self.open.images.len()), ..Batch::default() };
         let mut batch = mem::replace(&mut self.open, next);
         let entry = Entry::AfterImages(batch.images);

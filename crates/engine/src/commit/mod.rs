@@ -1,9 +1,10 @@
-//! From a change in the cache to its record in the store.
+//! From a change in the cache to its record in the store: redo logging with early lock release.
 //!
 //! A change goes into the cache and the [`journal`] together, and the next workflow runs on it at
 //! once: no key is held across a disk write. Only what leaves this worker waits. Entries become
-//! durable in order, so nothing that leaves can depend on a write that is later lost. Durable
-//! after-images then go to their records by [`write_back`].
+//! durable in order, so nothing that leaves can depend on a write that is later lost.
+//! [`write_back`] is the checkpointer: it copies durable after-images to their records, and trims
+//! the journal.
 //!
 //! ```text
 //!   trimmed  <=  written back  <=  durable  <=  sent  <  open

@@ -101,7 +101,7 @@ impl WriteBack {
 
     /// Takes the after-images of the next entry, which must be durable (rule 5).
     pub(super) fn push(&mut self, sequence: Sequence, batch: Batch, layout: &Layout, now_ms: u64) {
-        assert_eq!(sequence, self.durable().next(), "entries are written back in order");
+        assert_eq!(sequence, self.durable().next(), "rule 5: only the next durable entry goes");
         self.entry_bytes.push_back(batch.bytes);
         self.backlog_bytes += batch.bytes;
         let mut rewrites = batch.rewrites.into_iter().peekable();

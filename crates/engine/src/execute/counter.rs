@@ -1,17 +1,17 @@
-//! Counters that are split over workers by escrow.
+//! Counters that are split over workers by escrow (O'Neil), or the demarcation protocol.
 //!
-//! A hot counter's count is its *pool*, in its own key, plus one *escrow* for
-//! each worker that uses it, in a key of its own. None of them is ever negative.
-//! So a worker adds to its escrow, and takes from it, without asking anyone.
-//! Whatever depends on the whole count *merges* them back into a plain number.
+//! A hot counter's count is its *pool*, in its own key, plus one *escrow* for each worker that uses
+//! it, in a key of its own. A budget of 1,000 might be a pool of 940, with 30 at A and 30 at B. A
+//! takes 5 from its own without asking anyone, and refills from the pool when it is short. Whatever
+//! depends on the whole count *merges* them back into a plain number.
 //!
-//! The counter's own key stays at home, and work that has no escrow comes to it and
-//! uses the pool. Escrows are opened there, for the *guests* that such work comes from.
+//! The pool stays at the counter's home. Work that has no escrow comes to it there, and opens one
+//! for the worker that it came from.
 //!
-//! An escrow has a value exactly while its counter is split and lists it.
-//!
-//! Escrows are ordinary keys, changed by ordinary transactions. That is why a
-//! dead worker's escrow is never lost, and the lease protocol knows nothing of this.
+//! - Neither the pool nor an escrow is ever negative.
+//! - An escrow has a value exactly while its counter is split and lists it.
+//! - Escrows are ordinary keys, changed by ordinary transactions. So a dead worker's is never lost,
+//!   and the lease protocol knows nothing of this.
 
 use leaseflow_protocol::workflow::{NotACounter, Stop, count_of};
 use leaseflow_protocol::{Key, Space, Value};
@@ -99,7 +99,7 @@ impl Transaction<'_> {
         Ok(held.ok().map(|held| Escrow { key, held }))
     }
 
-    /// Makes the change in the pool, and refills an escrow that is `short` or opens the guest's.
+    /// Makes the change in the pool, and refills an escrow that is `short` or opens a new one.
     /// Does nothing, and says so, if the counter is better off as a plain number.
     fn count_in_pool(
         &mut self,

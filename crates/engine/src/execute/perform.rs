@@ -112,6 +112,7 @@ pub(super) fn perform(
     }
     let decision = Decision { fingerprint: *fingerprint, outcome };
     if let Some(id) = operation.dated_id() {
+        assert!(!id_window.has_expired(id), "rule 14: an expired id gets no new outcome");
         let date_ms = if is_timer { PINNED_DATE_MS } else { date_ms(id, submission, id_window) };
         store_decision(transaction, id, date_ms, &decision);
     }

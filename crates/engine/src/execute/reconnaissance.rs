@@ -1,13 +1,12 @@
-//! Finding the keys of a whole chain of runs at once.
+//! Reconnaissance runs, as in Calvin: finding the keys of a whole chain of workflows at once.
 //!
-//! Some workflows take the next number from one key, a *sequence*, and name another after it.
-//! If each found its key only by missing, all that wait would want the same one, and
-//! they would finish one for each claim. So from the first that misses, the rest of the chain
-//! is *rehearsed*, in what Calvin calls a reconnaissance run: run in order on copies of the cells, with a guess for each key that they
-//! miss. Each then knows a key of its own, and all are claimed together.
+//! Some workflows take the next number from one key, a *sequence*, and name another after it, such
+//! as `order/17`. If each found its key only by missing, all that wait would want the same one, and
+//! they would finish one for each claim. So from the first that misses, the rest of the chain runs
+//! in order on copies, with a guess for each missing value. Each then knows a key of its own, and
+//! all are claimed together.
 //!
-//! A reconnaissance run gives nothing but keys to gather. If it guessed wrong, the real run misses
-//! again.
+//! Such a run gives nothing but keys to gather. If it guessed wrong, the real run misses again.
 
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{IdWindow, Tenure};

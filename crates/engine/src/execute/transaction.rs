@@ -1,7 +1,7 @@
 //! One run's view of its keys. Its writes stay private until it commits.
 //!
 //! A read of a key that was not gathered stops the run, so a workflow that declares none of its
-//! keys would find one at each try. A run that *scouts* is given a guess instead, and goes on. It
+//! keys would find one at each try. A run that *speculates* is given a guess instead, and goes on. It
 //! has no effects, so a wrong guess costs only a key that is gathered in vain.
 
 use std::mem;
@@ -41,7 +41,7 @@ pub(crate) struct Transaction<'a> {
     gathered: &'a [usize],
     /// The keys that it touched besides.
     ungathered: Vec<Key>,
-    /// One for each gathered key, then one for each stray.
+    /// One for each gathered key, then one for each other one.
     accesses: SmallVec<[Access; USUAL_KEYS]>,
     /// Every key's place in `accesses`, once there are too many to search.
     places: Map<Key, usize>,

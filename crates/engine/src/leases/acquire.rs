@@ -1,8 +1,14 @@
-//! Getting one key: by a claim on the store, or a lease request of its holder.
+//! Getting one key's lease: by a *claim* on the store, or a request to its holder.
 //!
-//! An attempt follows *leads*: durable records that say where the key was
-//! lately. Whenever a lead goes cold it claims again, and passes the store its
-//! best lead, so that it never has to wait for somebody else's write-back.
+//! The store's record may lag, so an *attempt* follows forwarding pointers, as in Li and Hudak's
+//! shared memory. Say that the store names B, which has handed the key to C. We ask B, which
+//! replies with the record that it journaled. We ask C, which grants it. If the trail ends, we
+//! claim again, and pass the store the last record known, so as never to wait for somebody else's
+//! write-back.
+//!
+//! - Attempts are numbered, and a reply counts only for the one in progress (rule 6).
+//! - A lease is adopted only under a higher fencing token than any seen here before (rule 7).
+//! - Only a durable record is passed on (rule 5).
 
 use leaseflow_protocol::{Key, Record, Stamp, Tenure};
 
@@ -33,7 +39,7 @@ impl Leases {
 
     pub(super) fn begin_attempt(&mut self, cx: &mut Context, slot: Slot) -> &mut Acquisition {
         if self.cache[slot].acquisition().is_none() {
-            // Our own handoff must be durable before it can serve as a lead (rule 5).
+            // Our own handoff must be durable before we pass it on (rule 5).
             if !self.is_durable(cx, slot) {
                 cx.commit.journal.hold(Waiter::Key(slot));
             }
@@ -202,6 +208,7 @@ impl Leases {
     fn handle_grant(&mut self, cx: &mut Context, slot: Slot, grant: Grant) {
         let Grant { record, heat, usage, .. } = grant;
         let entry = &mut self.cache[slot];
+        assert!(entry.acquisition().is_some(), "rule 6: a grant counts only during an attempt");
         entry.heat.add(heat, cx.now_ms);
         if !entry.is_borrowed() {
             cx.placement.handle_arrival(&entry.key, usage, cx.now_ms);
@@ -228,7 +235,7 @@ impl Leases {
         self.resume(slot, Step::ToAsk);
     }
 
-    /// Takes `record` as the lead if it is newer, and says whether the key has moved.
+    /// Takes `record` as the last known if it is newer, and says whether the key has moved.
     pub(super) fn follow(&mut self, slot: Slot, record: Record) -> bool {
         let last_known = &mut self.acquisition(slot).last_known;
         let has_moved = record.token > last_known.token;
@@ -245,6 +252,7 @@ impl Leases {
 
     pub(super) fn adopt(&mut self, cx: &mut Context, slot: Slot, record: Record, has_asked: bool) {
         assert_ne!(self.cache[slot].lease, Lease::Held, "a held key is not adopted again");
+        assert!(record.token > self.cache[slot].record.token, "rule 7: a token is adopted once");
         cx.snapshots.enter_that_of(&record, &mut cx.commit);
         self.cache.update(slot, |cached| *cached = record);
         self.end_attempt(slot);

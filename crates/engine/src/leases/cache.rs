@@ -6,6 +6,7 @@
 use std::ops::{Index, IndexMut};
 
 use hashbrown::HashTable;
+use leaseflow_protocol::store::Sequence;
 use leaseflow_protocol::{Key, Record, Tenure, Value};
 
 use super::entry::{Entry, Lease};
@@ -82,9 +83,11 @@ impl Cache {
         slot
     }
 
-    pub(super) fn remove(&mut self, slot: Slot) {
+    pub(super) fn remove(&mut self, slot: Slot, written_back: Sequence) {
         let entry = self.entries.remove(slot.0 as usize);
         assert_eq!(entry.lease, Lease::None, "a lease is given up before it is forgotten");
+        assert!(entry.journaled_at <= written_back, "rule 8: its record is up to date");
+        assert!(entry.is_idle(), "rule 9: no attempt or job refers to it");
         let table = &mut self.index[index_part(&entry.key)];
         let indexed = table.find_entry(entry.key.stable_hash(), |other| *other == slot);
         indexed.expect("every entry is indexed").remove();

@@ -91,6 +91,8 @@ impl Leases {
             assert!(is_free, "two executors never have one key that they may write");
             (entry.running, entry.executor) = (entry.running + 1, executor as u16);
         }
+        let kept_at = entry.record.before_image().map(|it| it.snapshot);
+        assert!(kept_at <= Some(cx.snapshots.entered()), "rule 13: its epoch has been entered");
         entry.cell = cells.len() as u32;
         let sequence_hint = entry.if_contended().and_then(|contention| {
             contention.sequence_hint.take_if(|(_, until_ms)| cx.now_ms >= *until_ms);
@@ -166,9 +168,11 @@ impl Leases {
         mut cells: Vec<Cell>,
         snapshot: SnapshotEpoch,
     ) {
+        let open = cx.commit.journal.open_sequence();
         for cell in cells.iter_mut().filter(|cell| cell.writes > 0) {
             self.check_in_cell(cx, cell, snapshot);
         }
+        assert!(cx.commit.journal.open_sequence() == open, "rule 10: a part is in one entry");
         cx.snapshots.end_part(snapshot, &mut cx.commit);
         cx.commit.journal.boundary();
         // These may be let go, which journals their values, but in any entry.

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::ids::Slot;
 use crate::stats::Counter;
 
-/// A claim's reply carries values, and so may its leads. This keeps both to a few megabytes.
+/// A claim's reply carries values, and so may its request. This keeps both to a few megabytes.
 const CLAIM_KEYS_MAX: usize = 128;
 
 impl Leases {
@@ -70,7 +70,7 @@ impl Leases {
                 .map(|it| &it.last_known)
                 .filter(|it| it.stamp() > Stamp::default())
             {
-                assert!(self.is_durable(cx, slot), "a lead is durable before it is passed on");
+                assert!(self.is_durable(cx, slot), "rule 5: only a durable record is passed on");
                 known.push(AfterImage { key: entry.key.clone(), record: last_known.clone() });
             }
             keys.push(entry.key.clone());

@@ -6,7 +6,7 @@
 //! **Fights are ended by moving the work.** When jobs at several workers each want several of the
 //! same keys, every worker has some of the keys and hardly a job has all of its own. The oldest always
 //! finishes, but that is about one job for each trip that the keys make. So a job that has been
-//! forwarded or set back a few times *escalates*: it stops following hints. Where escalated jobs at
+//! forwarded or restarted a few times *escalates*: it stops following hints. Where escalated jobs at
 //! two workers want one key, the jobs and the key go to the older tenure, for good. That order
 //! needs no agreement and has no cycles, so all who fight end up in one place, where batches settle
 //! them.
@@ -21,7 +21,7 @@ use crate::ids::{JobId, Slot};
 use crate::message::LeaseRequest;
 use crate::placement::{Disposition, HotKeyTag, Weight};
 
-/// Counts of uses lag behind a backlog. It gives way only to a key that pulls this much harder.
+/// Counts of uses lag behind a backlog. It gives way only to a key with this many times the weight.
 const WEIGHT_FACTOR: u64 = 4;
 
 /// One key's jobs get up to half of admission's window, and less beside other work.

@@ -60,7 +60,7 @@ pub(super) struct User {
 pub(super) struct Contention {
     /// After the first, in the order that they came.
     later_users: VecDeque<User>,
-    /// Other workers' asks, oldest workflow first.
+    /// Other workers' requests, oldest workflow first.
     pub requests: Vec<QueuedRequest>,
     pub acquisition: Option<Box<Acquisition>>,
     pub revocation: Option<Revocation>,
@@ -96,7 +96,7 @@ pub(super) struct Acquisition {
     /// Whom the store last said to ask. That grant may be lost, and its token given again,
     /// so it is never passed on, and counts only until that tenure answers or we claim again.
     pub hint: Option<(Tenure, FencingToken)>,
-    /// `None` if the key is wanted only to answer other workers' asks.
+    /// `None` if the key is wanted only to answer other workers' requests.
     pub terms: Option<Terms>,
     pub step: Step,
     pub backoffs: u32,
@@ -111,7 +111,7 @@ pub(super) enum Step {
         sent: Terms,
         until_ms: u64,
     },
-    /// The lead names a holder that is being recovered.
+    /// The last known record names a holder that is being recovered.
     AwaitingRetirement {
         until_ms: u64,
     },

@@ -97,7 +97,7 @@ impl Leases {
         let is_written_back = entry.journaled_at <= cx.commit.write_back.through();
         entry.shrink_if_idle();
         if entry.is_at_rest() && entry.lease == Lease::None && is_written_back {
-            self.cache.remove(slot);
+            self.cache.remove(slot, cx.commit.write_back.through());
         }
     }
 

@@ -1,12 +1,12 @@
-//! Bringing all of a job's keys to this worker at once.
+//! Bringing all of a job's keys to this worker at once, as in conservative two-phase locking.
 //!
-//! Gathering goes in rounds. A round wants every missing key in parallel, and
-//! ends when each has come. If one has left again by then, another round starts.
+//! Gathering goes in rounds. A round wants every missing key in parallel, and ends when each has
+//! come. If one has left again by then, the job restarts with another round.
 //!
-//! It cannot deadlock, since a job keeps a key only from younger jobs, and only
-//! for a while. It does not starve, since after a restart that while is twice
-//! what the last round took. And a job that is stuck on one key does not keep
-//! pulling the others back, since its round has not ended.
+//! It cannot deadlock, since a job keeps a key only from younger jobs (wound-wait), and only for a
+//! while. It does not starve, since after a restart that while is twice what the last round took.
+//! And a job that is stuck on one key does not keep pulling the others back, since its round has
+//! not ended.
 
 use std::mem;
 

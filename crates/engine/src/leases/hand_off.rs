@@ -1,9 +1,15 @@
-//! Answering other workers' asks, most often by handing a lease over.
+//! Answering other workers' lease requests, most often by a *handoff*.
 //!
-//! The handoff is journaled before the grant is sent (rule 3), so whoever
-//! recovers this tenure learns where the key went. It rides in an ordinary
-//! append, and costs the store nothing else. Choosing which keys to give away
-//! is `placement`'s job.
+//! A holds `k` under fencing token 4, and B asks for it. A journals (`k`, holder B, token 5), and
+//! from then on cannot use it. Once that is durable it sends B the *grant*, with the value. The
+//! handoff rides in an ordinary append, and costs the store nothing else. Choosing which keys to
+//! give away is `placement`'s job.
+//!
+//! - The handoff is durable before the grant is sent (rule 3). So B never sees a write that is
+//!   later lost, and whoever recovers A learns where the key went.
+//! - A lost grant loses nothing: the record names B, which gets it by its next claim.
+//! - Requests are served oldest workflow first, as in wound-wait, and never while an executor has
+//!   the key.
 
 use std::mem;
 
@@ -184,6 +190,7 @@ impl Leases {
         }
         let grant = Grant { record: self.cache[slot].record.clone(), requests, heat, usage };
         let grant = self.reply_to(slot, request, LeaseReply::Grant(grant));
+        assert!(!self.is_durable(cx, slot), "rule 3: a grant waits for its own handoff");
         self.send_once_durable(cx, slot, request.from, grant);
         cx.commit.journal.boundary();
     }

@@ -1,16 +1,19 @@
-//! The keys that a tenure holds, and the jobs and workers that want them.
+//! The cache and the lock table: the keys that a tenure holds, and the jobs and workers that want
+//! them.
 //!
-//! To a job this is a lock manager whose locks come from other machines: it [`gather`]s its keys,
-//! they are checked out to an executor and back in ([`checkout`]), and it lets go. A key that is
-//! missing is [`acquire`]d from the store or from its holder. It leaves by a [`hand_off`] to another
-//! worker or to nobody ([`evict`]), and meanwhile may be read elsewhere under a [`read_lease`].
+//! Between workers this is a directory-based coherence protocol, whose directory is the store. A
+//! key is held (one writer), shared (many readers) or absent. To a job it is a lock manager: the
+//! job [`gather`]s its keys, they are checked out to an executor and back in ([`checkout`]), and it
+//! lets go. A key that is missing is [`acquire`]d from the store or from its holder. It leaves by a
+//! [`hand_off`] to another worker or to nobody ([`evict`]), and meanwhile may be read elsewhere
+//! under a [`read_lease`].
 //!
 //! ```text
 //!   unknown ── claim or grant ──▶ held ── handoff ──▶ departed ── written back ──▶ unknown
 //! ```
 //!
 //! - An entry's record is the last that this tenure adopted or journaled. It names this tenure
-//!   exactly when the key is held, and its token only rises (rule 7).
+//!   exactly when the key is held, and its fencing token only rises (rule 7).
 //! - Only a held key is written or journaled, and none leaves while an executor has it.
 //! - An entry is forgotten only when all about it is written back, and no attempt is in progress
 //!   (rules 8 and 9).
@@ -19,9 +22,9 @@
 //! Most keys, such as ids and receipts, are claimed, used by one job and let go. That path touches
 //! one cache entry and allocates nothing. All else about a key is made when it is first contended.
 //!
-//! An event never moves a key by itself. It changes some state and marks the key dirty. Each dirty
-//! key is then [`reconcile`]d, which looks at how things stand and does what they call for. So doing
-//! that twice is harmless, and a timer needs no purpose.
+//! The logic is level-triggered. An event changes some state and marks the key dirty. Each dirty
+//! key is then [`reconcile`]d, which looks at how things stand and does what they call for. So
+//! doing that twice is harmless, and a timer needs no purpose.
 
 mod acquire;
 mod cache;

@@ -1,10 +1,13 @@
-//! Read leases, for keys that are read everywhere and seldom written.
+//! Read leases, for keys that are read everywhere and seldom written: the shared state of a
+//! coherence protocol.
 //!
-//! A sharer is named in the key's record before its read lease leaves, so every
-//! later holder knows of it. While a record names any, nobody writes the key.
-//! A holder that wants to revokes them, and waits until each has let go or is
-//! retired. A paused sharer may go on reading an old value, but what it reads
-//! counts only once its own journal takes an append, and that is sealed.
+//! - A *sharer* is named in the key's record, durably, before its read lease leaves. So every later
+//!   holder knows of it.
+//! - While a record names any, nobody writes the key. A holder that wants to write revokes them,
+//!   and waits until each has let go or is retired.
+//!
+//! No clock is involved. A paused sharer may go on reading an old value after it is retired, but
+//! what it reads counts only once its own journal takes an append (rule 2), and that is sealed.
 
 use leaseflow_protocol::{Key, Record, Stamp, Tenure};
 

@@ -26,7 +26,7 @@ pub(crate) struct Peers {
     /// A worker that was fenced may still be cut off. If it took keys again,
     /// it would hold everyone up again, so it first shows that it is in touch.
     on_probation: bool,
-    /// The suspects on whose probers this tenure sits.
+    /// The suspects that this tenure is a prober of.
     probed: Vec<Tenure>,
     forwards_sent: u64,
     /// The highest number that each tenure has put on a forward to us.
@@ -205,8 +205,7 @@ impl Peers {
         }
     }
 
-    /// Another worker at each try. Neighbours in the membership service often share a machine, so
-    /// it strides.
+    /// Another worker at each try. Neighbours in a view often share a machine, so it strides.
     fn try_relay(&self, to: Tenure, tries: u32, view: &View) -> Option<Tenure> {
         let others =
             view.live().map(|member| member.tenure).filter(|it| ![self.tenure, to].contains(it));

@@ -15,7 +15,7 @@ use crate::ids::Map;
 /// What one worker's placement tells another's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Notice {
-    /// Where to send work: these keys of mine pull this hard, or no longer do.
+    /// Where to send work: these keys of mine have this weight, or are no longer hot.
     Hints(Vec<(Key, Weight)>),
     /// You have an escrow of this counter, so work that only counts with it need not come here.
     Escrow(Key),
@@ -95,7 +95,7 @@ impl Placement {
         }
     }
 
-    /// The hot key that pulls hardest, if there is one.
+    /// The hot key with the most weight, if there is one.
     pub(crate) fn hottest<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Option<HottestKey> {
         let hottest_keys = keys.filter(|key| key.space() != Space::Id).filter_map(|key| match self
             .residents
@@ -127,7 +127,7 @@ impl Placement {
     }
 
     /// Notes that a key has come from the store. If it was hot at a worker that has
-    /// died, it pulls as hard here at once, or it would bounce just when most wait for it.
+    /// died, it has that weight here at once, or it would bounce just when most wait for it.
     pub(crate) fn handle_claim(&mut self, key: &Key, now_ms: u64) {
         if let Some(hint) = self.hints.remove(key) {
             self.settle_in(

@@ -1,7 +1,7 @@
 //! Deciding where keys and work should meet.
 //!
 //! Cold keys follow the workflows that need them. Hot keys stay, and work comes
-//! to them. When two hot keys meet, the one that pulls less is lent. A hot key
+//! to them. When two hot keys meet, the one with less [`Weight`] is lent. A hot key
 //! moves for good only to a worker that clearly uses it most, or that has clearly less to do.
 //!
 //! All of this is advice, learned from traffic alone and kept in bounded

@@ -1,4 +1,4 @@
-//! Who uses a hot key and how, and so how hard it pulls work towards it.
+//! Who uses a hot key and how, and so its weight in deciding where work runs.
 
 use leaseflow_protocol::Tenure;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ const COOLED_USES: f32 = 2.0;
 const FORGOTTEN_USES: f32 = 0.05;
 /// From this count, a key that all workers use alike still has a home worth keeping.
 const SETTLED_USES: f32 = 128.0;
-/// No key pulls as hard as an escalate.
+/// No key weighs as much as an escalated job.
 const KEY_STRENGTH_MAX: u64 = u64::MAX / 2;
 
 /// How strongly a key draws work to its holder, rather than going to the work.
@@ -24,18 +24,18 @@ pub(crate) struct Weight {
 }
 
 impl Weight {
-    /// Less than any key's: the hottest key of work that should never move a key.
+    /// Less than any key's: for work that should never move a key.
     pub(crate) const NONE: Self = Self::of(0);
     /// That of a key which is not hot.
     pub(crate) const COLD: Self = Self::of(1);
-    /// More than any key's: the hottest key of work that cannot travel.
+    /// More than any key's: for work that cannot travel.
     pub(crate) const FIXED: Self = Self::of(u64::MAX);
 
     pub(crate) const fn of(strength: u64) -> Self {
         Self { strength, is_counter: false }
     }
 
-    /// The hottest key of the jobs that escalate at `worker`. It is more than any key's weight,
+    /// That of the jobs that escalate at `worker`. It is more than any key's,
     /// and an older tenure's is more than a younger one's.
     pub(crate) fn escalated_at(worker: Tenure) -> Self {
         Self::of(Self::FIXED.strength - 1 - u64::from(worker.0))
@@ -59,7 +59,7 @@ impl Weight {
 pub(crate) struct Terms {
     /// That of the oldest workflow that waits for the key.
     pub priority: Priority,
-    /// The workflows would rather travel to the key, if it pulls harder than this.
+    /// The workflows would rather travel to the key, if it has more weight than this.
     pub hottest: Weight,
     /// A read lease will not do.
     pub exclusive: bool,

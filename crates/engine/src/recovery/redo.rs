@@ -1,8 +1,14 @@
-//! Bringing records up to date from somebody else's journal.
+//! Failover: redo recovery of another tenure's journal.
 //!
-//! To recover a tenure is to seal its journal, write the tail back, and retire
-//! it. Anyone may do that, at the same time as anyone else. The cost follows
-//! the tail, never the number of keys held.
+//! 1. Seal it, which fences its worker. Where it ends is now final.
+//! 2. Read its untrimmed tail, and write the last after-image of each key back to its record.
+//! 3. Retire the tenure at each record shard, which frees its keys there.
+//! 4. Trim the journal, and retire the tenure in the membership service.
+//!
+//! There is no undo, since a journal has only whole workflows. Each step is idempotent, so anyone
+//! may do this, at the same time as anyone else. The cost follows the tail, never the number of
+//! keys held. A shard frees the keys only after it has their last after-images (rule 4). A backup
+//! does step 2 alone, on live journals.
 
 use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 use std::mem;
@@ -125,6 +131,7 @@ impl Redo {
         if self.retires {
             // Each shard frees the tenure's keys only after it has their last after-images (rule
             // 4).
+            assert!(self.images.is_empty(), "rule 4: write-backs are queued ahead of retirements");
             for shard in self.layout.shards() {
                 self.calls.push(Request::Records(shard, RecordRequest::Retire(self.tenure)));
             }

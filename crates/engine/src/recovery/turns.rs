@@ -1,6 +1,6 @@
 //! Dividing the recovery of ended tenures among the workers.
 //!
-//! Workers line up in another order for each tenure, and the first begins at once.
+//! Rendezvous hashing orders the workers for each tenure, and the first begins at once.
 //! The others step in at intervals that double, and each for one tenure at a time. So a recovery
 //! that is slow for want of room in the store is made by a few workers, however many there are.
 

@@ -1,10 +1,13 @@
-//! Deciding when to give up on a tenure.
+//! Deciding when to expire a tenure: heartbeats with an adaptive timeout, and a vote on
+//! reachability.
 //!
-//! Giving up on a worker that is only slow makes more work for all, and so more slow workers.
-//! The two can be told apart only afterwards, so the membership service learns from false alarms:
-//! renewals that came late, stalls that ended and accusations that were withdrawn. Each earns
-//! *grace period*, which delays expiries and wears off. Where all is punctual there is none, and a
-//! worker that stops is given just its lease.
+//! Expiring a worker that is only slow makes more work for all, and so more slow workers. So, as in
+//! Lifeguard, false alarms lengthen the timeout: renewals that came late, stalls that ended and
+//! accusations that were withdrawn. Each earns a *grace period*, which wears off. With a lease of 2
+//! s, a punctual worker is expired after 2 s of silence, and one whose last renewal took 1 s after
+//! 4 s.
+//!
+//! No decision here bears on safety.
 
 use std::mem;
 

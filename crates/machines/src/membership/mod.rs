@@ -1,8 +1,13 @@
-//! The list of tenures, and what each last said of itself and of the others.
+//! The membership service: the list of tenures, and what each said in its latest heartbeat.
 //!
-//! The membership service keeps its own clock, which only runs while requests reach it. So
-//! neither an outage of the store nor a jump of the wall clock expires anybody.
-//! An expiry is final, and a tenure that has one accuses nobody.
+//! It is a replicated state machine in the meta shard. [`failure_detector`] decides when to expire
+//! a tenure. Workers then recover that, and report back so that it is retired.
+//!
+//! - Its clock is logical, and runs only while requests reach it. So neither an outage of the store
+//!   nor a jump of the wall clock expires anybody.
+//! - An expiry is final, and an expired tenure's accusations no longer count.
+//! - Only an expired tenure is retired. Until then it is a member, and may still be committing.
+//! - The revision rises whenever the view changes.
 
 mod failure_detector;
 
@@ -57,7 +62,7 @@ struct MemberState {
     snapshot: SnapshotEpoch,
     /// Those that it cannot reach, in order. All were live when it said so.
     silent: Vec<Tenure>,
-    /// How many seats have this one in `silent`.
+    /// How many members have this one in `silent`.
     accusers: usize,
     /// Since when it has had some, and none has taken it back.
     accused_ms: u64,

@@ -51,7 +51,7 @@ pub struct Claim {
     pub tenure: Tenure,
     /// What it wants.
     pub keys: Vec<Key>,
-    /// Its leads: durable after-images that may not have been written back yet.
+    /// Durable after-images of those keys that may not have been written back yet.
     pub known: Vec<AfterImage>,
 }
 
@@ -230,6 +230,7 @@ impl Grants {
         if self.bytes() >= self.limits.bytes_max || record.token.0 == u64::MAX {
             return SoftAnswer::NotYet;
         }
+        assert!(record.holder.is_none(), "rule 4: a claim takes only a key that is free");
         record.pass_to(Some(taker));
         record.token = record.token.max(self.mark.token).max(records.floor);
         let image = AfterImage { key: key.clone(), record: record.clone() };

@@ -2,7 +2,7 @@
 //!
 //! A free key is given out by the group's leader from memory, with no entry: see [`grants`].
 //! The taker remembers that *soft grant*, and replays it to any later leader: see [`replay_queue`].
-//! Lustre recovers its locks in the same way. The rules are numbered as in
+//! NFSv4 and Lustre recover their locks so. The rules are numbered as in
 //! `docs/soft-claims.md`.
 //!
 //! These always hold:

@@ -234,7 +234,7 @@ impl Listing {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Claimed {
     /// If it names the taker, that has the lease. If it names another tenure, it is durable, and
-    /// may be passed on as a lead. With no holder it says nothing, and the taker should try again.
+    /// may be passed on to others. With no holder it says nothing, and the taker should try again.
     Record(Record),
     /// Another tenure was given the key, by a grant that is not durable yet. The taker may ask
     /// that tenure for it. It must never pass this on, since the token may yet be given again.
