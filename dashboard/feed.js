@@ -7,7 +7,7 @@ const INTERVAL_MS = 1000;
 const PAUSE_MS_MIN = 250;
 const HISTORY_MS = 300_000;
 const MOVES_MAX = 50;
-/** How long a worker that has left the roster is still listed. */
+/** How long a worker that has left the cluster is still listed. */
 const DEPARTURE_MS = 120_000;
 
 export const feed = {
@@ -19,7 +19,7 @@ export const feed = {
   history: [],
   /** `{ unixMs, key, from, to, reason }`, newest first. */
   moves: [],
-  /** `{ unixMs, name, url }` of workers that were in the roster, and are not now. */
+  /** `{ unixMs, name, url }` of workers that were in the cluster, and are not now. */
   departed: [],
 };
 

@@ -226,7 +226,7 @@ paths:
     get:
       operationId: export
       x-scope: read
-      summary: Every user key, with its value at one consistent cut
+      summary: Every user key, with its value at one consistent snapshot
       parameters:
         - { name: prefix, in: query, schema: { type: string, default: "" } }
         - $ref: "#/components/parameters/Timeout"
@@ -240,7 +240,7 @@ paths:
     get:
       operationId: backup
       x-scope: admin
-      summary: Every key and id, and the deployment, at one consistent cut
+      summary: Every key and id, and the deployment, at one consistent snapshot
       parameters:
         - $ref: "#/components/parameters/Timeout"
       responses:

@@ -43,7 +43,7 @@ function workerTable(workers) {
       numeric("Cached keys", ({ vitals }) => count(vitals?.cached_keys)),
       numeric("Journal", ({ vitals }) => bytes(vitals?.journal_bytes)),
     ],
-    "The roster has no workers.",
+    "The cluster has no workers.",
   );
 }
 

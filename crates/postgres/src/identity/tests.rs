@@ -45,7 +45,7 @@ fn any_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
 }
 
 #[test]
-fn the_version_rises_whenever_the_tables_or_the_rosters_rules_change() {
+fn the_version_rises_whenever_the_tables_or_the_meta_shards_rules_change() {
     let mut digest = Xxh3::new();
     let code = SCHEMA.lines().filter(|line| !line.trim_start().starts_with("--"));
     code.flat_map(str::split_whitespace).for_each(|word| digest.update(word.as_bytes()));
