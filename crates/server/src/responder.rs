@@ -11,8 +11,6 @@ use tokio::sync::oneshot;
 use crate::limits::Reservation;
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
-use crate::refusals;
-use crate::shell::Shell;
 
 /// Answers a request that has memory reserved, once.
 pub(crate) struct Responder {
@@ -41,19 +39,6 @@ impl Responder {
             ReplyTo::Http(sender) | ReplyTo::Step(sender) => sender.is_closed(),
             ReplyTo::Batch { outbox, .. } => outbox.is_closed(),
         }
-    }
-
-    pub(crate) fn send(self, mut answer: Answer, advice: Option<Advice>, shell: &Shell) {
-        if !self.may_read && matches!(answer, Answer::IdReused { .. }) {
-            answer = Answer::Refused(Problem::id_reused());
-        }
-        if answer.is_overloaded() && !matches!(self.reply_to, ReplyTo::Step(_)) {
-            refusals::send(shell, self.reply_to, answer, self.received, self.timeout_ms);
-        } else {
-            self.reply_to.send(answer, advice, &shell.metrics);
-        }
-        // Only now, so that a worker that has drained has no answer left to give.
-        drop(self.reservation);
     }
 }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 use leaseflow_engine::{Queues, Quotas};
 use leaseflow_net::access::Caller;
 use leaseflow_protocol::access::Need;
+use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::overview;
-use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::request::{Answer, Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request as StoreRequest, Store};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -20,6 +21,7 @@ use crate::metrics::Metrics;
 use crate::offload::Offload;
 use crate::outbox::Backlog;
 use crate::refusals::Refusals;
+use crate::responder::{ReplyTo, Responder};
 use crate::sample::Sample;
 use crate::sandboxes::Sandboxes;
 use crate::tasks::Tasks;
@@ -98,12 +100,28 @@ impl Shell {
         }
     }
 
-    /// The membership service as it is now, where [`Standing`] may be a renewal behind.
+    /// The view as it is now, where [`Standing`] may be a renewal behind.
     pub(crate) async fn current_view(&self) -> Result<View, Problem> {
         match self.ask_store(StoreRequest::Meta(MetaRequest::View)).await {
             Reply::View(view) => Ok(view),
             _ => Err(misfit()),
         }
+    }
+}
+
+impl Responder {
+    pub(crate) fn send(self, mut answer: Answer, advice: Option<Advice>, shell: &Shell) {
+        if !self.may_read && matches!(answer, Answer::IdReused { .. }) {
+            answer = Answer::Refused(Problem::id_reused());
+        }
+        if answer.is_overloaded() && !matches!(self.reply_to, ReplyTo::Step(_)) {
+            let Self { reply_to, received, timeout_ms, .. } = self;
+            shell.refusals.send(reply_to, answer, received, timeout_ms, &shell.metrics);
+        } else {
+            self.reply_to.send(answer, advice, &shell.metrics);
+        }
+        // Only now, so that a worker that has drained has no answer left to give.
+        drop(self.reservation);
     }
 }
 

@@ -23,7 +23,7 @@ use crate::outbox::Backlog;
 use crate::sandboxes::Sandboxes;
 use crate::shell::Shell;
 use crate::tasks::Tasks;
-use crate::{deployments, http, overview, peers, queues, records, refusals};
+use crate::{deployments, http, overview, peers, queues, records};
 
 const BACKLOG_CONNECTIONS_MAX: u32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -117,7 +117,8 @@ impl Worker {
         shell.tasks.spawn(deployments::follow(shell.clone()));
         shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
         shell.tasks.spawn(overview::keep_sampling(shell.clone()));
-        shell.tasks.spawn(refusals::keep_releasing(shell.clone()));
+        let refusing = shell.clone();
+        shell.tasks.spawn(async move { refusing.refusals.keep_releasing(&refusing.metrics).await });
         queues::start(&shell);
         shell.tasks.spawn(http::serve(shell.clone(), http_listener));
         Ok(Self { shell, profile, _intake })
@@ -142,7 +143,7 @@ impl Worker {
             timeout(DRAIN_TIMEOUT, shell.memory.drain()),
             timeout(HAND_OVER_TIMEOUT, fall_quiet(&shell)),
         );
-        refusals::release_all(&shell);
+        shell.refusals.release_all(&shell.metrics);
         if drained.is_err() {
             tracing::warn!("stopping with requests unanswered; their clients will retry");
         }

@@ -14,14 +14,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
-use crate::check::Findings;
-use crate::workload::Job;
+use crate::check::anomaly::Findings;
+use crate::workload::{Job, Number};
 
 /// Events waiting for the disk. When it is full, the load waits.
 const QUEUED_EVENTS_MAX: usize = 16 << 10;
-
-/// Numbers jobs from 1. It is what a job appends to lists, and the id that it is sent under.
-pub(crate) type Number = u32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

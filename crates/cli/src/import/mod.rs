@@ -1,8 +1,8 @@
 //! `leaseflow import`: JSON lines into keys, in bounded memory.
 //!
-//! Lines are dealt into lanes by key. Lanes run in parallel, spread over the workers,
-//! and each commits one batch before it sends the next, so of two lines with one key
-//! the later wins. At a bad line, every line before it is imported and none after it.
+//! Lines are partitioned by key. Partitions run in parallel, spread over the workers, and each
+//! commits one batch before it sends the next, so of two lines with one key the later wins. At a
+//! bad line, every line before it is imported and none after it.
 
 mod lines;
 
@@ -23,9 +23,9 @@ use tokio::sync::{mpsc, oneshot};
 use self::lines::{BadLine, Lines};
 use crate::remote::Remote;
 
-const LANES_PER_WORKER: usize = 8;
-const LANES_MAX: usize = 256;
-const LANE_QUEUED_BATCHES_MAX: usize = 2;
+const PARTITIONS_PER_WORKER: usize = 8;
+const PARTITIONS_MAX: usize = 256;
+const PARTITION_QUEUED_BATCHES_MAX: usize = 2;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Debug, clap::Args)]
@@ -33,7 +33,7 @@ pub(crate) struct Args {
     /// JSON lines of {"key", "value"}, or - for standard input.
     file: PathBuf,
     /// How many batches to have in flight. [default: 8 for each URL]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=LANES_MAX as i64))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=PARTITIONS_MAX as i64))]
     parallel: Option<u16>,
     #[command(flatten)]
     remote: Remote,
@@ -44,21 +44,24 @@ type Batch = Vec<(String, Value)>;
 pub(crate) async fn run(args: Args) -> Result<()> {
     let (input, progress) = open(&args.file)?;
     let client = args.remote.connect().await?;
-    let lane_count = args.parallel.map_or(LANES_PER_WORKER * args.remote.urls.len(), usize::from);
+    let partition_count =
+        args.parallel.map_or(PARTITIONS_PER_WORKER * args.remote.urls.len(), usize::from);
 
-    let (lanes, queues): (Vec<_>, Vec<_>) =
-        (0..lane_count.min(LANES_MAX)).map(|_| Lane::new()).unzip();
+    let (partitions, queues): (Vec<_>, Vec<_>) =
+        (0..partition_count.min(PARTITIONS_MAX)).map(|_| Partition::new()).unzip();
     let (dealt_sender, dealt) = oneshot::channel();
     // Not joined: after a failure it may be waiting on a terminal for ever.
-    thread::spawn(move || dealt_sender.send(deal(Lines::new(input), lanes)));
+    thread::spawn(move || dealt_sender.send(deal(Lines::new(input), partitions)));
     let imported = Cell::new(0);
     let report = |keys: u64| {
         imported.update(|imported| imported + keys);
         progress.set_message(HumanCount(imported.get()).to_string());
     };
     let sends = queues.into_iter().zip(0..);
-    let sent =
-        try_join_all(sends.map(|(queue, lane)| send(client.shifted(lane), queue, report))).await;
+    let sent = try_join_all(
+        sends.map(|(queue, partition)| send(client.shifted(partition), queue, report)),
+    )
+    .await;
     progress.finish_and_clear();
 
     sent.context("the import is incomplete; run it again from the start")?;
@@ -85,15 +88,15 @@ fn open(path: &Path) -> Result<(impl BufRead + Send + use<>, ProgressBar)> {
     Ok((BufReader::with_capacity(READ_BUFFER_BYTES, progress.wrap_read(input)), progress))
 }
 
-fn deal(mut lines: Lines<impl BufRead>, mut lanes: Vec<Lane>) -> Result<(), BadLine> {
+fn deal(mut lines: Lines<impl BufRead>, mut partitions: Vec<Partition>) -> Result<(), BadLine> {
     let dealt = lines.try_for_each(|line| {
         let (key, value) = line?;
         // By slot, so that a batch touches few of the store's shards.
-        let lane = Key::user(&key).slot() % lanes.len();
-        lanes[lane].push(key, value);
+        let partition = Key::user(&key).slot() % partitions.len();
+        partitions[partition].push(key, value);
         Ok(())
     });
-    lanes.iter_mut().for_each(Lane::flush);
+    partitions.iter_mut().for_each(Partition::flush);
     dealt
 }
 
@@ -111,15 +114,15 @@ async fn send(
 }
 
 /// The batch that is filling, and the way to the task that sends it.
-struct Lane {
+struct Partition {
     batch: Batch,
     batch_bytes: usize,
     queue: mpsc::Sender<Batch>,
 }
 
-impl Lane {
+impl Partition {
     fn new() -> (Self, mpsc::Receiver<Batch>) {
-        let (queue, receiver) = mpsc::channel(LANE_QUEUED_BATCHES_MAX);
+        let (queue, receiver) = mpsc::channel(PARTITION_QUEUED_BATCHES_MAX);
         (Self { batch: Vec::new(), batch_bytes: 0, queue }, receiver)
     }
 

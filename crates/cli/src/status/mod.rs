@@ -1,7 +1,7 @@
 //! `leaseflow status`: what each node says of itself.
 //!
 //! It needs no majority, since it matters most when there is none. A worker
-//! tells it the membership service and where the store is, and it then asks each store node.
+//! tells it the members and where the store is, and it then asks each store node.
 
 mod text;
 

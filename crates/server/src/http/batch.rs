@@ -24,7 +24,6 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::spelling;
 use crate::intake::Intake;
 use crate::outbox::Outbox;
-use crate::refusals;
 use crate::responder::{ReplyTo, Responder};
 use crate::shell::Shell;
 
@@ -103,7 +102,7 @@ fn submit_group(
             Err(problem) => {
                 let answer = Answer::turned_away(operation.id().is_some(), problem);
                 if answer.is_overloaded() {
-                    refusals::send(shell, reply_to, answer, received, timeout_ms);
+                    shell.refusals.send(reply_to, answer, received, timeout_ms, &shell.metrics);
                 } else {
                     reply_to.send(answer, None, &shell.metrics);
                 }

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::history::Number;
+use crate::workload::Number;
 
 /// One fault often causes thousands of anomalies, and the first few tell the story.
 const EXAMPLES_PER_ANOMALY_MAX: usize = 2;

@@ -7,8 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Anomaly, Fate, Findings, Transaction, Transactions};
-use crate::history::Number;
-use crate::workload::{Count, Testimony};
+use crate::workload::{Count, Number, Testimony};
 
 #[derive(Default)]
 pub(super) struct Counters {

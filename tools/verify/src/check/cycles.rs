@@ -11,7 +11,7 @@ use petgraph::graph::{DiGraph, EdgeReference, NodeIndex};
 use petgraph::visit::{EdgeFiltered, EdgeRef};
 
 use super::{Anomaly, Findings, NEVER_US, Transactions};
-use crate::history::Number;
+use crate::workload::Number;
 
 /// Searches within one tangle. Each starts on the best cycle so far, and may shorten it.
 const SEARCHES_MAX: usize = 8;

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use super::{Anomaly, Fate, Findings, Transactions};
-use crate::history::{Call, Number, Outcome, Reply, Request};
+use crate::history::{Call, Outcome, Reply, Request};
+use crate::workload::Number;
 
 #[derive(Default)]
 pub(super) struct Ids(BTreeMap<Number, Id>);

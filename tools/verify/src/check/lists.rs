@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 
 use super::cycles::{Dependency, Reason};
 use super::{Anomaly, Fate, Findings, Transactions};
-use crate::history::Number;
-use crate::workload::{Glimpse, Testimony};
+use crate::workload::{ListTail, Number, Testimony};
 
 /// Far beyond any run. It keeps a corrupt length from exhausting memory.
 const LIST_LENGTH_MAX: usize = 1 << 27;
@@ -50,7 +49,7 @@ impl Lists {
         findings: &mut Findings,
     ) {
         let job = testimony.number;
-        for (key, Glimpse { length, tail, appended }) in &testimony.lists {
+        for (key, ListTail { length, tail, appended }) in &testimony.lists {
             let read = Read { reader: job, length: *length };
             let length = *length as usize;
             if length > LIST_LENGTH_MAX || tail.len() > length || (tail.is_empty() && length > 0) {

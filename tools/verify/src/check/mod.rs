@@ -5,7 +5,7 @@
 //! correct cluster could have done: a request whose fate is unknown may have
 //! taken effect at any time after it was sent, or never.
 
-mod anomaly;
+pub(crate) mod anomaly;
 mod bank;
 mod bulk;
 mod counters;
@@ -24,8 +24,8 @@ pub use self::anomaly::Promise;
 pub(crate) use self::anomaly::{Anomaly, Findings};
 pub(crate) use self::bulk::BulkLedger;
 pub(crate) use self::posts::{Notice, PostLedger};
-use crate::history::{Call, Number, Outcome, Purpose, Reply, Request};
-use crate::workload::{Glimpse, ON_PURPOSE, Testimony};
+use crate::history::{Call, Outcome, Purpose, Reply, Request};
+use crate::workload::{ListTail, Number, ON_PURPOSE, Testimony};
 
 /// The time of something that has not been seen to happen.
 const NEVER_US: u64 = u64::MAX;
@@ -109,7 +109,7 @@ impl Checker {
                 (Fate::of(outcome), self.testimony(call, outcome))
             }
             (Request::Get { key }, Reply::Found(value)) => {
-                let glimpse = value.as_ref().map_or(Ok(Glimpse::default()), Glimpse::deserialize);
+                let glimpse = value.as_ref().map_or(Ok(ListTail::default()), ListTail::deserialize);
                 let Ok(glimpse) = glimpse else { return self.garbage(call) };
                 let lists = [(key.clone(), glimpse)].into();
                 (Fate::Committed, Some(Testimony { number: call.number, lists, ..<_>::default() }))

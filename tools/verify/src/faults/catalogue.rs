@@ -6,7 +6,7 @@ use anyhow::Result;
 use leaseflow_cluster::{Role, StoreKind};
 
 use super::network::Degradation;
-use super::{Injury, Nemesis};
+use super::{Damage, Nemesis};
 
 /// Something that goes wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -118,7 +118,7 @@ impl Fault {
 }
 
 impl<'a> Nemesis<'a> {
-    pub(super) async fn inject(&mut self, fault: Fault) -> Result<Injury<'a>> {
+    pub(super) async fn inject(&mut self, fault: Fault) -> Result<Damage<'a>> {
         use Role::{Store, Worker};
         match fault {
             Fault::KillWorker => self.kill_one(Worker).await,

@@ -7,10 +7,10 @@ use leaseflow_cluster::{Node, Role};
 use tokio::time::sleep;
 
 use super::victims::names;
-use super::{CALM, Fault, Injury, Nemesis, disk};
+use super::{CALM, Damage, Fault, Nemesis, disk};
 
 impl<'a> Nemesis<'a> {
-    pub(super) async fn damage_disk(&mut self, damage: Fault) -> Result<Injury<'a>> {
+    pub(super) async fn damage_disk(&mut self, damage: Fault) -> Result<Damage<'a>> {
         self.replace_corrupted_disk().await?;
         let victim = self.aim(Role::Store).await?;
         if damage == Fault::OldDisk {
@@ -19,19 +19,19 @@ impl<'a> Nemesis<'a> {
         let description =
             format!("{}, {}", self.kill(&[victim]).await?, self.damage(victim, damage)?);
         self.testbed.revive(&[victim]).await?;
-        Ok(Injury::to(vec![victim], description))
+        Ok(Damage::to(vec![victim], description))
     }
 
-    pub(super) async fn fill_disk(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn fill_disk(&mut self) -> Result<Damage<'a>> {
         let victim = self.aim(Role::Store).await?;
         disk::fill(victim.pid().with_context(|| format!("{} is not running", victim.name))?)?;
-        let injury = Injury::to(vec![victim], format!("fill the disk of {}", victim.name));
-        Ok(Injury { beyond_repair: vec![victim], ..injury })
+        let damage = Damage::to(vec![victim], format!("fill the disk of {}", victim.name));
+        Ok(Damage { beyond_repair: vec![victim], ..damage })
     }
 
     /// A bare majority acknowledges writes, and dies. Then the nodes that missed them start
     /// beside one that has lost them. Plain Raft would elect a leader, and forget the writes.
-    pub(super) async fn stale_beside(&mut self, damage: Fault) -> Result<Injury<'a>> {
+    pub(super) async fn stale_beside(&mut self, damage: Fault) -> Result<Damage<'a>> {
         self.replace_corrupted_disk().await?;
         let damaged = self.aim(Role::Store).await?;
         let others = self.fellow_replicas(damaged).await?;
@@ -47,7 +47,7 @@ impl<'a> Nemesis<'a> {
         let starting = [&[damaged], stale].concat();
         self.testbed.revive(&starting).await?;
         let description = format!("{first}, write, {second}, {damage}, start {}", names(&starting));
-        Ok(Injury { description, is_outage: true, ..Injury::default() })
+        Ok(Damage { description, is_outage: true, ..Damage::default() })
     }
 
     /// The other nodes of one of its groups. In a store that has not grown, that is all of them.

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
 use super::victims::names;
-use super::{Injury, Nemesis, TAKEOVER_TIMEOUT};
+use super::{Damage, Nemesis, TAKEOVER_TIMEOUT};
 
 const RECORD_GROUPS: &str = "records-";
 const GLANCE: Duration = Duration::from_millis(20);
@@ -21,19 +21,19 @@ const STALL_COUNT: usize = 3;
 const STALL_GAP: Duration = Duration::from_millis(700);
 
 impl<'a> Nemesis<'a> {
-    pub(super) async fn kill_leader_and_worker(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn kill_leader_and_worker(&mut self) -> Result<Damage<'a>> {
         let victims = self.aim_at_leader_and_worker().await?;
-        Ok(Injury::to(victims.into(), self.kill(&victims).await?))
+        Ok(Damage::to(victims.into(), self.kill(&victims).await?))
     }
 
-    pub(super) async fn pause_leader_and_worker(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn pause_leader_and_worker(&mut self) -> Result<Damage<'a>> {
         let victims = self.aim_at_leader_and_worker().await?;
         victims.into_iter().try_for_each(Node::pause)?;
-        Ok(Injury::to(victims.into(), format!("pause {}", names(&victims))))
+        Ok(Damage::to(victims.into(), format!("pause {}", names(&victims))))
     }
 
     /// The worker can still commit on what the deposed leader grants, and hears of no other.
-    pub(super) async fn depose_leader_beside_worker(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn depose_leader_beside_worker(&mut self) -> Result<Damage<'a>> {
         let [leader, worker] = self.aim_at_leader_and_worker().await?;
         let network = &self.testbed.network;
         for other in self.others(Role::Store, &[leader]) {
@@ -44,11 +44,11 @@ impl<'a> Nemesis<'a> {
             .iter()
             .for_each(|other| network.cut(&other.name, &leader.name));
         let description = format!("cut {} off from all but {}", leader.name, worker.name);
-        Ok(Injury::to(vec![leader, worker], description))
+        Ok(Damage::to(vec![leader, worker], description))
     }
 
     /// The paused worker keeps the first grace period open, and the first leader wakes into it.
-    pub(super) async fn fail_over_twice(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn fail_over_twice(&mut self) -> Result<Damage<'a>> {
         let [first, worker] = self.aim_at_leader_and_worker().await?;
         let groups = self.testbed.groups_led_by(first).await?;
         [first, worker].into_iter().try_for_each(Node::pause)?;
@@ -60,10 +60,10 @@ impl<'a> Nemesis<'a> {
         let killed = self.kill(&[second]).await?;
         let description =
             format!("pause {}, then wake the first and {killed}", names(&[first, worker]));
-        Ok(Injury::to(vec![first, second, worker], description))
+        Ok(Damage::to(vec![first, second, worker], description))
     }
 
-    pub(super) async fn stall_two_stores(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn stall_two_stores(&mut self) -> Result<Damage<'a>> {
         let stores = self.others(Role::Store, &self.spares);
         for _ in 0..STALL_COUNT {
             let victims: Vec<_> = stores.choose_multiple(&mut self.random, 2).copied().collect();
@@ -72,7 +72,7 @@ impl<'a> Nemesis<'a> {
             victims.iter().try_for_each(|victim| victim.resume())?;
             sleep(STALL_GAP).await;
         }
-        Ok(Injury::to(stores, format!("stop two store nodes for {STALL:?}, {STALL_COUNT} times")))
+        Ok(Damage::to(stores, format!("stop two store nodes for {STALL:?}, {STALL_COUNT} times")))
     }
 
     async fn aim_at_leader_and_worker(&mut self) -> Result<[&'a Node; 2]> {

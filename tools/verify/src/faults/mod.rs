@@ -56,7 +56,7 @@ pub(crate) struct Nemesis<'a> {
 
 /// What a fault has done to the cluster.
 #[derive(Default)]
-struct Injury<'a> {
+struct Damage<'a> {
     description: String,
     victims: Vec<&'a Node>,
     /// Whether the other nodes cannot, or must not, carry on.
@@ -101,7 +101,7 @@ impl Nemesis<'_> {
         let hold =
             Duration::from_secs(*self.args.hold_seconds.choose(&mut self.random).unwrap_or(&0));
         let began_us = self.recorder.now_us();
-        let Injury { description, victims, is_outage, beyond_repair, succession } =
+        let Damage { description, victims, is_outage, beyond_repair, succession } =
             self.inject(fault).await?;
         let held_until = Instant::now() + hold;
         eprintln!("{:7.1} s  {description}", began_us as f64 / 1e6);

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::network::Degradation;
 use super::victims::names;
-use super::{CALM, Fault, Injury, Nemesis, TAKEOVER_TIMEOUT};
+use super::{CALM, Damage, Fault, Nemesis, TAKEOVER_TIMEOUT};
 
 /// A second crash comes within this long of the first, or of a start, to land in a recovery.
 const RECOVERY_WINDOW: Duration = Duration::from_millis(800);
@@ -18,22 +18,22 @@ const HANDOFFS_DRAIN: Duration = Duration::from_millis(200);
 const MEMBERSHIP_GROUP: &str = "meta";
 
 impl<'a> Nemesis<'a> {
-    pub(super) async fn kill_one(&mut self, role: Role) -> Result<Injury<'a>> {
+    pub(super) async fn kill_one(&mut self, role: Role) -> Result<Damage<'a>> {
         let victim = self.aim(role).await?;
-        Ok(Injury::to(vec![victim], self.kill(&[victim]).await?))
+        Ok(Damage::to(vec![victim], self.kill(&[victim]).await?))
     }
 
-    pub(super) async fn pause_one(&mut self, role: Role) -> Result<Injury<'a>> {
+    pub(super) async fn pause_one(&mut self, role: Role) -> Result<Damage<'a>> {
         let victim = self.aim(role).await?;
         victim.pause()?;
-        Ok(Injury::to(vec![victim], format!("pause {}", victim.name)))
+        Ok(Damage::to(vec![victim], format!("pause {}", victim.name)))
     }
 
     /// A holder that simply wakes hears from the membership service before it can do harm, and the
     /// fence goes untested. This one wakes in silence, runs the requests that have piled up, and
     /// appends them. It then hears first from its journal, unless one node leads both that and the
     /// membership service.
-    pub(super) async fn stale_holder(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn stale_holder(&mut self) -> Result<Damage<'a>> {
         let holder = self.aim(Role::Worker).await?;
         let (network, stores) = (&self.testbed.network, self.testbed.nodes(Role::Store));
         let workers = self.testbed.nodes(Role::Worker);
@@ -60,7 +60,7 @@ impl<'a> Nemesis<'a> {
         }
         let description =
             format!("pause {}, and wake it deaf to the membership service", holder.name);
-        Ok(Injury::to(vec![holder], description))
+        Ok(Damage::to(vec![holder], description))
     }
 
     /// Puts one node of each of the roles `inside` apart from the rest of the roles `outside`.
@@ -68,7 +68,7 @@ impl<'a> Nemesis<'a> {
         &mut self,
         inside: &[Role],
         outside: &[Role],
-    ) -> Result<Injury<'a>> {
+    ) -> Result<Damage<'a>> {
         let mut victims = Vec::new();
         for &role in inside {
             victims.push(self.aim(role).await?);
@@ -82,20 +82,20 @@ impl<'a> Nemesis<'a> {
         }
         let others = if let [role] = outside { format!("{role}s") } else { "the rest".into() };
         let description = format!("cut {} off from {others}", names(&victims));
-        Ok(Injury::to(victims, description))
+        Ok(Damage::to(victims, description))
     }
 
     /// Neither end is a victim: both must go on serving.
-    pub(super) async fn cut_one_link(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn cut_one_link(&mut self) -> Result<Damage<'a>> {
         let holder = self.aim(Role::Worker).await?;
         let others = self.others(Role::Worker, &[holder]);
         let other = others.choose(&mut self.random).unwrap_or(&holder);
         self.testbed.network.cut(&holder.name, &other.name);
         self.testbed.network.cut(&other.name, &holder.name);
-        Ok(Injury::to(Vec::new(), format!("cut the link between {}", names(&[holder, other]))))
+        Ok(Damage::to(Vec::new(), format!("cut the link between {}", names(&[holder, other]))))
     }
 
-    pub(super) async fn cut_one_way(&mut self, role: Role, fault: Fault) -> Result<Injury<'a>> {
+    pub(super) async fn cut_one_way(&mut self, role: Role, fault: Fault) -> Result<Damage<'a>> {
         let victim = self.aim(role).await?;
         let is_deaf = matches!(fault, Fault::DeafWorker | Fault::DeafStoreLeader);
         for other in self.testbed.cluster.nodes() {
@@ -103,45 +103,45 @@ impl<'a> Nemesis<'a> {
             self.testbed.network.cut(&sender.name, &receiver.name);
         }
         let affliction = if is_deaf { "deaf" } else { "mute" };
-        Ok(Injury::to(vec![victim], format!("make {} {affliction}", victim.name)))
+        Ok(Damage::to(vec![victim], format!("make {} {affliction}", victim.name)))
     }
 
-    pub(super) async fn degrade(&mut self, role: Role, how: Degradation) -> Result<Injury<'a>> {
+    pub(super) async fn degrade(&mut self, role: Role, how: Degradation) -> Result<Damage<'a>> {
         let victim = self.aim(role).await?;
         self.testbed.network.degrade(&victim.name, how);
         let how = match how {
             Degradation::Lossy => "lossy",
             Degradation::Slow => "slow",
         };
-        Ok(Injury::to(vec![victim], format!("make the links of {} {how}", victim.name)))
+        Ok(Damage::to(vec![victim], format!("make the links of {} {how}", victim.name)))
     }
 
-    pub(super) async fn kill_all(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn kill_all(&mut self) -> Result<Damage<'a>> {
         let everyone: Vec<_> = self.testbed.cluster.nodes().iter().collect();
         let description = self.kill(&everyone).await?.replace(&names(&everyone), "every node");
         // With no victims to leave out, the waits reported are those of every client.
-        Ok(Injury { description, is_outage: true, ..Injury::default() })
+        Ok(Damage { description, is_outage: true, ..Damage::default() })
     }
 
-    pub(super) async fn crash_in_recovery(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn crash_in_recovery(&mut self) -> Result<Damage<'a>> {
         let (holder, leader) = (self.aim(Role::Worker).await?, self.aim(Role::Store).await?);
         let others = self.others(Role::Worker, &[holder]);
         let other = *others.choose(&mut self.random).context("this fault needs more --workers")?;
         let first = self.kill(&[holder]).await?;
         sleep(RECOVERY_WINDOW.mul_f64(self.random.random())).await;
         let second = self.kill(&[other, leader]).await?;
-        Ok(Injury::to(vec![holder, other, leader], format!("{first}, then {second}")))
+        Ok(Damage::to(vec![holder, other, leader], format!("{first}, then {second}")))
     }
 
-    pub(super) async fn crash_in_restart(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn crash_in_restart(&mut self) -> Result<Damage<'a>> {
         self.kill_all().await?;
         self.testbed.revive(&self.testbed.cluster.nodes().iter().collect::<Vec<_>>()).await?;
         sleep(RECOVERY_WINDOW.mul_f64(self.random.random())).await;
         let again = self.kill_all().await?;
-        Ok(Injury { description: format!("{}, twice", again.description), ..again })
+        Ok(Damage { description: format!("{}, twice", again.description), ..again })
     }
 
-    pub(super) async fn deploy_in_fault(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn deploy_in_fault(&mut self) -> Result<Damage<'a>> {
         let (holder, leader) = (self.aim(Role::Worker).await?, self.aim(Role::Store).await?);
         let others = self.others(Role::Worker, &[holder]);
         let entry = others.choose(&mut self.random).context("this fault needs more --workers")?;
@@ -151,6 +151,6 @@ impl<'a> Nemesis<'a> {
         // A deploy may fail in a fault. Whichever code then runs must keep the promises.
         let deploy = if deployed.is_ok() { "deploy" } else { "fail to deploy" };
         let description = format!("pause {}, {}, {deploy}", holder.name, killed?);
-        Ok(Injury::to(vec![holder, leader], description))
+        Ok(Damage::to(vec![holder, leader], description))
     }
 }

@@ -13,7 +13,7 @@ use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
 use super::victims::names;
-use super::{Injury, Nemesis, RECOVERY_TIMEOUT};
+use super::{Damage, Nemesis, RECOVERY_TIMEOUT};
 
 /// A crash comes within this long of the start of a change, to land in some move.
 const MOVES_WINDOW: Duration = Duration::from_millis(2500);
@@ -23,7 +23,7 @@ const SPREAD_FOR_NODES_MAX: usize = 24;
 
 impl<'a> Nemesis<'a> {
     /// Shrinks the store first, if it has grown before.
-    pub(super) async fn reshape_store(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn reshape_store(&mut self) -> Result<Damage<'a>> {
         let mut steps = Vec::new();
         let founders = usize::from(self.args.stores);
         let mut in_use = self.others(Role::Store, &self.spares);
@@ -45,11 +45,11 @@ impl<'a> Nemesis<'a> {
         let new = std::mem::replace(&mut self.spares[0], old);
         steps.push(self.kill(&[old]).await?);
         self.change_stores("replace", &[old, new]).await?;
-        Ok(Injury::to(vec![old], format!("{}, replace it with {}", steps.join(", "), new.name)))
+        Ok(Damage::to(vec![old], format!("{}, replace it with {}", steps.join(", "), new.name)))
     }
 
     /// The command is killed too, and run again once the nodes are back.
-    pub(super) async fn crash_in_move(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn crash_in_move(&mut self) -> Result<Damage<'a>> {
         let old = self.aim(Role::Store).await?;
         let change = [old, std::mem::replace(&mut self.spares[0], old)];
         let patience = MOVES_WINDOW.mul_f64(self.random.random());
@@ -60,11 +60,11 @@ impl<'a> Nemesis<'a> {
         self.testbed.heal().await?;
         self.change_stores("replace", &change).await?;
         let description = format!("{killed} amid a move between {}", names(&change));
-        Ok(Injury { description, ..Injury::default() })
+        Ok(Damage { description, ..Damage::default() })
     }
 
     /// The holder's tenure is recovered, and so retired, across a handover that is half done.
-    pub(super) async fn crash_in_spread(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn crash_in_spread(&mut self) -> Result<Damage<'a>> {
         self.spread_for = (self.spread_for + 3).min(SPREAD_FOR_NODES_MAX.max(self.spread_for));
         let mut victims = self.some_stores();
         victims.push(self.aim(Role::Worker).await?);
@@ -76,7 +76,7 @@ impl<'a> Nemesis<'a> {
         self.spread().await?;
         let description =
             format!("{killed} amid a spread to {} record groups", 2 * self.spread_for);
-        Ok(Injury { description, ..Injury::default() })
+        Ok(Damage { description, ..Damage::default() })
     }
 
     fn some_stores(&mut self) -> Vec<&'a Node> {
@@ -86,12 +86,12 @@ impl<'a> Nemesis<'a> {
         stores
     }
 
-    pub(super) async fn rolling_restart(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn rolling_restart(&mut self) -> Result<Damage<'a>> {
         for node in self.testbed.cluster.nodes().iter().rev() {
             self.testbed.stop(node).await?;
             self.testbed.heal().await?;
         }
-        Ok(Injury { description: "restart every node in turn".into(), ..Injury::default() })
+        Ok(Damage { description: "restart every node in turn".into(), ..Damage::default() })
     }
 
     async fn change_stores(&self, change: &str, nodes: &[&Node]) -> Result<()> {

@@ -9,7 +9,7 @@ use leaseflow_cluster::{Node, Shard};
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep};
 
-use super::{CALM, Injury, Nemesis};
+use super::{CALM, Damage, Nemesis};
 
 const CANCEL_WAITS: &str =
     "select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'SyncRep'";
@@ -17,22 +17,22 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const START_TIMEOUT: Duration = Duration::from_secs(100);
 
 impl<'a> Nemesis<'a> {
-    pub(super) async fn kill_standby(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn kill_standby(&mut self) -> Result<Damage<'a>> {
         let standby =
             self.any_shard()?.standbys().choose(&mut self.random).context("no standby")?;
         self.testbed.kill(&[standby]).await?;
-        Ok(Injury::to(vec![standby], format!("kill the standby {}", standby.name)))
+        Ok(Damage::to(vec![standby], format!("kill the standby {}", standby.name)))
     }
 
-    pub(super) async fn restart_primary(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn restart_primary(&mut self) -> Result<Damage<'a>> {
         let primary = self.any_shard()?.primary()?;
         self.testbed.kill(&[primary]).await?;
         self.testbed.revive(&[primary]).await?;
-        Ok(Injury::to(vec![primary], format!("restart the primary {}", primary.name)))
+        Ok(Damage::to(vec![primary], format!("restart the primary {}", primary.name)))
     }
 
     /// One standby misses some commits first, so that it matters which is promoted.
-    pub(super) async fn promote_standby(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn promote_standby(&mut self) -> Result<Damage<'a>> {
         let shard = self.any_shard()?;
         let primary = shard.primary()?;
         let laggard = shard.standbys().choose(&mut self.random).context("no standby")?;
@@ -49,7 +49,7 @@ impl<'a> Nemesis<'a> {
     }
 
     /// The primary lives on, and shows commits that the promotion then discards.
-    pub(super) async fn depose_primary(&mut self) -> Result<Injury<'a>> {
+    pub(super) async fn depose_primary(&mut self) -> Result<Damage<'a>> {
         let shard = self.any_shard()?;
         let primary = shard.primary()?;
         shard.detach_standbys().await?;
@@ -68,8 +68,8 @@ impl<'a> Nemesis<'a> {
     }
 }
 
-async fn replace<'a>(shard: Shard<'a>, primary: &'a Node, story: &str) -> Result<Injury<'a>> {
+async fn replace<'a>(shard: Shard<'a>, primary: &'a Node, story: &str) -> Result<Damage<'a>> {
     let heir = shard.fail_over().await?;
-    let injury = Injury::to(vec![primary], format!("{story}, promote {}", heir.name));
-    Ok(Injury { succession: Some((primary, heir)), ..injury })
+    let damage = Damage::to(vec![primary], format!("{story}, promote {}", heir.name));
+    Ok(Damage { succession: Some((primary, heir)), ..damage })
 }

@@ -10,7 +10,7 @@ use leaseflow_cluster::{Node, Role};
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
-use super::{Injury, Nemesis};
+use super::{Damage, Nemesis};
 use crate::workload::HOT_KEYS;
 
 /// A key or a group may be between holders, or between leaders, for a moment.
@@ -60,7 +60,7 @@ impl<'a> Nemesis<'a> {
     }
 }
 
-impl<'a> Injury<'a> {
+impl<'a> Damage<'a> {
     pub(super) fn to(victims: Vec<&'a Node>, description: String) -> Self {
         Self { description, victims, ..Self::default() }
     }

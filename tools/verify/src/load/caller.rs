@@ -12,7 +12,8 @@ use reqwest::StatusCode;
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 
-use crate::history::{Call, Event, Number, Outcome, Purpose, Recorder, Reply, Request, Transport};
+use crate::history::{Call, Event, Outcome, Purpose, Recorder, Reply, Request, Transport};
+use crate::workload::Number;
 
 /// Each takes a socket. Beyond this, calls go by the batched protocol.
 const HTTP_CALLS_PER_WORKER_MAX: usize = 64;

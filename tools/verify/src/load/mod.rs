@@ -1,6 +1,6 @@
-//! The clients: an open loop of errands, the probes between them, and the final reads.
+//! The clients: an open loop of tasks, the probes between them, and the final reads.
 //!
-//! Errands go to every worker alike, however sick, since a paused or cut-off
+//! Tasks go to every worker alike, however sick, since a paused or cut-off
 //! holder can only give a wrong answer if it is asked. Every call is awaited to
 //! its end, so that no request is missing from the history.
 
@@ -24,11 +24,11 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, tim
 pub(crate) use self::bulk::Bulk;
 use self::caller::{Caller, Envelope};
 pub(crate) use self::posts::Posts;
-use crate::history::{Number, Purpose, Recorder, Request};
-use crate::workload::{BANK_COUNT, Errand, HOT_KEYS, Job, Manner, Mix, Step};
+use crate::history::{Purpose, Recorder, Request};
+use crate::workload::{BANK_COUNT, HOT_KEYS, Job, Manner, Mix, Number, Step, Task};
 
-/// Errands under way. At the bound the load waits, and so stops being an open loop.
-const ERRANDS_MAX: u32 = 8192;
+/// Tasks under way. At the bound the load waits, and so stops being an open loop.
+const TASKS_MAX: u32 = 8192;
 /// Longer than a short pause, so that a holder which wakes still has requests to answer.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this, a request with an id is also sent to another worker.
@@ -38,14 +38,14 @@ const RETRY_PAUSE_MIN: Duration = Duration::from_millis(20);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 /// Racing requests start within about one commit of each other.
 const RACE_WINDOW: Duration = Duration::from_millis(8);
-/// A healed cluster that finishes no errand for this long is stuck.
+/// A healed cluster that finishes no task for this long is stuck.
 const STALL_TIMEOUT: Duration = Duration::from_secs(100);
 const LISTS_PER_FINAL_READ: usize = 32;
 const FINAL_CALLS_MAX: usize = 256;
 
 pub(crate) struct Load {
     caller: Caller,
-    errands: Arc<Semaphore>,
+    tasks: Arc<Semaphore>,
     last_number: AtomicU32,
     ids: Mutex<Vec<Number>>,
     has_given_up: AtomicBool,
@@ -59,7 +59,7 @@ impl Load {
     ) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
             caller: Caller::new(urls, credentials, recorder)?,
-            errands: Arc::new(Semaphore::new(ERRANDS_MAX as usize)),
+            tasks: Arc::new(Semaphore::new(TASKS_MAX as usize)),
             last_number: AtomicU32::new(0),
             ids: Mutex::default(),
             has_given_up: AtomicBool::new(false),
@@ -78,15 +78,15 @@ impl Load {
         Ok(())
     }
 
-    /// Starts `rate` errands a second, for as long as it is polled.
+    /// Starts `rate` tasks a second, for as long as it is polled.
     pub(crate) async fn generate(self: &Arc<Self>, mix: &mut Mix, rate: u32) -> ! {
         let mut ticks = interval(Duration::from_secs(1) / rate);
         // Catching up after the bound was reached would add an overload to the fault.
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             ticks.tick().await;
-            let (load, errand) = (self.clone(), mix.next_errand());
-            self.start(async move { load.perform(errand).await }).await;
+            let (load, task) = (self.clone(), mix.next_task());
+            self.start(async move { load.perform(task).await }).await;
         }
     }
 
@@ -98,13 +98,13 @@ impl Load {
         timeout(patience, async { self.start(probe).await.await }).await.is_ok()
     }
 
-    /// Waits for every errand. Fails if they stopped finishing, and were given up.
+    /// Waits for every task. Fails if they stopped finishing, and were given up.
     pub(crate) async fn drain(&self) -> Result<()> {
-        let mut free = self.errands.available_permits();
+        let mut free = self.tasks.available_permits();
         let mut progress = Instant::now();
-        while free < ERRANDS_MAX as usize {
+        while free < TASKS_MAX as usize {
             sleep(RETRY_PAUSE_MIN).await;
-            if std::mem::replace(&mut free, self.errands.available_permits()) != free {
+            if std::mem::replace(&mut free, self.tasks.available_permits()) != free {
                 progress = Instant::now();
             } else if progress.elapsed() > STALL_TIMEOUT {
                 self.give_up();
@@ -157,15 +157,15 @@ impl Load {
         self.has_given_up.load(Ordering::Relaxed)
     }
 
-    async fn start(&self, errand: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
-        let permit = self.errands.clone().acquire_owned().await.expect("it is never closed");
+    async fn start(&self, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+        let permit = self.tasks.clone().acquire_owned().await.expect("it is never closed");
         tokio::spawn(async move {
-            errand.await;
+            task.await;
             drop(permit);
         })
     }
 
-    async fn perform(&self, Errand { worker, manner }: Errand) {
+    async fn perform(&self, Task { worker, manner }: Task) {
         let first = self.envelope(Purpose::Shared, worker);
         let (id, elsewhere) = (first.number, self.at_another_worker(first));
         match manner {

@@ -13,7 +13,8 @@ use anyhow::{Result, ensure};
 pub use self::waits::Impact;
 use self::waits::{Stretch, Waits};
 use crate::check::{Checker, Findings, Promise};
-use crate::history::{self, Call, Event, Number, Outcome, Reply};
+use crate::history::{self, Call, Event, Outcome, Reply};
+use crate::workload::Number;
 
 const TIMELINE_ROWS_MAX: u64 = 60;
 /// The history has the rest, under the same job numbers.

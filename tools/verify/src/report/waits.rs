@@ -6,7 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::history::{Call, Episode, Number, Outcome, Purpose, Reply, Request};
+use crate::history::{Call, Episode, Outcome, Purpose, Reply, Request};
+use crate::workload::Number;
 
 /// A job that waited this long was part of a backlog.
 const SLOW_US: u64 = 250_000;

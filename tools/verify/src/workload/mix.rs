@@ -22,7 +22,7 @@ const YOUNG_COLD_KEY_COUNT: u32 = 32;
 const TOP_UP: i64 = 12_000;
 
 /// Something for one client to do.
-pub(crate) struct Errand {
+pub(crate) struct Task {
     /// Where it is sent first.
     pub worker: usize,
     pub manner: Manner,
@@ -54,16 +54,16 @@ pub(crate) enum Manner {
 pub(crate) struct Mix {
     random: StdRng,
     worker_count: usize,
-    errand_count: u32,
+    task_count: u32,
 }
 
 impl Mix {
     pub(crate) fn new(seed: u64, worker_count: usize) -> Self {
-        Self { random: StdRng::seed_from_u64(seed), worker_count, errand_count: 0 }
+        Self { random: StdRng::seed_from_u64(seed), worker_count, task_count: 0 }
     }
 
-    pub(crate) fn next_errand(&mut self) -> Errand {
-        self.errand_count += 1;
+    pub(crate) fn next_task(&mut self) -> Task {
+        self.task_count += 1;
         let worker = self.random.random_range(0..self.worker_count);
         let manner = match self.random.random_range(0..100) {
             0..10 => Manner::Get(self.shared_key()),
@@ -82,7 +82,7 @@ impl Mix {
             93..97 => Manner::Watched(self.write()),
             _ => Manner::Contested(self.write(), self.write()),
         };
-        Errand { worker, manner }
+        Task { worker, manner }
     }
 
     /// Every list that a job so far may have touched.
@@ -177,7 +177,7 @@ impl Mix {
     }
 
     fn cold_key_count(&self) -> u32 {
-        YOUNG_COLD_KEY_COUNT + self.errand_count / JOBS_PER_NEW_COLD_KEY
+        YOUNG_COLD_KEY_COUNT + self.task_count / JOBS_PER_NEW_COLD_KEY
     }
 
     fn key(&mut self, family: &str, count: u32) -> String {

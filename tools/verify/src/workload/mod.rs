@@ -8,8 +8,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::mix::{Errand, Manner, Mix};
-use crate::history::Number;
+/// Numbers jobs from 1. It is what a job appends to lists, and the id that it is sent under.
+pub(crate) type Number = u32;
+
+pub(crate) use self::mix::{Manner, Mix, Task};
 
 pub(crate) const SOURCE: &str = include_str!("workflows.ts");
 
@@ -129,7 +131,7 @@ pub(crate) struct Testimony {
     pub number: Number,
     /// Each list as it was before the job touched it.
     #[serde(default)]
-    pub lists: BTreeMap<String, Glimpse>,
+    pub lists: BTreeMap<String, ListTail>,
     /// Cents added to each account.
     #[serde(default)]
     pub changes: BTreeMap<String, i32>,
@@ -149,7 +151,7 @@ pub(crate) struct Count {
 
 /// The end of a list.
 #[derive(Debug, Default, Deserialize)]
-pub(crate) struct Glimpse {
+pub(crate) struct ListTail {
     pub length: u32,
     pub tail: Vec<Number>,
     /// How often the job then appended to it.
