@@ -132,6 +132,49 @@ and 59, 36 and 37 after, and 168, 157 and 172 µs of the workers' CPU a ride aga
 A second hiccup of 0.4 s had been seen when a cut between workers healed. It did not come in 17 such cuts
 at 1,000 and 2,000 jobs a second, so we do not know that we have cured it.
 
+## Hundreds of workers: a key on tour never became hot
+
+With 300 workers on separate machines, `verify`'s jobs made 710,000 lease requests a second, 89% of them redirected, and 1,000 runs.
+We reproduced it with real engines in virtual time, in a throwaway program: `verify`'s mix and a dozen other workloads, with fixed delays
+and a cost for each event. With appends of 24 ms, its first second had 110,000 requests, 81% of them redirected, for 3,000 runs.
+
+**A key was hot only once it had been used eight times, or eight jobs waited for it at one worker.** Among hundreds, each worker has one or two
+of the jobs. So the key went to each in turn, with the queue of requests riding on its grant, and was used about once for each append. All
+who were not in that queue chased it, a step behind. The slower the store, the longer it stayed cold. A spike on new keys is the same thing in small.
+
+The cure is that [waiting counts](../crates/engine/src/leases/contention.rs). A key that two other workers wait for is hot at once, with the weight that
+it would have if each had used it. So it stays, and they send their jobs. Such weights are often equal, and then two workers swapped keys for ever, so
+a tie goes to the older tenure. There is no new message.
+
+Each figure is the geometric mean of three seeds, over 4 s from a cold start. The network's delays are in proportion to an append's.
+
+| Workload | Workers | Append, ms | p99 before, ms | After | Lease requests a job, before | After |
+|---|---|---|---|---|---|---|
+| `verify`'s mix | 300 | 24 | 3,834 | 1,131 | 8.2 | 2.6 |
+| The same | 300 | 3.6 | 137 | 32 | 2.0 | 1.6 |
+| Eight keys of 64 | 300 | 12 | 2,726 | 626 | 32 | 1.3 |
+| Spikes of orders on ten new keys | 16 | 1.2 | 27 | 6 | | |
+| The same | 100 | 3.6 | 240 | 43 | | |
+| Up to six of 48 keys, some undeclared | 64 | 3.6 | 256 | 28 | 0.9 | 0.3 |
+| 32 separate banks of eight accounts | 64 | 3.6 | 105 | 24 | 1.1 | 0.6 |
+| Ticket numbers | 64 | 3.6 | 69 | 14 | | |
+| A warehouse for each worker, 15% of orders using two | 32 | 3.6 | 65 | 76 | 0.3 | 0.4 |
+| Rides, with or without a hot promo | 40, 8 | 1.2 | 6, 3 | 6, 3 | | |
+
+We expected to replace escalation too, and tried that on top. These are p99s in ms, from two or three seeds:
+
+| | `verify`'s mix, 24 ms | Eight of 64 | Warehouses |
+|---|---|---|---|
+| Waiting counts, from three workers, with no rule for ties | 724 | 1,417 | 92 |
+| From two | 1,156 | 624 | 86 |
+| **And ties go to the older** | 667 | 500 | 60 |
+| No escalation: a key that is given away takes its taker's weight, and a job asks after three hops | 4,106 | 193 | 872 |
+| The same, and a job that has lost keys twice keeps what it borrows | 2,108 | 235 | 92 |
+| Escalation after six detours, not four | 1,398 | 1,053 | 219 |
+
+Weights that spread like labels gather one clique fastest. But loans that thrash are ended only by escalation, so that stays. The first column
+varies by a factor of two between builds that hardly differ. Nothing bounds a chain of redirects, which is short once keys stay.
+
 ## What is left
 
 - Work that is all entangled runs at one worker, so one worker's speed is its limit.

@@ -224,8 +224,10 @@ impl Leases {
         } else {
             cx.placement.handle_hint(entry.key.clone(), holder, weight, cx.now_ms);
         }
-        let travels =
-            |hottest: Weight| hottest < weight && hottest.is_escalated() == weight.is_escalated();
+        let travels = |hottest: Weight| {
+            weight.beats(holder, hottest, cx.tenure)
+                && hottest.is_escalated() == weight.is_escalated()
+        };
         let waiting = entry.users().filter(|user| user.awaiting).map(|user| user.job);
         for job in waiting.filter(|job| travels(self.jobs[*job].hottest)).collect::<Vec<_>>() {
             self.let_go(job);

@@ -129,17 +129,14 @@ impl Leases {
         cx.view.member(worker).map(Owner::from)
     }
 
-    /// Tells placement of a job that has run. An id is used once, so it teaches nothing. Of a
-    /// queue's keys only the index has a home, and the rest come to the work.
+    /// Tells placement of a job that has run.
     pub(crate) fn record_uses(&mut self, cx: &mut Context, job: JobId, task: &Task) {
         let request = &self.jobs[job];
         for (need, role) in
             request.needs.iter().zip(Role::all(task.submission.workflow, request.needs.len()))
         {
             let entry = &mut self.cache[need.slot];
-            if entry.key.space() == Space::Id
-                || entry.key.space() == Space::Queue && !queues::is_index(&entry.key)
-            {
+            if !entry.can_be_hot() {
                 continue;
             }
             entry.heat.add(1.0, cx.now_ms);

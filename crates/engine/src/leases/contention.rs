@@ -1,4 +1,8 @@
-//! Who gets a key that jobs at two workers want. Placement decides, with two exceptions.
+//! Who gets a key that jobs at two workers want. Placement decides, with three exceptions.
+//!
+//! **A key that is queued for is hot.** Placement counts uses, but a key that goes to each waiting
+//! worker in turn is used only once for each append, however many want it. It would never count as
+//! hot, and all the others would chase it. So waiting counts too: the key stays, and the work comes.
 //!
 //! **A key stays with its backlog.** While it is away, all that wait for it stand still. So it does
 //! not leave a backlog for work that could as well come to it.
@@ -21,6 +25,10 @@ use crate::ids::{JobId, Slot};
 use crate::message::LeaseRequest;
 use crate::placement::{Disposition, HotKeyTag, Weight};
 
+/// A key is hot, whatever its history, once this many local jobs wait for it,
+const WAITING_JOBS_MIN: usize = 8;
+/// or this many other workers.
+const WAITING_WORKERS_MIN: usize = 2;
 /// Counts of uses lag behind a backlog. It gives way only to a key with this many times the weight.
 const WEIGHT_FACTOR: u64 = 4;
 
@@ -30,6 +38,17 @@ fn backlog_jobs_min(cx: &Context) -> usize {
 }
 
 impl Leases {
+    /// Tells placement of the queue for a held key, if there is one.
+    pub(super) fn count_waiters(&self, cx: &mut Context, slot: Slot) {
+        let entry = &self.cache[slot];
+        let workers = entry.requests().len();
+        let is_queued_for =
+            entry.user_count() >= WAITING_JOBS_MIN || workers >= WAITING_WORKERS_MIN;
+        if is_queued_for && entry.is_at_home() && entry.can_be_hot() {
+            cx.placement.record_waiters(&entry.key, workers, cx.now_ms);
+        }
+    }
+
     /// What to do about a lease request for a held key.
     pub(super) fn decide(&self, cx: &Context, slot: Slot, request: &LeaseRequest) -> Disposition {
         let entry = &self.cache[slot];

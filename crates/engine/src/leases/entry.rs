@@ -11,6 +11,7 @@ use crate::heat::Heat;
 use crate::ids::{Attempt, JobId};
 use crate::message::LeaseRequest;
 use crate::placement::{HotKeyTag, Role, Terms};
+use crate::queues;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lease {
@@ -160,6 +161,15 @@ impl Entry {
     /// Whether it is held, and placement has a say in where it belongs.
     pub(super) fn is_at_home(&self) -> bool {
         self.lease == Lease::Held && !self.is_borrowed() && self.key.space() != Space::Escrow
+    }
+
+    /// An id is used once. Of a queue's keys only the index has a home, and the rest come to the work.
+    pub(super) fn can_be_hot(&self) -> bool {
+        match self.key.space() {
+            Space::Id => false,
+            Space::Queue => queues::is_index(&self.key),
+            Space::User | Space::Escrow => true,
+        }
     }
 
     pub(super) fn is_borrowed(&self) -> bool {

@@ -24,8 +24,6 @@ use crate::message::{Grant, LeaseReply, LeaseRequest, Message};
 use crate::placement::{Disposition, Reason, Terms, Weight};
 use crate::stats::Counter;
 
-/// A key that this many local jobs need is hot, whatever its history.
-const CROWD_JOBS_MIN: usize = 8;
 /// About how long a release takes to reach its record under load.
 const KEPT_MS_MIN: u32 = 50;
 
@@ -60,13 +58,10 @@ impl Leases {
 
     /// Answers the requests for a held key, as far as local jobs allow.
     pub(super) fn serve_requests(&mut self, cx: &mut Context, slot: Slot) {
-        let entry = &self.cache[slot];
-        if entry.requests().is_empty() {
+        if self.cache[slot].requests().is_empty() {
             return;
         }
-        if entry.user_count() >= CROWD_JOBS_MIN && entry.is_at_home() {
-            cx.placement.record_crowd(&entry.key, cx.now_ms);
-        }
+        self.count_waiters(cx, slot);
         self.count_sharers(cx, slot);
         let mut requests = mem::take(&mut self.cache[slot].contention_mut().requests).into_iter();
         let mut waiting = Vec::new();

@@ -111,18 +111,26 @@ impl Placement {
         (weight > Weight::COLD).then(|| HottestKey { key: key.clone(), home, weight })
     }
 
-    /// Notes that a crowd of workflows waits for a held key, which may not have been used yet.
-    pub(crate) fn record_crowd(&mut self, key: &Key, now_ms: u64) {
+    /// Starts keeping counts for a held key, which may not have been used yet.
+    fn make_hot(&mut self, key: &Key, now_ms: u64) -> Option<&mut Usage> {
         if !self.residents.contains_key(key) {
             self.settle_in(key, Usage::new(self.tenure), Reason::BecameHot, now_ms);
+        }
+        self.residents.get_mut(key).map(|resident| &mut resident.usage)
+    }
+
+    /// Notes that there is a queue for a held key, with so many other workers in it.
+    pub(crate) fn record_waiters(&mut self, key: &Key, workers: usize, now_ms: u64) {
+        if let Some(usage) = self.make_hot(key, now_ms) {
+            usage.record_waiters(workers);
         }
     }
 
     /// Notes that a held key has read leases out. It may have no other use here.
     pub(crate) fn record_sharers(&mut self, key: &Key, sharers: usize, now_ms: u64) {
-        self.record_crowd(key, now_ms);
-        if let Some(resident) = self.residents.get_mut(key) {
-            resident.usage.record_sharers(self.tenure, sharers);
+        let tenure = self.tenure;
+        if let Some(usage) = self.make_hot(key, now_ms) {
+            usage.record_sharers(tenure, sharers);
         }
     }
 
@@ -258,7 +266,7 @@ impl Placement {
             Disposition::ReadLease
         } else if *invited == Some(asker) {
             Disposition::Move
-        } else if usage.weight() > terms.hottest {
+        } else if usage.weight().beats(self.tenure, terms.hottest, asker) {
             Disposition::Stay(usage.weight())
         } else if usage.is_worth_returning(self.tenure) || usage.is_split() {
             Disposition::Lend

@@ -45,6 +45,12 @@ impl Weight {
         self > Self::COLD && self.strength <= KEY_STRENGTH_MAX
     }
 
+    /// Whether a key of this weight at `holder` draws work from one of `other` at `rival`. A tie
+    /// between hot keys goes to the older tenure, or the two workers would swap them for ever.
+    pub(crate) fn beats(self, holder: Tenure, other: Self, rival: Tenure) -> bool {
+        self > other || self == other && self.is_of_hot_key() && holder < rival
+    }
+
     pub(crate) fn times(self, factor: u64) -> Self {
         Self { strength: self.strength.saturating_mul(factor).min(KEY_STRENGTH_MAX), ..self }
     }
@@ -92,8 +98,9 @@ pub(crate) struct Usage {
     /// How many uses it takes to make up for its writes, if it is to be shared.
     write_cost: f32,
     loans: f32,
-    /// Its weight at a holder that failed, which stands in until the counts have caught up.
-    inherited: f32,
+    /// Stands in for its weight until the counts have caught up: what that was at a holder that
+    /// failed, or what it will be once those who wait have used it.
+    expected: f32,
     /// Workflows have added to it or taken from it.
     is_counter: bool,
     /// It is a split counter, which most of its users no longer need.
@@ -111,14 +118,20 @@ impl Usage {
             as_hottest: 0.0,
             write_cost: 0.0,
             loans: 0.0,
-            inherited: 0.0,
+            expected: 0.0,
             is_counter: false,
             is_split: false,
         }
     }
 
     pub(super) fn inheriting(self, weight: Weight) -> Self {
-        Self { inherited: weight.strength as f32, ..self }
+        Self { expected: weight.strength as f32, ..self }
+    }
+
+    /// As if the holder and each of `workers` had used it once. These are not counted as uses,
+    /// since nothing shows yet whether they are reads.
+    pub(super) fn record_waiters(&mut self, workers: usize) {
+        self.expected = self.expected.max((1.0 + workers as f32).powi(3));
     }
 
     pub(super) fn record_use(&mut self, entry: Tenure, hottest: Weight) {
@@ -173,7 +186,7 @@ impl Usage {
         self.uses = self.by_entry.iter().map(|(_, count)| count).sum();
         self.squares = self.by_entry.iter().map(|(_, count)| count * count).sum();
         for count in
-            [&mut self.as_hottest, &mut self.write_cost, &mut self.loans, &mut self.inherited]
+            [&mut self.as_hottest, &mut self.write_cost, &mut self.loans, &mut self.expected]
         {
             *count *= factor;
         }
@@ -199,7 +212,7 @@ impl Usage {
         if self.is_read_mostly() {
             return Weight::COLD;
         }
-        let strength = (self.uses * self.spread().powi(2)).max(self.inherited) as u64;
+        let strength = (self.uses * self.spread().powi(2)).max(self.expected) as u64;
         Weight { strength: strength.clamp(2, KEY_STRENGTH_MAX), is_counter: self.is_counter }
     }
 

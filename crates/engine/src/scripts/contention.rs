@@ -63,3 +63,14 @@ fn the_asks_that_ride_on_a_grant_are_answered_even_if_the_grant_is_too_late() {
     world.release(B, Kind::Grant);
     assert_eq!(world.result(second), [4]);
 }
+
+#[test]
+fn a_key_that_workers_queue_for_stays_though_it_has_hardly_been_used() {
+    let mut world = World::new();
+    world.place(A, "x");
+    world.hold(A, Kind::Results);
+    let adds = [A, B, C].map(|worker| world.start(worker, "add", &["x"]));
+    world.release(A, Kind::Results);
+    assert_eq!(adds.map(|add| world.result(add)[0]), [2, 3, 4]);
+    assert_eq!(world.count(Counter::Handoffs), 0);
+}
