@@ -87,3 +87,9 @@ of full length step down from their rate until one holds, and then narrow the ga
 - During a serializable run, both standbys showed as `quorum`, and predicate locks were held.
 
 These three were checked by hand. `make test` runs all five systems for two seconds each.
+
+## A forward that is lost in a broken link
+
+A request with no id cannot be sent twice, so one whose forward was lost used to wait out its whole timeout. It is now answered `unknown` as soon
+as the link is known to be broken, which is when a ping is answered only through a third worker. One that has an id is sent again then. A forward
+that took the detour is given a second, since its answer may yet have taken the broken link. Mere silence is not enough: a worker that is only paused would still run it.

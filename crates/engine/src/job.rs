@@ -44,8 +44,8 @@ pub(crate) struct Job {
 pub(crate) enum Phase {
     /// It waits for admission to start it, and has no keys.
     Queued,
-    /// Another worker is running it.
-    Forwarded { to: Tenure, sent_ms: u64 },
+    /// Another worker is running it. If `is_relayed`, it went round a broken link.
+    Forwarded { to: Tenure, sent_ms: u64, is_relayed: bool },
     /// It is gathering its keys, or has them. The lease table knows which.
     Started,
     /// It has run, and its answer waits for the journal (rule 2).

@@ -149,9 +149,12 @@ impl Coordinator {
 
     fn review_forward(&mut self, id: JobId) {
         let (job, cx) = (&mut self.jobs[id], &mut self.cx);
-        let Phase::Forwarded { to, sent_ms } = job.phase else { return };
+        let Phase::Forwarded { to, sent_ms, is_relayed } = job.phase else { return };
         let has_ended = cx.view.has_ended(to);
-        if !has_ended && cx.now_ms < sent_ms + FORWARD_TIMEOUTS * cx.config.peer_timeout_ms {
+        let is_late = cx.now_ms >= sent_ms + FORWARD_TIMEOUTS * cx.config.peer_timeout_ms;
+        // Even on a detour its answer may have taken the broken link, which the other end finds later.
+        let is_lost = if is_relayed { is_late } else { cx.peers.is_relayed(to) };
+        if !has_ended && !is_late && !is_lost {
             return;
         }
         if job.task.submission.operation.is_repeatable() {
@@ -161,6 +164,8 @@ impl Coordinator {
             if has_ended || cx.peers.is_silent(to) { self.route(id) } else { self.forward(id, to) }
         } else if has_ended {
             self.give_up(id, Code::Unavailable, "the worker that was running it failed");
+        } else if is_lost {
+            self.give_up(id, Code::Unavailable, "the link to the worker that was running it broke");
         }
     }
 

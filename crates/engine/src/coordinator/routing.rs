@@ -237,7 +237,9 @@ impl Coordinator {
     pub(super) fn forward(&mut self, id: JobId, to: Tenure) {
         self.leases.let_go(id);
         let (job, cx) = (&mut self.jobs[id], &mut self.cx);
-        (job.phase, job.has_turn) = (Phase::Forwarded { to, sent_ms: cx.now_ms }, false);
+        job.phase =
+            Phase::Forwarded { to, sent_ms: cx.now_ms, is_relayed: cx.peers.is_relayed(to) };
+        job.has_turn = false;
         self.admission.wait(&mut job.place);
         let task = Task { hops: job.task.hops.saturating_add(1), ..job.task.clone() };
         let timeout_ms = job.deadline_ms.saturating_sub(cx.now_ms) as u32;

@@ -71,6 +71,11 @@ impl Peers {
         self.reach.relay_to(tenure).is_none() && self.reach.silent().any(|silent| silent == tenure)
     }
 
+    /// Whether the link to `tenure` is broken, so that messages go through a third.
+    pub(crate) fn is_relayed(&self, tenure: Tenure) -> bool {
+        self.reach.relay_to(tenure).is_some()
+    }
+
     /// The names of the workers that answer only through a third.
     pub(crate) fn broken_links(&self, view: &View) -> Vec<String> {
         self.reach.relayed().map(|tenure| name_of(tenure, view).to_owned()).collect()

@@ -1,5 +1,7 @@
 //! Work and leases get round a broken link between two workers.
 
+use leaseflow_protocol::request::Answer;
+
 use super::world::World;
 use super::{A, B, C};
 use crate::Counter;
@@ -41,4 +43,19 @@ fn work_for_a_worker_that_is_only_slow_is_not_sent_through_others() {
     assert_eq!(world.count(Counter::Relayed), relayed);
     world.resume(A);
     assert_eq!(world.run(C, "read", &["hot"]), [23]);
+}
+
+#[test]
+fn a_forward_that_is_lost_in_a_broken_link_does_not_wait_out_its_time() {
+    for (link, count) in [((B, A), 201), ((A, B), 202)] {
+        let mut world = World::with(|config| config.rebalances = false);
+        (0..199).for_each(|_| drop(world.run(A, "add", &["hot"])));
+        world.run(B, "add", &["hot"]);
+        world.broken_links = vec![link];
+        let without_id = world.start(B, "add", &["hot"]);
+        let with_id = world.submit(B, "add", &["hot"], Some("id"));
+        world.wait(1500);
+        assert!(matches!(world.answer(without_id), Some(Answer::Unknown(_))));
+        assert_eq!(world.result(with_id), [count]);
+    }
 }
