@@ -209,14 +209,16 @@ At 7a7a810, seeds 8,000,000 to 8,099,999 took 16 minutes, and about 150 ms of CP
 
 - 8010247 and 8019160 had a cut with no timers. That was the simulator's own reader: a backup that was planned before there were
   queues, and began after, never scanned them. Both pass now.
-- 8010135 is the first item below.
+- 8010135 had a table of grants with room for 15. We blamed the order in which a full table is shared out, but it was the pace: a leader
+  persisted a sixteenth of its table for each round trip of the log, which there was one grant. It now persists half, and at most the 4 MiB
+  that a real table always had. With only that change the seed passes at both commits where it failed, with under a quarter of the refused claims.
+
+7111986, of an earlier hunt, was the write-back interval again. Its trace has one burst every 500 ms, and it passes with that fix alone.
 
 ## Still open
 
-- **A full table of grants is shared out by luck.** In 8010135 it has room for 15, and hundreds of jobs with ticket numbers claim
-  again after each pause. So a job seldom gets all of its keys together, and the burst outlasts the patience. A real table has 64 MiB.
-- Before events were added, 7112559 had a job wait out its 10 s in admission, at an overloaded worker with a window of three.
-  It passes now, but we did not find the cause.
+- In 7112559, at 1f36751, a job waited out its 10 s in admission. The worker's window was three, it finished about 40 jobs a second, and each of
+  several flows may always queue 64. That seems to be the next item. It passes now, but nothing was aimed at it.
 - A pace is known only once jobs have ended, so a burst that comes sooner is admitted unjudged. 61395 seems to be that: batches
   of one, about 125 answers a second, and some 1,400 requests let in within two seconds. It passes now, but nothing was aimed at it.
 - A ticket's key that many jobs keep as a spare can become hot, and anchor them. We saw that in 128957, and left it.

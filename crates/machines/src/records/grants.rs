@@ -25,6 +25,9 @@ use serde::{Deserialize, Serialize};
 use super::{Directive, Epoch, Records};
 use crate::Sink;
 
+/// In one entry of the log. Each takes a round trip, so this sets the pace of a full table.
+const PERSISTED_BYTES_MAX: usize = 4 << 20;
+
 /// None of these affects what is correct.
 #[derive(Clone, Copy, Debug)]
 pub struct GrantLimits {
@@ -312,7 +315,7 @@ impl Grants {
 
     fn overdue(&self, now_ms: u64) -> Vec<AfterImage> {
         let is_due = |grant: &Grant| now_ms >= grant.granted_ms + self.limits.persist_after_ms;
-        let mut room_bytes = self.limits.bytes_max / 16 + 1;
+        let mut room_bytes = (self.limits.bytes_max / 2 + 1).min(PERSISTED_BYTES_MAX);
         let due = self.queue.iter().flatten().take_while(|grant| {
             let has_room = room_bytes > 0;
             room_bytes = room_bytes.saturating_sub(SLOT_BYTES + contents_bytes(&grant.image));
