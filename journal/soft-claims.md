@@ -60,3 +60,14 @@ Each of these took out a mechanism, or closed a hole.
 
 After 250 ms without its quorum, openraft turns writes down with no election. We used to drop them, which closed every connection and spoiled every
 forecast. The proposer now waits for the quorum before it proposes, and grants do not need one.
+
+## A slow new leader fenced healthy workers
+
+When a store leader was killed under load at 300 workers, eight healthy ones were fenced as `Awaited`. A replay shared its worker's connection
+with the write-backs that had piled up during the election, and then the leader's one queue with everybody's. So the grace period
+lasted as long as that backlog, and the last in line looked like stragglers.
+
+A replay now has a connection and a queue of its own, which the proposer empties first. And a straggler's time starts over whenever
+another replay is applied, since a leader that is still working through them says nothing about those that it has not reached. The clock alone would
+have stopped the fencing, but left the group granting nothing behind its backlog. A script in the store's simulation has a backlog of 40 MB, and fails
+if the queues are one. We have not repeated the run at 300 workers.

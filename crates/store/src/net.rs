@@ -111,10 +111,18 @@ pub(crate) enum Service {
 /// What a client sends to a leader, to be logged.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Call {
-    /// A write-back or a trim. So the leader knows, without decoding it, that it can wait and
-    /// depends on no grant.
-    pub is_cleanup: bool,
+    pub priority: Priority,
     pub order: Value,
+}
+
+/// What a leader must know of a call without decoding it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Priority {
+    /// A replay of grants, which the whole group is waiting for.
+    Replay,
+    Usual,
+    /// A write-back or a trim, which can wait and depends on no grant.
+    Cleanup,
 }
 
 /// What a leader sends back.

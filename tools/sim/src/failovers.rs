@@ -88,6 +88,7 @@ impl World {
             grants: Grants::new(records, *limits),
             is_keeping_up: false,
             stragglers_since_us: now_us,
+            awaited_count: 0,
             transfer_by_us: None,
         });
         self.announce_epoch(shard);

@@ -4,6 +4,7 @@
 //! and is then applied. How leaders come and go is in `failovers`.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::mem;
 
 use leaseflow_machines::{
     Claim, Directive, Epoch, GrantLimits, Grants, MemoryTable, Records, Sink, SoftAnswer, SoftReply,
@@ -41,8 +42,9 @@ pub(crate) struct Group {
 pub(crate) struct Leader {
     pub(crate) grants: Grants,
     pub(crate) is_keeping_up: bool,
-    /// Since when fewer than half of its clients have been awaited.
+    /// Since when fewer than half of its clients have been awaited, and none has concluded.
     pub(crate) stragglers_since_us: u64,
+    pub(crate) awaited_count: usize,
     /// It hands over at this time, if it has not been drained before.
     pub(crate) transfer_by_us: Option<u64>,
 }
@@ -268,7 +270,8 @@ impl World {
         if awaited.is_empty() {
             return Ok(());
         }
-        if awaited.len() > records.registered().len() {
+        let has_shrunk = mem::replace(&mut leader.awaited_count, awaited.len()) > awaited.len();
+        if has_shrunk || awaited.len() > records.registered().len() {
             leader.stragglers_since_us = now_us;
         }
         let waited_ms = (now_us - leader.stragglers_since_us) / MS;

@@ -95,15 +95,20 @@ impl Router {
 }
 
 /// Replays what was kept for `group`, until the latest epoch has been told that that is all.
+///
+/// It has a connection of its own, since the usual one may have a long backlog for a new leader.
 pub(super) async fn replay(router: Weak<Router>, group: Group) -> Option<()> {
+    let lane = router.upgrade()?.open_lane(group);
     loop {
         let replay = router.upgrade()?.links.poll_replay(group, REPLAY_BYTES_MAX)?;
         let order = Order::Replay(replay.clone());
         loop {
-            let sent = router.upgrade()?.ask(group, &order);
-            if sent.await == Ok(Outcome::Reply(Reply::Done)) {
+            if let Ok(sent) = lane.call(&order)
+                && sent.await == Ok(Outcome::Reply(Reply::Done))
+            {
                 break;
             }
+            router.upgrade()?;
             sleep(PAUSE_MAX).await;
         }
         router.upgrade()?.links.handle_replayed(group, &replay);

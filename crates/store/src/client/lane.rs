@@ -22,7 +22,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, sleep};
 use super::search::{Leader, Search};
 use crate::consensus::{decode, encode, request_bytes};
 use crate::directory::Directory;
-use crate::net::{self, Connection, MESSAGE_BYTES_MAX, Response, Writer};
+use crate::net::{self, Connection, MESSAGE_BYTES_MAX, Priority, Response, Writer};
 use crate::order::{Answer, Order, Outcome};
 use crate::shape::Group;
 
@@ -79,14 +79,15 @@ impl Lane {
         let room = room.map_err(|_| Unavailable(format!("too much is queued for {group}")))?;
         let (answer, answered) = oneshot::channel();
         let deadline = Instant::now() + CALL_TIMEOUT;
-        let is_cleanup = matches!(
-            order,
+        let priority = match order {
+            Order::Replay(_) => Priority::Replay,
             Order::Serve(
                 Request::Records(_, RecordRequest::WriteBack(_))
-                    | Request::Journal(_, JournalRequest::Trim { .. })
-            )
-        );
-        let call = net::Call { is_cleanup, order: request };
+                | Request::Journal(_, JournalRequest::Trim { .. }),
+            ) => Priority::Cleanup,
+            _ => Priority::Usual,
+        };
+        let call = net::Call { priority, order: request };
         let request = Arc::new(Queued { call, _room: room });
         self.calls.send(Call { request, deadline, answer }).ok();
         Ok(Box::pin(async move {

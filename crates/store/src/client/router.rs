@@ -58,12 +58,15 @@ impl Router {
         if !self.directory.groups().contains(&group) {
             return future::err(Unavailable(format!("this store has no group {group}"))).boxed();
         }
-        let _within = self.runtime.enter();
-        let open = || Lane::new(&self.directory, self.search.clone(), group);
         let mut lanes = self.lanes.write().expect("nothing panics while it holds the lanes");
-        lanes.entry(group).or_insert_with(open);
+        lanes.entry(group).or_insert_with(|| self.open_lane(group));
         drop(lanes);
         self.ask(group, order)
+    }
+
+    pub(super) fn open_lane(&self, group: Group) -> Lane {
+        let _within = self.runtime.enter();
+        Lane::new(&self.directory, self.search.clone(), group)
     }
 
     /// Says whether it was news.

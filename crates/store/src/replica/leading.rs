@@ -4,8 +4,8 @@
 //! of the epoch, logs its table's upkeep, and tells the membership service whom it awaits.
 
 use std::convert::Infallible;
-use std::io;
 use std::time::Duration;
+use std::{io, mem};
 
 use leaseflow_machines::{Directive, Epoch, GrantLimits};
 use leaseflow_protocol::Tenure;
@@ -101,13 +101,14 @@ impl Replica {
                 (awaited.len() > records.registered().len(), awaited)
             })
         };
-        let (mut client, mut stragglers_since) = (None, Instant::now());
+        let (mut client, mut stragglers_since, mut count) = (None, Instant::now(), 0);
         loop {
             sleep(REPORT_INTERVAL).await;
             let Some((is_most, tenures)) = awaited().filter(|(_, all)| !all.is_empty()) else {
                 return;
             };
-            if is_most {
+            // While replays keep being applied, the rest may only be waiting their turn here.
+            if mem::replace(&mut count, tenures.len()) > tenures.len() || is_most {
                 stragglers_since = Instant::now();
             }
             let waited_ms = stragglers_since.elapsed().as_millis() as u64;

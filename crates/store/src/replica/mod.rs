@@ -21,10 +21,10 @@ use std::time::Duration;
 use leaseflow_machines::{Claim, SoftAnswer};
 use openraft::StorageHelper;
 use openraft::raft::VoteRequest;
-use tokio::sync::{Notify, OnceCell, Semaphore, mpsc, watch};
+use tokio::sync::{Notify, OnceCell, watch};
 
 pub(crate) use self::moves::Stepped;
-use self::proposer::{SUBMITTED_BYTES_MAX, Submission};
+use self::proposer::{Queue, Submitted};
 use crate::chart::{Chart, Nodes, Seating};
 use crate::consensus::{Leadership, Raft, Types, Vote, blocking, epoch_of};
 use crate::gate::{Gate, Obstacle, Report, Standing};
@@ -55,10 +55,9 @@ pub(crate) struct Replica {
     excused: Mutex<Nodes>,
     /// Set once the gate is no longer closed.
     raft: OnceLock<Raft>,
-    /// Room for requests that Raft has not finished with, in bytes.
-    room: Arc<Semaphore>,
-    submissions: mpsc::UnboundedSender<Submission>,
-    submitted: tokio::sync::Mutex<mpsc::UnboundedReceiver<Submission>>,
+    replays: Queue,
+    requests: Queue,
+    submitted: tokio::sync::Mutex<Submitted>,
     upkeep_wanted: Notify,
     receiving_snapshot: tokio::sync::Mutex<()>,
     seeking_leader: tokio::sync::Mutex<()>,
@@ -79,7 +78,7 @@ impl Replica {
             return Err(context.disk.condemn(format!("the log of {group} does not fit its table")));
         }
         let others = &context.directory.seating(group).nodes() - &[context.identity.index].into();
-        let (submissions, submitted) = mpsc::unbounded_channel();
+        let (submitted, replays, requests) = Submitted::new();
         Ok(Self {
             gate: Mutex::new(Gate::Closed(Obstacle::Awaiting(others.into_iter().collect()))),
             peers: Peers {
@@ -100,8 +99,8 @@ impl Replica {
             mark,
             excused: Mutex::default(),
             raft: OnceLock::new(),
-            room: Arc::new(Semaphore::new(SUBMITTED_BYTES_MAX)),
-            submissions,
+            replays,
+            requests,
             submitted: submitted.into(),
             upkeep_wanted: Notify::new(),
             receiving_snapshot: tokio::sync::Mutex::default(),

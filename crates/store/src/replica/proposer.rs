@@ -2,6 +2,8 @@
 //!
 //! An entry costs every replica far more than a request does, so requests share them:
 //!
+//! - Replays of grants go first. Nothing is granted until they are all in, and a tenure whose
+//!   replay is late is fenced.
 //! - One that finds the group idle goes at once.
 //! - While an entry is in flight, the next is [`ENTRY_INTERVAL`] behind it.
 //! - Small write-backs and trims, which no client waits for, go with the next other request, or
@@ -14,14 +16,15 @@ use std::time::Duration;
 
 use leaseflow_protocol::Value;
 use openraft::raft::ClientWriteResult;
+use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Replica;
 use crate::consensus::{Proposal, Raft, Receipt, Types, leader_in_touch};
-use crate::net::Call;
+use crate::net::{Call, Priority};
 
-/// For all of a group's clients together. Beyond it, their connections are not read.
+/// In each queue, for all of a group's clients together. Beyond it, their connections are not read.
 pub(super) const SUBMITTED_BYTES_MAX: usize = 32 << 20;
 /// A proposal takes no more requests once it has this much.
 pub(super) const PROPOSAL_BYTES: usize = 512 << 10;
@@ -46,7 +49,42 @@ pub(super) struct Submission {
 impl Submission {
     fn can_wait(&self) -> bool {
         let is_small = |call: &Call| call.order.len() <= SMALL_CLEANUP_BYTES_MAX;
-        self.calls.iter().all(|call| call.is_cleanup && is_small(call))
+        self.calls.iter().all(|call| call.priority == Priority::Cleanup && is_small(call))
+    }
+}
+
+/// Where submissions of one priority wait.
+pub(super) struct Queue {
+    /// For requests that Raft has not finished with, in bytes.
+    pub room: Arc<Semaphore>,
+    pub submissions: mpsc::UnboundedSender<Submission>,
+}
+
+/// The other ends of a replica's two queues.
+pub(super) struct Submitted([mpsc::UnboundedReceiver<Submission>; 2]);
+
+impl Submitted {
+    /// With the queue for replays, and the one for all else.
+    pub(super) fn new() -> (Self, Queue, Queue) {
+        let [(replays, first), (others, second)] = [(); 2].map(|()| {
+            let (submissions, submitted) = mpsc::unbounded_channel();
+            (Queue { room: Arc::new(Semaphore::new(SUBMITTED_BYTES_MAX)), submissions }, submitted)
+        });
+        (Self([first, second]), replays, others)
+    }
+
+    async fn recv(&mut self) -> Option<Submission> {
+        let [replays, others] = &mut self.0;
+        tokio::select! {
+            biased;
+            replay = replays.recv() => replay,
+            other = others.recv() => other,
+        }
+    }
+
+    fn try_recv(&mut self) -> Result<Submission, TryRecvError> {
+        let [replays, others] = &mut self.0;
+        replays.try_recv().or_else(|_| others.try_recv())
     }
 }
 
@@ -68,7 +106,8 @@ impl Replica {
                 continue;
             }
             let calls = || submissions.iter().flat_map(|submission| &submission.calls);
-            let others = calls().filter(|call| !call.is_cleanup).map(|call| &call.order);
+            let others =
+                calls().filter(|call| call.priority != Priority::Cleanup).map(|call| &call.order);
             let proposal = Proposal {
                 wall_ms: (self.context.wall_ms)(),
                 directive: self.machine.prepare(others),
@@ -94,7 +133,7 @@ impl Replica {
 
 /// Takes all that has arrived, and then more until the entry is due. The caller has one turn.
 async fn gather(
-    submitted: &mut mpsc::UnboundedReceiver<Submission>,
+    submitted: &mut Submitted,
     turns: &Semaphore,
     proposed_at: Instant,
 ) -> Vec<Submission> {

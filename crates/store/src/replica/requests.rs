@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::Replica;
 use super::proposer::{PROPOSAL_BYTES, SUBMITTED_BYTES_MAX, Submission};
 use crate::consensus::{self, Raft, request_bytes};
-use crate::net::{Call, Connection, MESSAGE_BYTES_MAX, Reader, Response, Writer, within};
+use crate::net::{Call, Connection, MESSAGE_BYTES_MAX, Priority, Reader, Response, Writer, within};
 
 /// For each connection.
 const UNANSWERED_SUBMISSIONS_MAX: usize = 256;
@@ -58,10 +58,12 @@ impl Replica {
             counter.inc_by(calls.len() as u64);
             let (answers, receiver) = oneshot::channel();
             pending.send(receiver).await.map_err(io::Error::other)?;
-            let room = self.room.clone().acquire_many_owned(bytes.min(SUBMITTED_BYTES_MAX) as u32);
+            let is_replay = calls[0].priority == Priority::Replay;
+            let queue = if is_replay { &self.replays } else { &self.requests };
+            let room = queue.room.clone().acquire_many_owned(bytes.min(SUBMITTED_BYTES_MAX) as u32);
             let room = room.await.map_err(io::Error::other)?;
             let submission = Submission { calls, answers, room };
-            self.submissions.send(submission).map_err(|_| io::Error::other("Raft has stopped"))?;
+            queue.submissions.send(submission).map_err(|_| io::Error::other("Raft has stopped"))?;
         }
     }
 }

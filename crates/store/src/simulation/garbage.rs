@@ -21,7 +21,7 @@ use crate::consensus::{Entry, decode, encode};
 use crate::disk::{Header, LogWrite};
 use crate::gate::Report;
 use crate::machine::Applied;
-use crate::net::{Call, Introduction, Notice, Purpose, Response, Service, within};
+use crate::net::{Call, Introduction, Notice, Priority, Purpose, Response, Service, within};
 use crate::order::{Answer, Order, Step};
 use crate::shape::{ClusterId, Group, Identity, Shape};
 use crate::status::NodeStatus;
@@ -95,8 +95,12 @@ proptest! {
             let mut node = directory(SHAPE).dial(0, purpose).await.unwrap();
             node.receive::<()>().await.unwrap();
             for request in requests {
-                let is_cleanup = request.len() % 8 == 0;
-                node.send(&Call { is_cleanup, order: request.into() }).await.unwrap();
+                let priority = match request.len() % 8 {
+                    0 => Priority::Cleanup,
+                    1 => Priority::Replay,
+                    _ => Priority::Usual,
+                };
+                node.send(&Call { priority, order: request.into() }).await.unwrap();
                 match node.receive().await.unwrap() {
                     Response::Answer(answer) => drop(decode::<Answer>(&answer).unwrap()),
                     Response::Busy => panic!("a node that is alone was slow to answer"),

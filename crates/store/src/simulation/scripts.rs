@@ -1,13 +1,14 @@
 //! One short script for each race that random faults would seldom hit.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use leaseflow_protocol::store::{
     JournalRequest, RecordRequest, Reply, Request, Sequence, Shard, Store, Unavailable,
 };
-use leaseflow_protocol::{Key, Tenure};
+use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 
 use super::disk::Durable;
 use super::world::{HANDSHAKE, World};
@@ -225,4 +226,36 @@ fn a_leader_that_is_only_slow_is_not_asked_twice() {
         call(&mut world, &[0, 1, 2], append(sequence)).unwrap();
     }
     assert_eq!(last_index(&world), before + 10);
+}
+
+#[test]
+fn a_replay_goes_ahead_of_the_backlog_at_a_slow_new_leader() {
+    const BACKLOG: usize = 80;
+    let mut world = settled();
+    let (has_claimed, written_by_then) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(None)));
+    let (claimed, outcome) = (has_claimed.clone(), written_by_then.clone());
+    world.add_client(async move |client| {
+        client.call(claim(1)).await.unwrap();
+        claimed.set(true);
+        // The leader dies meanwhile.
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        let record = Record { value: Some(vec![b'1'; 500_000].into()), ..Record::default() };
+        let images = vec![AfterImage { key: Key::user("large"), record }];
+        let (large, written) = (RecordRequest::WriteBack(images), Cell::new(0));
+        let write_back = async |_| {
+            while client.call(Request::Records(Shard(0), large.clone())).await.is_err() {}
+            written.set(written.get() + 1);
+        };
+        let claim_another = async {
+            let other = RecordRequest::claim(Tenure(1), vec![Key::user("other")], Vec::new());
+            while client.call(Request::Records(Shard(0), other.clone())).await.is_err() {}
+            outcome.set(Some(written.get()));
+        };
+        futures::join!(join_all((0..BACKLOG).map(write_back)), claim_another);
+    });
+    world.run_until("claimed", |_| has_claimed.get());
+    world.nodes.iter().for_each(|node| node.disk.state().sync_ms_max = 100);
+    world.kill(&[0]);
+    world.run_until("granted again", |_| written_by_then.get().is_some());
+    assert!(written_by_then.get() < Some(BACKLOG / 2), "{written_by_then:?}");
 }
