@@ -3,6 +3,7 @@
 One entry for each design decision: the problem, the options, the figures, and what we got
 wrong. An entry tells how things stood when it was written, and says when its figures are
 from a busy machine. [The architecture](../docs/architecture.md) is how they stand now.
+Older entries use older words, which [one entry](words.md) translates.
 
 **The protocol**
 
@@ -15,7 +16,7 @@ from a busy machine. [The architecture](../docs/architecture.md) is how they sta
 - [Forecasts](new-keys.md), which soft claims replaced
 - [Counters](counters.md): one key that outruns one thread
 - [Learned routes](learned-routes.md): skipping the hop
-- [A consistent snapshot](consistent-cut.md), without stopping commits
+- [A consistent cut](consistent-cut.md), without stopping commits
 - [Forgetting ids](id-window.md), with no trust in clocks
 - [Events and timers](events.md): queues made of ordinary keys
 

@@ -23,7 +23,7 @@ Then we printed why each request was refused, each handoff of the promo, and wha
 - Only 512 of a hot key's jobs have a turn at once. The rest wait in its line, with
   no keys. A job that is slow to gather gives up its turn, so a slow store or a lost worker idles nothing.
 - A key [stays with its backlog](../crates/engine/src/leases/contention.rs) unless a much hotter key wants it. After a loan
-  it is at home for as long as it was away, and the jobs that waited there have had no restart.
+  it is at home for as long as it was away, and the jobs that waited there have had no setback.
 - A key's lane may be twice as wide, and does not narrow while it is shrinking by itself.
   A job that waited for another worker's key is allowed six more round trips before it is late.
 
@@ -70,7 +70,7 @@ was 4.5, 4.1 and 4.9 s, against ∞, 4.5 and 4.7 for the old program. That is no
 
 ## What we got wrong
 
-- **We stopped counting a key's loan as a restart, and let ready jobs keep a key for longer** ("engine: a loan is no
+- **We stopped counting a key's loan as a setback, and let ready jobs keep a key for longer** ("engine: a loan is no
   fight, and a backlog's first jobs say little of its speed"). That kept the promo in place, but real fights then ended late.
   `verify --rate 10000` had waits of 7.4 s after a pause and 5.7 s after a kill, against 2.2 and 0.7 at most. The `tangled` scenario was
   written to find which change had done it, and both had. With them removed, three runs had 2.1 to 2.2 s and 0.3 to 0.5 s.
@@ -119,16 +119,16 @@ A workflow that reads a counter and writes `order:N` learns its key only by runn
 so one finished for each claim.
 
 Writing a key without its lease would need a new safety rule, since somebody may hold it. Holding a part's results until its
-claims return would need a way to undo them. A [reconnaissance run](../crates/engine/src/execute/reconnaissance.rs) needs neither, for it only chooses what
+claims return would need a way to undo them. A [rehearsal](../crates/engine/src/execute/reconnaissance.rs) needs neither, for it only chooses what
 to gather. It begins when a run finds that another has taken the key that it had discovered. It costs one more run each.
 
-At first every key that a reconnaissance run missed was guessed to be absent, which does nothing for taking items from a queue. Then
+At first every key that a rehearsal missed was guessed to be absent, which does nothing for taking items from a queue. Then
 each was given the value of the last item, and two of 10,000 simulated seeds failed: a workflow was handed that for a key of
 quite another kind. Now only keys whose names differ from the item's in their digits alone get it.
 
 **A choice is not a sequence.** At first one key taken by another run was proof enough. But `verify` has workflows that choose between
 two keys by a value's parity, and we think those were taken for sequences. At 40,000 jobs a second, a kill then took 4.1 to 7.1 s to
-drain, in five runs. Switching off each of the day's changes in turn showed that only reconnaissance runs mattered. Now a workflow must first have run out of spare
+drain, in five runs. Switching off each of the day's changes in turn showed that only rehearsals mattered. Now a workflow must first have run out of spare
 keys, which one that only chooses never does. The same kills drained within 0.65 s, in two runs. A sequence is noticed four claims later, and the
 real runs below were made before that.
 
@@ -146,5 +146,5 @@ In virtual time, `tickets 4 20000 4` finished 1,918 a second, and now finishes a
 - The holder's engine thread spends 40 to 80 µs on a hot ride, in a flat profile. That, and not the executor, is its raw speed.
 - A rally can still take a key from its backlog. On a crowded machine that was seen to start a collapse.
 - Bystanders whose fee account was on loan to the paused worker wait for its recovery.
-- A reconnaissance run stops at a counter that was not gathered, and does not notice a queue whose items are changed rather than deleted.
+- A rehearsal stops at a counter that was not gathered, and does not notice a queue whose items are changed rather than deleted.
   Those still take a claim each.

@@ -1,7 +1,7 @@
 # The baseline
 
 Commit `d4bd2ee`, tagged `baseline`, is the first whole version. Later ones are measured against it.
-It has the real architecture and no tuning. Every replica reads and writes RocksDB for each after-image,
+It has the real architecture and no tuning. Every replica reads and writes RocksDB for each fact,
 and a request crosses four threads in a worker. It already has loans and read leases, but no counters.
 
 The figures are from an idle 32-core AMD EPYC virtual machine, with 4 workers, 3 store nodes and the

@@ -26,22 +26,22 @@ from cache also waits for an append, and that a missing key costs a round trip o
 
 **Retirement is per record shard.** The plan was for a claim to succeed when the meta group
 says that the holder is retired. But a record shard cannot ask the meta group without
-spanning shards, and sending the membership service with every claim grows with the cluster. So recovery
+spanning shards, and sending the roster with every claim grows with the cluster. So recovery
 tells each record shard itself, right behind that shard's share of the tail. One shard that
 is down then keeps only its own keys stuck.
 
 **Claims carry leads.** A record lags its journal by a write-back. In the plan, whoever found
 a stale holder in a record had to poll until the write-back landed, and a lost grant waited
 for it too. That would have put the write-back interval on the path of every duplicate
-request. But any durable after-image may be written back by anyone. So a former holder answers
-with the after-image, and the asker passes it along with its claim. Write-back is now on nobody's
+request. But any durable fact may be written back by anyone. So a former holder answers
+with the fact, and the asker passes it along with its claim. Write-back is now on nobody's
 path, and can be as lazy as coalescing likes.
 
 A side effect is that rules 7 and 9 became a second line of defence: a worker's claim always
 carries its own handoff, so the reply cannot name the old token. We kept them, and their
 scripts take the leads away to show that they hold alone.
 
-**A tempting shortcut that is wrong.** When the after-image in such an answer names the asker, it
+**A tempting shortcut that is wrong.** When the fact in such an answer names the asker, it
 looks like the lost grant, and could be adopted at once. But the asker may have had that
 grant, written the key, and forgotten it since. It must go through the store. The model
 shows the trace.

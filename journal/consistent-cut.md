@@ -1,4 +1,4 @@
-# A consistent snapshot, without stopping commits
+# A consistent cut, without stopping commits
 
 ## The problem
 
@@ -17,7 +17,7 @@ Only the last was built and measured.
 
 ## The design
 
-The membership service opens cut *c*. A workflow is after *c* if its worker had entered *c* when it was dispatched, and its first write to a key keeps the old value as the record's past. Whoever adopts a record with that past enters *c* first (rule 13). A worker reports *c* once all it dispatched before is durable. When every member has reported or is retired, the reader writes all journals back and scans.
+The roster opens cut *c*. A workflow is after *c* if its worker had entered *c* when it was dispatched, and its first write to a key keeps the old value as the record's past. Whoever adopts a record with that past enters *c* first (rule 13). A worker reports *c* once all it dispatched before is durable. When every member has reported or is retired, the reader writes all journals back and scans.
 
 - **The reader holds the cut, not its tenure.** The first design tied a cut to the exporting tenure, with requests to begin and end it. But any request may arrive late, and a late *begin* would leave a cut open for the rest of that tenure. A hold that lapses after five seconds needs no cleaning up, and a backup outlives its worker being fenced.
 - **Members' reports are not in the view.** They would make 300 new views for each cut. There are two.

@@ -9,8 +9,8 @@ in a row were 19, 31 and 43 s. Goodput fell as the backlog grew. Two of the simu
 were the same thing in small.
 
 We had guessed that patience grew to its cap. It did, but that only made each of four other faults
-last longer. The workers' counters showed two states, in turn: 100,000 restarts a second, and whole
-seconds with almost nothing but shares and revokes. We reproduced both in virtual time, by giving
+last longer. The workers' counters showed two states, in turn: 100,000 setbacks a second, and whole
+seconds with almost nothing but shares and recalls. We reproduced both in virtual time, by giving
 the placement example (`crates/engine/examples/placement` at eb77ac0) `verify`'s mix of jobs, store calls of
 2 to 5 ms, and an outage of the store. Then we printed what the oldest job was waiting for.
 
@@ -19,7 +19,7 @@ the placement example (`crates/engine/examples/placement` at eb77ac0) `verify`'s
 1. **The bound on hops scattered the work.** After three hops a job stayed where it was and pulled its
    keys there, however hot. That made hints stale, so more jobs ran out of hops. Each worker ended up
    with some of the keys, and about one job finished for each trip that they made.
-2. **A revocation overtook its share.** A share waits for the journal, and a revocation did not. So a young
+2. **A recall overtook its share.** A share waits for the journal, and a recall did not. So a young
    writer at the holder voided each share on its way. In one trace the cluster's oldest job waited over a
    second, while the key's version went from 80 to 123 and its value never changed.
 3. **Reserving came too soon.** A job whose undeclared keys changed once held back all younger jobs on
@@ -32,9 +32,9 @@ to count. Their senders then waited out a timeout, which a long pause had raised
 
 ## The design
 
-- A job with four hops and restarts [rallies](../crates/engine/src/leases/contention.rs). Where rallying jobs at two
+- A job with four hops and setbacks [rallies](../crates/engine/src/leases/contention.rs). Where rallying jobs at two
   workers want one key, the jobs and the key go to the older tenure. It needs no new message or agreement.
-- A revocation is sent behind its share.
+- A recall is sent behind its share.
 - A job goes on gathering up to four keys that its earlier runs touched, and reserves only after that.
 - A run that misses starts over at once if [its part has the keys](../crates/engine/src/execute/neighbours.rs).
 
@@ -54,11 +54,11 @@ real time that we stopped them early.
 | | `verify`'s mix | Chased pointers |
 |---|---|---|
 | Before | 11,501 | 98%, when stopped |
-| The revocation behind its share, alone | 11,529 | 98%, when stopped |
+| The recall behind its share, alone | 11,529 | 98%, when stopped |
 | Rallies that only borrow keys, alone | 11,142 | 52%, when stopped |
 | Rallies that take keys, alone | 76 | 38%, when stopped |
-| And the revocation, and keys from the part | 82 | 130 |
-| And spare keys | 84 | 104, with a seventh of the restarts |
+| And the recall, and keys from the part | 82 | 130 |
+| And spare keys | 84 | 104, with a seventh of the setbacks |
 
 **The first rally that we landed was wrong** ("engine: rally workflows that fight over keys at one worker").
 It began after three detours and took every key for good. With one hot promo and a slow store, jobs at the
@@ -77,7 +77,7 @@ processes that worker ended up with 80% of the work. So we measured its share to
 
 Rallying later, or never taking keys, settled real fights more slowly. So did the simplest cure, which is
 to allow eight hops and have no rallies: after a paused holder, wide workflows still had a p99 of 1,482 ms
-in the run's last second, against 15 ms. Not counting restarts that the store caused bought nothing.
+in the run's last second, against 15 ms. Not counting setbacks that the store caused bought nothing.
 
 Before and after, with every job entering at a random worker:
 

@@ -11,7 +11,7 @@ figures of up to 300 others, and it matters most when some of them are down.
 | Way | Verdict |
 |---|---|
 | Scrape each worker's `/metrics` | A worker would need a client's token, and would parse 300 pages of text a second. |
-| Add them to renewals, and read them from the store | It loads the membership service all the time for a page that is seldom open, and shows nothing when the store is down. |
+| Add them to renewals, and read them from the store | It loads the roster all the time for a page that is seldom open, and shows nothing when the store is down. |
 | **Ask over the peer port, when somebody looks** | Chosen. Mutual TLS already covers it. |
 
 Only the last was built. With 40 idle workers, on a machine with a load average near 90, ten

@@ -15,8 +15,8 @@ a leader that waits 20 ms to share an entry would have stalled.
   one would have needed its own answer to asks, hints and rules 7 to 9. Ids keep no statistics.
 - **A second part is queued behind the first**, and takes its values from it on the executor. It has about 1 ms of work.
   No part follows on a key that another worker has asked for, or that key would never be free to leave.
-- **Write-back is a stream.** A shard is called when 128 after-images wait for it, with eight calls in flight. Hot keys go once in
-  50 ms, and are kept once in each journal entry. With little load, or many shards, an after-image waits up to 500 ms.
+- **Write-back is a stream.** A shard is called when 128 facts wait for it, with eight calls in flight. Hot keys go once in
+  50 ms, and are kept once in each journal entry. With little load, or many shards, a fact waits up to 500 ms.
 - **One rule for batching** claims and appends, and one backoff for retries.
 - **A key with no value is let go once it is idle**, unless it is hot.
 - **A run that has missed once goes on past its next miss**, on a guess. Sixty undeclared keys take three runs, not 61.
@@ -45,6 +45,6 @@ The samples fall on the first read of each thing in each turn. **So the aim of u
 - We expected most of the cost to be allocations and lookups. Removing most of them gained a sixth. The rest is cold caches
   and the fixed cost of a turn.
 - Longer keys in place, and a generational index, gained nothing that we could measure, and were not kept.
-- We first meant to drop an after-image unwritten if a later one about its key was durable. A backup that is paging through the
+- We first meant to drop a fact unwritten if a later one about its key was durable. A backup that is paging through the
   journal could then miss both.
 - Parts of 256 jobs on a 60 KB key took 25 ms, and a bystander that shared a key with one waited for two.

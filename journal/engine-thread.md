@@ -16,7 +16,7 @@ is visited when it is gathered, claimed, forecast, ordered, committed, written b
 
 | Change | Offered | Without | With | Kept |
 |---|---|---|---|---|
-| Reuse activities, keep after-images for write-back in an `IndexMap`, and search a blocked queue less often: µs a settle | 16,000 | 37.8, 38.5 | 36.5, 38.0 | No |
+| Reuse activities, keep facts for write-back in an `IndexMap`, and search a blocked queue less often: µs a settle | 16,000 | 37.8, 38.5 | 36.5, 38.0 | No |
 | The same: commits a second | 25,000 | 19,091, 20,755, 19,995 | 19,782, 20,497, 20,359 | No |
 | **Tend keys before the next event, not at the next poll**, and build a graph only to split a batch: µs a settle | 16,000 | 41.0, 41.0, 42.1 | 41.1, 41.0, 41.6 | **Yes** |
 | The same | 26,000 | 42.2, 41.0, 40.7 | 37.3, 37.7, 35.2 | |

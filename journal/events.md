@@ -14,7 +14,7 @@ Only the last was built. The others lost on paper, so their figures are estimate
 
 | Option | Why not |
 |---|---|
-| A key for each event | A claim and two more after-images for each settle, and finding them needs a scan. |
+| A key for each event | A claim and two more facts for each settle, and finding them needs a scan. |
 | Consumers read the journals | They are trimmed within a second, and a backlog would make recovery long. |
 | The commit appends to its topic's key | Every settle in the cluster takes turns on one key. |
 | The commit appends to its worker's key, as one of the job's keys | That joins all of a worker's chains into one, on one executor. |

@@ -35,7 +35,7 @@ The rest is waiting between stages. A request passes from an intake thread to th
 the next turn, and then for its share of an append. The skeleton does all of that on one thread, in one turn.
 
 **Claims were waiting for entries.** Their p99 was 5 to 9 ms while their threads were a third busy. Applying an entry took the write lock once for each
-write-back, so a claim that met it slept, and woke to find it taken again. A write-back is now applied 32 after-images at a time, under a lock that spins briefly
+write-back, so a claim that met it slept, and woke to find it taken again. A write-back is now applied 32 facts at a time, under a lock that spins briefly
 and lets readers go first. At 150,000 a second, a claim's p99 fell from 8.7 ms to 3 or 4, for 2 µs more CPU.
 
 **Fewer workers are cheaper**, since the hottest city then fits in one worker's share of the entry load, and each call to the store carries more. At
@@ -68,5 +68,5 @@ alone, and about 20 in a cluster, where each stage finds its data in another cor
 2. **One thread for each worker, and more workers**, as the skeleton has. [That saves 30% of a worker's CPU](one-thread.md), but on plain `get` and `put` the hottest
    city does not fit on one thread, so it needs a placement that gives that city a worker to itself.
 3. **Step E**, a path of their own for ids and receipts. They now share the cheap path of all uncontended keys, which still makes and drops a cache entry for each.
-4. **Step G**, record work done once. Followers still decode and index every after-image: 19 µs a settle, before checkpoints and merges.
+4. **Step G**, record work done once. Followers still decode and index every fact: 19 µs a settle, before checkpoints and merges.
 5. **Filters on followers.** A new leader starts with no row cache and no filter, so a failover under load is slow for longer than its grace period.

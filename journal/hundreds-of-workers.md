@@ -4,7 +4,7 @@
 
 At 300 workers, [an overload did not end with its load](separate-machines.md#the-second-attempt). Links
 timed out, and workers were fenced over and over. In the logs that we had kept, a fenced worker waited 1.6 s
-for its next tenure, then 3.9, then 6.7. So the membership service's group had a queue that grew.
+for its next tenure, then 3.9, then 6.7. So the roster's group had a queue that grew.
 
 We made it happen on two 8-core virtual machines: 300 workers on one, and three store nodes and the
 generator on the other. Offered 30,000 a second for 15 s, about three times what they could do, the workers
@@ -17,11 +17,11 @@ Each answered slowness with more work. We found most by reading, and did not mea
 
 | What happened | What happens now |
 |---|---|
-| Any change to the membership service sent all of it to every worker, and they renewed four times as often meanwhile. | A renewal brings the members that changed. Early renewals are bounded for the whole cluster. |
+| Any change to the roster sent all of it to every worker, and they renewed four times as often meanwhile. | A renewal brings the members that changed. Early renewals are bounded for the whole cluster. |
 | A tenure could expire before the reply that began it had arrived. | Asking again renews it. |
 | A worker pinged every slow peer ten times a second. | It sends one ping a tick, however many are slow. |
-| One accusation had every worker connect to the suspect and ping it. | A probers of 15 does. |
-| A worker that rejoined pinged all the others, at every change to the membership service. | It pings its probers. |
+| One accusation had every worker connect to the suspect and ping it. | A jury of 15 does. |
+| A worker that rejoined pinged all the others, at every change to the roster. | It pings its jury. |
 | After 1.2 s, every worker joined in every recovery. | They step in at growing intervals: 14 of them in 15 s. |
 | All the links that timed out dialled again within a second, and idle ones were probed for ever. | Eight dial at a time. Idle ones hang up. |
 | A leader that was quiet for 250 ms got dials from every worker, and so did every other store node. | A worker has two dials at a time to each node, asks for charts ever more rarely, and waits longer for a leader that was only slow. |
@@ -34,7 +34,7 @@ ran out of its open files.
 ## Slow or lost
 
 A longer lease would slow every failover. Holding all verdicts while many workers are quiet would leave a real
-partition unresolved. So the membership service goes by false alarms, which a paused or cut-off worker never gives:
+partition unresolved. So the roster goes by false alarms, which a paused or cut-off worker never gives:
 a renewal that came late, a stall that ended, an accusation that was withdrawn. We began with the first
 alone, and added the others when runs still had two workers fenced as `Stalled`, and then two as `Unreachable`.
 

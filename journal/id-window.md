@@ -12,7 +12,7 @@ The client says when it first sent the id, the same on each retry. The id is *da
 
 The plan was for the store to check the time when the id is claimed. That fails for an id that is cached or handed over while it has no outcome: the next request for it makes no claim, so the horizon would have to travel in the record. It would also change the claim, in both stores.
 
-Instead the worker checks, as it finds the id undecided, against the horizon in its view (rule 14). The membership service lets shards forget only up to a horizon that every member has seen, which it knows from the revision in each renewal. A member that was given up on counts until it is retired. So a paused worker holds forgetting back for two seconds, and claims are unchanged.
+Instead the worker checks, as it finds the id undecided, against the horizon in its view (rule 14). The roster lets shards forget only up to a horizon that every member has seen, which it knows from the revision in each renewal. A member that was given up on counts until it is retired. So a paused worker holds forgetting back for two seconds, and claims are unchanged.
 
 ## How to remove
 
@@ -24,13 +24,13 @@ Instead the worker checks, as it finds the id undecided, against the horizon in 
 
 Only the last was built for our own store. Three things make it safe:
 
-- A shard notes the highest token of any idle id, and raises its floor to that when it forgets. So an id that is made again starts higher, and a late after-image does not apply to it.
+- A shard notes the highest token of any idle id, and raises its floor to that when it forgets. So an id that is made again starts higher, and a late fact does not apply to it.
 - The filter gets a horizon only once the state that has it is flushed. Otherwise a replica could replay older entries against rows that are gone.
 - An id that is held or shared is never forgotten. One whose holder dies before letting it go stays until somebody asks for it again, which is a small leak.
 
 ## Clocks
 
-- The horizon moves at most 9/8 as fast as the membership service's own clock, which cannot leap. A wall clock that is a year ahead takes eight windows to use the window up.
+- The horizon moves at most 9/8 as fast as the roster's own clock, which cannot leap. A wall clock that is a year ahead takes eight windows to use the window up.
 - Only an operator makes it leap, and then the command's clock gives the time and a worker's checks it.
 - A time in the future keeps its id longer. Over a day ahead is refused, which catches microseconds sent by mistake.
 - Cancelling needs the time too. Without it, a forgotten id that had committed would be reported as cancelled.

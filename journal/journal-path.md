@@ -37,7 +37,7 @@ so decompresses nothing; that was done from the profile, and not timed.
 The aim was half a core for three nodes at 500 settles a second, from 2.1. **It is 0.84.** With no load at all they take 0.24, for heartbeats,
 probes and eight workers' renewals.
 
-| Cores | Journals and membership service | Record groups | Claims |
+| Cores | Journals and roster | Record groups | Claims |
 |---|---|---|---|
 | Idle | 0.08 | 0.15 | 0 |
 | 500 a second | 0.45 | 0.28 | 0.10 |

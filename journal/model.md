@@ -37,7 +37,7 @@ counterexamples of 6 to 19 steps. Some were not in the design until we wrote the
 | Rule | Without it |
 |---|---|
 | `MovedIsNotAdopted` | A hands x to B. B writes it, writes it back, forgets it and asks A again. A's redirection names B, is for the attempt in progress, and has the old value. |
-| `HighestRecallIsKept` | An older revoke arrives after a newer one and lowers the bar. The revoked share is then accepted. |
+| `HighestRecallIsKept` | An older recall arrives after a newer one and lowers the bar. The recalled share is then accepted. |
 | `EveryShareRaisesVersion` | A second share to a listed sharer has the same stamp as the first, so the old release passes for a new one. |
 
 Removal needs both of its rules. Without `FactNeedsRecord`, a late write-back brings a deleted
@@ -45,7 +45,7 @@ value back (17 steps). Without `NewTokenAboveRemoved`, a late *claim* makes the 
 under token 1, and the late write-back then applies over it (18 steps).
 
 Two things are safe that might not look it. A shard may retire a tenure as soon as it has its
-own part of the tail, before other shards have theirs. And a sharer may answer a revocation while
+own part of the tail, before other shards have theirs. And a sharer may answer a recall while
 its own appends are in flight.
 
 ## Bounds
@@ -57,7 +57,7 @@ The tests explore these, with budgets in `scenario.rs`. With all 33 counterexamp
 |---|--:|---|--:|
 | recovery | 8,021 | two keys | 51,889 |
 | handoffs | 87,110 | two keys handoffs | 50,895 |
-| three tenures | 110,972 | revokes | 75,069 |
+| three tenures | 110,972 | recalls | 75,069 |
 | redirects | 144,921 | share handoffs | 221,326 |
 | removal | 14,707 | share recovery | 114,984 |
 | removal handoffs | 113,872 | share two keys | 221,008 |
@@ -72,10 +72,10 @@ These larger bounds were explored once each, on six threads of a busy machine. A
 | 2 | 1 | 4 | write, delete, handoff, 2 releases, hint, eviction | 1,571,268 | 5 |
 | 3 | 1 | 3 | write, delete, handoff, release, eviction, trim, recovery | 1,445,998 | 5 |
 | 2 | 2 | 4 | 2 writes, handoff, trim, recovery | 3,305,014 | 18 |
-| 2 | 2 | 4 | 2 writes, 2 shares, 2 revokes | 2,284,763 | 16 |
-| 3 | 1 | 3 | write, read, handoff, 2 shares, 2 revokes | 2,572,454 | 15 |
-| 2 | 1 | 4 | write, read, handoff, hint, eviction, share, revoke | 2,763,211 | 14 |
-| 3 | 1 | 3 | write, read, handoff, release, eviction, recovery, share, revoke | 22,656,158 | 144 |
+| 2 | 2 | 4 | 2 writes, 2 shares, 2 recalls | 2,284,763 | 16 |
+| 3 | 1 | 3 | write, read, handoff, 2 shares, 2 recalls | 2,572,454 | 15 |
+| 2 | 1 | 4 | write, read, handoff, hint, eviction, share, recall | 2,763,211 | 14 |
+| 3 | 1 | 3 | write, read, handoff, release, eviction, recovery, share, recall | 22,656,158 | 144 |
 
 One search did not finish: three tenures, four attempts, and one each of write, delete, handoff,
 release, hint, eviction and recovery. It reached a 19 GB limit on address space after 92 s,
@@ -104,8 +104,8 @@ Three more were true of the design, but easy to get wrong in code:
 
 | Condition | Without it |
 |---|---|
-| `EitherOperandMayCreate` | A key's first after-image and a later one are merged after the floor has passed their token. The newer wins, with its own bit, and the record is never made. |
-| `CompactionUsesSavedFloor` | A late, old after-image waits in the buffer while the floor rises. The tombstone under it is dropped, and it shows through. |
+| `EitherOperandMayCreate` | A key's first fact and a later one are merged after the floor has passed their token. The newer wins, with its own bit, and the record is never made. |
+| `CompactionUsesSavedFloor` | A late, old fact waits in the buffer while the floor rises. The tombstone under it is dropped, and it shows through. |
 | `FloorIsReadAfterRow` | A claim judges its lead by the floor from before a tombstone was dropped, and is granted the deleted value. |
 
 The last condition, `SavedOperandIsForgotten`, was added after [the store's simulation](simulation.md#soft-claims)
@@ -130,14 +130,14 @@ on a machine that eight other builds shared. Progress, timing, several keys and 
   there: a worker that keeps a record in its own name without adopting it can never adopt
   that token.
 - **Replication.** Each shard is linearizable and loses nothing.
-- **The membership service.** A tenure may be sealed at any step, and a new one starts empty.
+- **The roster.** A tenure may be sealed at any step, and a new one starts empty.
 - **Time in an executor.** A transaction runs and is appended in one step. The engine takes its
   reads at dispatch, and keeps the keys that it may write from moving until the append.
 - **Batches.** An entry has one transaction, handoff or share. A batch is the case in which
   several entries land back to back.
 - **Late acknowledgements from the store**, which are the same as a slow worker.
 - **Two keys on one shard.** Their shared floor would only make new tokens higher.
-- **Client ids** and counters' escrows, which are ordinary keys; scans, cuts and the id window.
+- **Client ids** and counters' portions, which are ordinary keys; scans, cuts and the id window.
 - **The code.** The model shares none with the engine, so only review and simulation tie them.
 
 The ledger demands one particular serial order, which is more than strict serializability does.

@@ -33,7 +33,7 @@ Records are ordered by slot and then by key, and a group's
 parent *measures* where it ends, *releases* it, and the child *adopts* it. The parent's leader
 drives this, since a command that died after a release would leave that page with no group.
 
-- **A child serves one shard only.** A tenure is retired at a shard once its after-images are written
+- **A child serves one shard only.** A tenure is retired at a shard once its facts are written
   back *there*. With slots of two shards in one group, the first retirement would free keys of the
   second too early. Within a shard, what two groups know can simply be merged, so every page
   carries all that its parent knows.
@@ -83,7 +83,7 @@ and 146 to 179 after (mean 168). The p50 ranged from 8.6 to 29.6 ms before, and 
 
 The store's simulation gains [bookkeepers](../crates/store/src/simulation/bookkeeper.rs), which
 know what every reply about their keys must be. Each round claims, retires, writes back, removes,
-forgets, replays old after-images and claims, scans and lists. An operator who keeps being interrupted goes
+forgets, replays old facts and claims, scans and lists. An operator who keeps being interrupted goes
 from two record groups to nine, and moves replicas too. Pages are as small as one key, and faults
 wait for a handover. 200 seeds passed at the first attempt, so we planted bugs. Of the usual 12:
 

@@ -57,7 +57,7 @@ helped only the clients that obey it. In one pair of runs, refusals fell from 50
 second, and the generator's lateness from 88 to 25 ms. Goodput in that pair was the same, 29,300.
 
 An entry worker narrows a key's lane to what the holder accepted. Once a key is full, its requests
-are [told by their argument hash](../crates/engine/src/admission/room.rs) and refused before they are parsed. With 70,000
+are [told by their clue](../crates/engine/src/admission/room.rs) and refused before they are parsed. With 70,000
 hot rides offered a second, that gave 28,501, 27,753 and 25,541 against 27,992, 24,599 and 18,310.
 On a plain increment, whose `keys` is cheap, it made no clear difference.
 
@@ -133,5 +133,5 @@ followed was near its peak, and waits were normal again after 4 to 6 s.
 - The queue in front of an intake thread is not measured. With 3,000 HTTP connections to each worker,
   goodput held at 67,000 to 80,000 a second, but waits were 110 ms at p50 and nothing told the lanes.
 - A lane never narrows below 512 jobs, so workflows that take milliseconds still wait for long.
-- A flooded key that is not named in the arguments has no argument hash, so each refusal costs its keys.
+- A flooded key that is not named in the arguments has no clue, so each refusal costs its keys.
 - When forwards alone overload a worker, its own clients are refused first.

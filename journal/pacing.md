@@ -116,4 +116,4 @@ to 64 MiB at once, which is a whole run.
 - A listing still looks at every buffered key of its space, on its group's time.
 - A node that has more record groups than a founder has more buffers, beyond `--cache-mib`.
 - Data beyond the page cache has not been measured, nor has a snapshot's transfer under load.
-- An after-image is still in the log twice, once in its journal and once when it is written back.
+- A fact is still in the log twice, once in its journal and once when it is written back.

@@ -34,9 +34,9 @@ One statement in autocommit is not enough. The server sends the rows *before* it
 a paused worker with a large reply holds its locks, and so does one whose last message was
 cut off. Each call is therefore a procedure that commits inside itself, and replies after.
 
-That rules out running the membership service's state machine in the worker under a row lock. Swapping
+That rules out running the roster's state machine in the worker under a row lock. Swapping
 the whole state if unchanged would have 300 workers racing 1,500 times a second, and writing
-the membership service again in SQL would give it two definitions. Instead the database keeps a log of
+the roster again in SQL would give it two definitions. Instead the database keeps a log of
 meta requests, which each worker replays through the same `Meta`, with a checkpoint every
 1,024. The cost is that every worker reads every renewal, which is untested beyond eight
 workers, and that workers must agree on `Meta`'s rules, which the schema's version stands for.
@@ -138,7 +138,7 @@ twice, and been wrong in every race, each of which ends a tenure. The work was i
 - **The account.** Each call leaves one row that lists what it gave, and deletes those that it vouches for. A row
   for each key would have doubled a claim's cost. The record cannot serve: once a key has moved on, it does not say who had it.
 - **Closing** takes an advisory lock that the tenure's claims share. A row lock would have made them run in turn.
-- **Trap: leads.** A worker passes on what a forecast says of other holders, as after-images. From a deposed primary that could
+- **Trap: leads.** A worker passes on what a forecast says of other holders, as facts. From a deposed primary that could
   be a claim which never happened, with a token above the true holder's. So a record notes whether a write-back made it.
 - **Trap: retirement.** A stamp must name one state, on the old primary and the new. So a tenure is closed, and that
   is replicated, before it is retired. No forecast then builds on another tenure's lost claim.
@@ -202,11 +202,11 @@ compare versions, and are no lasting rate.
 |---|---|---|
 | `eb77ac0` | 82,500, 82,900 and 85,000 | 176 to 178 |
 | New, with a window of 1,024 jobs | 66,300 and 68,000 | 213 and 214 |
-| The same, and a shard that is behind has its after-images coalesced | 69,000 | 189 |
+| The same, and a shard that is behind has its facts coalesced | 69,000 | 189 |
 | **A window of 4,096** | 85,300 | 182 |
 | Both | 79,400 | 192 |
 
-Our first guess was the write-backs, which were 3.6 after-images a settle against 2.6. But coalescing them gained nothing clear, and
+Our first guess was the write-backs, which were 3.6 facts a settle against 2.6. But coalescing them gained nothing clear, and
 was dropped. The limit was the window of jobs that may gather at once, of which one workflow gets half. It suits claims that are
 answered from memory, and here each waits for a commit. So a store with durable claims gets four times the window.
 
@@ -219,7 +219,7 @@ each of these with more of its write-back still owed.
 - **A wait for standbys heeds no timeout**, as we had believed, and does not notice that its caller has gone. While no standby
   answered, each attempt to connect left a process behind, until the server would have had room for nobody. A new
   connection now ends the waits that have been abandoned.
-- **Nothing made the schema's version rise.** Workers that replay the membership service's log by different rules could be given one
+- **Nothing made the schema's version rise.** Workers that replay the roster's log by different rules could be given one
   tenure twice. A test now ties the version to a digest of the SQL and of a replay. The rules changed on the day that it was written.
 - **Left as it is:** each append updates its journal's row, so a long transaction on the primary slows every commit.
 

@@ -70,6 +70,6 @@ came to have 1,000 threads and 1.1 GB. Readers are now limited to 12 for each cl
 
 - A claim with one or two misses could read them in place, while reads are not waiting for the disk.
 - Nothing was run for ten minutes, or with old receipts loaded. Merges should come to about 20 µs a settle in the long run.
-- Applying an after-image still decodes and encodes it. That was about 4 µs a settle, and waiting for the buffer's index 4 more.
+- Applying a fact still decodes and encodes it. That was about 4 µs a settle, and waiting for the buffer's index 4 more.
   Followers could put off indexing until a checkpoint.
 - Every replica builds and merges its own runs. Shipping a leader's runs would save about 6 µs, and no merge.

@@ -17,7 +17,7 @@ TLS, mutual TLS and tokens could each have had a flag. Most of the eight combina
 
 The meta shard has one list of hashes, replaced whole over the revision that the change was made from. `Add` and `Revoke` requests would be smaller, but any request may arrive late, and a late `Add` would bring a revoked token back unless every revocation were kept for ever. PostgreSQL needed no change.
 
-Nodes poll with the revision that they have. Carrying it in the membership service's view would save two small reads a second for each node, but store nodes have no view, and open clusters would carry it for nothing. A token that a node does not know makes it ask at once, so a new one works everywhere immediately.
+Nodes poll with the revision that they have. Carrying it in the roster's view would save two small reads a second for each node, but store nodes have no view, and open clusters would carry it for nothing. A token that a node does not know makes it ask at once, so a new one works everywhere immediately.
 
 A node that cannot poll must choose between refusing everybody and honouring a revoked token. It goes on for 5 s, which outlasts an election, and then allows only monitoring.
 

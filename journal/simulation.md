@@ -39,8 +39,8 @@ No seed has broken one of the five promises. These broke progress:
 | 4733, 4968 | A repeated forward left copies of one request, of equal priority, at two workers. Each gave way to the other, and they traded keys until both timed out. | Ties go to the lower tenure. |
 | 6135 | Five workers stood still for seconds at a time. A young ready workflow may finish before an older ask is served, but it can itself be held back by a reservation that waits for the asker. We reasoned that out, then showed it in a script. | That courtesy lasts one patience at most. |
 | 6456 | With one small entry in flight, a journal had a queue of seconds but few bytes, so admission never stopped. Meanwhile each repeat of a forward became another job. | Admission also counts queued entries. A forward that is still in progress is not admitted again. |
-| 6125 | Two writers wanted a shared key. Each got it with its patience already spent, began a revocation, and gave the key up before the revocation ended. No round ended, so no patience grew. | An older writer keeps a key until its revoke is over. |
-| 10183 | Wide workflows over a few keys, on seven workers: about 2,500 asks and a handful of runs each second. Patience doubled six times at most, from 1 ms here, and a round took longer than that. | After a restart, patience is twice what the round took, up to 1,280 ms. |
+| 6125 | Two writers wanted a shared key. Each got it with its patience already spent, began a recall, and gave the key up before the recall ended. No round ended, so no patience grew. | An older writer keeps a key until its recall is over. |
+| 10183 | Wide workflows over a few keys, on seven workers: about 2,500 asks and a handful of runs each second. Patience doubled six times at most, from 1 ms here, and a round took longer than that. | After a setback, patience is twice what the round took, up to 1,280 ms. |
 | 233 | Write-back made one call at a time, of a fixed size, so once behind it could not speed up. | A large round makes larger calls. |
 | 23282, 44768 | A worker that rejoined refused all requests for ever. Only a pong ended its probation, but any response stopped the pings. | Any response ends it. |
 
@@ -49,7 +49,7 @@ queue, and enough of them hid ready workflows from it.
 
 Options that we tried, each on the same seeds as the row above it:
 
-| Change | Seeds | Healthy waits of 1 to 3 s | Longer | Restarts |
+| Change | Seeds | Healthy waits of 1 to 3 s | Longer | Setbacks |
 |---|---|---|---|---|
 | Before the fix for 6135 | 7,000 | 674 | 13 | 704,305 |
 | A workflow loses its turn when a reservation holds it back | | 912 | 46 | 729,580 |
@@ -95,9 +95,9 @@ One seed in five also shares keys at a far lower threshold. Failures in 3,000 se
 
 | Planted bug | Before | After |
 |---|---|---|
-| A share that its revoke overtook is used | 90 | 466 |
-| A verdict on a sharer ends the revocation | 2 | 12 |
-| A late answer to one revocation ends the next | 2 | 2 |
+| A share that its recall overtook is used | 90 | 466 |
+| A verdict on a sharer ends the recall | 2 | 12 |
+| A late answer to one recall ends the next | 2 | 2 |
 
 The last needs a repeated message and a lost one within a few milliseconds. A script guards it.
 
@@ -124,7 +124,7 @@ each one's messages in its last 8 s, and followed the request that timed out.
 
 | Seed | Story | Fix |
 |---|---|---|
-| 28896 | Workflows that chase pointers: 589 shares, 588 revokes, and 444 runs that finished. We had suspected patience. | A revocation stays behind its share, and [the rest](contention.md). |
+| 28896 | Workflows that chase pointers: 589 shares, 588 recalls, and 444 runs that finished. We had suspected patience. | A recall stays behind its share, and [the rest](contention.md). |
 | 98678 | Seven workers fought over a few dozen keys: 21,677 asks for 603 runs. | [Rallies](contention.md). It still failed with those alone, since the oldest tenure was among the slowest, and passed with the next two fixes. |
 | 23599, 61281 | No fight, but a queue of over 10 s for slow executors. Admission reckoned on one run for each job, and most runs missed. | Missed runs count towards a workflow's cost. |
 | 40889, 88578 | One append in flight and entries of a few bytes. Every eviction took a round trip, so a request took three or four. | Releases share an entry, up to 16 KiB. |
@@ -180,11 +180,11 @@ The machines had no wrong answer. Two things were changed:
 
 - **A full table waited for the next tick** before it was persisted. With room for 14 grants, 3 seeds of 3,400 timed out with no fault.
   A claim that is put off now wakes the upkeep.
-- **A leader's reports of whom it awaits ran the membership service's clock**, so a grace period that no worker could reach expired them all in
+- **A leader's reports of whom it awaits ran the roster's clock**, so a grace period that no worker could reach expired them all in
   half a second. We found that by reading, while writing its first test.
 
 **In the store's simulation**, each key had been claimed once and never freed, or had belonged to one client. Neither has a soft grant,
-a late after-image and a rising floor on one key. So four *rivals* now fight over 96 keys as workers do, judged by a shared record of what they
+a late fact and a rising floor on one key. So four *rivals* now fight over 96 keys as workers do, judged by a shared record of what they
 journaled, and work that would wait for a disk takes simulated time, so that a claim's rows go stale.
 
 **That found a deleted value coming back**, in 6 of the first 36 seeds. The buffer's frozen half was laid over the table until the next

@@ -26,7 +26,7 @@ exist to rule that out. [The fast path](fast-path.md) has each step's own figure
 |---|---|
 | Keep forecasts, and batch claims harder | Every claim is still in an entry on three replicas, and a lost leader still ends tenures. |
 | Journals with no leader | In the skeleton a lean leader cost only 0.1 ms and 4 µs, and going without needs a replication protocol of our own. |
-| Not logging write-backs again | Saves 5 µs, but a new leader would lack after-images that had been trimmed from their journals. |
+| Not logging write-backs again | Saves 5 µs, but a new leader would lack facts that had been trimmed from their journals. |
 
 ## Where we left the first design
 
@@ -40,8 +40,8 @@ Each of these took out a mechanism, or closed a hole.
   acknowledged would cost a hash table on the engine's thread. The price is a longer replay: half a second of grants, about 50,000 for a
   group at 200,000 settles a second. We did not go lower, since once write-backs lag by more than this, each grant is written twice.
 - **Epochs are pushed**, on the connection that claims use, not carried by replies to renewals. A client hears within a round trip, not within
-  200 ms, and the engine and the membership service know nothing of epochs.
-- **The membership service keeps no state for a grace period.** The leader says whom it awaits and for how long.
+  200 ms, and the engine and the roster know nothing of epochs.
+- **The roster keeps no state for a grace period.** The leader says whom it awaits and for how long.
 - **A page and its grants leave in one entry**, so a split never waits for a table to drain.
 - **A retired holder counts as none** for tombstones and old ids. Otherwise a key that was only being read when its worker died would stay for ever.
 - **A floor is ignored when it is applied**, if a child group is being filled. The design only stopped proposing one. The model found the hole in 15

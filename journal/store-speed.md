@@ -11,7 +11,7 @@ On the small machine, two functions that search RocksDB's skiplist took 14% of a
 ## The design
 
 - **A buffer.** Entries are applied to a hash table. A checkpoint writes it as one sorted run, so a claim and its write-back make one row.
-- **Write-backs read nothing.** An after-image is *offered*, and RocksDB's merge operator keeps the newer stamp whenever the row is next read or compacted. Removals and ids are still read, since they also change the shard's token floor.
+- **Write-backs read nothing.** A fact is *offered*, and RocksDB's merge operator keeps the newer stamp whenever the row is next read or compacted. Removals and ids are still read, since they also change the shard's token floor.
 - **Only the leader reads.** It looks up a proposal's rows first, and they travel in the entry. Replicating effects instead would have needed the leader to run ahead of its log, and to undo that when deposed. Here every replica still runs the same rules, and a stale row is harmless: a replica uses it only if its buffer has every change since.
 - **Two entries in flight for each group**, shared by all its clients.
 - **No message only to say "committed".** The next entry or heartbeat says it.

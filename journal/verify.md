@@ -48,13 +48,13 @@ Bugs were planted in a scratch build, at 400 jobs a second.
 | The same | `stale-holder`, three times a run | 4 of 6 |
 
 The wrong guess was that pausing a holder past its lease tests the fence. It does not:
-the worker wakes, hears from the membership service that its tenure is over, and stops before it
+the worker wakes, hears from the roster that its tenure is over, and stops before it
 appends anything. The obvious test of promise 3 passed with the fence removed. So
 `stale-holder` was built, in steps:
 
 | The holder... | Caught |
 |---|---|
-| wakes deaf to the membership service's leader and to other workers | 1 of 3 single faults |
+| wakes deaf to the roster's leader and to other workers | 1 of 3 single faults |
 | and has appends held back from before the pause | 2 of 6 |
 | and hears nothing at all for 1.5 s | 0 of 5 |
 | the same, with no appends held back | 1 of 6 |
@@ -63,7 +63,7 @@ appends anything. The obvious test of promise 3 passed with the fence removed. S
 
 These samples are too small to rank the steps. The last one's reasoning is that a worker
 stops at its first `sealed` reply, so only its first appends matter, and those were likely
-spent on handoffs. The fault still misses when one store node leads both the membership service and the
+spent on handoffs. The fault still misses when one store node leads both the roster and the
 holder's journal. The simulator and the scripted tests remain the sure guard of the fence.
 
 ## What it found
@@ -79,7 +79,7 @@ of 60 s, and with a 250 ms lease and no cache. The longest run was 270 s.
   last job ended 9 s after the workers were back. Not yet explained.
 - **A long store outage can end every tenure.** All four workers were fenced as the store came
   back from `stale-beside-old`. The likely cause is that a worker whose journal is stalled
-  stops renewing, and the membership service was back before the journals. Safe, but it costs every cache.
+  stops renewing, and the roster was back before the journals. Safe, but it costs every cache.
 - **In the checker**: a job that lost the race for its id was given the winner's time of
   answer, and so seemed to end before it began. A hand-made history caught it.
 

@@ -40,14 +40,14 @@ With three real stores and four workers, at a load average near 70, workers spen
 
 ## Losing a peer
 
-A sender probes each second, and replaces a connection that does not echo within two. TCP's own timeouts were rejected because a proxy hides them. A closed connection is dialled again at once, and a refusal is reported to the membership service. On the real cluster, a workflow that needed the key of a lost worker took 0.18 and 0.23 s after SIGKILL, 0.12 and 0.18 s after SIGTERM, and 2.05 s after SIGSTOP under a 2 s lease.
+A sender probes each second, and replaces a connection that does not echo within two. TCP's own timeouts were rejected because a proxy hides them. A closed connection is dialled again at once, and a refusal is reported to the roster. On the real cluster, a workflow that needed the key of a lost worker took 0.18 and 0.23 s after SIGKILL, 0.12 and 0.18 s after SIGTERM, and 2.05 s after SIGSTOP under a 2 s lease.
 
-Probing every link each second did not scale. With 300 workers on 17 machines, the network's packet rate saturated, probes missed their time, every link dialled again at once, and the cluster was still down 90 s after its load had ended. Now a link is probed only after it has been used (or every 30 s), pauses at random after a timeout, and dials only when it has something to say. The membership service also names at most eight suspects for everyone to ping. [Separate machines](separate-machines.md) has the runs.
+Probing every link each second did not scale. With 300 workers on 17 machines, the network's packet rate saturated, probes missed their time, every link dialled again at once, and the cluster was still down 90 s after its load had ended. Now a link is probed only after it has been used (or every 30 s), pauses at random after a timeout, and dials only when it has something to say. The roster also names at most eight suspects for everyone to ping. [Separate machines](separate-machines.md) has the runs.
 
 ## What we got wrong
 
 - We assumed that the engine would wait for the current deployment. It knows nothing of code, so a worker that had just joined could run a workflow before it had any. The driver now holds back work until it has loaded what was current when its tenure began.
-- A deploy first waited for live workers only. One that the membership service has given up on can commit until it is sealed, so the deploy now waits for those too.
+- A deploy first waited for live workers only. One that the roster has given up on can commit until it is sealed, so the deploy now waits for those too.
 - Several tests assumed that writing a new key leaves its lease with the writer. The engine then let every such key go at once, so they had no lease to fight over. They now check who holds the key before the fault.
 
 ## Left open

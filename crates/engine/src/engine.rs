@@ -222,7 +222,7 @@ impl Engine {
         (self.now_ms / TICK_MS + 1) * TICK_MS
     }
 
-    /// The membership service, as last heard. It has every tenure that a message is sent to.
+    /// The latest view. It has every tenure that a message is sent to.
     pub fn view(&self) -> &Arc<View> {
         &self.membership.view
     }

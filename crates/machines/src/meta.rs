@@ -112,7 +112,7 @@ impl Meta {
         }
     }
 
-    /// The membership service as it stands.
+    /// The latest view.
     pub fn view(&self) -> View {
         self.membership.view()
     }

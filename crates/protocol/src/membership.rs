@@ -50,7 +50,7 @@ pub struct Profile {
     pub lease_timeout_ms: u32,
 }
 
-/// Why the membership service gave up on a tenure.
+/// Why a tenure was expired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ExpiryReason {
     /// It stopped renewing.
@@ -83,7 +83,7 @@ pub struct Member {
     pub serving: DeploymentId,
 }
 
-/// The membership service at one moment.
+/// The cluster's membership at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     /// Rises whenever anything else here changes.
@@ -120,7 +120,7 @@ impl View {
         Some(&self.members[index])
     }
 
-    /// The members that the membership service has not given up on.
+    /// The members that have not been expired.
     pub fn live(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| member.expiry_reason.is_none())
     }

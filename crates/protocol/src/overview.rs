@@ -22,7 +22,7 @@ pub struct Overview {
     pub deployment: DeploymentId,
     /// Of all the workers that answered.
     pub traffic: Traffic,
-    /// Every worker in the membership service.
+    /// Every member of the cluster.
     pub workers: Vec<WorkerHealth>,
     /// Empty if the store is not Leaseflow's own.
     pub stores: Vec<StoreHealth>,
@@ -74,9 +74,9 @@ pub struct WorkerHealth {
     pub name: String,
     /// Where clients reach it.
     pub url: String,
-    /// `None` for the gathering worker, while it is not in the membership service.
+    /// `None` for the gathering worker, while it has no tenure.
     pub tenure: Option<Tenure>,
-    /// Why the membership service gave up on it, if it has.
+    /// Why its tenure was expired, if it was.
     #[serde(rename = "verdict")]
     pub expiry_reason: Option<ExpiryReason>,
     /// `None` if it did not answer.

@@ -114,20 +114,19 @@ impl Record {
     /// older than the last write before it.
     pub fn value_at(&self, snapshot: SnapshotEpoch) -> Option<&Value> {
         self.before_image()
-            .filter(|before_image| before_image.snapshot == snapshot)
-            .map_or(&self.value, |before_image| &before_image.value)
+            .filter(|it| it.snapshot == snapshot)
+            .map_or(&self.value, |it| &it.value)
             .as_ref()
     }
 
     /// Whether the key has a value, or had one in its before-image.
     pub fn has_any_value(&self) -> bool {
-        self.value.is_some()
-            || self.before_image().is_some_and(|before_image| before_image.value.is_some())
+        self.value.is_some() || self.before_image().is_some_and(|it| it.value.is_some())
     }
 
     /// The length of its value, and of its before-image.
     pub fn value_bytes(&self) -> usize {
-        let before_image = self.before_image().and_then(|before_image| before_image.value.as_ref());
+        let before_image = self.before_image().and_then(|it| it.value.as_ref());
         self.value.iter().chain(before_image).map(|value| value.len()).sum()
     }
 

@@ -1,8 +1,7 @@
 //! Publishing code to the cluster, and following what is published.
 //!
 //! The engine hears of a deployment only once every thread here serves it, and
-//! tells the membership service in turn. So when the membership service says that all serve it,
-//! they do.
+//! tells the membership service in turn. So when a view says that all serve it, they do.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,7 +22,7 @@ use crate::shell::{Shell, misfit};
 const RELOAD_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) const ROLLOUT_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
-/// Loads each deployment that the membership service names.
+/// Loads each deployment that a view names.
 pub(crate) async fn follow(shell: Arc<Shell>) {
     let mut standing = shell.standing.subscribe();
     loop {

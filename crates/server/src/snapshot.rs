@@ -91,8 +91,7 @@ impl Snapshot {
         })
     }
 
-    /// Fails unless all that has been read so far was of the snapshot. Gives the membership service
-    /// as it is now.
+    /// Fails unless all that has been read so far was of the snapshot. Gives the latest view.
     pub(crate) async fn confirm(&self) -> Result<View, Problem> {
         let view = in_time(self.shell.current_view()).await?;
         if view.has_snapshot_ended(self.epoch) { Err(lost()) } else { Ok(view) }

@@ -25,7 +25,7 @@ pub(crate) enum Fault {
     /// A firewall makes a live worker look dead.
     FalseRefusal,
     Isolate,
-    /// It can still commit, but hears of no recall and no expiry.
+    /// It can still commit, but hears of no revocation and no expiry.
     CutFromAllButJournals,
     CutFromStore,
     CutFromShard,
@@ -72,7 +72,7 @@ pub(crate) struct Faults {
     pub(crate) failover_budget: u64,
     /// The longest that a seal is held up, while its tenure runs on past its expiry.
     seal_delay_us: u64,
-    /// The chance that a claim loses its leads, which would hide a stale record.
+    /// The chance that a claim loses the records that it carries, which would hide a stale record.
     lead_loss_chance: f64,
     pub(crate) are_on: bool,
     /// How many more may strike.

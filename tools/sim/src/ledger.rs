@@ -85,7 +85,7 @@ impl Ledger {
         Ok(())
     }
 
-    /// A group offers this to its table, be it a write-back, a lead, or a grant.
+    /// A group offers this to its table, be it a write-back, a known record, or a grant.
     pub(crate) fn observe_write(
         &mut self,
         AfterImage { key, record }: AfterImage,

@@ -70,7 +70,7 @@ fn write_workers(out: &mut Formatter<'_>, status: &Status) -> fmt::Result {
     members.sort_by_key(|member| (member.profile.name.len(), &member.profile.name));
     for member in members {
         let state = match member.expiry_reason {
-            Some(expiry_reason) => format!("{expiry_reason:?}, being recovered").to_lowercase(),
+            Some(reason) => format!("{reason:?}, being recovered").to_lowercase(),
             None => "live".to_owned(),
         };
         writeln!(out, "  {:<12} {:<24} {state}", member.profile.name, member.profile.url)?;

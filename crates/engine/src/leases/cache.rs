@@ -25,9 +25,7 @@ fn resident_bytes(entry: &Entry) -> usize {
     ENTRY_BYTES
         + rounded_up(entry.key.allocated_bytes())
         + value_bytes(entry.record.value.as_ref())
-        + value_bytes(
-            entry.record.before_image().and_then(|before_image| before_image.value.as_ref()),
-        )
+        + value_bytes(entry.record.before_image().and_then(|it| it.value.as_ref()))
 }
 
 /// What an allocation really takes. The allocator's sizes come in four steps to each doubling.

@@ -32,7 +32,7 @@ pub enum MetaRequest {
         /// Drawn at random. A repeat gets the same tenure while that is a member, and renews it.
         nonce: u64,
     },
-    /// Keeps a tenure live, unless the membership service has given up on it. → [`Reply::Changes`]
+    /// Keeps a tenure live, unless it has been expired. → [`Reply::Changes`]
     /// if the view has changed, otherwise [`Reply::Done`]
     Renew(Renewal),
     /// Gives up on a tenure at its own wish. → [`Reply::Done`]
@@ -253,9 +253,9 @@ pub enum Reply {
     Done,
     /// The new tenure, and a view that has it.
     Begun(Tenure, View),
-    /// The membership service.
+    /// The latest view.
     View(View),
-    /// The membership service, for one who has the view that it named.
+    /// The same, for one who has the view that it named.
     Changes(Changes),
     /// The new deployment's id.
     Deployed(DeploymentId),

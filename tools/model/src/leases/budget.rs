@@ -26,7 +26,7 @@ pub struct Budget {
     /// Redirections, and replies to claims that failed.
     #[arg(long, default_value_t)]
     pub hints: u8,
-    /// Keys forgotten, and shares dropped.
+    /// Keys forgotten, and read leases dropped.
     #[arg(long, default_value_t)]
     pub evictions: u8,
     /// Trims of a journal.
@@ -38,7 +38,7 @@ pub struct Budget {
     /// Shares given.
     #[arg(long, default_value_t)]
     pub read_leases: u8,
-    /// Revokes begun.
+    /// Revocations begun.
     #[arg(long, default_value_t)]
     pub revocations: u8,
 }

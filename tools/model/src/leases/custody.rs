@@ -87,7 +87,7 @@ impl World {
         Some(())
     }
 
-    /// Answers any ask ever made, however long ago its attempt ended.
+    /// Answers any request ever made, however long ago its attempt ended.
     pub(crate) fn hand_off(&mut self, holder: Tenure, ask: Attempt) -> Option<()> {
         let Attempt { tenure: taker, key, number } = ask;
         let record = self.give_up(holder, key, Some(taker))?;

@@ -15,7 +15,7 @@ pub(crate) type Sequence = u8;
 /// A journal entry: the new state of each key that it changes.
 pub(crate) type AfterImages = PerKey<Option<Record>>;
 
-/// One tenure's try at getting one key. It spans any number of claims and asks.
+/// One tenure's try at getting one key. It spans any number of claims and requests.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Attempt {
     pub tenure: Tenure,
@@ -25,7 +25,7 @@ pub(crate) struct Attempt {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Message {
-    /// To any worker at all, since hints go stale and asks travel with grants.
+    /// To any worker at all, since hints go stale and requests travel with grants.
     Ask(Attempt),
     Claim {
         attempt: Attempt,

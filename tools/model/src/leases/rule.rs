@@ -68,7 +68,7 @@ pub enum Rule {
     SharedRecordStays,
     /// A holder writes only a key that has no sharers.
     RevocationBeforeWrite,
-    /// A holder gives no share while its revoke goes on.
+    /// A holder gives no read lease while its revocation goes on.
     NoReadLeaseDuringRevocation,
     /// A sharer's release counts only for the very stamp revoked.
     ReleaseMatchesStamp,
@@ -76,9 +76,9 @@ pub enum Rule {
     SilentSharerIsAwaited,
     /// A sharer stops reading before it answers a revocation.
     RevocationEndsReadLease,
-    /// For the rest of its attempt, a sharer ignores shares up to the revoked stamp.
+    /// For the rest of its attempt, a sharer ignores read leases up to the revoked stamp.
     RevokedReadLeaseIsIgnored,
-    /// A late revoke does not lower the revoked stamp.
+    /// A late revocation does not lower the revoked stamp.
     HighestRevocationIsKept,
 }
 

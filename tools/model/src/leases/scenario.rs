@@ -129,7 +129,7 @@ impl Scenario {
         budget: Budget { attempts: 4, writes: 1, reads: 1, handoffs: 1, ..NOTHING },
     };
 
-    /// Shares and revokes overtake one another.
+    /// Read leases and revocations overtake one another.
     pub const REVOCATIONS: Self = Self {
         tenures: 2,
         keys: 1,

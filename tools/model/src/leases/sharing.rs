@@ -11,7 +11,7 @@ use crate::record::{Key, Record, Tenure, Tenures};
 use crate::step::{require, spend, tell};
 
 impl World {
-    /// Answers any ask ever made. To do so, the holder gives up any revoke in progress.
+    /// Answers any request ever made. To do so, the holder gives up any revocation in progress.
     pub(crate) fn read_lease(&mut self, holder: Tenure, ask: Attempt) -> Option<()> {
         let Attempt { tenure: sharer, key, number } = ask;
         require(self.holds(holder, key))?;

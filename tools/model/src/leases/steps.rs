@@ -57,7 +57,7 @@ impl State for World {
                 if let Message::Ask(ask) = message
                     && ask.tenure != tenure
                 {
-                    steps.extend(STEPS_ON_AN_ASK.map(|step| step(tenure, ask)));
+                    steps.extend(STEPS_ON_A_REQUEST.map(|step| step(tenure, ask)));
                 }
             }
         }
@@ -148,5 +148,5 @@ const STEPS_ON_A_KEY: [fn(Tenure, Key) -> Step; 7] = [
     Step::Retire,
 ];
 
-const STEPS_ON_AN_ASK: [fn(Tenure, Attempt) -> Step; 3] =
+const STEPS_ON_A_REQUEST: [fn(Tenure, Attempt) -> Step; 3] =
     [Step::HandOff, Step::Redirect, Step::ReadLease];

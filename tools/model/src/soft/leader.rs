@@ -17,7 +17,7 @@ impl World {
         Some(())
     }
 
-    /// The newest of the row, the lead and the table's grants, and whether that is a grant.
+    /// The newest of the row, the claimed record and the table's grants, and whether that is a grant.
     fn newest(&self, at: LeaderId, lead: Option<Record>) -> (Option<Record>, bool) {
         let Leader { group, read, ref grants, .. } = self.leaders[at];
         let (table, floor) = match read {
@@ -27,7 +27,7 @@ impl World {
         };
         let row = table.row();
         let lead = lead.filter(|lead| {
-            row.is_some() || lead.stamp.token >= floor || self.lacks(Rule::LeadObeysFloor)
+            row.is_some() || lead.stamp.token >= floor || self.lacks(Rule::KnownRecordObeysFloor)
         });
         let durable = row.max(lead);
         let soft = grants.iter().map(|grant| grant.record).max();
@@ -52,11 +52,11 @@ impl World {
                 self.network.insert(Message::SoftGrant(attempt, grant));
                 tell!(self, "From memory, {at} tells {taker} that it has {record} already.");
             }
-            // A hint that is only used to ask needs no step, since any holder may answer any ask.
+            // A hint that is only used to ask needs no step, since any holder may answer any request.
             Some(_) => {
-                require(is_soft && self.lacks(Rule::HintIsNoLead))?;
+                require(is_soft && self.lacks(Rule::HintIsNotPassedOn))?;
                 self.network.insert(Message::AfterImage(record));
-                tell!(self, "{taker} is told of {record} by {at}, and passes that on as a lead.");
+                tell!(self, "{taker} is told of {record} by {at}, and passes that on in a claim.");
             }
         }
         Some(())

@@ -32,11 +32,11 @@ pub enum Rule {
     ClientCountsUntilRetired,
     /// S3. A row that was read earlier is brought up to date.
     StaleRowIsUpdated,
-    /// S3. The floor that a lead is judged by is no older than the row.
+    /// S3. The floor that a record in a claim is judged by is no older than the row.
     FloorIsReadAfterRow,
 
-    /// S4. A soft grant is only a hint to others, and never a lead.
-    HintIsNoLead,
+    /// S4. A soft grant is only a hint to others, and never passed on.
+    HintIsNotPassedOn,
     /// S4. "It is yours already" comes only through the log.
     OwnNameComesFromLog,
 
@@ -67,8 +67,8 @@ pub enum Rule {
     ImageMayCreate,
     /// S8. But not below the floor.
     ImageObeysFloor,
-    /// S8. Nor does a lead count there.
-    LeadObeysFloor,
+    /// S8. Nor does a record in a claim count there.
+    KnownRecordObeysFloor,
     /// S8. A tombstone stays until the floor has passed it.
     TombstoneAwaitsFloor,
     /// S8. Two operands, once merged, may create a record if either might.
@@ -107,7 +107,7 @@ impl Rule {
             | Self::GrantsEndWithEpoch
             | Self::OnlyRegisteredClients
             | Self::GrantStaysUntilApplied
-            | Self::HintIsNoLead
+            | Self::HintIsNotPassedOn
             | Self::OwnNameComesFromLog
             | Self::GraceGrantsNothing
             | Self::ClaimIsNoConclusion
@@ -134,7 +134,7 @@ impl Rule {
             | Self::OnlyFullCompactionDrops
             | Self::CompactionUsesSavedFloor
             | Self::SavedOperandIsForgotten => Scenario::OPERANDS,
-            Self::EveryTokenFromMark | Self::LeadObeysFloor => Scenario::ID_WINDOW,
+            Self::EveryTokenFromMark | Self::KnownRecordObeysFloor => Scenario::ID_WINDOW,
             Self::FloorAwaitsGrace => Scenario::REMOVAL_FAILOVER,
             Self::MoveAwaitsPersistence | Self::MoveAwaitsGrace => Scenario::TRANSFER,
             Self::ChildInheritsFloor | Self::FloorAwaitsSplit => Scenario::SPLIT,

@@ -19,7 +19,7 @@ pub struct Scenario {
     /// Soft grants.
     #[arg(long, default_value_t)]
     pub grants: u8,
-    /// Journal entries: writes, deletions, handoffs, shares and revokes.
+    /// Journal entries: writes, deletions, handoffs, read leases and revocations.
     #[arg(long, default_value_t)]
     pub entries: u8,
     /// How many of those entries may be shares.

@@ -37,7 +37,7 @@ pub(super) struct Attempt {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Message {
-    /// A write-back, which is also a lead for anybody's claim.
+    /// A write-back, which anybody's claim may also carry.
     AfterImage(Record),
     /// A claim's reply, from a leader's memory.
     SoftGrant(Attempt, Grant),

@@ -1,6 +1,6 @@
 //! What it means for a state to be right, and every step that can follow it.
 //!
-//! The network keeps every message for ever, and may deliver any at any step. Claims and asks
+//! The network keeps every message for ever, and may deliver any at any step. Claims and requests
 //! are not stored in it: any attempt ever begun may be answered, by any leader or holder.
 
 use super::state::{Attempt, Grant, Leader, LeaderId, Message, Proposal, Worker, World};
