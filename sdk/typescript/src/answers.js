@@ -19,14 +19,14 @@ class RefusedError extends LeaseflowError {}
 class AddressError extends RefusedError {}
 class UnknownError extends LeaseflowError {}
 
-/** An attempt got no answer. */
-class Silence extends Error {
-  /** @param {string} message @param {{ mayHaveArrived: boolean, isLate: boolean }} how */
-  constructor(message, { mayHaveArrived, isLate }) {
-    super(message);
-    this.mayHaveArrived = mayHaveArrived;
-    this.isLate = isLate;
-  }
+/**
+ * What stands for a reply that did not come. It is `refused` only if nothing can have arrived.
+ * @param {"refused" | "unknown"} status @param {string} url @param {string} [reason] none if it is late
+ */
+function silence(status, url, reason) {
+  const code = reason === undefined ? "timeout" : "unavailable";
+  const message = `${url}: ${reason ?? "it did not answer in time"}`;
+  return { body: { status, code, message }, isSilence: true };
 }
 
 /**
@@ -83,7 +83,7 @@ module.exports = {
   RefusedError,
   AddressError,
   UnknownError,
-  Silence,
+  silence,
   resultOf,
   toJson,
   fromJson,

@@ -1,12 +1,12 @@
 // One socket in the batched protocol, with any number of calls in flight.
 //
-// Each call is sent once and ends once: with its return, or with a `Silence` that says
+// Each call is sent once and ends once: with its return, or with a stand-in that says
 // it may have arrived. The calls of one turn of the event loop leave in one write, so
 // none waits for a batch to fill. Only a waiting call's timer keeps Node alive.
 
 "use strict";
 
-const { Silence } = require("./answers.js");
+const { silence } = require("./answers.js");
 const { Decoder, Encoder } = require("./frames.js");
 
 /**
@@ -19,20 +19,20 @@ const SILENCE_MAX_MS = 1000;
 
 class Connection {
   #socket;
-  #origin;
+  #url;
   #encoder = new Encoder();
   #decoder = new Decoder();
   #nextNumber = 0;
   #hasUnsent = false;
-  /** @type {Map<number, { resolve(reply: Reply): void, reject(silence: Silence): void, timer: NodeJS.Timeout }>} */
+  /** @type {Map<number, { resolve(reply: Reply): void, timer: NodeJS.Timeout }>} */
   #waiting = new Map();
   /** @type {NodeJS.Timeout | undefined} */
-  #silence;
+  #watchdog;
 
-  /** @param {import("node:net").Socket} socket @param {string} origin @param {number} idleTimeoutMs */
-  constructor(socket, origin, idleTimeoutMs) {
+  /** @param {import("node:net").Socket} socket @param {string} url @param {number} idleTimeoutMs */
+  constructor(socket, url, idleTimeoutMs) {
     this.#socket = socket.setNoDelay().setTimeout(idleTimeoutMs).unref();
-    this.#origin = origin;
+    this.#url = url;
     socket.on("data", (chunk) => this.#read(chunk));
     socket.on("timeout", () => this.#waiting.size === 0 && socket.destroy());
     socket.on("error", (error) => this.#close(error.message));
@@ -54,9 +54,9 @@ class Connection {
     this.#encoder.push(number, toldMs, operation);
     if (!this.#hasUnsent) setImmediate(this.#flush);
     this.#hasUnsent = true;
-    return new Promise((resolve, reject) => {
+    return new Promise((resolve) => {
       const timer = setTimeout(this.#expire, Math.ceil(timeoutMs), number);
-      this.#waiting.set(number, { resolve, reject, timer });
+      this.#waiting.set(number, { resolve, timer });
     });
   }
 
@@ -67,38 +67,36 @@ class Connection {
 
   /** @param {Buffer} chunk */
   #read(chunk) {
-    clearTimeout(this.#silence);
-    this.#silence = undefined;
+    clearTimeout(this.#watchdog);
+    this.#watchdog = undefined;
     try {
-      this.#decoder.read(chunk, (number, reply) => this.#remove(number)?.resolve(reply));
+      this.#decoder.read(chunk, (number, reply) => this.#end(number, reply));
     } catch (error) {
       this.#close(/** @type {Error} */ (error).message);
     }
   }
 
   #expire = (/** @type {number} */ number) => {
-    this.#fail(number, "it did not answer in time", true);
-    this.#silence ??= setTimeout(() => this.#close("it stopped answering"), SILENCE_MAX_MS).unref();
+    this.#end(number, silence("unknown", this.#url));
+    this.#watchdog ??= setTimeout(
+      () => this.#close("it stopped answering"),
+      SILENCE_MAX_MS,
+    ).unref();
   };
 
   /** @param {string} reason */
   #close(reason) {
     this.#socket.destroy();
-    for (const number of this.#waiting.keys()) this.#fail(number, reason, false);
+    const lost = silence("unknown", this.#url, reason);
+    for (const number of this.#waiting.keys()) this.#end(number, lost);
   }
 
-  /** @param {number} number @param {string} reason @param {boolean} isLate */
-  #fail(number, reason, isLate) {
-    const how = { mayHaveArrived: true, isLate };
-    this.#remove(number)?.reject(new Silence(`${this.#origin}: ${reason}`, how));
-  }
-
-  /** @param {number} number */
-  #remove(number) {
+  /** @param {number} number @param {Reply} reply */
+  #end(number, reply) {
     const call = this.#waiting.get(number);
     this.#waiting.delete(number);
     clearTimeout(call?.timer);
-    return call;
+    call?.resolve(reply);
   }
 }
 

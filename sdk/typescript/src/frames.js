@@ -35,7 +35,7 @@ const ID_REUSED = "the id was first used with another workflow or other argument
  * A call that is a transaction. `subject` is the workflow, the key or the id, and `args` is JSON.
  * @typedef {{ verb: string, subject: string, args?: string, id?: string, firstSentMs?: number, traceparent?: string }} Operation
  * @typedef {{ workflow: string, member: string, value: string, url: string, strength: number }} Advice
- * @typedef {{ body: any, advice?: Advice }} Reply
+ * @typedef {{ body: any, advice?: Advice, isSilence?: boolean }} Reply
  */
 
 /**

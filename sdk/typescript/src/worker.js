@@ -10,7 +10,7 @@
 
 const http = require("node:http");
 const https = require("node:https");
-const { AddressError, Silence, fromJson } = require("./answers.js");
+const { AddressError, fromJson, silence } = require("./answers.js");
 const { Connection } = require("./connection.js");
 const { UPGRADE, fitsFrame } = require("./frames.js");
 
@@ -22,10 +22,12 @@ const UPGRADE_PAUSE_MS = 1000;
 const WORKER_SHARE = 0.9;
 /** More than any answer needs. */
 const BODY_BYTES_MAX = 8 << 20;
+const NOT_A_WORKER = "it is not a Leaseflow worker";
 
 /** @typedef {{ method: string, path: string, headers?: Record<string, string>, body?: string }} Request */
 
 /** @typedef {import("./frames.js").Operation} Operation */
+/** @typedef {import("./frames.js").Reply} Reply */
 
 class Worker {
   hasAnswered = false;
@@ -33,7 +35,7 @@ class Worker {
   #transport;
   #agent;
   #headers;
-  /** @type {Promise<void> | undefined} */
+  /** @type {Promise<Reply> | undefined} */
   #greeting;
   /** @type {Connection | undefined} */
   #connection;
@@ -59,24 +61,24 @@ class Worker {
   }
 
   /**
-   * Checks that a worker is there. Calls that start together share one greeting.
-   * @param {number} timeoutMs
-   * @throws {Silence}
+   * Gives the worker's reply, or one that stands for there being none.
+   * @param {Request | Operation} request @param {number} patienceMs @param {number} deadline
+   * @returns {Promise<Reply>}
    */
-  async greet(timeoutMs) {
-    this.#greeting ??= this.#greet().finally(() => (this.#greeting = undefined));
-    await within(Math.min(timeoutMs, GREETING_TIMEOUT_MS), this.#greeting);
-    if (!this.hasAnswered) throw this.#silence(new Error(), true, false);
-  }
-
-  /** A worker is known by how it refuses a call that does not exist. */
-  async #greet() {
-    const greeting = { method: "GET", path: "/v1/" };
-    const { body } = await this.#exchange(greeting, GREETING_TIMEOUT_MS, true).catch((silence) => {
-      throw Object.assign(silence, { mayHaveArrived: false });
-    });
-    if (body.status === "refused") this.hasAnswered = true;
-    else throw this.#silence(new Error("it is not a Leaseflow worker"), false, false);
+  attempt(request, patienceMs, deadline) {
+    if (!this.hasAnswered) {
+      const greeting = this.#greet(msUntil(deadline));
+      return greeting.then((failure) => failure ?? this.attempt(request, patienceMs, deadline));
+    }
+    const timeoutMs = Math.min(patienceMs, msUntil(deadline));
+    if ("path" in request) return this.#exchange(request, timeoutMs);
+    if (!fitsFrame(request)) return this.#exchange(toHttp(request), timeoutMs);
+    if (this.isConnected() || !this.#upgrading || this.#retryAt !== undefined) {
+      return this.#perform(request, timeoutMs);
+    }
+    // A proxy may leave an upgrade hanging, so half of the time is kept for plain HTTP.
+    const end = performance.now() + timeoutMs;
+    return within(timeoutMs / 2, this.#upgrading).then(() => this.#perform(request, msUntil(end)));
   }
 
   /** Whether a batched connection is open. If not, this starts to make one. */
@@ -92,22 +94,27 @@ class Worker {
     return false;
   }
 
+  /** @param {Operation} operation @param {number} timeoutMs */
+  #perform(operation, timeoutMs) {
+    if (!this.#connection?.isOpen) return this.#exchange(toHttp(operation), timeoutMs);
+    return this.#connection.call(operation, timeoutMs, Math.ceil(timeoutMs * WORKER_SHARE));
+  }
+
   /**
-   * @param {Request | Operation} request @param {number} timeoutMs
-   * @returns {Promise<import("./frames.js").Reply>}
-   * @throws {Silence}
+   * A worker is known by how it refuses a call that does not exist. Gives any failure.
+   * Calls that start together share one greeting.
+   * @param {number} timeoutMs
    */
-  async ask(request, timeoutMs) {
-    if ("path" in request) return this.#exchange(request, timeoutMs);
-    if (!fitsFrame(request)) return this.#exchange(toHttp(request), timeoutMs);
-    if (!this.isConnected() && this.#upgrading && this.#retryAt === undefined) {
-      // A proxy may leave an upgrade hanging, so half of the time is kept for plain HTTP.
-      const deadline = performance.now() + timeoutMs;
-      await within(timeoutMs / 2, this.#upgrading);
-      timeoutMs = Math.max(0, deadline - performance.now());
-    }
-    if (!this.#connection?.isOpen) return this.#exchange(toHttp(request), timeoutMs);
-    return await this.#connection.call(request, timeoutMs, Math.ceil(timeoutMs * WORKER_SHARE));
+  async #greet(timeoutMs) {
+    const greeting = { method: "GET", path: "/v1/" };
+    this.#greeting ??= this.#exchange(greeting, GREETING_TIMEOUT_MS, true).finally(() => {
+      this.#greeting = undefined;
+    });
+    const reply = await within(Math.min(timeoutMs, GREETING_TIMEOUT_MS), this.#greeting);
+    if (!reply) return silence("refused", this.url);
+    if (reply.isSilence) return { body: { ...reply.body, status: "refused" } };
+    if (reply.body.status !== "refused") return silence("refused", this.url, NOT_A_WORKER);
+    this.hasAnswered = true;
   }
 
   /** @returns {Promise<Connection | undefined>} */
@@ -118,7 +125,7 @@ class Worker {
       const timer = setTimeout(() => request.destroy(), GREETING_TIMEOUT_MS).unref();
       request.on("upgrade", (response, socket, head) => {
         if (response.headers.upgrade !== UPGRADE || head.length > 0) return void socket.destroy();
-        resolve(new Connection(socket, this.#url.origin, IDLE_TIMEOUT_MS));
+        resolve(new Connection(socket, this.url, IDLE_TIMEOUT_MS));
       });
       request.on("response", (response) => response.resume());
       request.on("error", () => {});
@@ -127,7 +134,7 @@ class Worker {
     });
   }
 
-  /** One request in plain HTTP. @param {Request} request @param {number} timeoutMs */
+  /** One request in plain HTTP. @param {Request} request @param {number} timeoutMs @returns {Promise<Reply>} */
   async #exchange(request, timeoutMs, isShared = false) {
     const signal = AbortSignal.timeout(Math.ceil(timeoutMs));
     const told = { "leaseflow-timeout-ms": String(Math.ceil(timeoutMs * WORKER_SHARE)) };
@@ -142,7 +149,9 @@ class Worker {
       });
       return { body: await read(response) };
     } catch (error) {
-      throw this.#silence(/** @type {Error} */ (error), signal.aborted);
+      const { code, message } = /** @type {NodeJS.ErrnoException} */ (error);
+      const reason = signal.aborted ? undefined : message.trim() || `${code}`;
+      return silence(code === "ECONNREFUSED" ? "refused" : "unknown", this.url, reason);
     }
   }
 
@@ -159,18 +168,20 @@ class Worker {
     // What calls share keeps Node alive only while one of them waits for it.
     return isShared ? request.on("socket", (socket) => socket.unref()) : request;
   }
-
-  /** @param {NodeJS.ErrnoException} error @param {boolean} isLate */
-  #silence(error, isLate, mayHaveArrived = error.code !== "ECONNREFUSED") {
-    const reason = isLate ? "it did not answer in time" : error.message.trim() || error.code;
-    return new Silence(`${this.#url.origin}: ${reason}`, { mayHaveArrived, isLate });
-  }
 }
 
-/** Waits for `work`, but no longer than this. @param {number} timeoutMs @param {Promise<void>} work */
+/** @param {number} deadline */
+function msUntil(deadline) {
+  return Math.max(0, deadline - performance.now()) || 0;
+}
+
+/**
+ * Gives what `work` does, or `undefined` if that takes longer than this.
+ * @template T @param {number} timeoutMs @param {Promise<T>} work @returns {Promise<T | undefined>}
+ */
 function within(timeoutMs, work) {
   return new Promise((resolve, reject) => {
-    const timer = setTimeout(resolve, timeoutMs);
+    const timer = setTimeout(resolve, timeoutMs, undefined);
     work.then(resolve, reject).finally(() => clearTimeout(timer));
   });
 }
@@ -200,7 +211,7 @@ async function read(response) {
   }
   const body = parse(Buffer.concat(chunks).toString());
   if (isFromWorker(response.statusCode, body)) return body;
-  throw new Error(`it is not a Leaseflow worker (it answered ${response.statusCode})`);
+  throw new Error(`${NOT_A_WORKER} (it answered ${response.statusCode})`);
 }
 
 /** @param {string} text */

@@ -6,7 +6,7 @@
 "use strict";
 
 const { setTimeout: sleep } = require("node:timers/promises");
-const { AddressError, RefusedError, Silence, UnknownError } = require("./answers.js");
+const { AddressError, RefusedError, UnknownError } = require("./answers.js");
 const { Routes } = require("./routes.js");
 
 /** How long the first worker gets. It doubles, so that slow work still finishes. */
@@ -53,7 +53,7 @@ class Workers {
     for (;;) {
       const index = (routed ?? this.#preferred) + Math.floor(overloads / OVERLOAD_TRIES);
       const worker = this.#all[index % this.#all.length];
-      const { body, advice } = await attempt(worker, request, patienceMs, deadline);
+      const { body, advice } = await worker.attempt(request, patienceMs, deadline);
       if (advice) this.#routes.learn(advice);
       if (body.status !== "refused" && body.status !== "unknown") return body;
       const { status, code, message, original } = body;
@@ -100,24 +100,6 @@ class Workers {
     const advice = "check the address, and that the worker is running";
     const message = `cannot reach a worker at ${[...failures.values()].join(", or at ")}; ${advice}`;
     throw new AddressError("bad_address", message);
-  }
-}
-
-/**
- * Gives the worker's reply, or one that stands for there being none.
- * @param {Worker} worker @param {Request} request @param {number} patienceMs @param {number} deadline
- * @returns {Promise<import("./frames.js").Reply>}
- */
-async function attempt(worker, request, patienceMs, deadline) {
-  try {
-    if (!worker.hasAnswered) await worker.greet(deadline - performance.now());
-    const timeoutMs = Math.max(0, Math.min(patienceMs, deadline - performance.now()));
-    return await worker.ask(request, timeoutMs);
-  } catch (error) {
-    if (!(error instanceof Silence)) throw error;
-    const status = error.mayHaveArrived ? "unknown" : "refused";
-    const code = error.isLate ? "timeout" : "unavailable";
-    return { body: { status, code, message: error.message } };
   }
 }
 
