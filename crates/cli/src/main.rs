@@ -6,11 +6,13 @@
 mod backup;
 mod certs;
 mod cluster;
+mod dead_letters;
 mod deploy;
 mod deployments;
 mod dev;
 mod each;
 mod export;
+mod failures;
 mod get;
 mod go_on_without;
 mod id_window;
@@ -73,6 +75,10 @@ enum Command {
     Each(each::Args),
     /// Show the nodes, the deployment, and what the store is waiting for.
     Status(status::Args),
+    /// Show the latest exceptions and passed limits, with their ids and stacks.
+    Failures(failures::Args),
+    /// List every id that an exception or a limit aborted, or run them again.
+    DeadLetters(dead_letters::Args),
     /// Write keys from JSON lines.
     Import(import::Args),
     /// Print every key as JSON lines.
@@ -183,6 +189,8 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Deployments(remote) => deployments::list(remote).await?,
             Command::Rollback(args) => deployments::roll_back(args).await?,
             Command::Status(args) => status::run(args).await?,
+            Command::Failures(args) => failures::run(args).await?,
+            Command::DeadLetters(args) => dead_letters::run(args).await?,
             Command::Stores(command) => stores::run(command).await?,
             Command::GoOnWithout(args) => go_on_without::run(args).await?,
             Command::Cluster(command) => cluster::run(command).await?,

@@ -29,8 +29,16 @@ pub(crate) struct Args {
     /// When the id was first sent, the same on each repeat. Needed if there is an id window.
     #[arg(long, value_name = "UNIX_MS", requires = "id")]
     first_sent: Option<u64>,
+    /// Change nothing, and print what it would return, write, emit and schedule.
+    #[arg(long, conflicts_with = "id")]
+    dry_run: bool,
     #[command(flatten)]
     remote: Remote,
+}
+
+#[derive(serde::Deserialize)]
+struct DryRun {
+    would: String,
 }
 
 fn json(text: &str) -> Result<String, String> {
@@ -42,6 +50,12 @@ fn json(text: &str) -> Result<String, String> {
 pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     let id = args.id.map_or_else(new_id, |name| Id { name, first_sent_ms: args.first_sent });
     let client = args.remote.connect().await?;
+    if args.dry_run {
+        let effects = client.dry_run(&args.name, args.arguments).await?;
+        writeln!(io::stdout(), "{effects}")?;
+        let commits = serde_json::from_str::<DryRun>(&effects)?.would == "commit";
+        return Ok(if commits { ExitCode::SUCCESS } else { ExitCode::from(EXIT_ABORTED) });
+    }
     let outcome = match client.run_with_id(&args.name, args.arguments, id.clone()).await {
         Ok(outcome) => outcome,
         Err(Error::Unknown(problem)) => {

@@ -1,7 +1,23 @@
-//! Showing people text and times that others may have chosen.
+//! Showing people text and times that others may have chosen, and asking before harm is done.
 
 use std::fmt;
+use std::io::{self, IsTerminal};
 use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+
+/// Fails unless the operator agrees, with `--yes` or else at the terminal.
+pub(crate) fn confirm(warning: &str, has_agreed: bool) -> Result<()> {
+    if has_agreed {
+        return Ok(());
+    }
+    ensure!(io::stdin().is_terminal(), "{warning} Nothing was changed; pass --yes to go ahead");
+    eprint!("{warning}\nGo ahead? [y/N] ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "nothing was changed");
+    Ok(())
+}
 
 /// Spells out control characters, which could command a terminal or begin a false line.
 pub(crate) fn printable(text: &str) -> String {

@@ -7,11 +7,13 @@ use bytes::Bytes;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use leaseflow_protocol::access::{NewToken, TokenSpec, TokenSpecs};
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
+use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::{item_texts, member_text};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 
 use crate::client::{is_passing, unix_ms};
 use crate::endpoint::Endpoint;
@@ -100,6 +102,30 @@ impl Client {
     /// The bytes of a [backup](leaseflow_protocol::backup).
     pub async fn backup(&self) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
         self.download("backup", "").await
+    }
+
+    /// JSON lines, each a [`DeadLetter`](leaseflow_protocol::failure::DeadLetter), as an export's.
+    pub async fn dead_letters(&self) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
+        self.download("dead-letters", "").await
+    }
+
+    /// Removes a topic's events for good.
+    pub async fn acknowledge(&self, topic: &str, ids: &[String]) -> Result<(), Error> {
+        let path = format!("/v1/topics/{}/ack", utf8_percent_encode(topic, NON_ALPHANUMERIC));
+        let body = serde_json::json!({ "ids": ids }).to_string();
+        self.request(Method::POST, &path, body.into()).await.map(drop)
+    }
+
+    /// Runs a workflow with no effects, and gives JSON that says what it would have done.
+    pub async fn dry_run(&self, workflow: &str, arguments: String) -> Result<String, Error> {
+        let path = format!("/v1/dry-runs/{}", utf8_percent_encode(workflow, NON_ALPHANUMERIC));
+        let response = self.request(Method::POST, &path, arguments.into()).await?;
+        Ok(parse::<Box<RawValue>>(response).await?.to_string())
+    }
+
+    /// The whole cluster, as it was about a second ago.
+    pub async fn overview(&self) -> Result<Overview, Error> {
+        parse(self.request(Method::GET, "/v1/overview", Bytes::new()).await?).await
     }
 
     /// Keeps ids for `length_ms` from now on, or for ever, and refuses those first sent before

@@ -49,6 +49,8 @@ pub enum Need<'a> {
     Consume(&'a str),
     /// Cancelling can stop any workflow, and shows its outcome.
     Cancel,
+    /// A dry run shows what any workflow would write.
+    DryRun,
     /// See [`Scope::Deploy`].
     Deploy,
     /// See [`Scope::Admin`].
@@ -86,7 +88,7 @@ impl<'a> Need<'a> {
                 let names_it = |scope: &_| matches!(scope, Scope::Consume(name) if name == topic);
                 has(Scope::ConsumeAny) || scopes.iter().any(names_it)
             }
-            Self::Cancel => has(Scope::RunAny) && has(Scope::Read),
+            Self::Cancel | Self::DryRun => has(Scope::RunAny) && has(Scope::Read),
             Self::Deploy => has(Scope::Deploy),
             Self::Admin => false,
         };
@@ -102,7 +104,7 @@ impl fmt::Display for Need<'_> {
             Self::Read => write!(formatter, "the scope read"),
             Self::Run(workflow) => write!(formatter, "the scope run:{workflow:.128}"),
             Self::Consume(topic) => write!(formatter, "the scope consume:{topic:.128}"),
-            Self::Cancel => write!(formatter, "the scopes run and read"),
+            Self::Cancel | Self::DryRun => write!(formatter, "the scopes run and read"),
             Self::Deploy => write!(formatter, "the scope deploy"),
             Self::Admin => write!(formatter, "the scope admin"),
         }

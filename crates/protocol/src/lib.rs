@@ -10,6 +10,7 @@ pub mod advice;
 pub mod backup;
 pub mod batch;
 mod bytes;
+pub mod failure;
 pub mod id;
 mod json;
 mod key;

@@ -21,7 +21,9 @@ use crate::{IdWindow, SnapshotEpoch, Tenure};
 const PROBERS_MAX: usize = 15;
 
 /// Numbers deployments from 1. Zero means that nothing is deployed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct DeploymentId(pub u64);
 
 /// What is remembered of a deployment.

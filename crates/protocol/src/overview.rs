@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Tenure;
 use crate::admin::HotKey;
+use crate::failure::Failure;
 use crate::membership::{DeploymentId, ExpiryReason};
 
 /// The cluster, as one worker last gathered it.
@@ -32,9 +33,11 @@ pub struct Overview {
     pub workflows: Vec<WorkflowCounts>,
     /// The last abort of each kind, newest first.
     pub latest_aborts: Vec<LatestAbort>,
+    /// The latest failures that workers have logged, newest first.
+    pub failures: Vec<Failure>,
     /// `None` if the worker that watches the queues, or the store, did not answer.
     pub backlog: Option<Backlog>,
-    /// Whether `hot_keys` and `latest_aborts` are empty because the caller may not read.
+    /// Whether the hot keys, aborts and failures are left out, as the caller may not read.
     pub is_data_withheld: bool,
 }
 
@@ -43,6 +46,7 @@ impl Overview {
     pub fn withhold_data(&mut self) {
         self.hot_keys.clear();
         self.latest_aborts.clear();
+        self.failures.clear();
         self.is_data_withheld = true;
     }
 }

@@ -77,6 +77,9 @@ pub enum Mode {
     Traced(String),
     /// It is a timer that has come due, which only a worker itself may say.
     Timer,
+    /// It has no effects and no id. Answered by [`Answer::Found`], with JSON that says what it
+    /// would have done. Only HTTP offers it, since that may be longer than a frame.
+    DryRun,
 }
 
 impl Operation {
@@ -106,9 +109,9 @@ impl Operation {
         )
     }
 
-    /// Whether only a worker itself may ask for it.
+    /// Whether it is of a kind that no client may put in a batch.
     pub fn is_internal(&self) -> bool {
-        matches!(self, Self::Queue(_) | Self::RunWith { mode: Mode::Timer, .. })
+        matches!(self, Self::Queue(_) | Self::RunWith { mode: Mode::Timer | Mode::DryRun, .. })
     }
 
     /// About what it takes up in a queue, and no less than it takes up in a frame.

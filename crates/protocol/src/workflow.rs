@@ -1,7 +1,9 @@
 //! The boundary between the engine and user code.
 
 use crate::Value;
+use crate::failure::Failure;
 use crate::limits::TOPIC_BYTES_MAX;
+use crate::membership::DeploymentId;
 use crate::request::Outcome;
 
 /// One call of a workflow. Running it again on the same values touches the same keys.
@@ -118,4 +120,13 @@ pub trait Runner {
 
     /// Runs the workflow. The caller discards its writes unless it commits.
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending;
+
+    /// The deployment of the last run, and its stack if it threw. Failures are recorded only
+    /// where the runner has this.
+    fn backtrace(&self) -> Option<(DeploymentId, Vec<String>)> {
+        None
+    }
+
+    /// Hears that the last run was not just a try, and has failed.
+    fn report(&mut self, _failure: Failure) {}
 }

@@ -91,15 +91,22 @@ impl Bundle {
 
     /// The original `file:line` of the innermost frame that is the user's own, or else a package's.
     pub(crate) fn locate(&self, stack: &str) -> Option<String> {
-        let places = stack.lines().filter_map(|frame| {
+        self.frames(stack)
+            .map(|(_, place)| place)
+            .min_by_key(|place| place.contains("node_modules/"))
+    }
+
+    /// The function and the original `file:line` of each frame that is in this bundle.
+    pub(crate) fn frames<'a>(&'a self, stack: &'a str) -> impl Iterator<Item = (&'a str, String)> {
+        stack.lines().filter_map(|frame| {
             let (frame, column) = frame.strip_suffix(')')?.rsplit_once(':')?;
             let (frame, line) = frame.rsplit_once(':')?;
-            let module = self.module(frame.split_once(" (")?.1)?;
-            let position = (line.parse().ok()?, column.parse().ok()?);
+            let (function, file) = frame.trim_start().trim_start_matches("at ").split_once(" (")?;
+            let (module, position) =
+                (self.module(file)?, (line.parse().ok()?, column.parse().ok()?));
             let passed = module.origins.partition_point(|at| (at.line, at.column) <= position);
             let origin = module.origins.get(passed.saturating_sub(1))?;
-            Some(format!("{}:{}", module.name, origin.source_line))
-        });
-        places.min_by_key(|place| place.contains("node_modules/"))
+            Some((function, format!("{}:{}", module.name, origin.source_line)))
+        })
     }
 }

@@ -51,7 +51,7 @@ async fn load(shell: &Shell, id: DeploymentId) -> Result<Vec<String>, String> {
     let (sandboxes, log_console) = (shell.sandboxes.clone(), shell.config.log_console);
     off_the_runtime(move || {
         let bundle = Bundle::decode(&code).map_err(|error| error.to_string())?;
-        sandboxes.switch(&bundle, log_console).map_err(|error| error.to_string())
+        sandboxes.switch(id, &bundle, log_console).map_err(|error| error.to_string())
     })
     .await
 }

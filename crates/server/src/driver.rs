@@ -29,7 +29,6 @@ use tokio::task::yield_now;
 
 use crate::executors::Executors;
 use crate::inbox::{Input, Report, Standing};
-use crate::metrics::Latencies;
 use crate::peers::Peers;
 use crate::responder::{ReplyTo, Responder};
 use crate::shell::Shell;
@@ -58,7 +57,6 @@ pub(crate) struct Driver {
     executors: Executors,
     peers: Peers,
     tally: Tally,
-    latencies: Latencies,
     standing: Standing,
     serving: DeploymentId,
     /// What was current when the tenure began. A deploy waits only for tenures
@@ -102,7 +100,6 @@ impl Driver {
             executors: Executors::start(&shell)?,
             peers: Peers::new(shell.clone()),
             tally: Tally::default(),
-            latencies: Latencies::default(),
             standing: Standing::default(),
             serving: DeploymentId::default(),
             required: DeploymentId::default(),
@@ -228,8 +225,7 @@ impl Driver {
                     self.tally.count(slot, &answer);
                     if !answer.is_overloaded() && !matches!(responder.reply_to, ReplyTo::Step(_)) {
                         let latency = now.saturating_duration_since(responder.received);
-                        self.latencies.record(latency);
-                        shell.metrics.latency.observe(latency.as_secs_f64());
+                        self.tally.record_latency(slot, latency);
                     }
                     let advice = self.advice.take_if(|(advised, _)| *advised == ticket);
                     responder.send(answer, advice.map(|(_, advice)| advice), shell);
@@ -284,7 +280,8 @@ impl Driver {
             broken_links: self.engine.broken_links(),
             workflows: self.tally.counts(),
             latest_aborts: self.tally.latest_aborts(),
-            latencies: self.latencies.clone(),
+            latencies: self.tally.latencies(),
+            workflow_latencies: self.tally.latencies_by_workflow(),
         }
     }
 

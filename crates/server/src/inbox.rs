@@ -38,6 +38,7 @@ pub(crate) struct Report {
     pub(crate) workflows: Vec<WorkflowCounts>,
     pub(crate) latest_aborts: Vec<LatestAbort>,
     pub(crate) latencies: Latencies,
+    pub(crate) workflow_latencies: Vec<(String, Latencies)>,
 }
 
 /// The engine's place in the cluster, as the driver last published it.

@@ -35,7 +35,7 @@ impl<'a> Intake<'a> {
 
     pub(crate) fn submit(&mut self, operation: Operation, responder: Responder) {
         if operation.is_internal() && matches!(responder.reply_to, ReplyTo::Batch { .. }) {
-            let problem = Problem::new(Code::Forbidden, "only a worker moves its queues' messages");
+            let problem = Problem::new(Code::Forbidden, "the batched protocol does not offer this");
             return responder.send(Answer::Refused(problem), None, self.shell);
         }
         let admitted = self.shell.room.lock().take(&operation);

@@ -18,6 +18,7 @@ mod config;
 mod deployments;
 mod driver;
 mod executors;
+mod failures;
 mod http;
 mod id_window;
 mod inbox;

@@ -5,7 +5,6 @@ use std::time::Duration;
 use leaseflow_protocol::request::{Answer, Outcome};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
 const STATUSES: [&str; 5] = ["committed", "aborted", "read", "refused", "unknown"];
 const LATENCY_US_MAX: u64 = 3_600_000_000;
@@ -14,7 +13,6 @@ pub(crate) struct Metrics {
     pub(crate) answers: Family<[(&'static str, &'static str); 1], Counter>,
     /// The members of `answers`, looked up once.
     by_status: [Counter; STATUSES.len()],
-    pub(crate) latency: Histogram,
     pub(crate) peer_bytes: Counter,
     pub(crate) peer_messages_dropped: Counter,
 }
@@ -25,8 +23,6 @@ impl Metrics {
         Self {
             by_status: STATUSES.map(|status| answers.get_or_create(&[("status", status)]).clone()),
             answers,
-            // From 250 µs to 16 s.
-            latency: Histogram::new(exponential_buckets(0.000_25, 2.0, 17)),
             peer_bytes: Counter::default(),
             peer_messages_dropped: Counter::default(),
         }
@@ -56,8 +52,8 @@ impl Metrics {
     }
 }
 
-/// Latencies to within a sixteenth, for the overview. Prometheus's histogram cannot be read back.
-#[derive(Clone)]
+/// Latencies to within a sixteenth, with no lock. Prometheus's buckets are made from them.
+#[derive(Clone, Debug)]
 pub(crate) struct Latencies(hdrhistogram::Histogram<u64>);
 
 /// Microseconds, and how many requests took that long.
@@ -74,6 +70,10 @@ impl Latencies {
         self.0.saturating_record(latency.as_micros() as u64);
     }
 
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("all have the same range");
+    }
+
     pub(crate) fn since(&self, earlier: &Self) -> Self {
         let mut later = self.clone();
         // This fails only for the empty report of an engine that has stopped.
@@ -82,7 +82,7 @@ impl Latencies {
 
     pub(crate) fn counts(&self) -> LatencyCounts {
         let pair = |bucket: hdrhistogram::iterators::IterationValue<u64>| {
-            (bucket.value_iterated_to(), bucket.count_at_value())
+            (self.0.median_equivalent(bucket.value_iterated_to()), bucket.count_at_value())
         };
         self.0.iter_recorded().map(pair).collect()
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use leaseflow_protocol::admin::HotKey;
+use leaseflow_protocol::failure::Failure;
 use leaseflow_protocol::overview::{Backlog, LatestAbort, Vitals, WorkflowCounts};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,7 @@ pub(crate) struct Sample {
     pub(crate) hot_keys: Vec<HotKey>,
     pub(crate) workflows: Vec<WorkflowCounts>,
     pub(crate) latest_aborts: Vec<LatestAbort>,
+    pub(crate) failures: Vec<Failure>,
     /// Only one worker has it.
     pub(crate) backlog: Option<Backlog>,
 }

@@ -3,13 +3,18 @@
 //! A new deployment is loaded elsewhere and then swapped in, so switching holds
 //! no thread up, and a failure to load leaves the old code in place.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use leaseflow_protocol::failure::{FAILURE_CODES, Failure};
+use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
 use leaseflow_runtime::{Bundle, Console, KeyPatterns, Limits, LoadError, Sandbox};
 use parking_lot::{Mutex, MutexGuard};
+
+use crate::failures::Failures;
 
 /// A `keys` that takes this long and gives nothing has run into a limit.
 const RUNAWAY_TIME: Duration = Duration::from_millis(50);
@@ -21,12 +26,15 @@ pub(crate) struct Sandboxes {
     /// For the engine's thread and the intake threads.
     shared: Vec<Mutex<Loaded>>,
     executors: Vec<Mutex<Loaded>>,
+    pub(crate) failures: Arc<Failures>,
 }
 
 impl Sandboxes {
     pub(crate) fn new(shared: usize, executors: usize) -> Self {
-        let empty = |count| (0..count).map(|_| Mutex::default()).collect();
-        Self { shared: empty(shared), executors: empty(executors) }
+        let failures = Arc::<Failures>::default();
+        let one = |_| Mutex::new(Loaded { failures: failures.clone(), ..Loaded::default() });
+        let empty = |count| (0..count).map(one).collect();
+        Self { shared: empty(shared), executors: empty(executors), failures }
     }
 
     pub(crate) fn any_shared(&self) -> MutexGuard<'_, Loaded> {
@@ -40,6 +48,7 @@ impl Sandboxes {
     /// Switches every sandbox to `bundle`, or none, and names its workflows. Blocks.
     pub(crate) fn switch(
         &self,
+        deployment: DeploymentId,
         bundle: &Bundle,
         log_console: bool,
     ) -> Result<Vec<String>, LoadError> {
@@ -51,7 +60,11 @@ impl Sandboxes {
         let sandboxes = slots.clone().map(load).collect::<Result<Vec<_>, _>>()?;
         let workflows = sandboxes.first().map(Sandbox::workflows).unwrap_or_default();
         for (slot, sandbox) in slots.zip(sandboxes) {
-            let _old = slot.lock().code.replace((sandbox, KeyPatterns::new(bundle)));
+            let _old = {
+                let mut loaded = slot.lock();
+                loaded.deployment = deployment;
+                loaded.code.replace((sandbox, KeyPatterns::new(bundle)))
+            };
         }
         Ok(workflows)
     }
@@ -64,6 +77,8 @@ pub(crate) struct Loaded {
     code: Option<(Sandbox, KeyPatterns)>,
     /// Workflows whose `keys` has just run away. It is only a hint, and others wait behind it.
     banned_until: HashMap<String, Instant>,
+    deployment: DeploymentId,
+    failures: Arc<Failures>,
 }
 
 impl Runner for Loaded {
@@ -85,9 +100,19 @@ impl Runner for Loaded {
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
         let Some((sandbox, _)) = &mut self.code else { return Ending::UnknownWorkflow };
         let ending = sandbox.run(invocation, transaction);
-        if let Ending::Finished(Outcome::Aborted { code, message }) = &ending {
+        if let Ending::Finished(Outcome::Aborted { code, message }) = &ending
+            && !FAILURE_CODES.contains(&code.as_str())
+        {
             tracing::debug!(target: "workflow", "{} aborted: {code}: {message}", invocation.workflow);
         }
         ending
+    }
+
+    fn backtrace(&self) -> Option<(DeploymentId, Vec<String>)> {
+        self.code.as_ref().map(|(sandbox, _)| (self.deployment, sandbox.stack()))
+    }
+
+    fn report(&mut self, failure: Failure) {
+        self.failures.record(&failure);
     }
 }

@@ -5,21 +5,22 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use foldhash::HashMap;
+use leaseflow_protocol::failure::FAILURE_CODES;
 use leaseflow_protocol::overview::{LatestAbort, WorkflowCounts};
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use slotmap::{SlotMap, new_key_type};
 
 use crate::clock::unix_ms;
+use crate::metrics::Latencies;
 
 const WORKFLOWS_MAX: usize = 256;
 const CODES_MAX: usize = 16;
 const CODE_BYTES_MAX: usize = 64;
 const MESSAGE_BYTES_MAX: usize = 1024;
 const LATEST_ABORTS_MAX: usize = 32;
-/// These mean a bug in the workflow, so its own codes never crowd them out.
-pub(crate) const FAULT_CODES: [&str; 2] = ["exception", "limit_exceeded"];
 const OTHER_CODES: &str = "(other)";
 
 new_key_type! {
@@ -31,10 +32,13 @@ new_key_type! {
 pub(crate) struct Tally {
     slots: HashMap<String, WorkflowSlot>,
     workflows: SlotMap<WorkflowSlot, Workflow>,
+    /// Of all requests that are not for those workflows.
+    other_latencies: Latencies,
 }
 
 struct Workflow {
     counts: WorkflowCounts,
+    latencies: Latencies,
     /// One for each code in `counts`.
     latest_aborts: Vec<LatestAbort>,
 }
@@ -44,11 +48,21 @@ impl Tally {
     pub(crate) fn follow(&mut self, deployed: &[String]) {
         let deployed = &deployed[..deployed.len().min(WORKFLOWS_MAX)];
         self.slots.retain(|name, _| deployed.contains(name));
-        self.workflows.retain(|_, workflow| deployed.contains(&workflow.counts.name));
+        self.workflows.retain(|_, workflow| {
+            let stays = deployed.contains(&workflow.counts.name);
+            if !stays {
+                self.other_latencies.merge(&workflow.latencies);
+            }
+            stays
+        });
         for name in deployed {
             self.slots.entry(name.clone()).or_insert_with(|| {
                 let counts = WorkflowCounts { name: name.clone(), ..WorkflowCounts::default() };
-                self.workflows.insert(Workflow { counts, latest_aborts: Vec::new() })
+                self.workflows.insert(Workflow {
+                    counts,
+                    latencies: Latencies::default(),
+                    latest_aborts: Vec::new(),
+                })
             });
         }
     }
@@ -68,6 +82,22 @@ impl Tally {
             Answer::Decided { .. } => workflow.counts.committed += 1,
             _ => workflow.counts.undecided += 1,
         }
+    }
+
+    pub(crate) fn record_latency(&mut self, slot: WorkflowSlot, latency: Duration) {
+        let workflow = self.workflows.get_mut(slot);
+        workflow.map_or(&mut self.other_latencies, |it| &mut it.latencies).record(latency);
+    }
+
+    /// Of all requests.
+    pub(crate) fn latencies(&self) -> Latencies {
+        let mut all = self.other_latencies.clone();
+        self.workflows.values().for_each(|workflow| all.merge(&workflow.latencies));
+        all
+    }
+
+    pub(crate) fn latencies_by_workflow(&self) -> Vec<(String, Latencies)> {
+        self.workflows.values().map(|it| (it.counts.name.clone(), it.latencies.clone())).collect()
     }
 
     /// Without their rates.
@@ -101,7 +131,8 @@ pub(crate) fn count_abort<'a>(
     code: &'a str,
     count: u64,
 ) -> &'a str {
-    let has_room = aborted.len() < CODES_MAX || FAULT_CODES.contains(&code);
+    // A workflow's own codes never crowd out those that mean a bug.
+    let has_room = aborted.len() < CODES_MAX || FAILURE_CODES.contains(&code);
     let code = if has_room || aborted.contains_key(code) { code } else { OTHER_CODES };
     match aborted.get_mut(code) {
         Some(sum) => *sum = sum.saturating_add(count),

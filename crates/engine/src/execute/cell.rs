@@ -23,6 +23,8 @@ pub(crate) struct Run {
     /// The worker that could have run it without help, given escrows of its counters.
     pub escrow_owner: Option<Owner>,
     pub end: RunEnd,
+    /// So it may have taken very long, even if it also missed.
+    pub has_passed_a_limit: bool,
 }
 
 #[derive(Debug)]

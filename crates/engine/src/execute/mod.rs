@@ -6,6 +6,8 @@
 
 mod cell;
 mod counter;
+mod dry_run;
+mod failure;
 mod neighbours;
 mod part;
 mod perform;
@@ -18,7 +20,6 @@ mod transaction;
 pub(crate) use self::cell::{Cell, Counting, Run, RunEnd, SequenceHint, Want};
 pub(crate) use self::part::Carry;
 pub use self::part::{Executed, Part};
-pub(crate) use self::perform::passed_a_limit;
 pub(crate) use self::split::Owner;
 pub use self::split::Split;
 pub(crate) use self::transaction::Transaction;

@@ -121,7 +121,9 @@ impl Part {
             run.end = loop {
                 let mut transaction = Transaction::new(&mut self.cells, &indexes, run.escrow_owner)
                     .speculating(run.speculates, None);
-                match perform(&run.submission, setting, &mut transaction, runner) {
+                let answer = perform(&run.submission, setting, &mut transaction, runner);
+                run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
+                match answer {
                     Ok(answer) if !transaction.has_missed() => {
                         journaled_bytes += transaction.commit();
                         break RunEnd::Answered(answer);
@@ -140,7 +142,8 @@ impl Part {
                 }
             };
             let must_wait = match &run.end {
-                RunEnd::Answered(answer) => passed_a_limit(answer),
+                _ if run.has_passed_a_limit => true,
+                RunEnd::Answered(_) => false,
                 _ if sequence_among(&self.cells, &indexes).is_some() => {
                     chain.push((run, indexes.into_owned()));
                     false

@@ -5,6 +5,8 @@ use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Outcome, Proble
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
 use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
 
+use super::dry_run::Effects;
+use super::failure::record_if_failure;
 use super::transaction::Transaction;
 use crate::decision::Decision;
 use crate::ids::Priority;
@@ -16,7 +18,7 @@ const LIMIT_EXCEEDED: &str = "limit_exceeded";
 const USUAL_OUTCOME_BYTES: usize = 256;
 
 /// Whether the run that gave `answer` passed a limit, and so may have taken very long.
-pub(crate) fn passed_a_limit(answer: &Answer) -> bool {
+pub(super) fn passed_a_limit(answer: &Answer) -> bool {
     let Answer::Decided { outcome, replayed: false } = answer else { return false };
     matches!(outcome, Outcome::Aborted { code, .. } if code == LIMIT_EXCEEDED)
 }
@@ -87,28 +89,28 @@ pub(super) fn perform(
         | Operation::RunWith { workflow, arguments, .. } => {
             let Priority { unix_ms: now_unix_ms, seed } = submission.priority;
             let invocation = Invocation { workflow, arguments, now_unix_ms, seed };
+            if mode.as_deref() == Some(&Mode::DryRun) {
+                return dry_run(submission, invocation, transaction, runner);
+            }
             let mut posting = Posting::new(transaction, submission);
-            match runner.run(invocation, &mut posting) {
-                Ending::Finished(outcome @ Outcome::Committed { .. }) => {
-                    has_room = posting.finish(tenure)?;
-                    outcome
-                }
-                Ending::Finished(outcome) => outcome,
-                Ending::Stopped => aborted(LIMIT_EXCEEDED, transaction.passed_limit().ok_or(Stop)?),
-                Ending::UnknownWorkflow => {
-                    let message = format!("no workflow named {workflow:?} is deployed");
-                    return Ok(Answer::Refused(Problem::new(Code::UnknownWorkflow, message)));
-                }
+            let ending = runner.run(invocation, &mut posting);
+            if matches!(ending, Ending::Finished(Outcome::Committed { .. })) {
+                has_room = posting.finish(tenure)?;
+            }
+            match outcome_of(ending, workflow, transaction)? {
+                Ok(outcome) => outcome,
+                Err(problem) => return Ok(Answer::Refused(problem)),
             }
         }
     };
+    if matches!(outcome, Outcome::Aborted { .. }) {
+        transaction.discard_writes();
+        has_room = record_if_failure(submission, &outcome, tenure, transaction, runner);
+    }
     if !has_room {
         transaction.discard_writes();
         let reason = "events and timers are made faster than they can be queued; slow down";
         return Ok(submission.not_run(Code::Overloaded, reason));
-    }
-    if matches!(outcome, Outcome::Aborted { .. }) {
-        transaction.discard_writes();
     }
     let decision = Decision { fingerprint: *fingerprint, outcome };
     if let Some(id) = operation.dated_id() {
@@ -117,6 +119,36 @@ pub(super) fn perform(
         store_decision(transaction, id, date_ms, &decision);
     }
     Ok(Answer::Decided { outcome: decision.outcome, replayed: false })
+}
+
+fn dry_run(
+    submission: &Submission,
+    invocation: Invocation<'_>,
+    transaction: &mut Transaction<'_>,
+    runner: &mut dyn Runner,
+) -> Result<Answer, Stop> {
+    let mut effects = Effects::default();
+    let mut posting = Posting::new(transaction, submission);
+    let ending = runner.run(invocation, &mut effects.of(&mut posting));
+    transaction.discard_writes();
+    let outcome = outcome_of(ending, invocation.workflow, transaction)?;
+    Ok(outcome.map_or_else(Answer::Refused, |it| Answer::Found(Some(effects.describe(&it)))))
+}
+
+/// Or why nothing ran.
+fn outcome_of(
+    ending: Ending,
+    workflow: &str,
+    transaction: &mut Transaction<'_>,
+) -> Result<Result<Outcome, Problem>, Stop> {
+    Ok(match ending {
+        Ending::Finished(outcome) => Ok(outcome),
+        Ending::Stopped => Ok(aborted(LIMIT_EXCEEDED, transaction.passed_limit().ok_or(Stop)?)),
+        Ending::UnknownWorkflow => {
+            let message = format!("no workflow named {workflow:?} is deployed");
+            Err(Problem::new(Code::UnknownWorkflow, message))
+        }
+    })
 }
 
 fn store_decision(transaction: &mut Transaction<'_>, id: &Id, date_ms: u64, decision: &Decision) {

@@ -235,6 +235,11 @@ impl<'a> Transaction<'a> {
             })
     }
 
+    /// Whether the run is to be committed, as things stand.
+    pub(super) fn is_for_real(&self) -> bool {
+        !self.has_missed() && self.sequence_hint.is_none()
+    }
+
     /// For a run that missed. If it has no more use for a key that it had discovered, and an
     /// earlier run has just written that, then that one took its number. Any key that both
     /// have used may be the sequence.

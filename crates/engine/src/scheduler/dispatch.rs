@@ -11,7 +11,7 @@ use super::queue::{Queue, Target};
 use super::runaways::{RUNAWAY_MS_MIN, Runaways};
 use crate::config::Config;
 use crate::context::Context;
-use crate::execute::{Part, Run, RunEnd, passed_a_limit};
+use crate::execute::{Part, Run, RunEnd};
 use crate::ids::JobId;
 use crate::job::{Job, Jobs};
 use crate::leases::{Leases, Stage};
@@ -112,7 +112,7 @@ impl Scheduler {
             self.pace.record(&part, took_ms, cx.now_ms);
         }
         for run in part.runs.iter().filter(|_| took_ms >= RUNAWAY_MS_MIN) {
-            if matches!(&run.end, RunEnd::Answered(answer) if passed_a_limit(answer)) {
+            if run.has_passed_a_limit {
                 cx.stats.count(Counter::Runaways);
                 self.runaways.record(&run.submission, cx.now_ms);
             }
@@ -259,6 +259,7 @@ impl Scheduler {
                     .filter(|cell| cell.is_contended)
                     .find_map(|cell| leases.escrow_owner(cx, cell, job.task.entry)),
                 end: RunEnd::NotStarted,
+                has_passed_a_limit: false,
             });
         }
         // Those that miss rely on nothing running between them and their next try.

@@ -7,6 +7,7 @@ use std::ffi::{CStr, c_int, c_void};
 use std::{array, ptr, str};
 
 use leaseflow_protocol::Value;
+use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::id::is_id;
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, TIMER_DELAY_MS_MAX};
 use leaseflow_protocol::workflow::{NotACounter, Schedule, Stop, Transaction, is_topic};
@@ -128,11 +129,14 @@ fn put(call: &Call<'_>, context: Context, [key, value]: Arguments<'_>) -> Result
 fn emit(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Result<Handle, Thrown> {
     let is_named = arguments[0].kind() == Kind::String
         && access_with(call, context, arguments, |transaction, topic, value| {
-            is_topic(topic).then(|| transaction.emit(topic, value)).transpose()
+            (is_topic(topic) && topic != DEAD_LETTERS)
+                .then(|| transaction.emit(topic, value))
+                .transpose()
         })?
         .is_some();
     if !is_named {
-        let rule = c"a topic's name must be 1 to 128 letters, digits and the marks - _ . :";
+        let rule = c"a topic's name must be 1 to 128 letters, digits and the marks - _ . :, \
+                     and not leaseflow.dead-letters";
         return Err(context.throw_type_error(rule));
     }
     Ok(context.undefined())

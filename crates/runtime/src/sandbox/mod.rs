@@ -115,6 +115,15 @@ impl Sandbox {
         names
     }
 
+    /// Where the last run threw, if it did: each frame as `function (file:line)`, innermost first.
+    pub fn stack(&self) -> Vec<String> {
+        let stack = lossy(&self.buffers.stack);
+        self.bundle
+            .frames(&stack)
+            .map(|(function, place)| format!("{function} ({place})"))
+            .collect()
+    }
+
     /// Runs `body` as a guest, with the workflow's arguments. Gives nothing for an unknown name.
     fn call(
         &mut self,

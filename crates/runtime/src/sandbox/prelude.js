@@ -70,6 +70,7 @@ const STRING_TOO_LONG = ["invalid string length", "string too long"];
 // A thrown value that is not an Error has nowhere to keep its stack.
 let latestStack = "";
 
+Error.stackTraceLimit = 64;
 Error.prepareStackTrace = (error, frames) => {
   // Strings are joined lazily, so one can outgrow the interpreter before it fills the heap.
   const isBuiltIn = error instanceof RangeError || error instanceof InternalError;

@@ -1,6 +1,6 @@
-//! The two spellings of a [`Snapshot`]: an export for other programs, and a backup.
+//! What is read from a [`Snapshot`]: an export for other programs, a backup, and the dead letters.
 //!
-//! Both are streamed, so a failure can only break the response off. Neither ends
+//! All are streamed, so a failure can only break the response off. None ends
 //! cleanly unless the snapshot held throughout.
 
 use std::io;
@@ -11,9 +11,10 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, Uri, header};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use leaseflow_engine::is_backed_up;
+use leaseflow_engine::{Waiting, is_backed_up, messages_in};
 use leaseflow_protocol::Space;
 use leaseflow_protocol::backup::{Ending, Section, Writer};
+use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX};
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::Problem;
@@ -45,6 +46,23 @@ pub(super) async fn export(
     let pages = snapshot.clone().scan(Space::User).map_ok(move |mut pairs| {
         pairs.retain(|(name, _)| name.starts_with(&prefix));
         lines(&pairs)
+    });
+    let end = stream::once(async move { snapshot.confirm().await.map(|_| Vec::new()) });
+    Ok(streamed("application/jsonl", pages.chain(end)))
+}
+
+/// Unlike receiving them, this leases none, and gives each exactly once.
+pub(super) async fn dead_letters(
+    State(shell): State<Arc<Shell>>,
+    headers: HeaderMap,
+) -> Result<Response, Failure> {
+    let snapshot = snapshot(&shell, deadline(&headers)?).await?;
+    let pages = snapshot.clone().scan(Space::Queue).map_ok(|pairs| {
+        let messages = pairs.iter().filter_map(|(name, value)| messages_in(name, value)).flatten();
+        let line = |Waiting { id, body, .. }| {
+            [br#"{"id":""#, id.as_bytes(), br#"","value":"#, &body, b"}\n"].concat()
+        };
+        messages.filter(|message| message.queue == DEAD_LETTERS).flat_map(line).collect()
     });
     let end = stream::once(async move { snapshot.confirm().await.map(|_| Vec::new()) });
     Ok(streamed("application/jsonl", pages.chain(end)))

@@ -84,6 +84,7 @@ fn router(shell: Arc<Shell>) -> Router {
     let waiting = Arc::<topics::Waiting>::default();
     Router::new()
         .route("/v1/workflows/{*name}", post(operations::run))
+        .route("/v1/dry-runs/{*name}", post(operations::dry_run))
         .route("/v1/outcomes/{*id}", get(operations::outcome).post(operations::cancel))
         .route("/v1/topics/{topic}/receive", post(topics::receive).layer(Extension(waiting)))
         .route("/v1/topics/{topic}/ack", post(topics::acknowledge))
@@ -97,6 +98,7 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/deployments", get(admin::deployments).post(admin::deploy))
         .route("/v1/deployments/{number}/rollback", post(admin::roll_back))
         .route("/v1/export", get(export::export))
+        .route("/v1/dead-letters", get(export::dead_letters))
         .route("/v1/backup", get(export::backup))
         .route("/v1/id-window", put(admin::set_id_window))
         .route("/v1/tokens", get(tokens::list).post(tokens::create))

@@ -20,6 +20,8 @@ pub(super) fn of<'a>(head: &Parts, path: &'a str) -> Option<Need<'a>> {
         // Each operation is checked as it is read.
         batch::PATH => Need::Token,
         "/v1/workflows/{*name}" => Need::Run(path.strip_prefix("/v1/workflows/").unwrap_or(path)),
+        "/v1/dry-runs/{*name}" => Need::DryRun,
+        "/v1/dead-letters" if only_reads => Need::Read,
         "/v1/outcomes/{*id}" if only_reads => Need::Read,
         "/v1/outcomes/{*id}" => Need::Cancel,
         "/v1/topics/{topic}/receive" | "/v1/topics/{topic}/ack" => {

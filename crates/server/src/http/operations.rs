@@ -5,13 +5,13 @@ use std::time::Instant;
 
 use axum::Extension;
 use axum::extract::{Request as HttpRequest, State};
-use axum::http::{HeaderMap, Uri};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::Response;
 use leaseflow_net::access::Caller;
 use leaseflow_protocol::Id;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::limits::ARGUMENTS_BYTES_MAX;
-use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
+use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Problem};
 use tokio::sync::oneshot;
 
 use super::hangup::Socket;
@@ -35,7 +35,11 @@ pub(super) async fn run(
     let timeout_ms = reading::timeout_ms(&head.headers)?;
     let answer = match body {
         Ok((arguments, reservation)) => {
-            let operation = Operation::Run { workflow, arguments: arguments.into(), id };
+            let arguments = arguments.into();
+            let operation = match reading::traceparent(&head.headers).map(Mode::Traced) {
+                Some(mode) => Operation::RunWith { workflow, arguments, id, mode },
+                None => Operation::Run { workflow, arguments, id },
+            };
             let may_read = caller.rights().allow(Need::Read);
             tokio::select! {
                 biased;
@@ -51,6 +55,22 @@ pub(super) async fn run(
         Err(problem) => turn_away(&shell, id.is_some(), problem),
     };
     Ok(spelling::answer(answer, ""))
+}
+
+/// It has a path of its own, so that no proxy or older worker can drop a flag and commit it.
+pub(super) async fn dry_run(
+    State(shell): State<Arc<Shell>>,
+    request: HttpRequest,
+) -> Result<Response, Failure> {
+    let (head, body) = request.into_parts();
+    let (arguments, reservation) = reading::body(body, ARGUMENTS_BYTES_MAX, &shell.memory).await?;
+    let (workflow, arguments) = (decode(path_tail(&head.uri))?, arguments.into());
+    let operation = Operation::RunWith { workflow, arguments, id: None, mode: Mode::DryRun };
+    let timeout_ms = reading::timeout_ms(&head.headers)?;
+    Ok(match perform(&shell, operation, timeout_ms, reservation, true).await {
+        Answer::Found(Some(effects)) => spelling::json(StatusCode::OK, effects.to_vec()),
+        other => spelling::answer(other, ""),
+    })
 }
 
 pub(super) async fn get(

@@ -1,19 +1,24 @@
 //! What `/metrics` says. The engine's and the driver's plain counters are copied at each scrape.
 
+use std::fmt;
+
 use leaseflow_engine::Counter as EngineCounter;
 use leaseflow_net::access::register_process;
 use leaseflow_protocol::admin::HotKey;
+use leaseflow_protocol::failure::FAILURE_CODES;
 use leaseflow_protocol::overview::{Backlog, WorkflowCounts};
 use prometheus_client::encoding::text::encode;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::exponential_buckets;
 use prometheus_client::registry::Registry;
 
 use crate::inbox::Report;
-use crate::metrics::Metrics;
+use crate::metrics::{Latencies, Metrics};
 use crate::shell::Shell;
-use crate::tally::FAULT_CODES;
 
 /// Each is a series in Prometheus, and they come and go.
 const HOT_KEYS_MAX: usize = 5;
@@ -26,6 +31,7 @@ pub(super) fn render(shell: &Shell, report: &Report) -> String {
     let ours = registry.sub_registry_with_prefix("leaseflow");
     register_worker(ours, shell, report);
     register_workflows(ours, &report.workflows);
+    register_latencies(ours, report);
     register_hot_keys(ours, &report.hot_keys);
     shell.queued.lock().iter().for_each(|backlog| register_backlog(ours, backlog));
     register_process(&mut registry);
@@ -38,9 +44,8 @@ fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauge
     for &counter in EngineCounter::ALL {
         registry.register(counter.name(), counter.help(), ConstCounter::new(stats.get(counter)));
     }
-    let Metrics { answers, latency, peer_bytes, peer_messages_dropped, .. } = &shell.metrics;
+    let Metrics { answers, peer_bytes, peer_messages_dropped, .. } = &shell.metrics;
     registry.register("answers", "Answers given to clients", answers.clone());
-    registry.register("wait_seconds", "From admitting a request to answering it", latency.clone());
     registry.register("peer_bytes", "Bytes queued for other workers", peer_bytes.clone());
     let help = "Messages that did not fit in another worker's queue";
     registry.register("peer_messages_dropped", help, peer_messages_dropped.clone());
@@ -48,6 +53,7 @@ fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauge
     for (name, help, value) in [
         ("ready", "Whether it can serve", shell.reason_not_ready().is_none().into()),
         ("offloaded", "Whether it has more work than one thread", shell.offload.is_on().into()),
+        ("deployment", "The deployment that it serves", shell.deployment.borrow().id.0 as usize),
         ("live_workers", "Live tenures in its view", live_workers),
         ("admitted_bytes", "What admitted requests are charged", shell.memory.used_bytes()),
         ("jobs", "Requests in progress", gauges.jobs),
@@ -72,13 +78,52 @@ fn register_workflows(registry: &mut Registry, workflows: &[WorkflowCounts]) {
             answers.get_or_create(&labels("status", status)).inc_by(count);
         }
         // An alert on a rise would miss the first fault, if its series began with it.
-        let faults = FAULT_CODES.map(|code| (code, 0));
+        let faults = FAILURE_CODES.map(|code| (code, 0));
         for (code, count) in aborted.iter().map(|(code, count)| (&**code, *count)).chain(faults) {
             aborts.get_or_create(&labels("code", code)).inc_by(count);
         }
     }
     registry.register("workflow_answers", "Answers to each deployed workflow's requests", answers);
     registry.register("workflow_aborts", "Its aborts, by their code", aborts);
+}
+
+fn register_latencies(registry: &mut Registry, report: &Report) {
+    let all = Histograms(vec![(None, report.latencies.clone())]);
+    registry.register("wait_seconds", "From admitting a request to answering it", all);
+    let named = report.workflow_latencies.iter().map(|(name, it)| (Some(name.clone()), it.clone()));
+    let help = "The same, for each deployed workflow";
+    registry.register("workflow_latency_seconds", help, Histograms(named.collect()));
+}
+
+/// Each may be labelled with a workflow.
+#[derive(Debug)]
+struct Histograms(Vec<(Option<String>, Latencies)>);
+
+impl EncodeMetric for Histograms {
+    fn encode(&self, mut encoder: MetricEncoder<'_>) -> fmt::Result {
+        for (workflow, latencies) in &self.0 {
+            // From 250 µs to 16 s.
+            let bounds = exponential_buckets(0.000_25, 2.0, 17).chain([f64::MAX]);
+            let mut buckets: Vec<_> = bounds.map(|bound| (bound, 0)).collect();
+            let (mut sum, mut total) = (0.0, 0);
+            for (latency_us, count) in latencies.counts() {
+                let seconds = latency_us as f64 / 1e6;
+                let place = buckets.partition_point(|(bound, _)| *bound < seconds);
+                buckets[place].1 += count;
+                (sum, total) = (sum + seconds * count as f64, total + count);
+            }
+            match workflow {
+                Some(name) => (encoder.encode_family(&[("workflow", name.as_str())])?)
+                    .encode_histogram::<NoLabelSet>(sum, total, &buckets, None)?,
+                None => encoder.encode_histogram::<NoLabelSet>(sum, total, &buckets, None)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
 }
 
 fn register_backlog(registry: &mut Registry, backlog: &Backlog) {

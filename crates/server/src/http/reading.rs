@@ -39,6 +39,11 @@ pub(super) fn first_sent_ms(headers: &HeaderMap) -> Result<Option<u64>, Problem>
         .map_err(|_| malformed("Leaseflow-First-Sent must be a whole number of Unix milliseconds"))
 }
 
+/// A trace that is malformed is no reason to refuse a request.
+pub(super) fn traceparent(headers: &HeaderMap) -> Option<String> {
+    only(headers, "traceparent").ok()?.map(str::to_owned)
+}
+
 pub(super) fn timeout_ms(headers: &HeaderMap) -> Result<u32, Problem> {
     let Some(text) = only(headers, "leaseflow-timeout-ms")? else { return Ok(TIMEOUT_MS_DEFAULT) };
     match text.parse::<u64>() {

@@ -8,11 +8,13 @@ use std::sync::Arc;
 
 use leaseflow_protocol::overview::{HeldKey, LatestAbort, Overview, WorkerHealth, WorkflowCounts};
 
+use crate::failures;
 use crate::metrics::Latencies;
 use crate::sample::Sample;
 use crate::tally::{count_abort, keep_latest};
 
 const HOT_KEYS_MAX: usize = 100;
+const FAILURES_MAX: usize = 100;
 
 /// A worker, and its sample if it gave one.
 pub(super) type Surveyed = (WorkerHealth, Option<Arc<Sample>>);
@@ -35,6 +37,7 @@ pub(super) fn merge(surveyed: Vec<Surveyed>) -> Overview {
             let held = |hot| HeldKey { holder: worker.name.clone(), hot };
             overview.hot_keys.extend(sample.hot_keys.iter().cloned().map(held));
             aborts.extend_from_slice(&sample.latest_aborts);
+            overview.failures.extend_from_slice(&sample.failures);
             overview.backlog = overview.backlog.take().or_else(|| sample.backlog.clone());
             worker.vitals = Some(sample.vitals.clone());
         }
@@ -53,6 +56,7 @@ pub(super) fn merge(surveyed: Vec<Surveyed>) -> Overview {
     overview.hot_keys.truncate(HOT_KEYS_MAX);
     overview.workflows = workflows.into_values().collect();
     overview.latest_aborts = keep_latest(aborts);
+    overview.failures = failures::keep_latest(overview.failures, FAILURES_MAX);
     overview
 }
 

@@ -91,6 +91,7 @@ impl Reading {
             hot_keys,
             workflows,
             latest_aborts,
+            failures: shell.sandboxes.failures.latest(),
             backlog: shell.queued.lock().clone(),
         }
     }

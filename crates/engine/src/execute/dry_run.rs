@@ -1,0 +1,83 @@
+//! Running a workflow on the real keys, only to say what it would do.
+
+use std::collections::BTreeMap;
+
+use leaseflow_protocol::Value;
+use leaseflow_protocol::request::Outcome;
+use leaseflow_protocol::workflow::{Schedule, Stop, Transaction};
+use serde_json::json;
+
+/// All that a workflow has done to a transaction, whose writes the caller then discards.
+#[derive(Default)]
+pub(super) struct Effects {
+    writes: BTreeMap<String, Option<Value>>,
+    events: Vec<String>,
+    timers: Vec<String>,
+}
+
+/// It reads and writes counters whole, so that the effects have their new counts.
+struct Recorder<'a> {
+    effects: &'a mut Effects,
+    transaction: &'a mut dyn Transaction,
+}
+
+impl Effects {
+    pub(super) fn of<'a>(&'a mut self, transaction: &'a mut dyn Transaction) -> impl Transaction {
+        Recorder { effects: self, transaction }
+    }
+
+    /// Values are JSON already, and are never parsed, which could round their numbers.
+    pub(super) fn describe(self, outcome: &Outcome) -> Value {
+        let ending = match outcome {
+            Outcome::Committed { result } => {
+                let write = |(key, value): (&String, &Option<Value>)| match value {
+                    Some(value) => format!(r#"{{"key":{},"value":{}}}"#, json!(key), text(value)),
+                    None => format!(r#"{{"key":{},"deleted":true}}"#, json!(key)),
+                };
+                let writes: Vec<_> = self.writes.iter().map(write).collect();
+                let [writes, events, timers] =
+                    [writes, self.events, self.timers].map(|it| it.join(","));
+                let effects =
+                    format!(r#""writes":[{writes}],"events":[{events}],"timers":[{timers}]"#);
+                format!(r#""would":"commit","result":{},{effects}"#, text(result))
+            }
+            Outcome::Aborted { code, message } => {
+                format!(r#""would":"abort","code":{},"message":{}"#, json!(code), json!(message))
+            }
+        };
+        format!(r#"{{"status":"dry_run",{ending}}}"#).into()
+    }
+}
+
+fn text(json: &[u8]) -> &str {
+    str::from_utf8(json).expect("a runner writes JSON")
+}
+
+impl Transaction for Recorder<'_> {
+    fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
+        self.transaction.get(key)
+    }
+
+    fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
+        self.effects.writes.insert(key.to_owned(), value.clone());
+        self.transaction.set(key, value)
+    }
+
+    fn emit(&mut self, topic: &str, value: Value) -> Result<(), Stop> {
+        self.effects.events.push(format!(
+            r#"{{"topic":{},"value":{}}}"#,
+            json!(topic),
+            text(&value)
+        ));
+        self.transaction.emit(topic, value)
+    }
+
+    fn schedule(&mut self, timer: Schedule<'_>) -> Result<String, Stop> {
+        let (workflow, id, at_ms) = (json!(timer.workflow), json!(timer.id), timer.at_ms);
+        let arguments = text(&timer.arguments);
+        self.effects.timers.push(format!(
+            r#"{{"workflow":{workflow},"arguments":{arguments},"atMs":{at_ms},"id":{id}}}"#
+        ));
+        self.transaction.schedule(timer)
+    }
+}

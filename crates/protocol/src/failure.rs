@@ -1,0 +1,65 @@
+//! A run that failed, as the log, the overview and the dead letters describe it.
+//!
+//! A *failure* is an abort that the workflow did not choose: an exception, or a limit. If its
+//! request has an id, the commit that aborts the id also puts it in the topic [`DEAD_LETTERS`].
+//! So every id that a bug has used up can be listed, and none that it has not.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Value;
+use crate::limits::VALUE_BYTES_MAX;
+use crate::membership::DeploymentId;
+
+/// The abort codes that mean a bug in the workflow.
+pub const FAILURE_CODES: [&str; 2] = ["exception", "limit_exceeded"];
+/// A topic that consumers read like any other, and that no workflow may emit to.
+pub const DEAD_LETTERS: &str = "leaseflow.dead-letters";
+
+/// One failed run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Failure {
+    /// Its `tx.now`.
+    pub unix_ms: u64,
+    /// The id of its request.
+    pub id: Option<String>,
+    /// The workflow.
+    pub workflow: String,
+    /// The code that ran.
+    pub deployment: DeploymentId,
+    /// One of [`FAILURE_CODES`].
+    pub code: String,
+    /// What the client was told.
+    pub message: String,
+    /// Where it threw, innermost frame first, in the lines of the source files.
+    pub stack: Vec<String>,
+    /// The caller's W3C trace context.
+    pub traceparent: Option<String>,
+    /// JSON text. Only a dead letter has it, and only if it fits in an event.
+    pub arguments: Option<String>,
+}
+
+impl Failure {
+    /// The JSON of its dead letter.
+    pub fn to_event(&self, arguments: &[u8]) -> Value {
+        let encode = |failure| serde_json::to_vec(failure).expect("a failure is plain data");
+        let arguments = Some(String::from_utf8_lossy(arguments).into_owned());
+        let whole = Self { arguments, ..self.clone() };
+        let event = Some(encode(&whole)).filter(|event| event.len() <= VALUE_BYTES_MAX);
+        event.unwrap_or_else(|| encode(self)).into()
+    }
+}
+
+/// One line of `GET /v1/dead-letters`, in the shape that a consumer would receive it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeadLetter {
+    /// The event's id, which acknowledges it.
+    pub id: String,
+    /// The request, and why it failed.
+    pub value: Failure,
+}
+
+/// Whether this has the form of a `traceparent`. Nothing else that a caller sends is logged as one.
+pub fn is_traceparent(text: &str) -> bool {
+    let is_hex = |part: &str| part.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
+    text.split('-').map(str::len).eq([2, 32, 16, 2]) && text.split('-').all(is_hex)
+}
