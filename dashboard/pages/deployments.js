@@ -32,6 +32,8 @@ function deploymentTable(page, deployments) {
     [
       column("Number", ({ id }) => name(`Deployment ${id}`)),
       column("Deployed", ({ deployed_unix_ms }) => new Date(deployed_unix_ms).toLocaleString()),
+      column("By", ({ note }) => [note.author, note.token && hint(` with token ${note.token}`)]),
+      column("Message", ({ note }) => note.message),
       column("Digest", ({ digest }) => element("code", digest)),
       numeric("", action),
     ],
@@ -42,7 +44,7 @@ function deploymentTable(page, deployments) {
 async function rollBack(page, id) {
   if (!confirm(`Make every worker serve the code of deployment ${id}?`)) return;
   page.replaceChildren(notice("plain", `Rolling back to deployment ${id}…`));
-  const { status, body } = await call("POST", `v1/deployments/${id}/rollback`);
+  const { status, body } = await call("POST", `v1/deployments/${id}/rollback?author=dashboard`);
   const done = `Every worker serves the code of deployment ${id}, as deployment ${body.deployment}.`;
   await list(
     page,

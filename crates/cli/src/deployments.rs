@@ -4,14 +4,16 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 
-use crate::deploy::announce;
+use crate::deploy::{Note, announce};
 use crate::remote::Remote;
-use crate::terminal::time;
+use crate::terminal::{printable, time};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct RollbackArgs {
     /// The deployment to go back to, as `leaseflow deployments` lists it.
     number: u64,
+    #[command(flatten)]
+    note: Note,
     #[command(flatten)]
     remote: Remote,
 }
@@ -19,7 +21,7 @@ pub(crate) struct RollbackArgs {
 pub(crate) async fn list(remote: Remote) -> Result<()> {
     let listed = remote.connect().await?.deployments().await?;
     let mut out = io::stdout();
-    writeln!(out, "NUMBER  DEPLOYED              DIGEST            CODE")?;
+    writeln!(out, "NUMBER  DEPLOYED              DIGEST            CODE     BY AND WHY")?;
     for (index, deployment) in listed.deployments.iter().enumerate() {
         let deployed = time(deployment.deployed_unix_ms);
         let code = match (index, deployment.has_code) {
@@ -27,11 +29,17 @@ pub(crate) async fn list(remote: Remote) -> Result<()> {
             (_, true) => "kept",
             (_, false) => "gone",
         };
-        writeln!(out, "{:<6}  {deployed}  {}  {code}", deployment.id.0, deployment.digest)?;
+        let (number, digest, note) = (deployment.id.0, &deployment.digest, &deployment.note);
+        let author = if note.author.is_empty() { "somebody" } else { &note.author };
+        let token =
+            note.token.as_ref().map_or(String::new(), |name| format!(", with token {name}"));
+        let colon = if note.message.is_empty() { "" } else { ": " };
+        let note = printable(&format!("{author}{token}{colon}{}", note.message));
+        writeln!(out, "{number:<6}  {deployed}  {digest}  {code:<7}  {note}")?;
     }
     Ok(())
 }
 
 pub(crate) async fn roll_back(args: RollbackArgs) -> Result<()> {
-    announce(&args.remote.connect().await?.roll_back(args.number).await?)
+    announce(&args.remote.connect().await?.roll_back(args.number, &args.note.options(true)).await?)
 }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use humantime::{format_duration, parse_duration};
 
 use crate::remote::Remote;
-use crate::terminal::time;
+use crate::terminal::{confirm, time};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -18,6 +18,9 @@ pub(crate) struct Args {
     /// Forget no more ids.
     #[arg(long, conflicts_with = "length")]
     forever: bool,
+    /// Do not ask first.
+    #[arg(long)]
+    yes: bool,
     #[command(flatten)]
     remote: Remote,
 }
@@ -25,11 +28,20 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args) -> Result<()> {
     let client = args.remote.connect().await?;
     let length_ms = args.length.map(|length| length.as_millis().try_into()).transpose()?;
-    let window = if length_ms.is_some() || args.forever {
-        client.set_id_window(length_ms, 0).await?
-    } else {
-        client.status().await?.view.id_window
-    };
+    let mut window = client.status().await?.view.id_window;
+    if let Some(length) = args.length
+        && window.length_ms.is_none_or(|old_ms| length_ms < Some(old_ms))
+    {
+        let warning = format!(
+            "This forgets the outcomes of ids older than {}, and from now on refuses any id that \
+             does not say when it was first sent. It cannot be undone.",
+            format_duration(length)
+        );
+        confirm(&warning, args.yes)?;
+    }
+    if length_ms.is_some() || args.forever {
+        window = client.set_id_window(length_ms, 0).await?;
+    }
     let mut output = io::stdout();
     match window.length_ms.map(Duration::from_millis) {
         Some(length) => writeln!(output, "ids are kept for {}", format_duration(length))?,

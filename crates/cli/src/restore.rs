@@ -4,6 +4,7 @@
 //! its place there. So running it again goes on where it stopped. Two more ids
 //! mark the start and the end, which tells a restore's own keys from other data.
 
+use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -11,13 +12,16 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use leaseflow_client::{Client, Id, Operation, unix_ms};
 use leaseflow_protocol::backup::{Ending, Section};
+use tempfile::NamedTempFile;
 
 use crate::backup::{self, Contents};
+use crate::deploy::Note;
 use crate::remote::Remote;
+use crate::terminal::time;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
-    /// What `leaseflow backup` saved.
+    /// What `leaseflow backup` saved. `-` is standard input, which is first copied to $TMPDIR.
     file: PathBuf,
     /// Only check that the file is whole, and say what is in it.
     #[arg(long)]
@@ -29,10 +33,17 @@ pub(crate) struct Args {
     remote: Remote,
 }
 
-pub(crate) async fn run(args: Args) -> Result<()> {
+pub(crate) async fn run(mut args: Args) -> Result<()> {
+    let name = args.file.display().to_string();
+    // It is read more than once, and no write may come before it is known to be whole.
+    let mut copy = (name == "-").then(NamedTempFile::new).transpose()?;
+    if let Some(copy) = &mut copy {
+        io::copy(&mut io::stdin(), copy).context("cannot copy the backup to a temporary file")?;
+        args.file = copy.path().to_owned();
+    }
     let contents = Contents::check(&args.file)?;
     if args.check {
-        eprintln!("{} is whole, with {contents}", args.file.display());
+        eprintln!("{name} is whole, with {contents}");
         return Ok(());
     }
     let client = args.remote.connect().await?;
@@ -71,7 +82,8 @@ async fn restore(
         client.set_id_window(ending.id_window.length_ms, ending.id_window.horizon_ms).await?;
     }
     if let Some(code) = &ending.code {
-        client.deploy(code.to_vec()).await?;
+        let message = Some(format!("restored from a backup of {}", time(ending.taken_unix_ms)));
+        client.deploy_with(code.to_vec(), &Note { message, author: None }.options(true)).await?;
     }
     // And a timer that is due runs at once.
     load(args, client, ending, &ProgressBar::hidden(), is_queues).await?;

@@ -18,8 +18,8 @@ use serde_json::value::RawValue;
 use crate::client::{is_passing, unix_ms};
 use crate::endpoint::Endpoint;
 use crate::{
-    Client, Code, Deployed, Deployments, Error, IdWindow, KeyPage, KeyQuery, Lease, Problem,
-    Status, Value,
+    Client, Code, DeployOptions, Deployed, Deployments, Error, IdWindow, KeyPage, KeyQuery, Lease,
+    Problem, Status, Value,
 };
 
 #[derive(Deserialize)]
@@ -31,8 +31,19 @@ enum Failure {
 
 impl Client {
     /// Deploys an encoded bundle, and returns once every live worker serves it.
+    /// It is refused if it lacks a workflow that is served now.
     pub async fn deploy(&self, bundle: Vec<u8>) -> Result<Deployed, Error> {
-        parse(self.request(Method::POST, "/v1/deployments", bundle.into()).await?).await
+        self.deploy_with(bundle, &DeployOptions::default()).await
+    }
+
+    /// The same, unless `options` allow that.
+    pub async fn deploy_with(
+        &self,
+        bundle: Vec<u8>,
+        options: &DeployOptions,
+    ) -> Result<Deployed, Error> {
+        let path = format!("/v1/deployments?{}", deploy_query(options));
+        parse(self.request(Method::POST, &path, bundle.into()).await?).await
     }
 
     /// The latest deployments.
@@ -41,8 +52,8 @@ impl Client {
     }
 
     /// Deploys the code of an earlier deployment again, under a new number.
-    pub async fn roll_back(&self, number: u64) -> Result<Deployed, Error> {
-        let path = format!("/v1/deployments/{number}/rollback");
+    pub async fn roll_back(&self, number: u64, options: &DeployOptions) -> Result<Deployed, Error> {
+        let path = format!("/v1/deployments/{number}/rollback?{}", deploy_query(options));
         parse(self.request(Method::POST, &path, Bytes::new()).await?).await
     }
 
@@ -214,6 +225,11 @@ impl Client {
             Err(_) => unknown(endpoint.not_a_worker(status)),
         })
     }
+}
+
+fn deploy_query(DeployOptions { allow_removing, author, message }: &DeployOptions) -> String {
+    let [author, message] = [author, message].map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
+    format!("allow_removing={allow_removing}&author={author}&message={message}")
 }
 
 async fn parse<T: DeserializeOwned>(response: Response) -> Result<T, Error> {

@@ -25,7 +25,9 @@ pub use client::{Client, new_id, unix_ms};
 pub use connection::Connection;
 pub use credentials::Credentials;
 pub use leaseflow_protocol::access::{Scope, TokenSpec};
-pub use leaseflow_protocol::admin::{Deployed, Deployments, KeyPage, KeyQuery, Lease, Status};
+pub use leaseflow_protocol::admin::{
+    DeployOptions, Deployed, Deployments, KeyPage, KeyQuery, Lease, Status,
+};
 pub use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 pub use leaseflow_protocol::{Id, IdWindow, Value};
 pub use pool::Pool;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::access::TokenList;
-use leaseflow_protocol::membership::{self, DeploymentId, ExpiryReason, View};
+use leaseflow_protocol::membership::{self, DeploymentId, ExpiryReason, Note, View};
 use leaseflow_protocol::store::{MetaRequest, Reply};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -31,6 +31,7 @@ struct Deployment {
     nonce: u64,
     wall_ms: u64,
     digest: u64,
+    note: Note,
     code: Option<Value>,
 }
 
@@ -73,8 +74,8 @@ impl Meta {
                 self.membership.retire(tenure);
                 Reply::Done
             }
-            MetaRequest::Deploy { code, nonce } => {
-                Reply::Deployed(self.deploy(code, nonce, wall_ms))
+            MetaRequest::Deploy { code, nonce, note } => {
+                Reply::Deployed(self.deploy(code, nonce, note, wall_ms))
             }
             MetaRequest::Code(id) => self.code(id),
             MetaRequest::Deployments => self.deployments(),
@@ -117,13 +118,20 @@ impl Meta {
         self.membership.view()
     }
 
-    fn deploy(&mut self, code: Value, nonce: u64, wall_ms: u64) -> DeploymentId {
+    fn deploy(&mut self, code: Value, nonce: u64, note: Note, wall_ms: u64) -> DeploymentId {
         if let Some(repeated) = self.deployments.iter().find(|known| known.nonce == nonce) {
             return repeated.id;
         }
         let id = self.membership.next_deployment();
         let digest = xxh3_64(&code);
-        self.deployments.push_front(Deployment { id, nonce, wall_ms, digest, code: Some(code) });
+        self.deployments.push_front(Deployment {
+            id,
+            nonce,
+            wall_ms,
+            digest,
+            note,
+            code: Some(code),
+        });
         self.deployments.truncate(DEPLOYMENTS_MAX);
         if let Some(old) = self.deployments.get_mut(CODES_MAX) {
             old.code = None;
@@ -137,6 +145,7 @@ impl Meta {
             deployed_unix_ms: deployment.wall_ms,
             digest: format!("{:016x}", deployment.digest),
             has_code: deployment.code.is_some(),
+            note: deployment.note.clone(),
         };
         Reply::Deployments(self.deployments.iter().map(describe).collect())
     }

@@ -32,7 +32,7 @@ pub(crate) struct Database {
 
 impl Database {
     pub(crate) fn new(url: &str, config: &Config) -> Result<Self, Error> {
-        let mut login: tokio_postgres::Config = url
+        let mut login: tokio_postgres::Config = with_known_ssl_mode(url)
             .parse()
             .map_err(|error| Error::Refused(format!("{}; {URL_ADVICE}", Error::from(error))))?;
         login.application_name("leaseflow");
@@ -89,6 +89,18 @@ impl Database {
         let (client, connection) = self.login.connect_raw(socket, tls).await?;
         Session::begin(client, connection, self.durability).await
     }
+}
+
+/// The driver knows no stricter mode than `require`, and here that already verifies in full.
+fn with_known_ssl_mode(url: &str) -> String {
+    let starts = ['?', '&', ' '];
+    let respell = |part: &str| match part.trim_end_matches(starts) {
+        setting @ ("sslmode=verify-full" | "sslmode=verify-ca") => {
+            part.replace(setting, "sslmode=require")
+        }
+        _ => part.to_owned(),
+    };
+    url.split_inclusive(starts).map(respell).collect()
 }
 
 fn servers(login: &tokio_postgres::Config) -> Option<Vec<(String, u16)>> {

@@ -5,6 +5,18 @@ use serde::{Deserialize, Serialize};
 use crate::membership::{Deployment, DeploymentId, View};
 use crate::{FencingToken, Tenure};
 
+/// The query of `POST /v1/deployments`, and of a rollback.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DeployOptions {
+    /// Whether it may lack workflows that are served now.
+    pub allow_removing: bool,
+    /// Who is deploying.
+    pub author: String,
+    /// Why.
+    pub message: String,
+}
+
 /// The answer to `POST /v1/deployments`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deployed {

@@ -37,6 +37,19 @@ pub struct Deployment {
     pub digest: String,
     /// Whether the store still has its code, so that it can be rolled back to.
     pub has_code: bool,
+    /// Who deployed it, and why.
+    pub note: Note,
+}
+
+/// What is said of a deployment. The worker that takes it keeps each part short.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    /// Whoever the caller says that it is.
+    pub author: String,
+    /// The name of the token that it showed, which it cannot choose.
+    pub token: Option<String>,
+    /// For people.
+    pub message: String,
 }
 
 /// How a worker introduces itself.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::admin::Deployments;
-use leaseflow_protocol::membership::DeploymentId;
+use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_runtime::{Bundle, Limits, LoadError, Sandbox};
@@ -75,9 +75,38 @@ pub(crate) async fn try_out(
     .await
 }
 
+/// Fails if the current deployment has a workflow that is not among these.
+pub(crate) async fn check_none_is_removed(
+    shell: &Shell,
+    workflows: &[String],
+) -> Result<(), Problem> {
+    let (current, mut served) =
+        (shell.current_view().await?.deployment, shell.deployment.subscribe());
+    let served = served.wait_for(|it| it.id >= current).await.expect("the shell has the sender");
+    let removed: Vec<&str> = served
+        .workflows
+        .iter()
+        .filter(|name| !workflows.contains(name))
+        .map(|name| &**name)
+        .collect();
+    if removed.is_empty() {
+        return Ok(());
+    }
+    let message = format!(
+        "this would remove {}, which clients and timers may still call, so nothing was deployed; \
+         if that is meant, pass --allow-removing",
+        removed.join(", ")
+    );
+    Err(Problem::new(Code::BadRequest, message))
+}
+
 /// Makes `code` current, and waits until every worker serves it or something newer.
-pub(crate) async fn publish(shell: &Shell, code: Value) -> Result<DeploymentId, Problem> {
-    let request = Request::Meta(MetaRequest::Deploy { code, nonce: rand::random() });
+pub(crate) async fn publish(
+    shell: &Shell,
+    code: Value,
+    note: Note,
+) -> Result<DeploymentId, Problem> {
+    let request = Request::Meta(MetaRequest::Deploy { code, nonce: rand::random(), note });
     let Reply::Deployed(id) = shell.ask_store(request).await else { return Err(misfit()) };
     // One that has been given up on can still commit, on the old code, until it is sealed.
     while shell.current_view().await?.members.iter().any(|member| member.serving < id) {

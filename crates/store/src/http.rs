@@ -22,7 +22,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 
 pub(crate) async fn serve(listener: TcpListener, config: &NodeConfig, watch: Arc<Watch>) {
     let is_secured = config.transport.is_secured();
-    let router = router(watch, is_secured);
+    let router = router(watch, Arc::new(config.clone()));
     let serve = |router| {
         leaseflow_net::access::serve(listener, config.transport.clone(), config.hosts, router)
     };
@@ -36,11 +36,12 @@ pub(crate) async fn serve(listener: TcpListener, config: &NodeConfig, watch: Arc
     tokio::join!(serve(guarded), keyring.follow(&store));
 }
 
-fn router(watch: Arc<Watch>, is_secured: bool) -> Router {
+fn router(watch: Arc<Watch>, config: Arc<NodeConfig>) -> Router {
+    let is_secured = config.transport.is_secured();
     Router::new()
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(move |watch| ready(watch, is_secured)))
-        .route("/metrics", get(metrics))
+        .route("/metrics", get(move |watch| metrics(watch, config)))
         .route("/v1/status", get(async |State(watch): State<Arc<Watch>>| Json(watch.status())))
         .with_state(watch)
 }
@@ -58,6 +59,6 @@ async fn ready(State(watch): State<Arc<Watch>>, is_secured: bool) -> (StatusCode
     (StatusCode::SERVICE_UNAVAILABLE, format!("not ready\n{}", reasons.format("")))
 }
 
-async fn metrics(State(watch): State<Arc<Watch>>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, OPEN_METRICS)], watch.metrics.render(&watch.status()))
+async fn metrics(State(watch): State<Arc<Watch>>, config: Arc<NodeConfig>) -> impl IntoResponse {
+    ([(CONTENT_TYPE, OPEN_METRICS)], watch.metrics.render(&watch.status(), &config))
 }

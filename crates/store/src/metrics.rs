@@ -4,10 +4,11 @@ use leaseflow_net::access::register_process;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::config::NodeConfig;
 use crate::shape::{Group, Tier};
 use crate::status::{GroupStatus, NodeStatus, Phase};
 
@@ -45,17 +46,30 @@ impl Metrics {
         self.log_sync_seconds.get_or_create(&[("log", tier.name())]).clone()
     }
 
-    pub(crate) fn render(&self, status: &NodeStatus) -> String {
+    pub(crate) fn render(&self, status: &NodeStatus, config: &NodeConfig) -> String {
         let Self { requests, log_bytes, log_sync_seconds, snapshots_installed, faults } =
             self.clone();
         let mut root = Registry::default();
-        register_process(&mut root);
+        register_process(&mut root, &config.transport);
         let registry = root.sub_registry_with_prefix("leaseflow_store");
         registry.register("requests", "Requests taken as leader", requests);
         registry.register("log_bytes", "Bytes appended to the log", log_bytes);
         registry.register("log_sync_seconds", "Time for one group commit", log_sync_seconds);
         registry.register("snapshots_installed", "Snapshots from leaders", snapshots_installed);
         registry.register("faults", "Times that the node had to reopen its disk", faults);
+        if let Ok(disk) = rustix::fs::statvfs(&config.directory) {
+            let bytes = |blocks| ConstGauge::new((blocks * disk.f_frsize) as i64);
+            registry.register(
+                "disk_size_bytes",
+                "The volume that its folder is on",
+                bytes(disk.f_blocks),
+            );
+            registry.register(
+                "disk_free_bytes",
+                "What it may yet write there",
+                bytes(disk.f_bavail),
+            );
+        }
 
         let mut gauge = |name, help, read: &dyn Fn(&GroupStatus) -> u64| {
             let family = ByGroup::<Gauge>::default();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use leaseflow_protocol::SnapshotEpoch;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::access::{Scope, TokenList, TokenSpec};
-use leaseflow_protocol::membership::{DeploymentId, ExpiryReason, Profile, Renewal, View};
+use leaseflow_protocol::membership::{DeploymentId, ExpiryReason, Note, Profile, Renewal, View};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 
 use crate::insist;
@@ -85,7 +85,9 @@ pub async fn a_tenure_that_stops_renewing_expires(store: &dyn Store) {
 
 /// A late repeat does not put old code back.
 pub async fn a_deployment_happens_once(store: &dyn Store) {
-    let deploy = |code: &str, nonce| ask(store, MetaRequest::Deploy { code: code.into(), nonce });
+    let deploy = |code: &str, nonce| {
+        ask(store, MetaRequest::Deploy { code: code.into(), nonce, note: Note::default() })
+    };
     assert_eq!(deploy("old", 7).await, Reply::Deployed(DeploymentId(1)));
     assert_eq!(deploy("new", 8).await, Reply::Deployed(DeploymentId(2)));
     assert_eq!(deploy("old", 7).await, Reply::Deployed(DeploymentId(1)));
@@ -98,13 +100,15 @@ pub async fn a_deployment_happens_once(store: &dyn Store) {
 /// Those of the same code have the same digest.
 pub async fn deployments_are_listed_newest_first(store: &dyn Store) {
     for (nonce, code) in (0..).zip(["one", "other", "one"]) {
-        ask(store, MetaRequest::Deploy { code: code.into(), nonce }).await;
+        let note = Note { message: code.into(), ..Note::default() };
+        ask(store, MetaRequest::Deploy { code: code.into(), nonce, note }).await;
     }
     let Reply::Deployments(listed) = ask(store, MetaRequest::Deployments).await else {
         panic!("not a list of deployments")
     };
     let numbers: Vec<_> = listed.iter().map(|each| (each.id.0, each.has_code)).collect();
     assert_eq!(numbers, [(3, true), (2, true), (1, true)]);
+    assert_eq!(listed[1].note.message, "other");
     assert!(listed[0].digest == listed[2].digest && listed[0].digest != listed[1].digest);
 }
 

@@ -15,7 +15,7 @@ use leaseflow_server::{Config, Worker};
 use leaseflow_store::Embedded;
 
 use self::watch::Watch;
-use crate::deploy::deploy;
+use crate::deploy::{Note, deploy};
 use crate::process::stop_requested;
 
 #[derive(Debug, clap::Args)]
@@ -58,10 +58,12 @@ async fn serve(worker: &Worker, args: Args) -> Result<()> {
     println!("Leaseflow is at {}, with its data in {}", worker.url(), args.dir.display());
     let Some(file) = args.file else { return pending().await };
     let client = Client::connect([worker.url()]).await?;
+    // Workflows come and go as the file is edited.
+    let options = Note::default().options(true);
     let mut watch = Watch::new(file);
     loop {
         let deployed = match watch.next().await {
-            Ok(bundle) => deploy(&client, bundle).await,
+            Ok(bundle) => deploy(&client, bundle, &options).await,
             Err(error) => Err(error.clone().into()),
         };
         if let Err(error) = deployed {

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs;
+use std::process::Command;
 
 use futures::future::join_all;
 use leaseflow_cluster::{Cluster, Guard, Ports, Spec};
@@ -107,7 +108,7 @@ async fn a_restore_harms_no_data_and_goes_on_where_it_stopped() {
     let file = test.place.path("backup").display().to_string();
     let lines: String = (0..5000).map(|n| format!("{{\"key\":\"{n}\",\"value\":{n}}}\n")).collect();
     test.worker(0).command_with_input(&["import", "-"], &lines).succeeds();
-    test.worker(0).command(&["id-window", "1h"]).succeeds();
+    test.worker(0).command(&["id-window", "1h", "--yes"]).succeeds();
     test.worker(0).command(&["backup", &file]).succeeds();
     test.worker(0).command(&["restore", &file]).fails_saying("has data");
 
@@ -165,4 +166,17 @@ async fn a_large_counter_stays_exact_through_import_export_backup_and_restore() 
     let (restored, _cluster, _ports) = small_cluster(&test).await;
     restored.command(&["restore", &file]).succeeds();
     assert_eq!(restored.command(&["export"]).succeeds(), line("12345678901234567897"));
+}
+
+#[tokio::test]
+async fn a_backup_can_be_piped_into_a_restore() {
+    let test = TestCluster::start().await;
+    test.worker(0).put("piped", json!(1)).await;
+    let (restored, _cluster, _ports) = small_cluster(&test).await;
+    let script = r#"set -o pipefail; "$0" backup - --url "$1" | "$0" restore - --url "$2""#;
+    let mut shell = Command::new("bash");
+    shell.args(["-c", script, BINARY, &test.worker(0).url, &restored.url]);
+    assert!(shell.current_dir(test.place.path("")).status().unwrap().success());
+    assert_eq!(restored.get("piped").await, Some(json!(1)));
+    assert!(!test.place.path("-").exists());
 }

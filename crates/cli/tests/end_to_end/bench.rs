@@ -181,7 +181,7 @@ async fn an_interrupted_run_leaves_no_node_and_no_folder() {
 async fn the_example_does_what_its_readme_says() {
     let test = TestCluster::start().await;
     let worker = test.worker(0);
-    worker.command(&["deploy", &format!("{EXAMPLE}/index.ts")]).succeeds();
+    worker.command(&["deploy", &format!("{EXAMPLE}/index.ts"), "--allow-removing"]).succeeds();
     worker.command(&["import", &format!("{EXAMPLE}/accounts.jsonl")]).succeeds();
     let readme = fs::read_to_string(format!("{EXAMPLE}/README.md")).unwrap();
     let ride = readme.split_once("ride-1 '").unwrap().1.split_once('\'').unwrap().0;

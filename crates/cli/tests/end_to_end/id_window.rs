@@ -20,9 +20,10 @@ async fn an_id_replays_until_it_expires_and_never_runs_again() {
     let (now_ms, ahead_ms) = (unix_ms(), unix_ms() + 3_600_000);
     send(test.worker(0), Method::POST, RUN, "old", now_ms).await.result();
     send(test.worker(0), Method::POST, RUN, "ahead", ahead_ms).await.result();
+    test.worker(0).command(&["id-window", "1s"]).fails_saying("cannot be undone");
     assert!(test.worker(0).command(&["id-window"]).succeeds().contains("for ever"));
-    test.worker(0).command(&["id-window", "10ms"]).fails_saying("at least");
-    test.worker(0).command(&["id-window", "1s"]).succeeds();
+    test.worker(0).command(&["id-window", "10ms", "--yes"]).fails_saying("at least");
+    test.worker(0).command(&["id-window", "1s", "--yes"]).succeeds();
     for worker in &test.workers {
         let undated = worker.run_as("new", "increment", r#"{"keys": ["count"]}"#).await;
         assert!(undated.message(400, "refused", "bad_request").contains("Leaseflow-First-Sent"));

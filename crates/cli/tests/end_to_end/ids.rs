@@ -33,7 +33,9 @@ async fn an_id_replays_after_a_deploy_that_removes_its_workflow() {
 
     let module = r#"import { workflow } from "leaseflow";
         export const other = workflow({ run: () => "new" });"#;
-    test.worker(2).command(&["deploy", &test.place.write("other.js", module)]).succeeds();
+    test.worker(2)
+        .command(&["deploy", &test.place.write("other.js", module), "--allow-removing"])
+        .succeeds();
 
     for worker in &test.workers {
         assert_eq!(worker.run("other", json!({})).await.result(), "new");

@@ -8,6 +8,7 @@ mod bad_input;
 mod bench;
 mod commands;
 mod dev;
+mod failures;
 mod harness;
 mod id_window;
 mod ids;

@@ -223,7 +223,11 @@ fn a_tenure_retires_only_after_an_expiry_and_can_still_learn_of_it() {
 #[test]
 fn a_late_repeat_of_a_deploy_rolls_nothing_back() {
     let mut cluster = Cluster::of(0);
-    let deploy = |nonce: u64| MetaRequest::Deploy { code: nonce.to_string().into(), nonce };
+    let deploy = |nonce: u64| MetaRequest::Deploy {
+        code: nonce.to_string().into(),
+        nonce,
+        note: Default::default(),
+    };
     for nonce in (1..=20).chain([1]) {
         assert_eq!(cluster.apply(deploy(nonce)), Reply::Deployed(DeploymentId(nonce)));
     }

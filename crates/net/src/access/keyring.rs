@@ -94,6 +94,12 @@ impl Keyring {
 }
 
 impl Rights {
+    /// The name of the token that they come from, if any.
+    pub fn token_name(&self) -> Option<&str> {
+        let (Basis::Fresh(spec) | Basis::Stale(spec)) = &self.0 else { return None };
+        Some(&spec.name)
+    }
+
     /// Whether they meet `need`.
     pub fn allow(&self, need: Need<'_>) -> bool {
         match &self.0 {

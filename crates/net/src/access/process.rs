@@ -2,7 +2,10 @@
 
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
+
+use crate::tls::Transport;
 
 /// What this process has used.
 #[derive(Default)]
@@ -22,8 +25,14 @@ impl Usage {
     }
 }
 
-/// Adds its [`Usage`] under Prometheus's usual names.
-pub fn register_process(registry: &mut Registry) {
+/// Adds its [`Usage`] under Prometheus's usual names, its version, and its certificate's expiry.
+pub fn register_process(registry: &mut Registry, transport: &Transport) {
+    let version = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
+    registry.register("leaseflow_build", "The version that is running", version);
+    if let Some(seconds) = transport.expiry_seconds() {
+        let (name, help) = ("leaseflow_certificate_expiry_timestamp_seconds", "When it expires");
+        registry.register(name, help, ConstGauge::new(seconds as i64));
+    }
     let Some(Usage { cpu_seconds, resident_bytes }) = Usage::read() else { return };
     let resident = ConstGauge::new(resident_bytes as i64);
     registry.register("process_cpu_seconds", "CPU time used", ConstCounter::new(cpu_seconds));

@@ -75,6 +75,11 @@ impl Transport {
         self.0.is_some()
     }
 
+    /// When this node's certificate expires, in Unix seconds, if it has one.
+    pub fn expiry_seconds(&self) -> Option<u64> {
+        self.0.as_ref()?.trust().expiry_seconds
+    }
+
     /// How the URL of an HTTP port begins.
     pub fn scheme(&self) -> &'static str {
         if self.is_secured() { "https" } else { "http" }

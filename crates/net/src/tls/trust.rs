@@ -18,6 +18,8 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
 
 use crate::tls::{AUTHORITIES_FILE, Error, NODE_FILE, NODE_NAME, REVOKED_FILE};
 
@@ -41,6 +43,8 @@ pub(crate) struct Trust {
     /// Lets a caller in with no certificate.
     pub(crate) for_clients: Arc<ServerConfig>,
     pub(crate) for_dialing: Arc<ClientConfig>,
+    /// When the first of the node's certificates expires, in Unix seconds.
+    pub(crate) expiry_seconds: Option<u64>,
     verifier: Arc<dyn ClientCertVerifier>,
     /// Keys rather than certificates, since anybody can respell an ECDSA signature.
     revoked: Vec<SubjectPublicKeyInfoDer<'static>>,
@@ -70,6 +74,7 @@ impl Trust {
             for_peers: serving(verifier.clone(), key.clone()),
             for_clients: serving(lenient.map_err(Error::at(&authorities.path))?, key.clone()),
             for_dialing: Arc::new(dialing(roots, Some(key))),
+            expiry_seconds: node.certificates()?.iter().filter_map(expiry_seconds).min(),
             verifier,
             revoked: revoked.certificates()?.iter().map(public_key).collect::<Result<_, _>>()?,
         })
@@ -104,6 +109,11 @@ pub fn client_config(ca: Option<&Path>, node_dir: Option<&Path>) -> Result<Clien
     };
     let key = node_dir.map(|dir| Pem::read(&dir.join(NODE_FILE))?.certified_key());
     Ok(dialing(Arc::new(roots), key.transpose()?))
+}
+
+fn expiry_seconds(certificate: &CertificateDer<'_>) -> Option<u64> {
+    let validity = Certificate::from_der(certificate).ok()?.tbs_certificate.validity;
+    Some(validity.not_after.to_unix_duration().as_secs())
 }
 
 pub(crate) fn node_name() -> ServerName<'static> {

@@ -63,6 +63,11 @@ async fn with_root_certificates_only_a_server_that_they_vouch_for_is_used() {
     servers.set("ssl", "on").await;
     insist(&open(&right).await.unwrap(), append(1)).await;
     assert!(PostgresStore::connect(&wrong).await.is_err());
+
+    let urls = vec![format!("{}?sslmode=verify-full", servers.shard().url())];
+    insist(&open(&Config { urls: urls.clone(), ..right }).await.unwrap(), append(2)).await;
+    assert!(PostgresStore::connect(&Config { urls: urls.clone(), ..wrong }).await.is_err());
+    assert_refused(&Config::new(urls), "set PGSSLROOTCERT").await;
 }
 
 #[tokio::test]

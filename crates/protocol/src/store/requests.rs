@@ -7,7 +7,7 @@ use crate::access::TokenList;
 use crate::admin::KeyPage;
 use crate::limits::KEY_BYTES_MAX;
 use crate::membership::{
-    Changes, Deployment, DeploymentId, Profile, Renewal, SnapshotStatus, View,
+    Changes, Deployment, DeploymentId, Note, Profile, Renewal, SnapshotStatus, View,
 };
 use crate::{AfterImage, FencingToken, IdWindow, Key, Record, Space, Tenure, Value};
 
@@ -47,6 +47,8 @@ pub enum MetaRequest {
         code: Value,
         /// Drawn at random. A repeat gets the same id, and changes nothing.
         nonce: u64,
+        /// Who deployed it, and why.
+        note: Note,
     },
     /// → [`Reply::Code`]
     Code(DeploymentId),

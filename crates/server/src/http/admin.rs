@@ -8,11 +8,11 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use leaseflow_net::access::Caller;
 use leaseflow_protocol::access::Need;
-use leaseflow_protocol::admin::{Deployed, Deployments, KeyQuery, Lease, Status};
+use leaseflow_protocol::admin::{DeployOptions, Deployed, Deployments, KeyQuery, Lease, Status};
 use leaseflow_protocol::limits::{
     DEPLOYMENT_BYTES_MAX, ID_WINDOW_MS_MIN, KEY_BYTES_MAX, LISTING_KEYS_MAX,
 };
-use leaseflow_protocol::membership::DeploymentId;
+use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::{IdWindow, Key, Value};
@@ -27,41 +27,62 @@ use crate::overview::Survey;
 use crate::shell::Shell;
 use crate::{deployments, id_window, listing, records};
 
+/// The store keeps the notes of a thousand deployments in memory.
+const NOTE_BYTES_MAX: usize = 256;
 const SETTING_BYTES_MAX: usize = 1024;
 
 pub(super) async fn deploy(
     State(shell): State<Arc<Shell>>,
+    caller: Caller,
     request: Request,
 ) -> Result<Json<Deployed>, Failure> {
     let (head, body) = request.into_parts();
     let (code, _reservation) = reading::body(body, DEPLOYMENT_BYTES_MAX, &shell.memory).await?;
     let (code, deadline) = (Value::from(code), deadline(&head.headers)?);
+    let options = deploy_options(&head.uri)?;
     let permit = acquire(&shell.limits.trial_loads, deadline).await?;
-    switch_to(&shell, code, permit, deadline).await
+    switch_to(&shell, code, (options, caller), permit, deadline).await
 }
 
 /// Deploys old code under a new number, so that the numbers that workers follow only rise.
+/// It may remove workflows, since undoing a deploy that added one must not be held up.
 pub(super) async fn roll_back(
     State(shell): State<Arc<Shell>>,
+    caller: Caller,
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<Json<Deployed>, Failure> {
     let number = reading::path_tail(&uri).trim_end_matches("/rollback").parse();
     let number = number.map_err(|_| reading::malformed("a deployment is named by its number"))?;
-    let deadline = deadline(&headers)?;
+    let (options, deadline) = (deploy_options(&uri)?, deadline(&headers)?);
+    let reason = if options.message.is_empty() { "" } else { ": " };
+    let message = format!("rollback to {number}{reason}{}", options.message);
+    let options = DeployOptions { allow_removing: true, message, ..options };
     let permit = acquire(&shell.limits.trial_loads, deadline).await?;
-    let fetching = deployments::code_of(&shell, DeploymentId(number));
-    switch_to(&shell, by(deadline, STORE_IS_LATE, fetching).await?, permit, deadline).await
+    let code =
+        by(deadline, STORE_IS_LATE, deployments::code_of(&shell, DeploymentId(number))).await?;
+    switch_to(&shell, code, (options, caller), permit, deadline).await
+}
+
+fn deploy_options(uri: &Uri) -> Result<DeployOptions, Problem> {
+    Ok(Query::try_from_uri(uri).map_err(|error| reading::malformed(error.body_text()))?.0)
 }
 
 async fn switch_to(
     shell: &Shell,
     code: Value,
+    (options, caller): (DeployOptions, Caller),
     permit: OwnedSemaphorePermit,
     deadline: Instant,
 ) -> Result<Json<Deployed>, Failure> {
     let workflows = deployments::try_out(code.clone(), permit).await?;
-    let publishing = deployments::publish(shell, code);
+    if !options.allow_removing {
+        by(deadline, STORE_IS_LATE, deployments::check_none_is_removed(shell, &workflows)).await?;
+    }
+    let [author, message] = [options.author, options.message]
+        .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
+    let note = Note { author, message, token: caller.rights().token_name().map(str::to_owned) };
+    let publishing = deployments::publish(shell, code, note);
     let late = "the deployment has not reached every worker yet; see the status for who is behind";
     let deployment = by(deadline, late, publishing).await.map_err(Failure::Unknown)?;
     Ok(Json(Deployed { deployment, workflows }))

@@ -34,7 +34,7 @@ pub(super) fn render(shell: &Shell, report: &Report) -> String {
     register_latencies(ours, report);
     register_hot_keys(ours, &report.hot_keys);
     shell.queued.lock().iter().for_each(|backlog| register_backlog(ours, backlog));
-    register_process(&mut registry);
+    register_process(&mut registry, &shell.config.transport);
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string takes any text");
     text

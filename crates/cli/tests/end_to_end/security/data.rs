@@ -24,7 +24,9 @@ async fn no_value_that_a_workflow_can_write_spoils_a_backup_or_an_export() {
 
     let echo = r#"import { workflow } from "leaseflow";
         export const echo = workflow({ run: (_, value) => value });"#;
-    restored.command(&["deploy", &test.place.write("echo.ts", echo)]).succeeds();
+    restored
+        .command(&["deploy", &test.place.write("echo.ts", echo), "--allow-removing"])
+        .succeeds();
     assert!(restored.command(&["run", "echo", ODD]).succeeds().contains(ODD));
 }
 

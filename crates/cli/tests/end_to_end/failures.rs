@@ -1,0 +1,165 @@
+//! Finding a failure, redoing what a bad deploy aborted, and deploying with care.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use futures::future::join_all;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::harness::{Api, BINARY, TestCluster, eventually};
+
+const TRACEPARENT: &str = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
+const BUG: &str = "a.typo.cents";
+/// With the amount to pay in place of AMOUNT.
+const MODULE: &str = r#"import { workflow, abort } from "leaseflow";
+const amount = (a) => AMOUNT;
+function deep(a, depth) { return depth ? deep(a, depth - 1) + 0 : amount(a); }
+export const pay = workflow({
+  run(tx, a) {
+    if (a.cents < 0) abort("bad_amount");
+    tx.add("paid", deep(a, 20));
+    tx.delete("due");
+    tx.emit("receipts", a.cents);
+    tx.schedule("pay", { cents: 0 }, { atMs: a.atMs ?? tx.now + 1e9 });
+    return "paid";
+  },
+});"#;
+
+fn deploy(test: &TestCluster, amount: &str) {
+    let file = test.place.write("pay.js", &MODULE.replace("AMOUNT", amount));
+    test.worker(0).command(&["deploy", &file, "--allow-removing"]).succeeds();
+}
+
+fn listed(worker: &Api, command: &[&str]) -> Vec<Value> {
+    let lines = worker.command(command).succeeds();
+    lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[tokio::test]
+async fn a_failure_is_logged_once_and_any_worker_shows_its_id_stack_and_trace() {
+    let test = TestCluster::start().await;
+    deploy(&test, BUG);
+    let mut following = Command::new(BINARY);
+    following.args(["failures", "--follow", "--json", "--url", &test.worker(3).url]);
+    let mut following = following.stdout(Stdio::piped()).spawn().unwrap();
+    let request = test.worker(1).request(Method::POST, "/v1/workflows/pay").body("{}");
+    let request = request.header("idempotency-key", "ride-7").header("traceparent", TRACEPARENT);
+    test.worker(1).settle(request).await.message(409, "aborted", "exception");
+    assert!(test.worker(2).run_as("ride-7", "pay", "{}").await.replayed);
+    test.worker(2).run("pay", json!({"cents": -1})).await.message(409, "aborted", "bad_amount");
+
+    let line = BufReader::new(following.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    following.kill().and_then(|()| following.wait()).unwrap();
+    let failure: Value = serde_json::from_str(&line).unwrap();
+    let named = ["id", "workflow", "deployment", "traceparent"].map(|name| &failure[name]);
+    assert_eq!(json!(named), json!(["ride-7", "pay", 2, TRACEPARENT]));
+    let stack = failure["stack"].as_array().unwrap();
+    assert_eq!(
+        json!([stack.len(), stack[0], stack[22]]),
+        json!([23, "amount (pay.js:2)", "run (pay.js:7)"])
+    );
+    let shown = test.worker(0).command(&["failures", "--id", "ride-7"]).succeeds();
+    assert!(shown.contains("id ride-7\n  exception: TypeError"), "{shown}");
+    assert_eq!(test.worker(0).command(&["failures", "--deployment", "1"]).succeeds(), "");
+
+    let logs: String =
+        test.cluster.nodes().iter().map(|it| fs::read_to_string(&it.log).unwrap()).collect();
+    let lines: Vec<_> = logs.lines().filter(|line| line.contains("a workflow failed")).collect();
+    let parts = ["ride-7", "deployment=2", "run (pay.js:7)", TRACEPARENT];
+    assert!(lines.len() == 1 && parts.iter().all(|part| lines[0].contains(part)), "{lines:?}");
+}
+
+#[tokio::test]
+async fn every_id_that_a_bad_deploy_aborted_is_listed_and_redone_once() {
+    const RIDES: usize = 300;
+    let test = TestCluster::start().await;
+    deploy(&test, BUG);
+    let ids: BTreeSet<_> = (0..RIDES).map(|ride| format!("ride-{ride}")).collect();
+    let pay = async |(turn, id): (usize, &String)| {
+        test.worker(turn).run_as(id, "pay", r#"{"cents": 1}"#).await.message(
+            409,
+            "aborted",
+            "exception",
+        );
+    };
+    join_all(ids.iter().chain(&ids).enumerate().map(pay)).await;
+    test.cluster.node("worker-3").unwrap().kill().unwrap();
+    let (worker, redo) = (test.worker(0), ["dead-letters", "--redo", "--yes"]);
+    let letters = listed(worker, &["dead-letters", "--deployment", "2"]);
+    let found = letters.iter().map(|letter| letter["id"].as_str().unwrap().to_owned());
+    assert_eq!((letters.len(), &found.collect()), (RIDES, &ids));
+    worker.command(&["dead-letters", "--redo"]).fails_saying("--yes");
+
+    // Too soon: each redo fails too, and takes the place of its first.
+    worker.command(&redo).succeeds();
+    deploy(&test, "a.cents");
+    let redoing = [0, 1].map(|number| {
+        let mut command = Command::new(BINARY);
+        command.args(redo).args(["--url", &test.worker(number).url]);
+        command.stdout(Stdio::null()).spawn().unwrap()
+    });
+    assert!(redoing.map(|mut child| child.wait().unwrap()).iter().all(|it| it.success()));
+    assert_eq!(listed(worker, &["dead-letters"]), [] as [Value; 0]);
+    assert_eq!(worker.get("paid").await, Some(json!(RIDES)));
+    worker.run_as("ride-0", "pay", r#"{"cents": 1}"#).await.message(409, "aborted", "exception");
+    worker.call(Method::GET, "/v1/outcomes/redo:redo:ride-0").await.result();
+}
+
+#[tokio::test]
+async fn a_limit_leaves_a_dead_letter_too_and_long_arguments_are_not_redone() {
+    let test = TestCluster::start().await;
+    let arguments = json!({"key": "k", "how": "loop", "padding": "-".repeat(70_000)});
+    let worker = test.worker(0);
+    worker.run("misbehave", arguments).await.message(409, "aborted", "limit_exceeded");
+    worker.command(&["dead-letters", "--redo", "--yes"]).fails_saying("1 could not be run");
+    assert_eq!(listed(worker, &["dead-letters"])[0]["code"], "limit_exceeded");
+    worker.command(&["dead-letters", "--discard", "--yes"]).succeeds();
+    assert_eq!(worker.command(&["dead-letters"]).succeeds(), "");
+}
+
+#[tokio::test]
+async fn a_dry_run_says_what_it_would_do_and_does_none_of_it() {
+    let test = TestCluster::start().await;
+    test.worker(1).put_and_hold("paid", json!(40)).await;
+    deploy(&test, "a.cents");
+    let dry_run = |arguments| test.worker(0).command(&["run", "pay", arguments, "--dry-run"]);
+    let effects: Value =
+        serde_json::from_str(&dry_run(r#"{"cents": 2, "atMs": 5}"#).succeeds()).unwrap();
+    let expected = json!({
+        "status": "dry_run", "would": "commit", "result": "paid",
+        "writes": [{"key": "due", "deleted": true}, {"key": "paid", "value": 42}],
+        "events": [{"topic": "receipts", "value": 2}],
+        "timers": [{"workflow": "pay", "arguments": {"cents": 0}, "atMs": 5, "id": null}],
+    });
+    assert_eq!(effects, expected);
+    let failed = dry_run("null");
+    assert!(failed.code == Some(3) && failed.stdout.contains("TypeError"), "{failed:?}");
+    assert_eq!(test.worker(0).command(&["dead-letters"]).succeeds(), "");
+
+    test.worker(0).run("pay", json!({"cents": 1})).await.result();
+    assert_eq!(test.worker(2).get("paid").await, Some(json!(41)));
+    let events = eventually("an event", async || {
+        let reply = test.worker(0).call(Method::POST, "/v1/topics/receipts/receive").await;
+        reply.body["events"].as_array().filter(|events| !events.is_empty()).cloned()
+    });
+    assert!(events.await.iter().map(|event| &event["value"]).eq([&json!(1)]));
+}
+
+#[tokio::test]
+async fn a_deploy_removes_no_workflow_unasked_and_says_who_made_it_and_why() {
+    let test = TestCluster::start().await;
+    let (worker, file) = (test.worker(1), test.place.write("pay.js", MODULE));
+    worker.command(&["deploy", &file]).fails_saying("would remove collect, follow");
+    worker.put("still", json!("served")).await;
+    let flags = ["--allow-removing", "--author", "ann & bob", "-m", "only pay"];
+    worker.command(&[&["deploy", &file][..], &flags].concat()).succeeds();
+    let more = format!("{MODULE}\nexport const more = workflow({{ run() {{}} }});");
+    worker.command(&["deploy", &test.place.write("more.js", &more)]).succeeds();
+    worker.command(&["rollback", "2", "--author", "cy", "-m", "sorry"]).succeeds();
+    let listed = worker.command(&["deployments"]).succeeds();
+    let notes = ["ann & bob: only pay", "cy: rollback to 2: sorry"];
+    assert!(notes.iter().all(|note| listed.contains(note)), "{listed}");
+}
