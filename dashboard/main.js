@@ -9,6 +9,7 @@ import { element, show } from "./dom.js";
 import { feed, follow } from "./feed.js";
 import { clusterState, notices } from "./health.js";
 import * as deployments from "./pages/deployments.js";
+import * as failures from "./pages/failures.js";
 import * as keys from "./pages/keys.js";
 import * as leases from "./pages/leases.js";
 import * as nodes from "./pages/nodes.js";
@@ -19,7 +20,17 @@ import * as workflows from "./pages/workflows.js";
 import { badge, notice } from "./parts.js";
 
 const PAGES = new Map(
-  Object.entries({ overview, nodes, leases, workflows, deployments, keys, outcomes, run }),
+  Object.entries({
+    overview,
+    nodes,
+    leases,
+    workflows,
+    failures,
+    deployments,
+    keys,
+    outcomes,
+    run,
+  }),
 );
 const THEME_ITEM = "leaseflow-theme";
 

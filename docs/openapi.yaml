@@ -22,6 +22,10 @@ paths:
           in: header
           description: With an id, it takes effect at most once, and a repeat gets the first outcome.
           schema: { $ref: "#/components/schemas/Id" }
+        - name: traceparent
+          in: header
+          description: A W3C trace context, which is logged if the workflow fails.
+          schema: { type: string }
         - $ref: "#/components/parameters/FirstSent"
         - $ref: "#/components/parameters/Timeout"
       requestBody:
@@ -31,6 +35,44 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Committed" }
         "409": { $ref: "#/components/responses/Aborted" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/dry-runs/{name}:
+    post:
+      operationId: dryRun
+      x-scope: run,read
+      summary: Run a workflow on the real keys with no effects, and say what it would have done
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content: { application/json: { schema: {} } }
+      responses:
+        "200":
+          description: It has `code` and `message` if it would abort, and otherwise the rest.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, would]
+                properties:
+                  status: { const: dry_run }
+                  would: { enum: [commit, abort] }
+                  code: { type: string }
+                  message: { type: string }
+                  result: {}
+                  writes:
+                    type: array
+                    items: { type: object, properties: { key: { type: string }, value: {}, deleted: { const: true } } }
+                  events:
+                    type: array
+                    items: { type: object, properties: { topic: { type: string }, value: {} } }
+                  timers:
+                    type: array
+                    items:
+                      type: object
+                      properties: { workflow: { type: string }, arguments: {}, atMs: { type: integer }, id: { type: [string, "null"] } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/outcomes/{id}:
@@ -202,6 +244,13 @@ paths:
       operationId: deploy
       x-scope: deploy
       summary: Switch every worker to new code
+      parameters:
+        - name: allow_removing
+          in: query
+          description: Without it, code that lacks a workflow which is served now is refused.
+          schema: { type: boolean, default: false }
+        - { name: author, in: query, schema: { type: string } }
+        - { name: message, in: query, schema: { type: string } }
       requestBody:
         description: A bundle, as `leaseflow deploy` compiles it.
         required: true
@@ -217,6 +266,8 @@ paths:
       summary: Deploy the code of an earlier deployment again, under a new number
       parameters:
         - { name: number, in: path, required: true, schema: { type: integer } }
+        - { name: author, in: query, schema: { type: string } }
+        - { name: message, in: query, schema: { type: string } }
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200": { $ref: "#/components/responses/Deployed" }
@@ -234,6 +285,26 @@ paths:
         "200":
           description: The schema is that of each line. A failure breaks the stream off.
           content: { application/jsonl: { schema: { $ref: "#/components/schemas/Pair" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/dead-letters:
+    get:
+      operationId: deadLetters
+      x-scope: read
+      summary: Every event in the topic leaseflow.dead-letters, without leasing any
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The schema is that of each line. A failure breaks the stream off.
+          content:
+            application/jsonl:
+              schema:
+                type: object
+                required: [id, value]
+                properties:
+                  id: { type: string, description: "The event's, which acknowledges it." }
+                  value: { $ref: "#/components/schemas/Failure" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/backup:
@@ -561,12 +632,19 @@ components:
           type: array
           items:
             type: object
-            required: [id, deployed_unix_ms, digest, has_code]
+            required: [id, deployed_unix_ms, digest, has_code, note]
             properties:
               id: { type: integer }
               deployed_unix_ms: { type: integer }
               digest: { type: string, description: The same for deployments of the same code. }
               has_code: { type: boolean, description: Whether it can be rolled back to. }
+              note:
+                type: object
+                required: [author, token, message]
+                properties:
+                  author: { type: string, description: Whoever the caller said that it was. }
+                  token: { type: [string, "null"], description: The name of the token that it showed. }
+                  message: { type: string }
     Status:
       type: object
       required: [name, tenure, ready, serving, workflows, view, store_addresses, hot_keys]
@@ -630,7 +708,7 @@ components:
     Overview:
       type: object
       required:
-        [gathered_by, gathered_unix_ms, deployment, traffic, workers, stores, hot_keys, workflows, latest_aborts, backlog, is_data_withheld]
+        [gathered_by, gathered_unix_ms, deployment, traffic, workers, stores, hot_keys, workflows, latest_aborts, failures, backlog, is_data_withheld]
       properties:
         gathered_by: { type: string }
         gathered_unix_ms: { type: integer }
@@ -641,6 +719,7 @@ components:
         hot_keys: { type: array, items: { $ref: "#/components/schemas/HotKey" } }
         workflows: { type: array, items: { $ref: "#/components/schemas/WorkflowCounts" } }
         latest_aborts: { type: array, items: { $ref: "#/components/schemas/LatestAbort" } }
+        failures: { type: array, items: { $ref: "#/components/schemas/Failure" } }
         backlog:
           type: [object, "null"]
           description: About how many events and timers wait. Null if the worker that counts them did not answer.
@@ -650,7 +729,7 @@ components:
             timers: { type: integer }
         is_data_withheld:
           type: boolean
-          description: Whether `hot_keys` and `latest_aborts` are empty for want of the `read` scope.
+          description: Whether `hot_keys`, `latest_aborts` and `failures` are empty for want of the `read` scope.
     Traffic:
       type: object
       required: [per_second, wait_p50_ms, wait_p99_ms]
@@ -708,6 +787,21 @@ components:
         undecided: { type: integer }
         committed_per_second: { type: number }
         aborted_per_second: { type: number }
+    Failure:
+      type: object
+      required: [unix_ms, id, workflow, deployment, code, message, stack, traceparent, arguments]
+      properties:
+        unix_ms: { type: integer }
+        id: { type: [string, "null"] }
+        workflow: { type: string }
+        deployment: { type: integer }
+        code: { enum: [exception, limit_exceeded] }
+        message: { type: string }
+        stack: { type: array, items: { type: string }, description: Innermost first. }
+        traceparent: { type: [string, "null"] }
+        arguments:
+          type: [string, "null"]
+          description: JSON text. Only a dead letter has it, and only if it fits in an event.
     LatestAbort:
       type: object
       required: [workflow, code, message, unix_ms]

@@ -7,7 +7,8 @@ import { ago, count, sum } from "../format.js";
 import { badge, card, column, hint, link, name, numeric, table } from "../parts.js";
 
 export const title = "Workflows";
-export const purpose = "An error is a bug in a workflow. Any other abort is its own decision.";
+export const purpose =
+  "An exception or a limit is a bug. Any other abort is a workflow's own decision.";
 export const icon = "M8 6l-6 6 6 6M16 6l6 6-6 6";
 
 const isError = (code) => code === "exception" || code === "limit_exceeded";
@@ -19,9 +20,6 @@ export function draw({
   overview: { workflows, latest_aborts, backlog, gathered_unix_ms },
   history,
 }) {
-  const latest = (aborts, ifEmpty) => abortTable(aborts, gathered_unix_ms, ifEmpty);
-  const errors = latest_aborts.filter(({ code }) => isError(code));
-  const others = latest_aborts.filter(({ code }) => !isError(code));
   return [
     card(
       "Deployed",
@@ -47,8 +45,11 @@ export function draw({
       ]),
     ),
     card("Backlog", hint("About what is waiting"), backlogTable(backlog)),
-    card("Latest errors", false, latest(errors, "No error to show.")),
-    card("Latest aborts", hint("The last of each kind"), latest(others, "No abort to show.")),
+    card(
+      "Latest aborts",
+      hint("The last of each kind"),
+      abortTable(latest_aborts, gathered_unix_ms),
+    ),
   ];
 }
 
@@ -82,7 +83,7 @@ const byCode = (aborted) =>
     .sort(([, one], [, other]) => other - one)
     .map(([code, number]) => codeBadge(code, `${code} × ${count(number)}`));
 
-const abortTable = (aborts, nowMs, ifEmpty) =>
+const abortTable = (aborts, nowMs) =>
   table(
     aborts,
     [
@@ -91,5 +92,5 @@ const abortTable = (aborts, nowMs, ifEmpty) =>
       column("Message", ({ message }) => element("code", message)),
       numeric("When", ({ unix_ms }) => ago(nowMs - unix_ms)),
     ],
-    ifEmpty,
+    "No abort to show.",
   );

@@ -5,6 +5,7 @@ import { spawn } from "node:child_process";
 import { existsSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import test, { after } from "node:test";
+import axe from "axe-core";
 import { chromium } from "playwright-core";
 import {
   PATIENCE_MS,
@@ -67,7 +68,19 @@ pageTest(
     await run(others[0], "misbehave", "throw");
     await seeRow(page, "decline", "declined × 3");
     await see(page, "Latest aborts", "not today");
-    await see(page, "Latest errors", /misbehave.*exception.*the step/s);
+    await see(page, "Latest aborts", /misbehave.*exception.*the step/s);
+  },
+);
+
+pageTest(
+  "a failure shows its id and stack, and the backlog counts it",
+  "failures",
+  async (page) => {
+    await assert.rejects(cluster.operate("run", "misbehave", '"throw"', "--id", "ride-7"));
+    await seeRow(page, "misbehave", "ride-7", /the step.*at run \(workflows.ts:\d+\)/s);
+    await see(page, "Latest failures", "Dead letters: about 1");
+    await go(page, "Workflows");
+    await seeRow(page, "leaseflow.dead-letters", "1");
   },
 );
 
@@ -132,9 +145,9 @@ pageTest(
 );
 
 pageTest("a deployment can be rolled back to", "", async (page) => {
-  await leaseflow("deploy", WORKFLOWS, "--url", home);
+  await leaseflow("deploy", WORKFLOWS, "-m", "once more", "--url", home);
   await go(page, "Deployments");
-  await seeRow(page, "Deployment 2", "current");
+  await seeRow(page, "Deployment 2", "once more", "current");
   page.once("dialog", (question) => question.accept());
   await press(page, "Roll back");
   await seeRow(page, "Deployment 3", "current");
@@ -181,6 +194,20 @@ pageTest("the theme follows the system's, unless it is switched", "", async (pag
   await press(page, "Switch theme");
   await page.reload();
   assert.equal(await ground(), light);
+});
+
+pageTest("every page has the contrast that WCAG AA asks for, in both themes", "", async (page) => {
+  await page.evaluate(axe.source);
+  for (const colorScheme of ["light", "dark"]) {
+    await page.emulateMedia({ colorScheme });
+    for (const link of await page.getByRole("navigation").getByRole("link").all()) {
+      await link.click();
+      await page.locator("#page .card").first().waitFor();
+      const { violations } = await page.evaluate("axe.run({ runOnly: ['color-contrast'] })");
+      const faint = violations.flatMap(({ nodes }) => nodes.map((node) => node.failureSummary));
+      assert.deepEqual(faint, [], `${await page.title()}, ${colorScheme}`);
+    }
+  }
 });
 
 test("the browser itself refuses to parse a string as markup", async () => {

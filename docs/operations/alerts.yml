@@ -27,7 +27,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.workflow }} aborts with {{ $labels.code }}."
-          action: The dashboard's Workflows page has the message. Fix it, or `leaseflow rollback`.
+          action: "`leaseflow failures` has its ids and stacks. Roll back or fix it, and see failures.md."
 
       - alert: LeaseflowConsumersAreBehind
         expr: min_over_time(max by (topic) (leaseflow_backlog_events)[15m:]) > 10000
@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has been fenced {{ $value | humanize }} times."
           action: Its machine stalls or its network fails. Mend that, or raise --lease-timeout-ms.
+
+      - alert: LeaseflowCertificateExpiresSoon
+        expr: leaseflow_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          action: Run `leaseflow certs issue` for it again, and copy its folder over. It needs no restart.
 
       - alert: LeaseflowWorkerIsOverloaded
         expr: rate(leaseflow_overloaded_total[5m]) > 0
@@ -92,6 +99,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} had to reopen its disk."
           action: The disk is full or damaged, or the node is short of descriptors. Its log says which.
+
+      - alert: LeaseflowStoreDiskIsFilling
+        expr: leaseflow_store_disk_free_bytes / leaseflow_store_disk_size_bytes < 0.25
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Under a quarter of the disk of {{ $labels.instance }} is free."
+          action: Grow the volume, add store nodes, or set an id window.
 
       - alert: LeaseflowStoreDiskIsSlow
         expr: histogram_quantile(0.99, rate(leaseflow_store_log_sync_seconds_bucket{log="journals"}[5m])) > 0.02

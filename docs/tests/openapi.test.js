@@ -97,6 +97,11 @@ test("answers fit their descriptions", async () => {
   await expect(200, run, { body: '{"keys": ["a", "b"]}', headers });
   await expect(422, run, { body: '{"keys": []}', headers });
   await expect(409, run, { body: "null" });
+  await expect(409, run, { body: "null", headers: { "idempotency-key": "failed" } });
+  await expect(200, "GET /v1/dead-letters");
+  await expect(200, "POST /v1/dry-runs/increment", { body: '{"keys": ["a"]}' });
+  await expect(200, "POST /v1/dry-runs/increment", { body: "null" });
+  await expect(404, "POST /v1/dry-runs/absent", { body: "{}" });
   await expect(400, run, { body: "{" });
   await expect(413, run, { body: " ".repeat(2 << 20) });
   await expect(404, "POST /v1/workflows/absent", { body: "{}" });

@@ -147,7 +147,7 @@ func testEvents(t *testing.T, client *leaseflow.Client) {
 }
 
 func testWindow(t *testing.T, c *cluster, client *leaseflow.Client) {
-	c.operate("id-window", "1h")
+	c.operate("id-window", "1h", "--yes")
 	counts(t, 1, client, "new", named("new"))
 	old := leaseflow.ID{Name: "old", FirstSent: time.UnixMilli(1)}
 	_, running := increment(client, "old", leaseflow.WithID(old))

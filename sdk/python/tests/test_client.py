@@ -140,7 +140,7 @@ def test_a_lost_answer_is_asked_for_at_another_worker(cluster, connect, relay, m
 
 def test_under_an_id_window_an_old_id_is_refused_and_not_taken_for_a_new_one(connect, tmp_path):
     with Cluster(tmp_path) as windowed:
-        windowed.operate("id-window", "1h")
+        windowed.operate("id-window", "1h", "--yes")
         client = connect(windowed.urls)
         assert client.run("increment", {"keys": ["new"]}) == [1]
         with pytest.raises(RefusedError, match="id_expired"):

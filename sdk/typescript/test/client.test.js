@@ -84,7 +84,7 @@ test("an id replays its outcome, and can be looked up or cancelled", async () =>
 test("under an id window, an old id is refused and not taken for a new one", async (t) => {
   const windowed = await startCluster();
   t.after(windowed.stop);
-  await windowed.operate("id-window", "1h");
+  await windowed.operate("id-window", "1h", "--yes");
   const [own, old] = [connect(windowed.urls), { id: "old", firstSentMs: 1 }];
   assert.deepEqual(await own.run("increment", { keys: ["new"] }), [1]);
   const expired = { name: "RefusedError", code: "id_expired" };

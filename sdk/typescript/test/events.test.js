@@ -67,6 +67,7 @@ test("bad input aborts or is refused, and says why", async () => {
     ["later", { name: "put", options: { atMs: 1e300 } }, "exception", /ten years/],
     ["later", { name: "put", options: { atMs: 1, id: "a b" } }, "exception", /visible ASCII/],
     ["announce", { topic: "a/b", values: [1] }, "exception", /topic's name/],
+    ["announce", { topic: "leaseflow.dead-letters", values: [1] }, "exception", /topic's name/],
     ["announce", { topic: 7, values: [1] }, "exception", /topic's name/],
     ["announce", { topic: "bad", values: [1, "x".repeat(1 << 16)] }, "limit_exceeded", /./],
     ["announce", { topic: "bad", values: Array(257).fill(1) }, "limit_exceeded", /256/],
@@ -107,7 +108,7 @@ test("a timer later than the id window runs once, unless it was cancelled", pati
     await before.cancel(id);
   }
   await Promise.all([later("late", undefined), later("late", "kept")]);
-  await old.operate("id-window", "1s");
+  await old.operate("id-window", "1s", "--yes");
   const file = join(old.dir, "backup");
   await old.operate("backup", file);
   const fresh = await startCluster();
@@ -135,7 +136,7 @@ test("the backlog is counted, and falls to nothing", patient, async () => {
 });
 
 test("the example's mailer hears of a top-up, and its hold expires", patient, async (t) => {
-  await cluster.operate("deploy", join(CLONE, "examples/holds/index.ts"));
+  await cluster.operate("deploy", join(CLONE, "examples/holds/index.ts"), "--allow-removing");
   const env = { ...process.env, LEASEFLOW_URL: cluster.urls[2] };
   const mailer = spawn(process.execPath, [join(CLONE, "examples/holds/mailer.js")], { env });
   t.after(() => mailer.kill());

@@ -32,6 +32,7 @@ const FILES: &[(&str, &str)] = files![
     "main.js",
     "parts.js",
     "pages/deployments.js",
+    "pages/failures.js",
     "pages/keys.js",
     "pages/leases.js",
     "pages/nodes.js",
