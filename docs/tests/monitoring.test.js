@@ -1,8 +1,11 @@
 // Checks the metrics that ../operations names against those that a real cluster gives.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { get } from "node:https";
 import { join } from "node:path";
+import { text } from "node:stream/consumers";
 import test, { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { CLONE, startCluster } from "../../sdk/typescript/test/cluster.js";
@@ -29,7 +32,34 @@ async function scrapeAll() {
   return texts.join("").split("\n");
 }
 
-const lines = await scrapeAll();
+/** Only a node with a certificate says when that expires. */
+async function scrapeSecured() {
+  const secured = await startCluster({ isSecured: true });
+  after(secured.stop);
+  const token = await secured.operate("tokens", "create", "scraper", "--scopes", "monitor");
+  const ca = readFileSync(join(secured.dir, "certs/ca.pem"));
+  const headers = { authorization: `Bearer ${token.trim()}` };
+  const request = get(`${secured.stores[0].url}/metrics`, { ca, headers });
+  return (await text((await once(request, "response"))[0])).split("\n");
+}
+
+const lines = [...(await scrapeAll()), ...(await scrapeSecured())];
+
+/** The sum over all nodes. @param {string} series */
+const total = (series) =>
+  lines
+    .filter((line) => line.startsWith(`${series} `))
+    .reduce((sum, line) => sum + Number(line.slice(series.length)), 0);
+
+test("the figures are those of what was done", () => {
+  const days = (total("leaseflow_certificate_expiry_timestamp_seconds") - Date.now() / 1e3) / 86400;
+  assert.equal(Math.round(days), 825);
+  assert.equal(total("leaseflow_deployment"), cluster.workers.length);
+  assert.equal(total('leaseflow_workflow_latency_seconds_count{workflow="announce"}'), 1);
+  const timed = total('leaseflow_workflow_latency_seconds_bucket{le="+Inf",workflow="increment"}');
+  assert.ok(timed > 0 && timed < total("leaseflow_wait_seconds_count"));
+  assert.ok(total("leaseflow_store_disk_free_bytes") < total("leaseflow_store_disk_size_bytes"));
+});
 
 for (const file of ["alerts.yml", "monitoring.md"]) {
   test(`every metric and label in ${file} exists`, () => {

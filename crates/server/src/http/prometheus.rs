@@ -103,7 +103,7 @@ impl EncodeMetric for Histograms {
     fn encode(&self, mut encoder: MetricEncoder<'_>) -> fmt::Result {
         for (workflow, latencies) in &self.0 {
             // From 250 µs to 16 s.
-            let bounds = exponential_buckets(0.000_25, 2.0, 17).chain([f64::MAX]);
+            let bounds = exponential_buckets(0.000_25, 2.0, 17).chain([f64::INFINITY]);
             let mut buckets: Vec<_> = bounds.map(|bound| (bound, 0)).collect();
             let (mut sum, mut total) = (0.0, 0);
             for (latency_us, count) in latencies.counts() {
