@@ -74,7 +74,7 @@ async fn each_does_every_key_once_though_it_is_killed() {
     let cluster = TestCluster::start().await;
     let (worker, place) = (cluster.worker(0), &cluster.place);
     let module = place.write("visit.ts", &format!("export * from {WORKFLOWS:?};{VISIT}"));
-    worker.command(&["deploy", &module]).succeeds();
+    worker.command(&["deploy", &module, "--allow-removing"]).succeeds();
     // Half of the names are not fit to be part of an id.
     let name = |n: usize| format!("k:{n:05}{}", if n.is_multiple_of(2) { "" } else { " é" });
     let pairs = (0..KEYS).map(|n| (name(n), json!(if n == KEYS - 2 { -1 } else { 0 })));

@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
-use leaseflow_client::{Answer, Code, Connection, Error, Operation, Outcome, Pool, Problem, Value};
+use leaseflow_client::{
+    Answer, Code, Connection, DeployOptions, Error, Operation, Outcome, Pool, Problem, Value,
+};
 use leaseflow_protocol::store::{Layout, PendingReply, RecordRequest, Request, Store};
 use leaseflow_server::{Config, StartError, Worker};
 use serde_json::{Value as Json, json};
@@ -97,8 +99,10 @@ async fn a_deploy_returns_once_every_worker_serves_it() {
     let version =
         async |node: &Node| node.run("version", &leaseflow_client::new_id().name, "0").await;
     let original = first.run("echo", "kept", "1").await;
+    let options = DeployOptions { allow_removing: true, ..DeployOptions::default() };
     for number in 1..=3 {
-        let deployed = first.client.deploy(module(&number.to_string())).await.unwrap();
+        let deployed =
+            first.client.deploy_with(module(&number.to_string()), &options).await.unwrap();
         assert_eq!(deployed.workflows, ["version"]);
         assert_eq!(version(&second).await.json()["result"], number);
     }
