@@ -16,7 +16,7 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::machine::Machine;
 use crate::net::{FRAME_BYTES_MAX, MESSAGE_BYTES_MAX};
-use crate::shape::NodeIndex;
+use crate::shape::{NodeIndex, Tier};
 use crate::threads;
 
 /// What an entry or a request is taken to cost beyond its own bytes.
@@ -54,46 +54,73 @@ pub(crate) struct Proposal {
     pub orders: Vec<Value>,
 }
 
-/// A [`Proposal`] as it is sent and logged. The leader compresses it once, and from then
-/// until it is applied it costs only a copy.
+/// A [`Proposal`] as it is sent and logged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Packed {
-    unpacked_bytes: usize,
-    bytes: Value,
-    /// Only at the leader that packed it, whose answers need not wait for it to be unpacked.
-    #[serde(skip)]
-    original: Option<Arc<Proposal>>,
+pub(crate) enum Packed {
+    /// In the journals' tier, whose thread every commit waits for. Clients compress those entries.
+    Plain(Arc<Proposal>),
+    /// By the leader, once. From then until it is applied it costs only a copy.
+    Compressed {
+        unpacked_bytes: usize,
+        bytes: Value,
+        /// Only at that leader, whose answers need not wait for it to be unpacked.
+        #[serde(skip)]
+        original: Option<Arc<Proposal>>,
+    },
 }
 
 impl Proposal {
-    pub(crate) fn pack(&self) -> Packed {
-        let bytes = OVERHEAD_BYTES + self.orders.iter().map(request_bytes).sum::<usize>();
-        let encoded = encode_after(Vec::with_capacity(bytes), self);
+    pub(crate) fn pack(self, tier: Tier) -> Packed {
+        if tier == Tier::Journals {
+            return Packed::Plain(self.into());
+        }
+        let encoded = encode_after(Vec::with_capacity(OVERHEAD_BYTES + self.size_bytes()), &self);
         let bytes = lz4_flex::block::compress(&encoded).into();
-        Packed { unpacked_bytes: encoded.len(), bytes, original: Some(self.clone().into()) }
+        Packed::Compressed { unpacked_bytes: encoded.len(), bytes, original: Some(self.into()) }
+    }
+
+    fn size_bytes(&self) -> usize {
+        self.orders.iter().map(request_bytes).sum()
     }
 }
 
 impl Packed {
+    /// Packed or unpacked, whichever is more, so that it bounds both space and work.
+    fn size_bytes(&self) -> usize {
+        match self {
+            Self::Plain(proposal) => proposal.size_bytes(),
+            Self::Compressed { unpacked_bytes, bytes, .. } => {
+                bytes.len().max(FRAME_BYTES_MAX.min(*unpacked_bytes))
+            }
+        }
+    }
+
     /// Whether it fits in a frame, beside the page of entries that may come before it.
     pub(crate) fn can_be_sent(&self) -> bool {
-        self.unpacked_bytes.max(self.bytes.len()) <= MESSAGE_BYTES_MAX.midpoint(FRAME_BYTES_MAX)
+        self.size_bytes() <= MESSAGE_BYTES_MAX.midpoint(FRAME_BYTES_MAX)
     }
 
     /// One that was forged has no requests.
-    pub(crate) fn unpack(&self) -> Proposal {
-        let unpack = || {
-            let bytes = Some(self.unpacked_bytes).filter(|bytes| *bytes <= FRAME_BYTES_MAX)?;
-            decode(&lz4_flex::block::decompress(&self.bytes, bytes).ok()?).ok()
-        };
-        self.original.as_deref().cloned().or_else(unpack).unwrap_or_default()
+    pub(crate) fn unpack(self) -> Arc<Proposal> {
+        match self {
+            Self::Plain(proposal) | Self::Compressed { original: Some(proposal), .. } => proposal,
+            Self::Compressed { unpacked_bytes, bytes, original: None } => {
+                let encoded = decompress(&bytes, unpacked_bytes);
+                encoded.and_then(|encoded| decode(&encoded).ok()).unwrap_or_default()
+            }
+        }
     }
 }
 
 impl fmt::Display for Packed {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} bytes of requests", self.unpacked_bytes)
+        write!(formatter, "{} bytes of requests", self.size_bytes())
     }
+}
+
+/// `None` if it is malformed, or says that it is longer than any frame.
+pub(crate) fn decompress(compressed: &[u8], bytes: usize) -> Option<Vec<u8>> {
+    (bytes <= FRAME_BYTES_MAX).then(|| lz4_flex::block::decompress(compressed, bytes).ok())?
 }
 
 /// A leadership is never held twice, nor resumed after a restart, so it can name an epoch.
@@ -107,10 +134,7 @@ pub(crate) fn request_bytes(request: &Value) -> usize {
 
 pub(crate) fn entry_bytes(entry: &Entry) -> usize {
     match &entry.payload {
-        // The larger, since it bounds the work of applying as well as the space.
-        EntryPayload::Normal(Packed { unpacked_bytes, bytes, .. }) => {
-            OVERHEAD_BYTES + bytes.len().max(FRAME_BYTES_MAX.min(*unpacked_bytes))
-        }
+        EntryPayload::Normal(packed) => OVERHEAD_BYTES + packed.size_bytes(),
         EntryPayload::Blank | EntryPayload::Membership(_) => OVERHEAD_BYTES,
     }
 }

@@ -4,6 +4,7 @@
 //! [`claims`] go by [`links`], one to each node. The [`router`] knows which group has what.
 
 mod claims;
+mod compression;
 mod lane;
 mod links;
 mod plan;
@@ -158,7 +159,7 @@ impl Store for Client {
     }
 
     fn call(&self, request: Request) -> PendingReply {
-        self.router.send(request, 0)
+        compression::call(request, |request| self.router.send(request, 0))
     }
 
     fn health(&self) -> PendingHealth<'_> {

@@ -117,11 +117,13 @@ impl Machine {
         let mut answers = Vec::new();
         match entry.payload {
             EntryPayload::Normal(packed) => {
-                let Proposal { wall_ms, directive, orders } = packed.unpack();
+                let proposal = packed.unpack();
+                let Proposal { wall_ms, ref directive, ref orders } = *proposal;
                 let is_prepared = directive
+                    .clone()
                     .is_some_and(|directive| self.applier.write().apply_directive(directive));
                 for order in orders {
-                    let effect = match decode::<Order>(&order) {
+                    let effect = match decode::<Order>(order) {
                         Ok(order) => self.apply_order(order, wall_ms, is_prepared),
                         Err(_) => Effect::Answer(Err("this is not a request".into())),
                     };

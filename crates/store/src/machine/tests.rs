@@ -57,7 +57,10 @@ impl Replicas {
         let log_id = LogId::new(LEADERSHIP, self.next_index);
         self.next_index += 1;
         for machine in &self.machines {
-            let entry = Entry { log_id, payload: EntryPayload::Normal(proposal.pack()) };
+            let entry = Entry {
+                log_id,
+                payload: EntryPayload::Normal(proposal.clone().pack(GROUP.tier())),
+            };
             let answer = machine.apply_entry(entry, true).await.unwrap().remove(0);
             let Ok(Outcome::Reply(reply) | Outcome::Partial(reply, _)) = answer else {
                 panic!("entry {log_id} got no reply")

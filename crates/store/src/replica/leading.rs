@@ -89,7 +89,7 @@ impl Replica {
     ) -> bool {
         let orders = order.iter().map(|order| encode(order).into()).collect();
         let proposal = Proposal { wall_ms: (self.context.wall_ms)(), directive, orders };
-        raft.client_write(proposal.pack()).await.is_ok()
+        raft.client_write(proposal.pack(self.group.tier())).await.is_ok()
     }
 
     /// Has the membership service give up on the tenures that do not replay, so that they are

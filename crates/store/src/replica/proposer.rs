@@ -113,9 +113,10 @@ impl Replica {
                 directive: self.machine.prepare(others),
                 orders: calls().map(|call| call.order.clone()).collect(),
             };
-            let Some(packed) = Some(proposal.pack()).filter(|packed| packed.can_be_sent()) else {
+            let packed = proposal.pack(self.group.tier());
+            if !packed.can_be_sent() {
                 continue;
-            };
+            }
             let receipt = Receipt::new(move |result: ClientWriteResult<Types>| {
                 drop(turn);
                 let Ok(applied) = result else { return };

@@ -1,0 +1,57 @@
+//! Compressing journal entries, at the client.
+//!
+//! Only recovery ever reads an entry, so the store keeps it just as it arrives. That spreads the
+//! work over all workers, and keeps it off the one thread that every commit waits for.
+
+use futures::{FutureExt, future};
+use leaseflow_machines::PAGE_BYTES;
+use leaseflow_protocol::Value;
+use leaseflow_protocol::store::{JournalRequest, PendingReply, Reply, Request, Unavailable};
+
+use crate::consensus::decompress;
+use crate::net::MESSAGE_BYTES_MAX;
+
+/// The store bounds a page only as it is compressed. What is beyond this is read again later.
+const UNPACKED_PAGE_BYTES: usize = 4 * PAGE_BYTES;
+
+/// Makes a call through `send`, which sees only compressed entries.
+pub(super) fn call(
+    mut request: Request,
+    send: impl FnOnce(Request) -> PendingReply,
+) -> PendingReply {
+    match &mut request {
+        Request::Journal(_, JournalRequest::Append { entry, .. }) => {
+            if entry.len() > MESSAGE_BYTES_MAX {
+                let refusal = format!("a request is over {MESSAGE_BYTES_MAX} bytes");
+                return future::err(Unavailable(refusal)).boxed();
+            }
+            *entry = lz4_flex::block::compress_prepend_size(entry).into();
+            send(request)
+        }
+        Request::Journal(_, JournalRequest::Read { .. }) => {
+            send(request).map(|reply| unpack_page(reply?)).boxed()
+        }
+        _ => send(request),
+    }
+}
+
+fn unpack_page(mut reply: Reply) -> Result<Reply, Unavailable> {
+    if let Reply::Entries { entries, .. } = &mut reply {
+        let mut bytes = 0;
+        for (sequence, packed) in std::mem::take(entries) {
+            let entry =
+                unpack(&packed).ok_or(Unavailable("a journal entry is malformed".into()))?;
+            bytes += entry.len();
+            entries.push((sequence, entry));
+            if bytes >= UNPACKED_PAGE_BYTES {
+                break;
+            }
+        }
+    }
+    Ok(reply)
+}
+
+fn unpack(packed: &[u8]) -> Option<Value> {
+    let (bytes, compressed) = lz4_flex::block::uncompressed_size(packed).ok()?;
+    decompress(compressed, bytes).map(Value::from)
+}
