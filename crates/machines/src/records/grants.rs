@@ -251,6 +251,14 @@ impl Grants {
         Watched { grants, sink }
     }
 
+    /// Drops the grants that an applied after-image covers. [`Self::watch`] calls it.
+    pub fn handle_offered(&mut self, key: &Key, token: FencingToken, may_create: bool) {
+        while let Some(number) = self.covered_by(key, token) {
+            assert!(may_create, "the floor has passed a grant");
+            self.remove(number);
+        }
+    }
+
     /// Adds what must be logged ahead of `request`, for its reply to show this table.
     pub fn prepare(&self, request: &RecordRequest, directive: &mut Directive) {
         if let RecordRequest::Claim { keys, .. } | RecordRequest::Read(keys) = request {
@@ -388,11 +396,8 @@ struct Watched<'a, S> {
 impl<S: Sink> Sink for Watched<'_, S> {
     fn offer(&mut self, key: &Key, record: &Record, may_create: bool) {
         self.sink.offer(key, record, may_create);
-        while let Some(grants) = &mut self.grants
-            && let Some(number) = grants.covered_by(key, record.token)
-        {
-            assert!(may_create, "the floor has passed a grant");
-            grants.remove(number);
+        if let Some(grants) = &mut self.grants {
+            grants.handle_offered(key, record.token, may_create);
         }
     }
 }

@@ -193,13 +193,18 @@ impl Records {
         record.token < self.floor && (is_tombstone() || self.is_forgotten(key, record))
     }
 
-    fn write(&mut self, sink: &mut impl Sink, AfterImage { key, record }: &AfterImage) {
-        self.valueless_images[0] += u64::from(record.value.is_none());
-        if record.value.is_none() || key.space() == Space::Id {
-            self.floor_wanted =
-                self.floor_wanted.max(FencingToken(record.token.0.saturating_add(1)));
+    /// Notes an after-image that is about to be offered, and says whether it may create a record.
+    /// [`Self::apply`] calls it. It is for a caller that offers them without decoding them.
+    pub fn admit(&mut self, key: &Key, token: FencingToken, has_value: bool) -> bool {
+        self.valueless_images[0] += u64::from(!has_value);
+        if !has_value || key.space() == Space::Id {
+            self.floor_wanted = self.floor_wanted.max(FencingToken(token.0.saturating_add(1)));
         }
-        sink.offer(key, record, record.token >= self.floor);
+        token >= self.floor
+    }
+
+    fn write(&mut self, sink: &mut impl Sink, AfterImage { key, record }: &AfterImage) {
+        sink.offer(key, record, self.admit(key, record.token, record.value.is_some()));
     }
 
     /// A retired tenure's grant may have a token that has since been given again.

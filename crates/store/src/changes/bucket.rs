@@ -6,7 +6,7 @@ use std::hint::black_box;
 use foldhash::fast::RandomState;
 
 use super::index::Index;
-use super::{first_bytes, is_newer, may_create};
+use super::{first_bytes, is_newer, may_create, prefetch};
 
 /// What a row costs beyond its bytes: its place in an index that may be mostly empty.
 const OVERHEAD_BYTES: usize = 24;
@@ -56,17 +56,26 @@ impl Bucket {
         self.bytes.len() + self.len() * OVERHEAD_BYTES
     }
 
-    pub(super) fn hash(&self, key: &[u8]) -> u32 {
+    pub(crate) fn hash(&self, key: &[u8]) -> u32 {
         self.hasher.hash_one(key) as u32
     }
 
-    /// Reads where a key with `hash` would be indexed, without waiting for it.
-    pub(super) fn touch(&self, hash: u32) {
-        self.index.touch(hash);
-        black_box(self.bytes.last().copied());
+    pub(crate) fn prefetch_index(&self, hash: u32) {
+        self.index.prefetch(hash);
+    }
+
+    /// Fetches the row of a key with `hash`, or else where that would be added.
+    pub(crate) fn prefetch_row(&self, hash: u32) {
+        let found = self.index.find(hash, |_| true).map(|spot| self.index.start_at(spot) as usize);
+        let row = self.bytes.as_ptr().wrapping_add(found.unwrap_or(self.bytes.len()));
+        prefetch(row);
+        prefetch(row.wrapping_add(CACHE_LINE_BYTES));
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        if self.len() == 0 {
+            return None;
+        }
         let spot = self.index.find(self.hash(key), |start| read(&self.bytes, start).0 == key)?;
         Some(read(&self.bytes, self.index.start_at(spot)).1)
     }

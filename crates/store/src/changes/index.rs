@@ -4,8 +4,6 @@
 //! place from memory ahead of time, and waiting for memory is most of what a buffer costs.
 //! This one probes linearly, is never full, and has nothing removed from it.
 
-use std::hint::black_box;
-
 const SPOTS_MIN: usize = 8;
 
 #[derive(Default)]
@@ -37,9 +35,9 @@ impl Index {
         (0..count).map(move |step| (hash as usize + step) & (count - 1))
     }
 
-    /// Reads the spot at which a search for `hash` begins, without waiting for it.
-    pub(super) fn touch(&self, hash: u32) {
-        black_box(self.probe(hash).next().map(|spot| self.spots[spot].mark));
+    /// Fetches the spot at which a search for `hash` begins.
+    pub(super) fn prefetch(&self, hash: u32) {
+        self.probe(hash).take(1).for_each(|spot| super::prefetch(&self.spots[spot]));
     }
 
     pub(super) fn find(&self, hash: u32, is_key_at: impl Fn(u32) -> bool) -> Option<usize> {

@@ -85,6 +85,20 @@ pub(crate) struct Changes {
     size_bytes: usize,
 }
 
+/// Asks the processor to fetch `place` from memory, and does not wait for it.
+pub(crate) fn prefetch<T>(place: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch of any address is harmless, and every x86-64 processor has it.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(place.cast());
+    }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: as above.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) place, options(nostack, readonly));
+    }
+}
+
 /// Padded with zeros, so it never disagrees with the order of keys.
 fn first_bytes<const COUNT: usize>(key: &[u8]) -> [u8; COUNT] {
     key.first_chunk().copied().unwrap_or_else(|| {
@@ -119,7 +133,8 @@ impl Changes {
             self.buckets.get(&first_bytes(key)).map(|bucket| (bucket, bucket.hash(key)))
         };
         let located: SmallVec<[_; 32]> = keys.filter_map(|key| locate(key.as_ref())).collect();
-        located.iter().for_each(|(bucket, hash)| bucket.touch(*hash));
+        located.iter().for_each(|(bucket, hash)| bucket.prefetch_index(*hash));
+        located.iter().for_each(|(bucket, hash)| bucket.prefetch_row(*hash));
     }
 
     /// [Combines](combine) `offer` with any earlier one to `key`.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use leaseflow_machines::{Directive, Epoch, Grants, Records};
-use leaseflow_protocol::store::RecordRequest;
 use parking_lot::Mutex;
 
 use super::buffer::Buffer;
@@ -139,7 +138,6 @@ impl Applier {
 
     pub(super) fn apply(&mut self, order: &Order, wall_ms: u64, is_prepared: bool) -> Effect {
         let setting = Setting { shape: self.shape, group: self.group, wall_ms, is_prepared };
-        self.buffer.warm_fresh(order.about_records().into_iter().flat_map(RecordRequest::keys));
         let grants = self.leader.get_mut().as_mut().map(|leader| &mut leader.grants);
         self.state.apply(&mut Grants::watch(grants, &mut self.buffer), order, setting)
     }

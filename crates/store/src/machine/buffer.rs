@@ -53,14 +53,20 @@ impl Buffer {
     }
 
     /// Makes it quicker to change `keys`.
-    pub(super) fn warm_fresh<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
-        self.fresh.warm(keys.map(row_key));
+    pub(super) fn warm_fresh<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        self.fresh.warm(keys);
+    }
+
+    pub(super) fn add(&mut self, key: &[u8], offer: &[u8]) {
+        self.fresh.add(key, offer);
     }
 
     /// Makes it quicker to read `keys`.
     pub(super) fn warm(&self, keys: &[RowKey]) {
         self.fresh.warm(keys.iter());
-        self.frozen.warm(keys.iter());
+        if self.frozen.size_bytes() > 0 {
+            self.frozen.warm(keys.iter());
+        }
     }
 
     /// Brings up to date a table's rows from `first` on, whether or not it has the frozen half.

@@ -15,6 +15,7 @@ use leaseflow_protocol::Value;
 
 use super::Machine;
 use super::applier::Applier;
+use super::cache::Row;
 use super::records::{RowKey, record_of, row_key};
 use crate::consensus::{background, decode};
 use crate::order::{ClaimOutcome, Order, Step};
@@ -102,6 +103,7 @@ impl Machine {
         loop {
             let (cache, generation) = {
                 let applier = self.applier.read();
+                applier.buffer.warm(&keys);
                 (applier.cache.clone(), applier.buffer.generation())
             };
             let stored = cache.read(&keys).await?;
@@ -118,14 +120,13 @@ impl Applier {
         &self,
         claim: &Claim,
         keys: &[RowKey],
-        stored: &[Vec<u8>],
+        stored: &[Row],
         now_ms: u64,
     ) -> io::Result<ClaimOutcome> {
         let (territory, root) = (&self.state.territory, self.shape.root_of(self.group));
         if !claim.keys.iter().all(|key| self.shape.group_of_key(key) == root) {
             return Ok(ClaimOutcome::Misrouted);
         }
-        self.buffer.warm(keys);
         let rows = keys.iter().zip(stored).map(|(key, stored)| self.buffer.row_over(key, stored));
         let rows = rows.map(|row| (!row.is_empty()).then(|| record_of(row)).transpose());
         let rows = rows.try_collect()?;

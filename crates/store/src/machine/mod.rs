@@ -15,6 +15,7 @@ mod saved;
 mod state;
 #[cfg(test)]
 mod tests;
+mod write_back;
 
 use std::io;
 use std::sync::Arc;
@@ -22,7 +23,6 @@ use std::sync::atomic::Ordering;
 
 use futures::{Stream, TryStreamExt};
 use leaseflow_protocol::Value;
-use leaseflow_protocol::store::{RecordRequest, Request};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
@@ -40,14 +40,12 @@ use crate::consensus::{
 };
 use crate::disk::{Cursor, Table};
 use crate::net::MESSAGE_BYTES_MAX;
-use crate::order::{Answer, Order, Outcome};
+use crate::order::{Answer, Order};
 use crate::shape::{Group, Shape};
 use crate::territory::Territory;
 
 /// The rest of the buffer is for what is applied before a checkpoint gets under way.
 const CHECKPOINT_FILL: f64 = 0.75;
-/// The most that a claim waits to see applied.
-const SLICE_IMAGES: usize = 32;
 
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Contents>;
 
@@ -64,6 +62,7 @@ pub(crate) enum Contents {
 pub(crate) struct Machine {
     group: Group,
     shape: Shape,
+    write_back_prefix: Option<Vec<u8>>,
     buffer_bytes_max: usize,
     budget: Arc<CacheBudget>,
     /// Claims read it from other threads. So it is written to only briefly, and in memory.
@@ -89,6 +88,7 @@ impl Machine {
         let machine = Self {
             group,
             shape,
+            write_back_prefix: write_back::prefix(shape, group),
             buffer_bytes_max,
             budget,
             applier: Arc::new(ReadersFirst::new(applier)),
@@ -123,10 +123,7 @@ impl Machine {
                     .clone()
                     .is_some_and(|directive| self.applier.write().apply_directive(directive));
                 for order in orders {
-                    let effect = match decode::<Order>(order) {
-                        Ok(order) => self.apply_order(order, wall_ms, is_prepared),
-                        Err(_) => Effect::Answer(Err("this is not a request".into())),
-                    };
+                    let effect = self.apply_order(order, wall_ms, is_prepared);
                     if is_awaited {
                         answers.push(self.answer(effect).await);
                     }
@@ -150,21 +147,14 @@ impl Machine {
         answers.into_iter().collect()
     }
 
-    /// A write-back goes a slice at a time, as far as the first that is not all this group's. Its
-    /// sender then makes it again elsewhere, and an after-image that comes twice does no harm.
-    fn apply_order(&self, order: Order, wall_ms: u64, is_prepared: bool) -> Effect {
-        let apply = |order: &Order| self.applier.write().apply(order, wall_ms, is_prepared);
-        let Order::Serve(Request::Records(shard, RecordRequest::WriteBack(images))) = order else {
-            return apply(&order);
+    fn apply_order(&self, order: &[u8], wall_ms: u64, is_prepared: bool) -> Effect {
+        let effect = match self.write_back_prefix.as_deref().and_then(|it| order.strip_prefix(it)) {
+            Some(images) => self.apply_write_back(images).map(Effect::Answer),
+            None => decode::<Order>(order)
+                .ok()
+                .map(|order| self.applier.write().apply(&order, wall_ms, is_prepared)),
         };
-        let mut images = images.into_iter();
-        loop {
-            let slice = RecordRequest::WriteBack(images.by_ref().take(SLICE_IMAGES).collect());
-            let effect = apply(&Order::Serve(Request::Records(shard, slice)));
-            if images.len() == 0 || !matches!(effect, Effect::Answer(Ok(Outcome::Reply(_)))) {
-                return effect;
-            }
-        }
+        effect.unwrap_or_else(|| Effect::Answer(Err("this is not a request".into())))
     }
 
     async fn answer(&self, effect: Effect) -> io::Result<Answer> {

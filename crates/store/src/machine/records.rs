@@ -149,6 +149,16 @@ pub(super) fn row_key(key: &Key) -> RowKey {
     row_key_in(key.slot(), key)
 }
 
+pub(super) fn push_row_key(key: &Key, bytes: &mut Vec<u8>) {
+    bytes.extend_from_slice(&stem(key.slot(), key));
+    bytes.extend_from_slice(&key.encoded()[1..]);
+}
+
+fn stem(slot: usize, key: &Key) -> [u8; 3] {
+    let [high, low] = (slot as u16).to_be_bytes();
+    [key.encoded()[0], high, low]
+}
+
 pub(super) fn slot_of(row_key: &[u8]) -> usize {
     u16::from_be_bytes([row_key[1], row_key[2]]).into()
 }
@@ -164,10 +174,10 @@ pub(super) fn rows_of_slots(
 
 /// Where `key` would be, if it hashed to `slot`.
 fn row_key_in(slot: usize, key: &Key) -> RowKey {
-    let (space, name) = key.encoded().split_at(1);
-    let [high, low] = (slot as u16).to_be_bytes();
-    let mut row_key = RowKey::from_slice(&[space[0], high, low]);
-    row_key.extend_from_slice(name);
+    let name = &key.encoded()[1..];
+    let mut row_key = RowKey::from_elem(0, 3 + name.len());
+    row_key[..3].copy_from_slice(&stem(slot, key));
+    row_key[3..].copy_from_slice(name);
     row_key
 }
 

@@ -32,6 +32,10 @@ impl Filter {
         (word as usize, [0, 6, 12, 18].iter().fold(0, |bits, at| bits | 1 << (hash >> at & 63)))
     }
 
+    pub(super) fn prefetch(&self, hash: u64) {
+        crate::changes::prefetch(&self.words[self.locate(hash).0]);
+    }
+
     pub(super) fn may_have(&self, hash: u64) -> bool {
         let (word, bits) = self.locate(hash);
         self.words[word] & bits == bits

@@ -25,6 +25,7 @@ use std::time::Instant;
 use futures::future::try_join_all;
 use leaseflow_protocol::{SLOT_COUNT, Space};
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::filter::Filter;
@@ -45,6 +46,9 @@ const IN_PLACE_KEYS_MAX: usize = 3;
 const IN_PLACE_READ_NS_MAX: u64 = 75_000;
 /// One call goes on to another slot's filter only if it has read fewer keys than this.
 const BUILD_KEYS: usize = 64 << 10;
+
+/// A usual one needs no allocation.
+pub(super) type Row = SmallVec<[u8; 64]>;
 
 /// The memory that all of a node's caches share.
 pub(crate) struct CacheBudget {
@@ -110,12 +114,16 @@ impl Cache {
     }
 
     /// The table's rows, empty where it has none. Reads that may be slow are on other threads.
-    pub(super) async fn read(self: &Arc<Self>, keys: &[RowKey]) -> io::Result<Vec<Vec<u8>>> {
+    pub(super) async fn read(self: &Arc<Self>, keys: &[RowKey]) -> io::Result<Vec<Row>> {
+        keys.iter().for_each(|key| self.prefetch(key));
         let (mut rows, mut missed) = (Vec::with_capacity(keys.len()), Vec::new());
         for (place, key) in keys.iter().enumerate() {
             let known = self.peek(key);
             missed.extend(known.is_none().then(|| (place, key.clone())));
             rows.push(known.unwrap_or_default());
+        }
+        if missed.is_empty() {
+            return Ok(rows);
         }
         let is_quick = missed.len() <= IN_PLACE_KEYS_MAX
             && self.read_ns.load(Ordering::Relaxed) <= IN_PLACE_READ_NS_MAX;
@@ -127,18 +135,29 @@ impl Cache {
             async move { if is_quick { load() } else { blocking(load).await } }
         });
         for (place, row) in try_join_all(readers).await?.into_iter().flatten() {
-            rows[place] = row;
+            rows[place] = row.into();
         }
         Ok(rows)
     }
 
+    /// So that the waits for memory overlap, for all of a claim's keys.
+    fn prefetch(&self, key: &[u8]) {
+        if let Some(slot) = self.slots.get(slot_of(key)).and_then(Mutex::try_lock) {
+            slot.filter.iter().for_each(|filter| filter.prefetch(xxh3_64(key)));
+            if key[0] != Space::Id as u8 {
+                slot.young.prefetch_index(slot.young.hash(key));
+                slot.old.prefetch_index(slot.old.hash(key));
+            }
+        }
+    }
+
     /// The row of `key`, if that is known without the table.
-    fn peek(&self, key: &[u8]) -> Option<Vec<u8>> {
+    fn peek(&self, key: &[u8]) -> Option<Row> {
         let slot = self.slots.get(slot_of(key))?.try_lock()?;
         if slot.filter.as_ref().is_some_and(|filter| !filter.may_have(xxh3_64(key))) {
-            return Some(Vec::new());
+            return Some(Row::new());
         }
-        slot.young.get(key).or_else(|| slot.old.get(key)).map(<[u8]>::to_vec)
+        slot.young.get(key).or_else(|| slot.old.get(key)).map(Row::from_slice)
     }
 
     fn load(&self, keys: &[RowKey]) -> io::Result<Vec<Vec<u8>>> {

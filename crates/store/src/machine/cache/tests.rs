@@ -294,7 +294,7 @@ async fn neither_a_new_key_nor_one_that_this_leader_wrote_or_read_needs_the_tabl
     assert_eq!(check_claim(&world, keys.clone()).await, 0);
 
     let users = Vec::from_iter(keys.into_iter().filter(|key| key.space() == Space::User));
-    assert_eq!(cache.peek(&row_key(users.last().unwrap())), Some(Vec::new()));
+    assert_eq!(cache.peek(&row_key(users.last().unwrap())), Some(Row::new()));
     users.iter().for_each(|key| world.lock().write(key));
     world.lock().checkpoint();
     assert_eq!(check_claim(&world, users).await, 0);

@@ -1,0 +1,124 @@
+//! Applying a write-back, which is nearly all that a record group's replicas do.
+//!
+//! It has the effect that [`State::apply`](super::state::State::apply) would give it, at less
+//! cost. A row ends with its record just as that was sent, so a record is checked and copied, but
+//! never built. And that is done with no lock held, a slice at a time, so that claims hardly wait.
+//!
+//! It stops at the first slice that is not all this group's. Its sender then makes it again
+//! elsewhere, and an after-image that comes twice does no harm.
+
+use std::ops::Range;
+
+use leaseflow_protocol::store::{RecordRequest, Reply, Request};
+use leaseflow_protocol::{Extras, FencingToken, Key, Stamp, Tenure, Version};
+use postcard::take_from_bytes;
+use serde::Deserialize;
+
+use super::Machine;
+use super::applier::Applier;
+use super::records::push_row_key;
+use super::state::{Shard, State};
+use crate::consensus::{encode, encode_after};
+use crate::order::{Answer, Order, Outcome};
+use crate::shape::{Group, Shape};
+use crate::territory::spot_of;
+
+/// The most that a claim waits to see applied.
+const SLICE_IMAGES: usize = 32;
+
+/// A [`Record`](leaseflow_protocol::Record) that leaves its value where it is.
+#[derive(Deserialize)]
+struct BorrowedRecord<'a> {
+    value: Option<&'a [u8]>,
+    _holder: Option<Tenure>,
+    token: FencingToken,
+    version: Version,
+    _extras: Extras,
+}
+
+/// Some after-images, as rows.
+#[derive(Default)]
+struct Slice {
+    images: Vec<Image>,
+    bytes: Vec<u8>,
+}
+
+struct Image {
+    key: Key,
+    token: FencingToken,
+    has_value: bool,
+    /// In the slice's bytes.
+    row_key: Range<usize>,
+    offer: Range<usize>,
+}
+
+/// How every write-back to `group` begins: all that comes before the number of its after-images.
+pub(super) fn prefix(shape: Shape, group: Group) -> Option<Vec<u8>> {
+    let Group::Records(shard) = shape.root_of(group) else { return None };
+    let empty = Request::Records(shard, RecordRequest::WriteBack(Vec::new()));
+    let mut bytes = encode(&Order::Serve(empty));
+    assert_eq!(bytes.pop(), Some(0), "an empty write-back ends with its length");
+    Some(bytes)
+}
+
+impl Machine {
+    /// Takes what follows the [`prefix`]. `None` if it is malformed.
+    pub(super) fn apply_write_back(&self, encoded: &[u8]) -> Option<Answer> {
+        let (count, mut rest) = take_from_bytes::<usize>(encoded).ok()?;
+        let mut slice = Slice::default();
+        for remaining in (0..count).rev() {
+            rest = slice.push(rest)?;
+            if remaining == 0 || slice.images.len() == SLICE_IMAGES {
+                if let Some(refusal) = self.applier.write().apply_slice(&mut slice) {
+                    return Some(refusal);
+                }
+                slice.images.clear();
+                slice.bytes.clear();
+            }
+        }
+        Some(Ok(Outcome::Reply(Reply::Done)))
+    }
+}
+
+impl Slice {
+    /// Takes the first after-image in `encoded`, and returns the rest.
+    fn push<'a>(&mut self, encoded: &'a [u8]) -> Option<&'a [u8]> {
+        let (key, after_key) = take_from_bytes::<Key>(encoded).ok()?;
+        let (BorrowedRecord { value, token, version, .. }, rest) =
+            take_from_bytes(after_key).ok()?;
+        let start = self.bytes.len();
+        push_row_key(&key, &mut self.bytes);
+        let row_key = start..self.bytes.len();
+        self.bytes = encode_after(std::mem::take(&mut self.bytes), &(false, Stamp(token, version)));
+        self.bytes.extend_from_slice(&after_key[..after_key.len() - rest.len()]);
+        let offer = row_key.end..self.bytes.len();
+        self.images.push(Image { key, token, has_value: value.is_some(), row_key, offer });
+        Some(rest)
+    }
+}
+
+impl Applier {
+    /// Applies all of it, or none and says why.
+    fn apply_slice(&mut self, Slice { images, bytes }: &mut Slice) -> Option<Answer> {
+        let State { territory, shard: Shard::Records(records) } = &mut self.state else {
+            unreachable!("only a record group takes write-backs");
+        };
+        self.buffer.warm_fresh(images.iter().map(|image| &bytes[image.row_key.clone()]));
+        let root = self.shape.root_of(self.group);
+        if !images.iter().all(|image| self.shape.group_of_key(&image.key) == root) {
+            return Some(Err(format!("this is not a request for {}", self.group)));
+        }
+        if !images.iter().all(|image| territory.contains(spot_of(&image.key))) {
+            return Some(Ok(Outcome::Territory(Box::new(territory.clone()))));
+        }
+        for Image { key, token, has_value, row_key, offer } in &*images {
+            let may_create = records.admit(key, *token, *has_value);
+            bytes[offer.start] = may_create.into();
+            self.buffer.add(&bytes[row_key.clone()], &bytes[offer.clone()]);
+            if let Some(leader) = self.leader.get_mut() {
+                leader.grants.handle_offered(key, *token, may_create);
+            }
+        }
+        None
+    }
+}
