@@ -65,6 +65,8 @@ pub(crate) struct Report {
     pub stopping: bool,
     /// Whether its node takes the leader of its vote for impaired.
     pub wants_new_leader: bool,
+    /// Whether it could lead now without reading its table for every claim.
+    pub warm: bool,
 }
 
 pub(crate) type Reports = BTreeMap<NodeIndex, Report>;

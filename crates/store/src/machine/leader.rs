@@ -21,7 +21,7 @@ use crate::consensus::{background, decode};
 use crate::order::{ClaimOutcome, Order, Step};
 use crate::territory::{Territory, spot_of};
 
-const FILTER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const CACHE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Leader {
     pub grants: Grants,
@@ -43,26 +43,31 @@ impl Machine {
     }
 
     pub(crate) fn end_leading(&self) {
-        let applier = self.applier.read();
-        applier.leader.lock().take();
-        let cache = applier.cache.clone();
-        // Gigabytes take a while to free.
-        tokio::spawn(background(move || {
-            cache.clear();
-            Ok(())
-        }));
+        self.applier.read().leader.lock().take();
     }
 
-    /// Keeps a filter for every slot, for as long as it is polled.
-    pub(crate) async fn keep_filters(&self) -> io::Result<Infallible> {
+    /// Keeps the cache ready for claims, for as long as it is polled.
+    pub(crate) async fn keep_cache_warm(
+        &self,
+        keeps_rows: impl Fn() -> bool,
+    ) -> io::Result<Infallible> {
         loop {
             let cache = self.applier.read().cache.clone();
-            if cache.slots_to_filter().next().is_some() {
-                background(move || cache.build_filters()).await?;
-            } else {
-                tokio::time::sleep(FILTER_CHECK_INTERVAL).await;
+            cache.set_keeps_rows(keeps_rows());
+            if !cache.needs_warming() {
+                drop(cache);
+                tokio::time::sleep(CACHE_CHECK_INTERVAL).await;
+                continue;
             }
+            let is_urgent = cache.keeps_rows() && !cache.is_warm();
+            let _turn = if is_urgent { None } else { Some(self.budget.scan_turn.lock().await) };
+            background(move || cache.warm()).await?;
         }
+    }
+
+    pub(crate) fn is_cache_warm(&self) -> bool {
+        let applier = self.applier.read();
+        applier.records().is_none() || applier.cache.is_warm()
     }
 
     /// `None` unless this replica leads a record group.

@@ -30,10 +30,19 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Replica {
     /// `latest` is the epoch of the vote that was on the disk at the start.
-    pub(super) async fn lead(&self, raft: &Raft, mut latest: Epoch) -> io::Result<Infallible> {
+    pub(super) async fn lead(&self, raft: &Raft, latest: Epoch) -> io::Result<Infallible> {
         if !matches!(self.group, Group::Records(_)) {
             return std::future::pending().await;
         }
+        let is_preferred = || self.preferred_leader() == Some(self.context.identity.index);
+        tokio::select! {
+            biased;
+            failure = self.lead_when_elected(raft, latest) => failure,
+            failure = self.machine.keep_cache_warm(|| self.leading().is_some() || is_preferred()) => failure,
+        }
+    }
+
+    async fn lead_when_elected(&self, raft: &Raft, mut latest: Epoch) -> io::Result<Infallible> {
         let mut server = raft.server_metrics();
         loop {
             let elected = server.wait_until(|server| {
@@ -45,7 +54,6 @@ impl Replica {
                 biased;
                 deposed = server.wait_until(|server| server.vote != vote) => drop(deposed),
                 never = self.lead_in(latest, raft) => match never {},
-                fault = self.machine.keep_filters() => return fault,
             }
             self.machine.end_leading();
             self.context.epochs.set(self.group, None);

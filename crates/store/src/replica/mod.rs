@@ -248,7 +248,17 @@ impl Replica {
         let (leading, charted) = (self.leading(), self.context.directory.seating(self.group));
         let wants_new_leader =
             standing.vote.is_some_and(|vote| self.is_impaired(vote.leader_id.node_id));
-        Ok(Report { standing, lost, open, leading, seating, charted, stopping, wants_new_leader })
+        Ok(Report {
+            standing,
+            lost,
+            open,
+            leading,
+            seating,
+            charted,
+            stopping,
+            wants_new_leader,
+            warm: self.machine.is_cache_warm(),
+        })
     }
 
     /// The last seating in its log.

@@ -110,7 +110,7 @@ impl Replica {
         voters.remove(&self.context.identity.index);
         // Waiting for the report of one that is cut off would outlast an election.
         let asking = voters.iter().map(async |node| {
-            let can_lead = timeout(TRANSFER_TIMEOUT, self.can_lead_at(*node)).await;
+            let can_lead = timeout(TRANSFER_TIMEOUT, self.can_lead_at(*node, false)).await;
             can_lead.unwrap_or(false).then_some(*node)
         });
         let heirs = join_all(asking).await.into_iter().flatten();
@@ -127,9 +127,11 @@ impl Replica {
         while self.leading().is_some() && self.step_down(raft).await {}
     }
 
-    pub(super) async fn can_lead_at(&self, node: NodeIndex) -> bool {
+    pub(super) async fn can_lead_at(&self, node: NodeIndex, must_be_warm: bool) -> bool {
         let reports = self.ask_for_reports(&[node].into()).await;
-        reports.get(&node).is_some_and(|report| report.open && !report.stopping)
+        reports
+            .get(&node)
+            .is_some_and(|report| report.open && !report.stopping && (report.warm || !must_be_warm))
     }
 
     /// Of those of `nodes` that answer.

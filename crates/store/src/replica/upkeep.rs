@@ -117,7 +117,7 @@ impl Replica {
         }
     }
 
-    /// Hands the group back to its preferred leader, once that keeps up.
+    /// Hands the group back to its preferred leader, once that keeps up and its cache is warm.
     pub(super) async fn balance_leaders(&self, raft: &Raft) -> io::Result<Infallible> {
         let me = self.context.identity.index;
         let (mut steady_checks, mut last_before) = (0, None);
@@ -131,8 +131,11 @@ impl Replica {
                 && !self.is_impaired(preferred)
                 && matched.is_some_and(|matched| matched.get(&preferred) >= Some(&last_before));
             last_before = self.log.header().last;
-            steady_checks =
-                if keeps_up && self.can_lead_at(preferred).await { steady_checks + 1 } else { 0 };
+            steady_checks = if keeps_up && self.can_lead_at(preferred, true).await {
+                steady_checks + 1
+            } else {
+                0
+            };
             if steady_checks == STEADY_CHECKS {
                 self.transfer_to(preferred, raft).await;
                 steady_checks = 0;

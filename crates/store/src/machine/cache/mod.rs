@@ -1,8 +1,8 @@
 //! A row cache and a Bloom filter in front of a table, so that few claims need to read it.
 //!
 //! Most claims are of a key that is new, which the filter says is absent, or of one that was
-//! written before, whose row is cached. Only a leader fills either, and a new one starts with
-//! neither: it reads the table, and [builds](Cache::build_filters) its filters meanwhile.
+//! written before, whose row is cached. Every replica keeps the filters, so that any can take over
+//! under load. Only one that leads, or is meant to, keeps rows. See [`warming`].
 //!
 //! Both stand for the table alone, and know nothing of the [buffer](super::buffer). So applying an
 //! entry never touches them. These always hold, but for the changes that are being
@@ -16,10 +16,11 @@
 mod filter;
 #[cfg(test)]
 mod tests;
+mod warming;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Instant;
 
 use futures::future::try_join_all;
@@ -29,7 +30,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::filter::Filter;
-use super::records::{RowKey, rows_of_slots, slot_of};
+use super::records::{RowKey, slot_of};
 use crate::changes::{Bucket, Changes, settle};
 use crate::consensus::blocking;
 use crate::disk::Table;
@@ -44,8 +45,6 @@ const READERS_MAX: usize = 8;
 const IN_PLACE_KEYS_MAX: usize = 3;
 /// Slower reads than this are waiting for the disk.
 const IN_PLACE_READ_NS_MAX: u64 = 75_000;
-/// One call goes on to another slot's filter only if it has read fewer keys than this.
-const BUILD_KEYS: usize = 64 << 10;
 
 /// A usual one needs no allocation.
 pub(super) type Row = SmallVec<[u8; 64]>;
@@ -53,16 +52,23 @@ pub(super) type Row = SmallVec<[u8; 64]>;
 /// The memory that all of a node's caches share.
 pub(crate) struct CacheBudget {
     bytes_max: usize,
-    /// For one slot. Filters leave room for rows, even if the node leads every group that it has.
+    /// For one slot. Filters leave room for rows, though a node has one for every replica.
     filter_bytes_max: usize,
+    /// For one slot, of rows that are loaded before anybody asks for them.
+    preload_bytes_max: usize,
     used_bytes: AtomicUsize,
+    /// Held for a scan that no leader is waiting for. A node's tables grow at one pace, so their
+    /// filters all fill up together.
+    pub scan_turn: tokio::sync::Mutex<()>,
 }
 
 impl CacheBudget {
     pub(crate) fn new(bytes_max: usize, shape: Shape) -> Arc<Self> {
         let slots_led = SLOT_COUNT.div_ceil(shape.nodes.into());
         let filter_bytes_max = bytes_max / usize::from(shape.replicas + 1).max(4) / slots_led;
-        Arc::new(Self { bytes_max, filter_bytes_max, used_bytes: 0.into() })
+        let (preload_bytes_max, (used_bytes, scan_turn)) =
+            (bytes_max / 2 / slots_led, Default::default());
+        Arc::new(Self { bytes_max, filter_bytes_max, preload_bytes_max, used_bytes, scan_turn })
     }
 
     fn used_bytes(&self) -> usize {
@@ -84,7 +90,10 @@ pub(super) struct Cache {
     writes: AtomicU64,
     /// A moving average of how long a row takes to read from the table.
     read_ns: AtomicU64,
-    /// Held while filters are built.
+    keeps_rows: AtomicBool,
+    /// Whether it has had every filter, and has loaded its rows since it was told to keep them.
+    is_warm: AtomicBool,
+    /// Held while the table is scanned.
     building: Mutex<()>,
     budget: Arc<CacheBudget>,
 }
@@ -98,6 +107,7 @@ struct Slot {
     /// Rows that were read or changed since the last eviction. They hide those in `old`.
     young: Bucket,
     old: Bucket,
+    is_preloaded: bool,
 }
 
 impl Cache {
@@ -109,8 +119,8 @@ impl Cache {
     ) -> Self {
         let count = own_slots.iter().max().map_or(0, |last| last + 1);
         let slots = (0..count).map(|_| Mutex::default()).collect();
-        let (writes, read_ns, building) = Default::default();
-        Self { table, own_slots, slots, writes, read_ns, building, budget }
+        let (writes, read_ns, keeps_rows, is_warm, building) = Default::default();
+        Self { table, own_slots, slots, writes, read_ns, keeps_rows, is_warm, building, budget }
     }
 
     /// The table's rows, empty where it has none. Reads that may be slow are on other threads.
@@ -187,52 +197,13 @@ impl Cache {
         for (stem, offers) in changes.buckets() {
             let Some(slot) = self.slots.get(slot_of(stem)) else { continue };
             // An id is read again only by a retry.
-            let keeps_new = stem[0] != Space::Id as u8 && self.budget.has_room_to_spare();
+            let keeps_new =
+                self.keeps_rows() && stem[0] != Space::Id as u8 && self.budget.has_room_to_spare();
             self.change(&mut slot.lock(), |slot| {
                 if slot.size_bytes() > 0 || slot.latecomers.is_some() {
                     offers.iter().for_each(|(key, offer)| slot.absorb(key, offer, keeps_new));
                 }
             });
-        }
-    }
-
-    /// Builds some of the filters that are missing or full. A full one serves meanwhile.
-    pub(super) fn build_filters(&self) -> io::Result<()> {
-        let (_building, mut hashes, mut keys_read) = (self.building.lock(), Vec::new(), 0);
-        for number in self.slots_to_filter() {
-            let slot = &self.slots[usize::from(number)];
-            slot.lock().latecomers = Some(Vec::new());
-            hashes.clear();
-            for keys in rows_of_slots(number..number + 1) {
-                self.table.for_each_key(keys, &mut |key| hashes.push(xxh3_64(key)))?;
-            }
-            let mut filter = Filter::of(&hashes, self.budget.filter_bytes_max);
-            self.change(&mut slot.lock(), |slot| {
-                for hash in slot.latecomers.take().expect("there is one builder at a time") {
-                    filter.insert(hash);
-                }
-                slot.filter = Some(filter);
-            });
-            keys_read += hashes.len();
-            if keys_read >= BUILD_KEYS {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) fn slots_to_filter(&self) -> impl Iterator<Item = u16> {
-        let is_due = |slot: &Slot| slot.filter.as_ref().is_none_or(Filter::is_full);
-        self.own_slots.iter().copied().filter(move |number| {
-            self.slots[usize::from(*number)].try_lock().is_some_and(|slot| is_due(&slot))
-        })
-    }
-
-    /// Gives all its memory back to the budget.
-    pub(super) fn clear(&self) {
-        let _building = self.building.lock();
-        for slot in &self.slots {
-            self.change(&mut slot.lock(), |slot| *slot = Slot::default());
         }
     }
 
@@ -259,7 +230,9 @@ impl Cache {
 
 impl Drop for Cache {
     fn drop(&mut self) {
-        self.clear();
+        for slot in &self.slots {
+            self.change(&mut slot.lock(), |slot| *slot = Slot::default());
+        }
     }
 }
 

@@ -59,8 +59,10 @@ impl Table for TestTable {
         self.finish_read(())
     }
 
-    fn cursor(self: Arc<Self>, _: &[u8]) -> Cursor {
-        unreachable!()
+    fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor {
+        let rows = self.rows.lock().clone().split_off(from);
+        self.finish_read(()).unwrap();
+        Box::new(rows.into_iter().map(Ok))
     }
 
     fn cursor_back(self: Arc<Self>, _: &[u8]) -> Cursor {
@@ -112,6 +114,7 @@ impl World {
         let machine = Machine::over(table.clone(), GROUP, SHAPE, 1 << 20, budget).unwrap().0;
         let random = SmallRng::seed_from_u64(seed);
         let mut world = Self { machine, table, model: Default::default(), keys: vec![], random };
+        world.cache().set_keeps_rows(true);
         world.raise_floor(0);
         world.adopt_slot(0);
         Arc::new(Mutex::new(world))
@@ -190,6 +193,12 @@ impl World {
     }
 }
 
+fn clear(cache: &Cache) {
+    for slot in &cache.slots {
+        cache.change(&mut slot.lock(), |slot| *slot = Slot::default());
+    }
+}
+
 fn during_next_read(world: &Arc<Mutex<World>>, work: impl FnOnce(&mut World) + Send + 'static) {
     let shared = world.clone();
     *world.lock().table.during_read.lock() = Some(Box::new(move || work(&mut shared.lock())));
@@ -239,8 +248,9 @@ async fn a_cache_of_any_size_changes_no_answer() {
             match random.random_range(0..400) {
                 _ if step % 5000 == 0 => world.lock().adopt_slot(step / 5000),
                 0 => install_snapshot(&world, &keys[0]).await,
-                1 | 2 => cache.clear(),
-                3..20 => cache.build_filters().unwrap(),
+                1 => clear(&cache),
+                2 => cache.set_keeps_rows(random.random_bool(0.8)),
+                3..20 => cache.warm().unwrap(),
                 20..60 => during_next_read(&world, |world| {
                     (0..20).for_each(|_| world.change_something());
                 }),
@@ -252,7 +262,7 @@ async fn a_cache_of_any_size_changes_no_answer() {
         }
         let cache = world.lock().cache();
         world.lock().table.during_read.lock().take();
-        cache.clear();
+        clear(&cache);
         assert_eq!(cache.budget.used_bytes(), 0);
     }
 }
@@ -279,7 +289,7 @@ async fn a_key_written_while_a_filter_is_built_is_in_it() {
         world.keys.clone().iter().for_each(|key| world.write(key));
         world.checkpoint();
     });
-    cache.build_filters().unwrap();
+    cache.warm().unwrap();
     check_claim(&world, keys).await;
 }
 
@@ -290,7 +300,7 @@ async fn neither_a_new_key_nor_one_that_this_leader_wrote_or_read_needs_the_tabl
     let cache = world.lock().cache();
     world.lock().checkpoint();
     assert_eq!(check_claim(&world, keys.clone()).await, 12, "a new leader reads every key");
-    cache.build_filters().unwrap();
+    cache.warm().unwrap();
     assert_eq!(check_claim(&world, keys.clone()).await, 0);
 
     let users = Vec::from_iter(keys.into_iter().filter(|key| key.space() == Space::User));
@@ -298,4 +308,43 @@ async fn neither_a_new_key_nor_one_that_this_leader_wrote_or_read_needs_the_tabl
     users.iter().for_each(|key| world.lock().write(key));
     world.lock().checkpoint();
     assert_eq!(check_claim(&world, users).await, 0);
+}
+
+#[tokio::test]
+async fn a_follower_keeps_filters_and_one_that_is_to_lead_loads_its_rows() {
+    let world = World::new(64 << 20, 0);
+    let (keys, cache) = {
+        let world = world.lock();
+        world.checkpoint();
+        (world.keys.clone(), world.cache())
+    };
+    let warm = |keeps_rows| {
+        cache.set_keeps_rows(keeps_rows);
+        while cache.needs_warming() {
+            assert!(!cache.is_warm());
+            cache.warm().unwrap();
+        }
+        assert_eq!(cache.is_warm(), keeps_rows);
+    };
+    warm(false);
+    assert_eq!(check_claim(&world, keys.clone()).await, 6, "only those that have rows are read");
+    warm(false);
+    warm(true);
+    let ids = keys[..6].iter().filter(|key| key.space() == Space::Id).count();
+    assert_eq!(check_claim(&world, keys).await, ids);
+}
+
+#[tokio::test]
+async fn rows_written_while_they_are_preloaded_are_not_cached_stale() {
+    let world = World::new(64 << 20, 0);
+    let keys = world.lock().keys.clone();
+    let cache = world.lock().cache();
+    world.lock().checkpoint();
+    cache.warm().unwrap();
+    during_next_read(&world, |world| {
+        world.keys.clone().iter().for_each(|key| world.write(key));
+        world.checkpoint();
+    });
+    cache.warm().unwrap();
+    check_claim(&world, keys).await;
 }
