@@ -5,7 +5,7 @@ use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
 use openraft::LogIdOptionExt;
 
 use super::scripts::{SHAPE, leads_all};
-use super::world::World;
+use super::world::{World, incompressible};
 use crate::disk::{Disk, Header};
 use crate::shape::Group;
 
@@ -19,7 +19,7 @@ fn under_load(seed: u64, entry_bytes: usize) -> World {
     let mut world = World::new(seed, SHAPE, RETAINED_ENTRIES * entry_bytes as u64);
     world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
     let append =
-        JournalRequest::Append { sequence: Sequence(2), entry: vec![0; entry_bytes].into() };
+        JournalRequest::Append { sequence: Sequence(2), entry: incompressible(entry_bytes) };
     world.add_client(async move |client| {
         loop {
             client.call(Request::Journal(Tenure(1), append.clone())).await.ok();

@@ -10,7 +10,7 @@ use openraft::LogIdOptionExt;
 use super::disk::Durable;
 use super::scripts::SHAPE;
 use super::seeds;
-use super::world::World;
+use super::world::{World, incompressible};
 use crate::disk::{Disk, Header};
 use crate::shape::Group;
 
@@ -53,7 +53,7 @@ fn a_start_reads_no_more_of_its_log_after_many_elections() {
 fn a_node_that_restarts_often_still_shortens_its_log() {
     const RETAINED_ENTRIES: u64 = 512;
     let mut world = World::new(2, SHAPE, RETAINED_ENTRIES << 10);
-    let append = JournalRequest::Append { sequence: Sequence(2), entry: vec![0; 1 << 10].into() };
+    let append = JournalRequest::Append { sequence: Sequence(2), entry: incompressible(1 << 10) };
     world.add_client(async move |client| {
         loop {
             client.call(Request::Journal(Tenure(1), append.clone())).await.ok();

@@ -8,6 +8,9 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
+use leaseflow_protocol::Value;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use turmoil::Sim;
@@ -310,4 +313,10 @@ impl SimulatedNode {
             never = stopping => never,
         }
     }
+}
+
+/// A journal entry that takes its whole length in the log.
+pub(super) fn incompressible(bytes: usize) -> Value {
+    let mut random = SmallRng::seed_from_u64(0);
+    Vec::from_iter((0..bytes).map(|_| random.random::<u8>())).into()
 }

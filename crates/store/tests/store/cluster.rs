@@ -13,6 +13,8 @@ use leaseflow_contract::{insist, journals, records};
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence};
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use leaseflow_store::{Client, ClusterId, GroupStatus, Node, NodeConfig, NodeStatus};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
 /// Far longer than anything should take, even on a busy machine.
@@ -155,6 +157,12 @@ fn value(round: u64) -> Value {
     format!("{round:04}").repeat(1000).into()
 }
 
+/// Incompressible, so that it takes its whole length in the log.
+fn entry(round: u64) -> Value {
+    let mut random = SmallRng::seed_from_u64(round);
+    Vec::from_iter((0..4000).map(|_| random.random::<u8>())).into()
+}
+
 fn key(round: u64) -> Key {
     Key::user(&round.to_string())
 }
@@ -164,7 +172,7 @@ pub(crate) async fn write(client: &Client, rounds: Range<u64>) {
     for round in rounds {
         let sequence = Sequence(round + 1);
         let appends = (1..=JOURNALS).map(|tenure| {
-            let append = JournalRequest::Append { sequence, entry: value(round) };
+            let append = JournalRequest::Append { sequence, entry: entry(round) };
             insist(client, Request::Journal(Tenure(tenure), append))
         });
         for reply in join_all(appends).await {
@@ -176,7 +184,7 @@ pub(crate) async fn write(client: &Client, rounds: Range<u64>) {
 
 /// Checks that the store holds exactly the first `rounds` that were written.
 pub(crate) async fn assert_holds(client: &Client, rounds: u64) {
-    let entries: Vec<_> = (0..rounds).map(|round| (Sequence(round + 1), value(round))).collect();
+    let entries: Vec<_> = (0..rounds).map(|round| (Sequence(round + 1), entry(round))).collect();
     for tenure in 1..=JOURNALS {
         let found = journals::read_all(client, Tenure(tenure)).await;
         assert!(found == entries, "a journal has {} entries, not {rounds}", found.len());
