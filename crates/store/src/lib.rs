@@ -58,4 +58,4 @@ pub use shape::{ClusterId, NodeIndex, Shape};
 pub use status::{GroupStatus, Handover, NodeStatus, Phase, link_advice};
 
 /// The version of all that the store puts on a disk or on the wire.
-const FORMAT: u32 = 13;
+const FORMAT: u32 = 14;
