@@ -562,6 +562,7 @@ components:
             - forbidden
             - id_expired
             - id_reused
+            - invalid_arguments
             - method_not_allowed
             - not_found
             - overloaded

@@ -33,12 +33,48 @@ export type ScheduleOptions = { id?: string } & (
   { afterMs: number; atMs?: never } | { atMs: number; afterMs?: never }
 );
 
+/** As much of a Standard Schema (https://standardschema.dev) as the types need. */
+export interface Schema<Input = unknown, Output = Input> {
+  readonly "~standard": {
+    readonly validate: (value: unknown) => unknown;
+    readonly types?: { readonly input: Input; readonly output: Output } | undefined;
+  };
+}
+
+/** What one run may use. `keys` times `valueBytes` may be 16 MiB at most. */
+export interface Limits {
+  /** 64 by default, and at most 256. */
+  keys?: number;
+  /** 512 by default and at most. */
+  keyBytes?: number;
+  /** 64 KiB by default, and at most 256 KiB. */
+  valueBytes?: number;
+  /** 1 MiB by default and at most. */
+  argumentsBytes?: number;
+  /** 64 KiB by default, and at most 256 KiB. */
+  resultBytes?: number;
+  /** 100 by default, and at most 500. */
+  cpuMs?: number;
+  /** 32 MiB by default, and at most 128 MiB. */
+  memoryBytes?: number;
+}
+
 export interface Workflow<Arguments = any, Result = unknown> {
+  /** Changes to the default limits, for this workflow alone. */
+  limits?: Limits;
   /** The keys that `run` expects to touch. Only a hint: `run` may touch others. */
   keys?: (args: Arguments) => readonly (string | undefined)[];
   /** Does the work. It may run more than once, but takes effect at most once. */
   run(tx: Transaction, args: Arguments): Synchronous<Result>;
 }
+
+/**
+ * Defines a workflow whose arguments are checked. What `args` does not accept is refused as
+ * `invalid_arguments`, and `keys` and `run` are given what it returns.
+ */
+export function workflow<Input, Output, Result = unknown>(
+  definition: { args: Schema<Input, Output> } & Workflow<NoInfer<Output>, Result>,
+): Workflow<Input, Result>;
 
 /** Defines a workflow. It is served under the name that it is exported as. */
 export function workflow<Arguments = any, Result = unknown>(

@@ -3,7 +3,7 @@
 use leaseflow_protocol::id::is_id;
 use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
-    VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX,
+    VALUE_BYTES_CEILING, WORKFLOW_KEYS_CEILING,
 };
 use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Problem};
 use leaseflow_protocol::workflow::{Invocation, Runner};
@@ -72,7 +72,7 @@ impl Submission {
                 })?);
                 let hints = runner.keys(Invocation { workflow, arguments, now_unix_ms, seed });
                 let usable = hints.iter().filter(|name| name.len() <= KEY_BYTES_MAX);
-                keys.extend(usable.take(WORKFLOW_KEYS_MAX).map(|name| Key::user(name)));
+                keys.extend(usable.take(WORKFLOW_KEYS_CEILING).map(|name| Key::user(name)));
             }
             Operation::Get { key } => {
                 check_size("the key", key.len(), KEY_BYTES_MAX)?;
@@ -189,7 +189,7 @@ fn check_import(pairs: &[(String, Value)]) -> Result<(), Problem> {
     check_batch(pairs)?;
     for (name, value) in pairs {
         check_size("a key", name.len(), KEY_BYTES_MAX)?;
-        check_size("a value", value.len(), VALUE_BYTES_MAX)?;
+        check_size("a value", value.len(), VALUE_BYTES_CEILING)?;
         check_json(value).map_err(|error| {
             Problem::new(Code::BadRequest, format!("the value of {name:?} is not JSON: {error}"))
         })?;

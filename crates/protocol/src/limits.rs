@@ -1,4 +1,4 @@
-//! The sizes that the public contract allows.
+//! The sizes that the public contract allows. The first five are defaults, which a workflow may set.
 
 /// Distinct keys that one workflow may touch.
 pub const WORKFLOW_KEYS_MAX: usize = 64;
@@ -10,6 +10,13 @@ pub const VALUE_BYTES_MAX: usize = 64 << 10;
 pub const ARGUMENTS_BYTES_MAX: usize = 1 << 20;
 /// The length of a workflow's result, as JSON.
 pub const RESULT_BYTES_MAX: usize = 64 << 10;
+/// How far a workflow may raise its own limit on keys.
+pub const WORKFLOW_KEYS_CEILING: usize = 256;
+/// The same for values and its result. A claim of 128 such keys, with their before-images, must
+/// fit in one reply from the store.
+pub const VALUE_BYTES_CEILING: usize = 256 << 10;
+/// The same for those two multiplied, since all its writes go in one journal entry.
+pub const WORKFLOW_BYTES_CEILING: usize = 16 << 20;
 /// The length of a client's id.
 pub const ID_BYTES_MAX: usize = 256;
 /// Keys in one batch of an import.

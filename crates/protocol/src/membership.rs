@@ -124,6 +124,11 @@ pub struct View {
 }
 
 impl View {
+    /// Whether some member may still run the code of an earlier deployment.
+    pub fn is_deploying(&self) -> bool {
+        self.members.iter().any(|member| (1..self.deployment.0).contains(&member.serving.0))
+    }
+
     /// Whether `snapshot` is known to have ended. Once true, it stays true.
     pub fn has_snapshot_ended(&self, snapshot: SnapshotEpoch) -> bool {
         snapshot < self.snapshot || snapshot == self.snapshot && !self.is_snapshot_open

@@ -237,4 +237,6 @@ pub enum Code {
     Forbidden,
     /// What [`Answer::IdReused`] says, to a caller that may not read the first outcome.
     IdReused,
+    /// The workflow's schema does not accept the arguments.
+    InvalidArguments,
 }

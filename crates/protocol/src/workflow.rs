@@ -4,7 +4,7 @@ use crate::Value;
 use crate::failure::Failure;
 use crate::limits::TOPIC_BYTES_MAX;
 use crate::membership::DeploymentId;
-use crate::request::Outcome;
+use crate::request::{Outcome, Problem};
 
 /// One call of a workflow. Running it again on the same values touches the same keys.
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +52,9 @@ pub trait Transaction {
         }
         Ok(Ok(taken as u64))
     }
+
+    /// Replaces the default limits on the number of keys, and the sizes of names and values.
+    fn set_limits(&mut self, _keys: usize, _key_bytes: usize, _value_bytes: usize) {}
 
     /// The id of the request, if it has one.
     fn id(&self) -> Option<&str> {
@@ -110,6 +113,8 @@ pub enum Ending {
     Stopped,
     /// There is no such workflow, so nothing ran.
     UnknownWorkflow,
+    /// It does not take these arguments, so nothing ran. This deployment would always say so.
+    Refused(Problem),
 }
 
 /// Runs user code, one workflow at a time. Nothing carries over between calls.

@@ -25,6 +25,8 @@ const SMALL: &str = "
     export const rewrite = workflow({
         run(tx, key) { const value = tx.get(key); value.version++; tx.put(key, value) },
     });";
+/// These need `npm ci`.
+const SCHEMAS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/examples/schemas.ts");
 const ROUNDS: usize = 201;
 const ROUND_US: f64 = 5_000.0;
 
@@ -81,6 +83,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         fs::write(&path, format!("{header}{source}")).map(|()| path)
     };
     let (kestrel, small) = (PathBuf::from(KESTREL), module("small.ts", SMALL)?);
+    let schemas = PathBuf::from(SCHEMAS);
     let many = module("many.ts", &copies)?;
     let with_table = module("table.ts", &format!("{settle}{table}"))?;
 
@@ -97,6 +100,10 @@ fn main() -> Result<(), Box<dyn Error>> {
             KESTREL_RIDE,
             Entry::Patterns,
         ),
+        ("no schema, beside zod", &schemas, &["unchecked"], KESTREL_RIDE, Entry::Run),
+        ("zod as args", &schemas, &["checked"], KESTREL_RIDE, Entry::Run),
+        ("zod, parsing in run", &schemas, &["parses"], KESTREL_RIDE, Entry::Run),
+        ("zod, built in run", &schemas, &["builds"], KESTREL_RIDE, Entry::Run),
         ("500 workflows, one in use", &many, &names[..1], RIDE, Entry::Run),
         ("500 workflows, 20 in use by turns", &many, &names[..20], RIDE, Entry::Run),
         ("500 workflows, all in use by turns", &many, &names, RIDE, Entry::Run),

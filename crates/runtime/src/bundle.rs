@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 /// The module that the runtime itself provides.
 pub(crate) const BUILT_IN_MODULE: &str = "leaseflow";
+/// Is in the name of every module that is not the user's own.
+pub(crate) const PACKAGES: &str = "node_modules/";
 
 const MAGIC: &[u8] = b"leaseflow-bundle";
 const FORMAT: u8 = 1;
@@ -91,9 +93,7 @@ impl Bundle {
 
     /// The original `file:line` of the innermost frame that is the user's own, or else a package's.
     pub(crate) fn locate(&self, stack: &str) -> Option<String> {
-        self.frames(stack)
-            .map(|(_, place)| place)
-            .min_by_key(|place| place.contains("node_modules/"))
+        self.frames(stack).map(|(_, place)| place).min_by_key(|place| place.contains(PACKAGES))
     }
 
     /// The function and the original `file:line` of each frame that is in this bundle.

@@ -1,6 +1,14 @@
 //! What one call of user code may use, and what it is told when it uses more.
 
-use leaseflow_protocol::limits::{KEY_BYTES_MAX, RESULT_BYTES_MAX, VALUE_BYTES_MAX};
+use leaseflow_protocol::limits::{
+    ARGUMENTS_BYTES_MAX, KEY_BYTES_MAX, RESULT_BYTES_MAX, VALUE_BYTES_CEILING, VALUE_BYTES_MAX,
+    WORKFLOW_BYTES_CEILING, WORKFLOW_KEYS_CEILING, WORKFLOW_KEYS_MAX,
+};
+use serde_json::{Map, Value as Json};
+
+/// A run may hold up its worker's renewals, and two seconds of that would cost it its leases.
+const CPU_MS_CEILING: usize = 500;
+pub(crate) const MEMORY_BYTES_CEILING: usize = 128 << 20;
 
 /// What one call of user code may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,6 +19,16 @@ pub struct Limits {
     pub cpu_ms: u32,
     /// Memory, beyond what the loaded module and the arguments hold.
     pub memory_bytes: usize,
+    /// The distinct keys that it touches.
+    pub keys: usize,
+    /// A key's name.
+    pub key_bytes: usize,
+    /// A value that it writes, as JSON.
+    pub value_bytes: usize,
+    /// Its arguments, as JSON.
+    pub arguments_bytes: usize,
+    /// Its result, as JSON.
+    pub result_bytes: usize,
     /// The interpreter's stack.
     pub stack_bytes: usize,
     /// CPU time for parsing a bundle and running its top-level code.
@@ -24,6 +42,11 @@ impl Default for Limits {
         Self {
             cpu_ms: 100,
             memory_bytes: 32 << 20,
+            keys: WORKFLOW_KEYS_MAX,
+            key_bytes: KEY_BYTES_MAX,
+            value_bytes: VALUE_BYTES_MAX,
+            arguments_bytes: ARGUMENTS_BYTES_MAX,
+            result_bytes: RESULT_BYTES_MAX,
             stack_bytes: 4 << 20,
             load_cpu_ms: 2_000,
             load_memory_bytes: 64 << 20,
@@ -43,6 +66,38 @@ pub(crate) enum Limit {
 }
 
 impl Limits {
+    /// These, with the changes in a workflow's `limits`, which are given as JSON.
+    pub(crate) fn with(mut self, changes: &[u8]) -> Result<Self, String> {
+        let changes: Map<String, Json> =
+            serde_json::from_slice(changes).map_err(|_| "they must be an object".to_owned())?;
+        let mut cpu_ms = self.cpu_ms as usize;
+        let mut settable = [
+            ("keys", &mut self.keys, WORKFLOW_KEYS_CEILING),
+            ("keyBytes", &mut self.key_bytes, KEY_BYTES_MAX),
+            ("valueBytes", &mut self.value_bytes, VALUE_BYTES_CEILING),
+            ("argumentsBytes", &mut self.arguments_bytes, ARGUMENTS_BYTES_MAX),
+            ("resultBytes", &mut self.result_bytes, VALUE_BYTES_CEILING),
+            ("cpuMs", &mut cpu_ms, CPU_MS_CEILING),
+            ("memoryBytes", &mut self.memory_bytes, MEMORY_BYTES_CEILING),
+        ];
+        for (name, amount) in changes {
+            let Some((_, limit, ceiling)) = settable.iter_mut().find(|it| it.0 == name) else {
+                let names = settable.map(|(name, ..)| name).join(", ");
+                return Err(format!("there is no limit {name}; there are {names}"));
+            };
+            let amount =
+                amount.as_u64().map(|it| it as usize).filter(|it| (1..=*ceiling).contains(it));
+            **limit = amount
+                .ok_or_else(|| format!("{name} must be a whole number from 1 to {ceiling}"))?;
+        }
+        if self.keys * self.value_bytes > WORKFLOW_BYTES_CEILING {
+            return Err(format!(
+                "keys times valueBytes is over {WORKFLOW_BYTES_CEILING}; lower one"
+            ));
+        }
+        Ok(Self { cpu_ms: cpu_ms as u32, ..self })
+    }
+
     /// The limits that hold while a bundle loads.
     pub(crate) fn while_loading(self) -> Self {
         Self { cpu_ms: self.load_cpu_ms, memory_bytes: self.load_memory_bytes, ..self }
@@ -54,9 +109,9 @@ impl Limits {
             Limit::Cpu => ("CPU", self.cpu_ms as usize, "ms", "look for an endless loop"),
             Limit::Memory => ("memory", self.memory_bytes >> 10, "KiB", "keep less at once"),
             Limit::Stack => ("stack", self.stack_bytes >> 10, "KiB", "look for endless recursion"),
-            Limit::KeySize => ("key size", KEY_BYTES_MAX, "bytes", "use a shorter name"),
-            Limit::ValueSize => ("value size", VALUE_BYTES_MAX, "bytes", "split it over keys"),
-            Limit::ResultSize => ("result size", RESULT_BYTES_MAX, "bytes", "return less"),
+            Limit::KeySize => ("key size", self.key_bytes, "bytes", "use a shorter name"),
+            Limit::ValueSize => ("value size", self.value_bytes, "bytes", "split it over keys"),
+            Limit::ResultSize => ("result size", self.result_bytes, "bytes", "return less"),
         };
         format!("passed the {name} limit of {amount} {unit}; {advice}")
     }

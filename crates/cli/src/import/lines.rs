@@ -11,9 +11,6 @@ use leaseflow_protocol::{Value, check_json, member_text};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-/// Room for the largest key and value, however they are spaced and escaped.
-const LINE_BYTES_MAX: usize = 2 * VALUE_BYTES_MAX;
-
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("line {number}: {reason}. Every line before it was imported, and none from it on")]
 pub(super) struct BadLine {
@@ -33,26 +30,29 @@ pub(super) struct Lines<R> {
     input: R,
     line: Vec<u8>,
     number: u64,
+    pub value_bytes_max: usize,
 }
 
 impl<R: BufRead> Lines<R> {
     pub(super) fn new(input: R) -> Self {
-        Self { input, line: Vec::new(), number: 0 }
+        Self { input, line: Vec::new(), number: 0, value_bytes_max: VALUE_BYTES_MAX }
     }
 
     fn read_pair(&mut self) -> Result<Option<(String, Value)>, String> {
+        // Room for the largest key and value, however they are spaced and escaped.
+        let line_bytes_max = self.value_bytes_max + VALUE_BYTES_MAX;
         loop {
             self.line.clear();
             self.number += 1;
-            let mut bounded = self.input.by_ref().take(LINE_BYTES_MAX as u64 + 1);
+            let mut bounded = self.input.by_ref().take(line_bytes_max as u64 + 1);
             match bounded.read_until(b'\n', &mut self.line) {
                 Err(error) => return Err(format!("cannot be read: {error}")),
                 Ok(0) => return Ok(None),
-                Ok(bytes) if bytes > LINE_BYTES_MAX => {
-                    return Err(format!("it is longer than {LINE_BYTES_MAX} bytes"));
+                Ok(bytes) if bytes > line_bytes_max => {
+                    return Err(format!("it is longer than {line_bytes_max} bytes"));
                 }
                 Ok(_) if self.line.trim_ascii().is_empty() => {}
-                Ok(_) => return parse(self.line.trim_ascii_end()).map(Some),
+                Ok(_) => return parse(self.line.trim_ascii_end(), self.value_bytes_max).map(Some),
             }
         }
     }
@@ -66,16 +66,16 @@ impl<R: BufRead> Iterator for Lines<R> {
     }
 }
 
-fn parse(line: &[u8]) -> Result<(String, Value), String> {
+fn parse(line: &[u8], value_bytes_max: usize) -> Result<(String, Value), String> {
     let Pair { key, .. } = serde_json::from_slice(line)
         .map_err(|error| format!(r#"it is not {{"key": …, "value": …}}: {}"#, cause(&error)))?;
     let value = member_text(line, "value").ok_or("it is not an object")?;
     if key.len() > KEY_BYTES_MAX {
         return Err(format!("the key has {} bytes, over the limit of {KEY_BYTES_MAX}", key.len()));
     }
-    if value.len() > VALUE_BYTES_MAX {
+    if value.len() > value_bytes_max {
         let bytes = value.len();
-        return Err(format!("the value has {bytes} bytes, over the limit of {VALUE_BYTES_MAX}"));
+        return Err(format!("the value has {bytes} bytes, over the limit of {value_bytes_max}"));
     }
     // It has only been skimmed, which lets through numbers and nesting that nothing can hold.
     check_json(value).map_err(|error| format!("the value cannot be stored: {}", cause(&error)))?;
@@ -106,7 +106,7 @@ mod tests {
     #[test]
     fn a_value_keeps_its_spelling_wherever_it_stands() {
         let line = br#" { "x": {"value": 1}, "v\u0061lue" : 1.50 , "key": "value" }"#;
-        assert_eq!(parse(line), Ok(("value".into(), "1.50".into())));
+        assert_eq!(parse(line, VALUE_BYTES_MAX), Ok(("value".into(), "1.50".into())));
     }
 
     #[test]
@@ -122,7 +122,7 @@ mod tests {
             (pair("a", "0.12345678901234567891"), "0.12345678901234567891"),
             (pair(&"k".repeat(KEY_BYTES_MAX + 1), "1"), "the key has 513 bytes"),
             (pair("a", &text(VALUE_BYTES_MAX)), "the value has 65538 bytes"),
-            (pair("a", &text(LINE_BYTES_MAX)), "longer than"),
+            (pair("a", &text(2 * VALUE_BYTES_MAX)), "longer than"),
         ];
         for (line, fault) in cases {
             let input = format!("{}\n\n{line}\n", pair("good", "1"));

@@ -17,7 +17,9 @@ use futures::future::try_join_all;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use leaseflow_client::{Client, Value};
 use leaseflow_protocol::Key;
-use leaseflow_protocol::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX};
+use leaseflow_protocol::limits::{
+    IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, VALUE_BYTES_CEILING, VALUE_BYTES_MAX,
+};
 use tokio::sync::{mpsc, oneshot};
 
 use self::lines::{BadLine, Lines};
@@ -35,6 +37,10 @@ pub(crate) struct Args {
     /// How many batches to have in flight. [default: 8 for each URL]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=PARTITIONS_MAX as i64))]
     parallel: Option<u16>,
+    /// The largest value to accept, for workflows that have raised their own limit.
+    #[arg(long, value_name = "BYTES", default_value_t = VALUE_BYTES_MAX as u32)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=VALUE_BYTES_CEILING as i64))]
+    value_bytes: u32,
     #[command(flatten)]
     remote: Remote,
 }
@@ -50,8 +56,10 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let (partitions, queues): (Vec<_>, Vec<_>) =
         (0..partition_count.min(PARTITIONS_MAX)).map(|_| Partition::new()).unzip();
     let (dealt_sender, dealt) = oneshot::channel();
+    let mut lines = Lines::new(input);
+    lines.value_bytes_max = args.value_bytes as usize;
     // Not joined: after a failure it may be waiting on a terminal for ever.
-    thread::spawn(move || dealt_sender.send(deal(Lines::new(input), partitions)));
+    thread::spawn(move || dealt_sender.send(deal(lines, partitions)));
     let imported = Cell::new(0);
     let report = |keys: u64| {
         imported.update(|imported| imported + keys);

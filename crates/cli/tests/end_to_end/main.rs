@@ -7,6 +7,7 @@ mod backup;
 mod bad_input;
 mod bench;
 mod commands;
+mod definitions;
 mod dev;
 mod failures;
 mod harness;

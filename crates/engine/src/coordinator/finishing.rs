@@ -66,9 +66,18 @@ impl Coordinator {
     /// The job is gone if its time ran out.
     pub(super) fn answer_committed(&mut self, id: JobId) {
         let Some(mut job) = self.remove(id) else { return };
-        let Phase::Committing(answer) = mem::replace(&mut job.phase, Phase::Queued) else {
+        let Phase::Committing(mut answer) = mem::replace(&mut job.phase, Phase::Queued) else {
             unreachable!("a job that waits for the journal has run");
         };
+        // Another copy may be at a worker whose older code takes these arguments.
+        if let Answer::Refused(Problem { code: Code::InvalidArguments | Code::TooLarge, message }) =
+            &answer
+            && job.task.submission.operation.id().is_some()
+            && self.cx.view.is_deploying()
+        {
+            let message = format!("{message}; but a deploy is under way, so ask again");
+            answer = Answer::Unknown(Problem::new(Code::Unavailable, message));
+        }
         self.reply(job.origin, job.qualify(answer));
     }
 

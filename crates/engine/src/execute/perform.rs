@@ -144,6 +144,7 @@ fn outcome_of(
     Ok(match ending {
         Ending::Finished(outcome) => Ok(outcome),
         Ending::Stopped => Ok(aborted(LIMIT_EXCEEDED, transaction.passed_limit().ok_or(Stop)?)),
+        Ending::Refused(problem) => Err(problem),
         Ending::UnknownWorkflow => {
             let message = format!("no workflow named {workflow:?} is deployed");
             Err(Problem::new(Code::UnknownWorkflow, message))

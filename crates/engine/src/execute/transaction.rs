@@ -57,6 +57,9 @@ pub(crate) struct Transaction<'a> {
     sequence_hint: Option<&'a SequenceHint>,
     /// The place of the counter that the run stopped at, with no part of it gathered.
     ungathered_counter: Option<usize>,
+    keys_max: usize,
+    key_bytes_max: usize,
+    value_bytes_max: usize,
     passed_limit: Option<String>,
 }
 
@@ -79,6 +82,9 @@ impl<'a> Transaction<'a> {
             guesses_left: 0,
             sequence_hint: None,
             ungathered_counter: None,
+            keys_max: WORKFLOW_KEYS_MAX,
+            key_bytes_max: KEY_BYTES_MAX,
+            value_bytes_max: VALUE_BYTES_MAX,
             passed_limit: None,
         };
         transaction.index_new_keys();
@@ -319,12 +325,12 @@ impl<'a> Transaction<'a> {
     }
 
     fn check_key(&mut self, key: &str) -> Result<(), Stop> {
-        self.check("bytes in a key", key.len(), KEY_BYTES_MAX)?;
+        self.check("bytes in a key", key.len(), self.key_bytes_max)?;
         let hash = xxh3_64(key.as_bytes());
         if !self.named.contains(&hash) {
             self.named.push(hash);
         }
-        self.check("keys in a workflow", self.named.len(), WORKFLOW_KEYS_MAX)
+        self.check("keys in a workflow", self.named.len(), self.keys_max)
     }
 }
 
@@ -345,9 +351,13 @@ impl workflow::Transaction for Transaction<'_> {
     fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
         self.check_key(key)?;
         let bytes = value.as_ref().map_or(0, |value| value.len());
-        self.check("bytes in a value", bytes, VALUE_BYTES_MAX)?;
+        self.check("bytes in a value", bytes, self.value_bytes_max)?;
         self.replace(key, value);
         Ok(())
+    }
+
+    fn set_limits(&mut self, keys: usize, key_bytes: usize, value_bytes: usize) {
+        (self.keys_max, self.key_bytes_max, self.value_bytes_max) = (keys, key_bytes, value_bytes);
     }
 
     fn add(&mut self, key: &str, amount: u64) -> Result<Result<(), NotACounter>, Stop> {

@@ -1,4 +1,4 @@
-//! A request that is refused for want of its workflow never commits, whatever is deployed next.
+//! A request that is refused for its workflow or its arguments never commits, whatever is deployed next.
 
 use leaseflow_protocol::request::Answer;
 
@@ -24,4 +24,19 @@ fn a_request_is_not_refused_while_a_forwarded_copy_of_it_may_yet_commit() {
     world.release(A, Kind::Forward);
     assert_eq!(world.run(A, "read", &["hot"]), [21], "the second copy ran on the new code");
     assert!(matches!(world.answer(repeated), Some(Answer::Unknown(_))));
+}
+
+#[test]
+fn arguments_are_not_refused_while_older_code_may_take_another_copy() {
+    let mut world = World::new();
+    let is_refused = |world: &mut World, id| {
+        let ticket = world.submit(A, "picky", &[], id);
+        world.settle();
+        matches!(world.answer(ticket).unwrap(), Answer::Refused(_))
+    };
+    world.deploy(None);
+    world.deploy(Some(B));
+    assert!(!is_refused(&mut world, Some("id")) && is_refused(&mut world, None));
+    world.deploy(None);
+    assert!(is_refused(&mut world, Some("id")));
 }

@@ -1,7 +1,7 @@
 //! The workflows that scripts run. Each takes a list of keys, whose values are counts.
 
 use leaseflow_protocol::limits::VALUE_BYTES_MAX;
-use leaseflow_protocol::request::Outcome;
+use leaseflow_protocol::request::{Code, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
 
 pub(super) struct Workflows {
@@ -18,6 +18,7 @@ impl Runner for Workflows {
         let keys: Vec<String> = serde_json::from_slice(invocation.arguments).unwrap();
         let counts: Result<Vec<u64>, Stop> = match invocation.workflow {
             _ if !self.are_deployed => return Ending::UnknownWorkflow,
+            "picky" => return Ending::Refused(Problem::new(Code::InvalidArguments, "no")),
             "add" => keys.iter().map(|key| add(transaction, key)).collect(),
             "add_existing_undeclared" => add_existing(transaction, &keys),
             "chase" => chase(transaction, &keys[0]).map(|link| vec![link]),

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
-use leaseflow_protocol::store::{JournalRequest, Layout, RecordRequest, Reply, Request};
+use leaseflow_protocol::store::{
+    JournalRequest, Layout, MetaRequest, RecordRequest, Reply, Request,
+};
 use leaseflow_protocol::{Id, Key, Record, Tenure};
 
 use super::packet::{Body, Kind, Packet, message_kind, request_kind};
@@ -188,6 +190,19 @@ impl World {
 
     pub(super) fn abandon(&mut self, worker: usize, ticket: Ticket) {
         self.engines[worker].handle_abandoned(self.now_ms, ticket);
+    }
+
+    /// Deploys, and has all but `laggard` load the code.
+    pub(super) fn deploy(&mut self, laggard: Option<usize>) {
+        let deploy = MetaRequest::Deploy {
+            code: "code".into(),
+            nonce: self.now_ms,
+            note: Default::default(),
+        };
+        let Reply::Deployed(id) = self.ask(Request::Meta(deploy)) else { unreachable!() };
+        let loaders = self.engines.iter_mut().enumerate().filter(|(it, _)| Some(*it) != laggard);
+        loaders.for_each(|(_, engine)| engine.handle_deployed(id));
+        self.wait(1000);
     }
 
     pub(super) fn leave(&mut self, worker: usize) {

@@ -20,7 +20,9 @@ use leaseflow_protocol::limits::DEPLOYMENT_BYTES_MAX;
 use self::resolve::Resolver;
 use self::transpile::Format;
 use self::usage::Usage;
-use crate::bundle::{BUILT_IN_MODULE, Bundle, DecodeError, Module};
+use crate::bundle::{BUILT_IN_MODULE, Bundle, DecodeError, Module, PACKAGES};
+
+const ARGUMENTS_PER_CALL_MAX: usize = 1000;
 
 /// Why a module does not compile.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -101,7 +103,7 @@ fn compile_file(
     }
     let text = String::from_utf8(text).map_err(io::Error::other)?;
     let text = text.trim_start_matches('\u{feff}');
-    let transpile::Output { code, origins, format, usage } = transpile::transpile(file, text)?;
+    let transpile::Output { mut code, origins, format, usage } = transpile::transpile(file, text)?;
 
     let mut imports = BTreeMap::new();
     for (specifier, offset) in &usage.specifiers {
@@ -119,7 +121,14 @@ fn compile_file(
             sources.push(imported);
         }
     }
-    let module = Module { name: name(file, &sources[0]), code, imports, origins };
+    let name = name(file, &sources[0]);
+    if !name.contains(PACKAGES) {
+        // So that the sandbox can warm any that are schemas.
+        for constants in usage.constants.chunks(ARGUMENTS_PER_CALL_MAX) {
+            code += &format!(";globalThis.__warm?.({});", constants.join(","));
+        }
+    }
+    let module = Module { name, code, imports, origins };
     Ok(Unit { module, format, usage })
 }
 

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::ast::ast::{
-    Argument, CallExpression, ExportAllDeclaration, ExportFromDeclaration, Expression,
-    ImportDeclaration, ImportDeclarationSpecifier, Program, StaticMemberExpression, StringLiteral,
+    Argument, CallExpression, Declaration, ExportAllDeclaration, ExportFromDeclaration, Expression,
+    ImportDeclaration, ImportDeclarationSpecifier, Program, Statement, StaticMemberExpression,
+    StringLiteral,
 };
 use oxc::ast_visit::{Visit, walk};
 
@@ -19,6 +20,8 @@ pub(super) struct Usage {
     pub wanted: BTreeMap<String, BTreeSet<String>>,
     /// The properties of `exports` that it names, if it is CommonJS.
     pub exported: BTreeSet<String>,
+    /// Its top-level constants that are made by a call, as a schema is.
+    pub constants: Vec<String>,
     is_commonjs: bool,
     /// From the `name` of each `import * as name` to its specifier.
     namespaces: BTreeMap<String, String>,
@@ -28,6 +31,7 @@ impl Usage {
     pub(super) fn of(program: &Program<'_>, is_commonjs: bool) -> Self {
         let mut usage = Self { is_commonjs, ..Self::default() };
         usage.visit_program(program);
+        usage.constants = program.body.iter().flat_map(constants).collect();
         usage
     }
 
@@ -40,6 +44,17 @@ impl Usage {
         let is_exports = object.is_specific_id("exports");
         self.is_commonjs && (is_exports || object.is_specific_member_access("module", "exports"))
     }
+}
+
+fn constants(statement: &Statement<'_>) -> Vec<String> {
+    let declaration = match statement {
+        Statement::ExportDeclaration(export) => Some(&export.declaration),
+        other => other.as_declaration(),
+    };
+    let Some(Declaration::VariableDeclaration(variables)) = declaration else { return Vec::new() };
+    let made = variables.declarations.iter();
+    let made = made.filter(|it| matches!(it.init, Some(Expression::CallExpression(_))));
+    made.filter_map(|it| Some(it.id.get_identifier_name()?.to_string())).collect()
 }
 
 impl<'a> Visit<'a> for Usage {

@@ -76,9 +76,9 @@ impl Heap {
     }
 
     /// For the guest's use, once after `allow_input`.
-    pub(super) fn allow_call(&self) {
+    pub(super) fn allow_call(&self, bytes: usize) {
         // SAFETY: as in `allow_input`.
-        unsafe { (*self.allocator()).allow(self.call_bytes) };
+        unsafe { (*self.allocator()).allow(bytes.min(self.call_bytes)) };
     }
 
     fn top(&self) -> usize {

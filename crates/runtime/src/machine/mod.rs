@@ -32,7 +32,7 @@ pub(crate) use self::allocator::Allocator;
 use self::heap::Heap;
 use self::mapping::Access;
 pub(crate) use self::stack::Stack;
-use crate::limits::{Limit, Limits};
+use crate::limits::{Limit, Limits, MEMORY_BYTES_CEILING};
 
 /// The densest 1 MiB of JSON takes a few hundred milliseconds to parse.
 const INPUT_CPU_MS_MAX: u32 = 2000;
@@ -51,7 +51,10 @@ impl Machine {
     pub(crate) fn new(limits: &Limits) -> io::Result<Self> {
         signals::prepare_thread()?;
         Ok(Self {
-            heap: Heap::new(limits.load_memory_bytes, limits.memory_bytes)?,
+            heap: Heap::new(
+                limits.load_memory_bytes,
+                limits.memory_bytes.max(MEMORY_BYTES_CEILING),
+            )?,
             stack: Stack::new(limits.stack_bytes)?,
         })
     }
@@ -126,13 +129,14 @@ pub(crate) fn allow_tick() {
     Running::with(|running| running.ticks_left.fetch_update(Relaxed, Relaxed, add));
 }
 
-/// Does a call's first `work` without counting the time and memory that it takes.
-pub(crate) fn take_input<T>(work: impl FnOnce() -> T) -> T {
+/// Does a call's first `work` without counting the time and memory that it takes. The
+/// rest of the call may use `memory_bytes`.
+pub(crate) fn take_input<T>(memory_bytes: usize, work: impl FnOnce() -> T) -> T {
     let unmetered = |running: &Running<'_>| {
         let ticks = running.set_ticks(INPUT_CPU_MS_MAX / signals::TICK_MS);
         running.machine.heap.allow_input();
         let input = work();
-        running.machine.heap.allow_call();
+        running.machine.heap.allow_call(memory_bytes);
         running.set_ticks(ticks);
         input
     };

@@ -37,6 +37,8 @@ pub(super) enum Failure {
     Stopped,
     /// It called `abort`, with `code` and `message`.
     Aborted,
+    /// Its schema found the fault in `message`, from the arguments alone.
+    Refused,
     /// It threw `message` from `stack`.
     Threw,
     /// It did what workflows cannot do.
@@ -85,6 +87,7 @@ pub(super) struct Program {
 
 pub(super) struct Call<'a> {
     pub bundle: &'a Bundle,
+    pub limits: &'a Limits,
     /// There is none while the bundle loads.
     pub program: Option<&'a Program>,
     /// There is one only while `run` is running.
@@ -109,6 +112,8 @@ pub(super) struct Progress {
     /// The value that is being read, which would leak if the guest's stack owned it.
     pub value_read: RefCell<Value>,
     pub lines_logged: Cell<u32>,
+    /// Whether it has read the clock or drawn a random number, as another copy might not.
+    pub is_impure: Cell<bool>,
     blocks_converted: Cell<usize>,
     random_draws: Cell<u64>,
 }
@@ -200,8 +205,14 @@ impl Call<'_> {
         Ok(())
     }
 
+    pub(super) fn now(&self) -> f64 {
+        self.progress.is_impure.set(true);
+        self.now_unix_ms as f64
+    }
+
     /// The next number from 0 up to 1 that the seed gives.
     pub(super) fn random(&self) -> f64 {
+        self.progress.is_impure.set(true);
         let draw = self.progress.random_draws.replace(self.progress.random_draws.get() + 1);
         let input = [self.seed.to_le_bytes(), draw.to_le_bytes()];
         let bits = xxh3_64_with_seed(input.as_flattened(), 0) >> (64 - f64::MANTISSA_DIGITS);
@@ -236,7 +247,6 @@ impl Report {
         let what = match (self.passed, self.failure) {
             (Some(limit), _) => limits.explain(limit),
             (None, Some(Failure::Misused(how))) => how.to_owned(),
-            (None, Some(Failure::Aborted)) => "abort was called outside a workflow".to_owned(),
             (None, Some(_)) => lossy(&buffers.message),
             (None, None) => return None,
         };

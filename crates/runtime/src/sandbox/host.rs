@@ -28,7 +28,7 @@ const AMOUNT_MAX: f64 = ((1_u64 << f64::MANTISSA_DIGITS) - 1) as f64;
 type Arguments<'a> = [&'a Handle; 2];
 type Function = fn(&Call<'_>, Context, Arguments<'_>) -> Result<Handle, Thrown>;
 
-const FUNCTIONS: [(&CStr, Function); 15] = [
+const FUNCTIONS: [(&CStr, Function); 16] = [
     (c"get", get),
     (c"put", put),
     (c"delete", delete),
@@ -39,7 +39,8 @@ const FUNCTIONS: [(&CStr, Function); 15] = [
     (c"id", id),
     (c"step", step),
     (c"abort", abort),
-    (c"now", |call, context, _| Ok(context.number(call.now_unix_ms as f64))),
+    (c"refuse", refuse),
+    (c"now", |call, context, _| Ok(context.number(call.now()))),
     (c"random", |call, context, _| Ok(context.number(call.random()))),
     (c"isLogging", |call, context, _| Ok(context.number(u8::from(is_logging(call)).into()))),
     (c"log", log),
@@ -271,6 +272,9 @@ fn step(call: &Call<'_>, context: Context, [name, body]: Arguments<'_>) -> Resul
 }
 
 fn abort(call: &Call<'_>, context: Context, parts: Arguments<'_>) -> Result<Handle, Thrown> {
+    let Some(program) = call.program else {
+        return Err(context.throw_type_error(c"abort was called outside a workflow"));
+    };
     // An exception from here could be caught, and would hide the abort.
     let [code, message] = parts.map(|part| match part.kind() {
         Kind::Undefined => None,
@@ -282,12 +286,11 @@ fn abort(call: &Call<'_>, context: Context, parts: Arguments<'_>) -> Result<Hand
             "abort needs a code, as a string: abort(\"no_funds\", \"a message\")",
         ))
     };
-    let message = match call.program {
-        Some(program) if message.as_ref().is_some_and(says_nothing) => {
-            let shown = program.show.call(&context.undefined(), [parts[1]]);
-            shown.and_then(|shown| shown.text()).ok()
-        }
-        _ => message,
+    let message = if message.as_ref().is_some_and(says_nothing) {
+        let shown = program.show.call(&context.undefined(), [parts[1]]);
+        shown.and_then(|shown| shown.text()).ok()
+    } else {
+        message
     };
     let mut buffers = call.buffers.borrow_mut();
     code.append_to(&mut buffers.code, NAME_BYTES_MAX);
@@ -295,6 +298,14 @@ fn abort(call: &Call<'_>, context: Context, parts: Arguments<'_>) -> Result<Hand
         message.append_to(&mut buffers.message, MESSAGE_BYTES_MAX);
     }
     call.fail(Failure::Aborted)
+}
+
+/// A refusal leaves the id free, so it must hold for every copy of the request. If the schema may
+/// say otherwise to the next, this is an abort, which settles the id for them all.
+fn refuse(call: &Call<'_>, _: Context, [message, _]: Arguments<'_>) -> Result<Handle, Thrown> {
+    message.text()?.append_to(&mut call.buffers.borrow_mut().message, MESSAGE_BYTES_MAX);
+    call.buffers.borrow_mut().code.extend_from_slice(b"invalid_arguments");
+    call.fail(if call.progress.is_impure.get() { Failure::Aborted } else { Failure::Refused })
 }
 
 fn is_logging(call: &Call<'_>) -> bool {

@@ -14,10 +14,11 @@ use super::call::{Call, Failure, MESSAGE_BYTES_MAX, Program};
 use super::host;
 use super::quickjs::{Context, Handle, Kind, Permanent, Thrown, quickjs};
 use crate::bundle::{BUILT_IN_MODULE, Module};
-use crate::limits::Limit;
+use crate::limits::{Limit, Limits};
 use crate::machine::Allocator;
 
-const PRELUDE: &str = concat!(include_str!("prelude.js"), include_str!("date.js"));
+const PRELUDE: &str =
+    concat!(include_str!("prelude.js"), include_str!("schemas.js"), include_str!("date.js"));
 
 const WORKFLOWS_MAX: u32 = 10_000;
 
@@ -29,6 +30,7 @@ pub(super) struct Workflow {
     pub definition: Permanent,
     pub keys: Permanent,
     pub run: Permanent,
+    pub limits: Limits,
 }
 
 impl Workflow {
@@ -59,7 +61,9 @@ pub(super) fn load(
     let entry = &call.bundle.modules[0];
     let listed = evaluate(call, context, &entry.name, &entry.code)
         .and_then(|exports| list_workflows.call(&context.undefined(), [&exports]))
-        .and_then(|list| register(call, &list, workflows));
+        .and_then(|list| register(call, &list, workflows))
+        // Warming a schema may leave promise callbacks, which every call would otherwise run.
+        .and_then(|()| context.run_jobs());
     if let Err(thrown) = listed {
         call.fail_with(context, &program.describe_error, thrown);
     }
@@ -117,10 +121,18 @@ fn register(call: &Call<'_>, list: &Handle, workflows: &RefCell<Workflows>) -> R
     for index in 0..count {
         let row = list.item(index)?;
         let field = |index| row.item(index).map(Permanent::new);
-        let workflow = Workflow { definition: field(1)?, keys: field(2)?, run: field(3)? };
+        let (definition, keys, run) = (field(1)?, field(2)?, field(3)?);
+        call.copy_text(&row.item(4)?, MESSAGE_BYTES_MAX, Limit::Memory)?;
+        let changed = call.limits.with(&call.buffers.borrow().text);
+        let limits = changed.map_err(|fault| call.buffers.borrow_mut().message = fault.into());
         call.copy_text(&row.item(0)?, MESSAGE_BYTES_MAX, Limit::Memory)?;
-        let name = String::from_utf8_lossy(&call.buffers.borrow().text).into_owned();
-        workflows.borrow_mut().insert(name, workflow);
+        let buffers = &mut **call.buffers.borrow_mut();
+        let Ok(limits) = limits else {
+            buffers.message = [b"the limits of ", &*buffers.text, b": ", &buffers.message].concat();
+            call.fail(Failure::Threw)
+        };
+        let name = String::from_utf8_lossy(&buffers.text).into_owned();
+        workflows.borrow_mut().insert(name, Workflow { definition, keys, run, limits });
     }
     Ok(())
 }

@@ -16,7 +16,7 @@ use std::mem::ManuallyDrop;
 use std::{io, str};
 
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, WORKFLOW_KEYS_MAX};
-use leaseflow_protocol::request::Outcome;
+use leaseflow_protocol::request::{Code, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
 
 use self::call::{Buffers, Call, Failure, Program, Progress, Report, lossy};
@@ -52,11 +52,15 @@ pub enum LoadError {
 /// A thread that has called a workflow leaves signals, such as `SIGTERM`, to other threads.
 /// It needs no larger stack than usual, since user code runs on one of its own.
 pub struct Sandbox {
+    workflows: Workflows,
+    guest: Guest,
+}
+
+/// What the calls of all its workflows share.
+struct Guest {
     machine: Machine,
     program: Program,
-    workflows: Workflows,
     bundle: Bundle,
-    limits: Limits,
     console: Option<Console>,
     buffers: Buffers,
 }
@@ -83,6 +87,7 @@ impl Sandbox {
         // Every worker must load the same state, so the time and the seed are fixed.
         let call = Call {
             bundle,
+            limits: &limits,
             program: None,
             transaction: RefCell::new(None),
             console: RefCell::new(console.as_mut()),
@@ -105,7 +110,10 @@ impl Sandbox {
         if workflows.is_empty() {
             return Err(LoadError::NoWorkflows);
         }
-        Ok(Self { machine, program, workflows, bundle: bundle.clone(), limits, console, buffers })
+        Ok(Self {
+            workflows,
+            guest: Guest { machine, program, bundle: bundle.clone(), console, buffers },
+        })
     }
 
     /// The names of the exported workflows, in order.
@@ -117,24 +125,29 @@ impl Sandbox {
 
     /// Where the last run threw, if it did: each frame as `function (file:line)`, innermost first.
     pub fn stack(&self) -> Vec<String> {
-        let stack = lossy(&self.buffers.stack);
-        self.bundle
+        let stack = lossy(&self.guest.buffers.stack);
+        self.guest
+            .bundle
             .frames(&stack)
             .map(|(function, place)| format!("{function} ({place})"))
             .collect()
     }
+}
 
-    /// Runs `body` as a guest, with the workflow's arguments. Gives nothing for an unknown name.
+impl Guest {
+    /// Runs `body` with the workflow's arguments.
     fn call(
         &mut self,
+        workflow: &Workflow,
         invocation: Invocation<'_>,
         transaction: Option<&mut dyn Transaction>,
         body: fn(&Call<'_>, &Program, &Workflow, &Handle) -> Result<(), Thrown>,
-    ) -> Option<Report> {
-        let (program, workflow) = (&self.program, self.workflows.get(invocation.workflow)?);
+    ) -> Report {
+        let program = &self.program;
         self.buffers.clear();
         let call = Call {
             bundle: &self.bundle,
+            limits: &workflow.limits,
             program: Some(program),
             transaction: RefCell::new(transaction.map(|shortened| shortened as _)),
             console: RefCell::new(self.console.as_mut()),
@@ -143,9 +156,11 @@ impl Sandbox {
             seed: invocation.seed,
             progress: Progress::default(),
         };
-        let passed = self.machine.call(self.limits.cpu_ms, || {
+        let passed = self.machine.call(workflow.limits.cpu_ms, || {
             call.attach(program.context);
-            let arguments = take_input(|| json::read(&call, program.context, invocation.arguments));
+            let arguments = take_input(workflow.limits.memory_bytes, || {
+                json::read(&call, program.context, invocation.arguments)
+            });
             call.allow_for(invocation.arguments.len());
             // The rollback frees them, and much faster.
             let arguments =
@@ -156,35 +171,51 @@ impl Sandbox {
                 call.fail_with(program.context, &program.describe_error, thrown);
             }
         });
-        Some(call.finish(passed))
+        call.finish(passed)
     }
 }
 
 impl Runner for Sandbox {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
-        if !self.workflows.get(invocation.workflow).is_some_and(Workflow::declares_keys) {
-            return Vec::new();
-        }
-        match self.call(invocation, None, declare_keys) {
-            Some(Report { passed: None, failure: None, .. }) => {
-                std::mem::take(&mut self.buffers.keys)
+        let workflow = self.workflows.get(invocation.workflow);
+        let Some(workflow) = workflow.filter(|it| it.declares_keys()) else { return Vec::new() };
+        match self.guest.call(workflow, invocation, None, declare_keys) {
+            Report { passed: None, failure: None, .. } => {
+                self.guest.buffers.keys.truncate(workflow.limits.keys);
+                std::mem::take(&mut self.guest.buffers.keys)
             }
             _ => Vec::new(),
         }
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
-        let Some(report) = self.call(invocation, Some(transaction), run_workflow) else {
+        let Some(workflow) = self.workflows.get(invocation.workflow) else {
             return Ending::UnknownWorkflow;
         };
-        let buffers = &self.buffers;
+        let (limits, bytes) = (&workflow.limits, invocation.arguments.len());
+        if bytes > limits.arguments_bytes {
+            let message = format!(
+                "the arguments: {bytes} bytes is over the limit of {}",
+                limits.arguments_bytes
+            );
+            return Ending::Refused(Problem::new(Code::TooLarge, message));
+        }
+        transaction.set_limits(limits.keys, limits.key_bytes, limits.value_bytes);
+        let report = self.guest.call(workflow, invocation, Some(transaction), run_workflow);
+        let Guest { buffers, bundle, .. } = &self.guest;
         let aborted = |code: &str, message| Outcome::Aborted { code: code.to_owned(), message };
         Ending::Finished(match (report.failure, report.passed) {
             (Some(Failure::Stopped), _) => return Ending::Stopped,
+            (Some(Failure::Refused), None) => {
+                return Ending::Refused(Problem::new(
+                    Code::InvalidArguments,
+                    lossy(&buffers.message),
+                ));
+            }
             (Some(Failure::Aborted), None) => {
                 aborted(&lossy(&buffers.code), lossy(&buffers.message))
             }
-            (_, passed) => match report.explain(&self.limits, buffers, &self.bundle) {
+            (_, passed) => match report.explain(limits, buffers, bundle) {
                 Some(message) if passed.is_some() => aborted("limit_exceeded", message),
                 Some(message) => aborted("exception", message),
                 None => Outcome::Committed { result: buffers.json.as_slice().into() },

@@ -15,25 +15,34 @@ export function workflow(definition) {
   if (definition.keys != null && typeof definition.keys !== "function") {
     throw new TypeError("a workflow's keys must be a function: keys: (args) => [...]");
   }
+  if (definition.args !== undefined && !isSchema(definition.args)) {
+    throw new TypeError("a workflow's args must be a Standard Schema, such as z.object({ ... })");
+  }
   definitions.add(definition);
   return definition;
 }
 
 export const abort = host.abort;
 
-let workflowNames = [];
+const workflowsByName = new Map();
 
 host.listWorkflows = (module) => {
   const workflows = Object.entries(module).filter(([, exported]) => definitions.has(exported));
-  workflowNames = workflows.map(([name]) => name);
-  return workflows.map(([name, definition]) => [name, definition, definition.keys, definition.run]);
+  const rows = workflows.map(([name, definition]) => {
+    workflowsByName.set(name, definition);
+    const { keys, run } = definition.args ? withSchema(definition) : definition;
+    return [name, definition, keys, run, JSON.stringify(definition.limits ?? {})];
+  });
+  warmSchemas();
+  return rows;
 };
 
 const ID = /^[!-~]{1,256}$/;
 
 function schedule(name, args, options) {
   const { afterMs, atMs, id } = options ?? {};
-  if (!workflowNames.includes(name)) {
+  const target = workflowsByName.get(name);
+  if (!target) {
     throw new TypeError(`cannot schedule ${show(name)}: no workflow of that name is exported`);
   }
   if ((afterMs === undefined) === (atMs === undefined) || !Number.isFinite(afterMs ?? atMs)) {
@@ -41,6 +50,10 @@ function schedule(name, args, options) {
   }
   if (id !== undefined && !(typeof id === "string" && ID.test(id))) {
     throw new TypeError("a timer's id must be 1 to 256 visible ASCII characters");
+  }
+  if (target.args) {
+    const { fault } = validate(target.args, JSON.parse(JSON.stringify(args ?? null)));
+    if (fault) throw new TypeError(`cannot schedule ${name}: ${fault}`);
   }
   const time = Math.max(0, Math.ceil(atMs ?? host.now() + afterMs));
   return host.schedule(`${time} ${id ?? ""} ${name}`, args ?? null);
@@ -86,8 +99,6 @@ Error.prepareStackTrace = (error, frames) => {
   return latestStack;
 };
 delete Error.prepareStackTrace;
-// Enough to reach the user's own code from deep inside a package.
-Error.stackTraceLimit = 32;
 
 host.describeError = (error) => {
   const stack = error instanceof Error ? error.stack : latestStack;

@@ -6,6 +6,7 @@ mod isolation;
 mod limits;
 mod packages;
 mod patterns;
+mod schemas;
 mod support;
 mod values;
 mod workflows;

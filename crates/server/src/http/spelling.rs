@@ -35,7 +35,7 @@ impl IntoResponse for Failure {
 
 fn refused_status(code: Code) -> StatusCode {
     match code {
-        Code::BadRequest => StatusCode::BAD_REQUEST,
+        Code::BadRequest | Code::InvalidArguments => StatusCode::BAD_REQUEST,
         Code::Unauthenticated => StatusCode::UNAUTHORIZED,
         Code::Forbidden => StatusCode::FORBIDDEN,
         Code::IdReused => StatusCode::UNPROCESSABLE_ENTITY,

@@ -6,7 +6,6 @@
 
 use std::{iter, str};
 
-use leaseflow_protocol::limits::{RESULT_BYTES_MAX, VALUE_BYTES_MAX};
 use leaseflow_protocol::number::{EXACT_INTEGER_MAX, is_inexact_integer};
 
 use super::plain_prefix;
@@ -33,8 +32,8 @@ pub(in crate::sandbox) fn write(
     let program =
         call.program.unwrap_or_else(|| call.fail(Failure::Misused("tx was used on load")));
     let (bytes_max, limit) = match purpose {
-        Purpose::Value => (VALUE_BYTES_MAX, Limit::ValueSize),
-        Purpose::Result => (RESULT_BYTES_MAX, Limit::ResultSize),
+        Purpose::Value => (call.limits.value_bytes, Limit::ValueSize),
+        Purpose::Result => (call.limits.result_bytes, Limit::ResultSize),
     };
     let writer = Writer { call, program, bytes_max, limit };
     match (purpose, value.kind()) {
