@@ -109,6 +109,7 @@ def test_keys_are_listed_in_order_over_several_pages(client):
     for start in range(0, len(expected), 60):
         client.run("increment", {"keys": expected[start : start + 60]})
     assert list(client.keys("l+ &")) == expected
+    assert list(client.entries("l+ &", reverse=True)) == [(key, 1) for key in reversed(expected)]
 
 
 def test_a_wrong_address_fails_without_waiting_for_the_deadline(cluster, connect):

@@ -111,6 +111,9 @@ test("keys are listed in order, over several pages", async () => {
   const listed = [];
   for await (const key of client.keys("l+ &")) listed.push(key);
   assert.deepEqual(listed, expected);
+  const entries = [];
+  for await (const entry of client.entries("l+ &", { reverse: true })) entries.push(entry);
+  assert.deepEqual(entries, expected.map((key) => [key, 1]).reverse());
 });
 
 test(

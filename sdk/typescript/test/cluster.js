@@ -1,10 +1,12 @@
 // A real cluster for one test file. The files run one at a time, so ports found free stay so.
 
-import { execFile } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
@@ -73,4 +75,31 @@ export async function startCluster({ isSecured = false } = {}) {
       await rm(dir, { recursive: true });
     },
   };
+}
+
+/** `leaseflow dev`, once it serves `file`. @param {string} file */
+export async function startDev(file) {
+  const dir = await mkdtemp(join(tmpdir(), "leaseflow-"));
+  const flags = ["--dir", join(dir, "dev"), "--listen", "127.0.0.1:0"];
+  const dev = spawn(PROGRAM, ["dev", file, ...flags], { stdio: ["ignore", "pipe", "inherit"] });
+  const ended = once(dev, "exit");
+  const patience = setTimeout(() => dev.kill(), PATIENCE_MS);
+  let url = "";
+  for await (const line of createInterface(dev.stdout)) {
+    url ||= line.match(/http:[^,]+/)?.[0] ?? "";
+    if (!line.startsWith("deployment")) continue;
+    clearTimeout(patience);
+    return {
+      dir,
+      url,
+      /** @param {string[]} args */
+      operate: (...args) => leaseflow(...args, "--url", url),
+      async stop() {
+        dev.kill();
+        await ended;
+        await rm(dir, { recursive: true });
+      },
+    };
+  }
+  throw new Error(`leaseflow dev did not serve ${file}`);
 }
