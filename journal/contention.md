@@ -161,7 +161,24 @@ Each figure is the geometric mean of three seeds, over 4 s from a cold start. Th
 | A warehouse for each worker, 15% of orders using two | 32 | 3.6 | 65 | 76 | 0.3 | 0.4 |
 | Rides, with or without a hot promo | 40, 8 | 1.2 | 6, 3 | 6, 3 | | |
 
-We expected to replace escalation too, and tried that on top. These are p99s in ms, from two or three seeds:
+**That was only half of it.** `verify`'s mix stayed slow, so we printed every handoff. One counter was still on tour, for seconds, and *no
+request ever queued for it*. A holder gave it to the first request that came. The others came a moment later, and their redirects left with the grant, so at
+the next holder all but the first were again a moment too late. Now the requests that come while a handoff is being made durable
+[go with its grant](../crates/engine/src/leases/hand_off.rs). To miss a key twice, a request must take longer than an append, which is what bounds a chase.
+
+A third tour showed in a workload that we had not tried: a key that all workers read turns to being written, as when a sale opens. It counted as
+read-mostly, and so as cold, until enough writes had been made one for each append. Two writers in its queue now end that.
+
+| p99, ms | Workers | Append, ms | Waiting counts | And requests ride | Or: a twice redirected request counts as a queue |
+|---|---|---|---|---|---|
+| `verify`'s mix | 300 | 24 | 1,131 | 391 | 492 |
+| The same | 300 | 12 | 474 | 159 | 152 |
+| Eight keys of 64 | 300 | 12 | 626 | 134 | 175 |
+| Transfers among 2,000 lukewarm keys | 100 | 3.6 | 19 | 19 | 26 |
+
+The sale's p99 fell from 2,356 ms to 78 on 300 workers, and from 27 to 3 on 16. Ending a chase once no job wants the key changed nothing that we could measure.
+
+Between those two steps we expected to replace escalation too, and tried that on top. These are p99s in ms, from two or three seeds:
 
 | | `verify`'s mix, 24 ms | Eight of 64 | Warehouses |
 |---|---|---|---|
@@ -173,7 +190,7 @@ We expected to replace escalation too, and tried that on top. These are p99s in 
 | Escalation after six detours, not four | 1,398 | 1,053 | 219 |
 
 Weights that spread like labels gather one clique fastest. But loans that thrash are ended only by escalation, so that stays. The first column
-varies by a factor of two between builds that hardly differ. Nothing bounds a chain of redirects, which is short once keys stay.
+varies by a factor of two between builds that hardly differ, since the chase above was still there.
 
 ## What is left
 

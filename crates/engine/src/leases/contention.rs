@@ -45,7 +45,13 @@ impl Leases {
         let is_queued_for =
             entry.user_count() >= WAITING_JOBS_MIN || workers >= WAITING_WORKERS_MIN;
         if is_queued_for && entry.is_at_home() && entry.can_be_hot() {
-            cx.placement.record_waiters(&entry.key, workers, cx.now_ms);
+            let writers = entry.requests().iter().filter(|it| it.request.terms.exclusive).count();
+            cx.placement.record_waiters(
+                &entry.key,
+                workers,
+                writers >= WAITING_WORKERS_MIN,
+                cx.now_ms,
+            );
         }
     }
 

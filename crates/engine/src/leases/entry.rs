@@ -9,7 +9,7 @@ use leaseflow_protocol::{FencingToken, Key, Record, Space, Stamp, Tenure};
 use crate::execute::SequenceHint;
 use crate::heat::Heat;
 use crate::ids::{Attempt, JobId};
-use crate::message::LeaseRequest;
+use crate::message::{Grant, LeaseRequest};
 use crate::placement::{HotKeyTag, Role, Terms};
 use crate::queues;
 
@@ -63,6 +63,8 @@ pub(super) struct Contention {
     later_users: VecDeque<User>,
     /// Other workers' requests, oldest workflow first.
     pub requests: Vec<QueuedRequest>,
+    /// It has been handed off in answer to this request, and that is not yet durable.
+    pub grant: Option<Box<(LeaseRequest, Grant)>>,
     pub acquisition: Option<Box<Acquisition>>,
     pub revocation: Option<Revocation>,
     /// That workflows name other keys after its value, and until when to believe it.
@@ -244,7 +246,10 @@ impl Entry {
             && self.running == 0
             && !self.awaits_first_claim
             && self.contention().is_none_or(|it| {
-                it.requests.is_empty() && it.acquisition.is_none() && it.revocation.is_none()
+                it.requests.is_empty()
+                    && it.grant.is_none()
+                    && it.acquisition.is_none()
+                    && it.revocation.is_none()
             })
     }
 

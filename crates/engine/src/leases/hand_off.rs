@@ -17,6 +17,7 @@ use leaseflow_protocol::{Key, Record};
 
 use super::entry::{Entry, QueuedRequest};
 use super::table::{Leases, Stage};
+use crate::commit::Waiter;
 use crate::context::Context;
 use crate::heat::Heat;
 use crate::ids::{Priority, Slot};
@@ -184,10 +185,26 @@ impl Leases {
             self.want(cx, slot, terms);
         }
         let grant = Grant { record: self.cache[slot].record.clone(), requests, heat, usage };
-        let grant = self.reply_to(slot, request, LeaseReply::Grant(grant));
         assert!(!self.is_durable(cx, slot), "rule 3: a grant waits for its own handoff");
-        self.send_once_durable(cx, slot, request.from, grant);
+        self.cache[slot].contention_mut().grant = Some(Box::new((request, grant)));
+        cx.commit.journal.hold(Waiter::Key(slot));
         cx.commit.journal.boundary();
+    }
+
+    /// Sends the grant that waits for its handoff, once that is durable. Says whether none is left.
+    ///
+    /// The requests that came meanwhile go with it. Redirected, they would reach the next holder
+    /// just behind the key, and a crowd could chase it for ever with no holder ever seeing a queue.
+    pub(super) fn reconcile_grant(&mut self, cx: &mut Context, slot: Slot) -> bool {
+        let is_durable = self.is_durable(cx, slot);
+        let contention = self.cache[slot].contention_mut();
+        let Some(waiting) = contention.grant.take_if(|_| is_durable) else {
+            return contention.grant.is_none();
+        };
+        let (request, mut grant) = *waiting;
+        grant.requests.extend(contention.requests.drain(..).map(|queued| queued.request));
+        cx.send(request.from, self.reply_to(slot, request, LeaseReply::Grant(grant)));
+        true
     }
 
     /// Whether a key is here only because it was kept. One that is asked for sooner was wanted in

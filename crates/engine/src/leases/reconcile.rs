@@ -25,7 +25,9 @@ impl Leases {
                 self.serve_requests(cx, slot);
             }
             (true, _) => {
-                self.redirect_requests(cx, slot);
+                if self.reconcile_grant(cx, slot) {
+                    self.redirect_requests(cx, slot);
+                }
                 self.reconcile_acquisition(cx, slot);
             }
         }

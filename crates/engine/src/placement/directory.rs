@@ -120,9 +120,15 @@ impl Placement {
     }
 
     /// Notes that there is a queue for a held key, with so many other workers in it.
-    pub(crate) fn record_waiters(&mut self, key: &Key, workers: usize, now_ms: u64) {
+    pub(crate) fn record_waiters(
+        &mut self,
+        key: &Key,
+        workers: usize,
+        has_writers: bool,
+        now_ms: u64,
+    ) {
         if let Some(usage) = self.make_hot(key, now_ms) {
-            usage.record_waiters(workers);
+            usage.record_waiters(workers, has_writers);
         }
     }
 

@@ -129,8 +129,12 @@ impl Usage {
     }
 
     /// As if the holder and each of `workers` had used it once. These are not counted as uses,
-    /// since nothing shows yet whether they are reads.
-    pub(super) fn record_waiters(&mut self, workers: usize) {
+    /// since nothing shows yet whether they are reads. A key that writers queue for is no longer
+    /// read-mostly, however many read it before, or it would go round them one write at a time.
+    pub(super) fn record_waiters(&mut self, workers: usize, has_writers: bool) {
+        if has_writers {
+            self.write_cost = self.write_cost.max(self.uses);
+        }
         self.expected = self.expected.max((1.0 + workers as f32).powi(3));
     }
 

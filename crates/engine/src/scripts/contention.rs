@@ -74,3 +74,27 @@ fn a_key_that_workers_queue_for_stays_though_it_has_hardly_been_used() {
     assert_eq!(adds.map(|add| world.result(add)[0]), [2, 3, 4]);
     assert_eq!(world.count(Counter::Handoffs), 0);
 }
+
+#[test]
+fn so_does_a_key_that_was_only_read_until_writers_queued_for_it() {
+    let mut world = World::new();
+    world.place(A, "x");
+    (0..500).for_each(|_| drop(world.run(A, "read", &["x"])));
+    [B, C].into_iter().for_each(|worker| drop(world.run(worker, "read", &["x"])));
+    [B, C].into_iter().for_each(|worker| world.hold(worker, Kind::Revoke));
+    let adds = [A, B, C].map(|worker| world.start(worker, "add", &["x"]));
+    [B, C].into_iter().for_each(|worker| world.release(worker, Kind::Revoke));
+    adds.into_iter().for_each(|add| drop(world.result(add)));
+    assert_eq!(world.count(Counter::Handoffs), 0);
+}
+
+#[test]
+fn a_request_that_just_misses_a_key_goes_with_its_grant() {
+    let mut world = World::new();
+    world.place(A, "x");
+    world.hold(A, Kind::Append);
+    let adds = [B, C].map(|worker| world.start(worker, "add", &["x"]));
+    world.release(A, Kind::Append);
+    assert_eq!(adds.map(|add| world.result(add)[0]), [2, 3]);
+    assert_eq!(world.count(Counter::LeaseRequestsRedirected), 0);
+}
