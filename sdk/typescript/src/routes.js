@@ -9,8 +9,7 @@ const ROUTES_MAX = 1 << 16;
 /** After this long a run goes its own way again, in case its key has cooled. */
 const ROUTE_LIFETIME_MS = 20_000;
 const SEARCHED_CHARACTERS_MAX = 1024;
-/** A string, with a colon after it if it names a member, or else some digits. */
-const SCALAR = /"([^"\\]*(?:\\.[^"\\]*)*)"(:)?|\d+/g;
+const [QUOTE, BACKSLASH, COLON, ZERO, NINE] = Buffer.from('"\\:09');
 
 /** @typedef {import("./worker.js").Worker} Worker */
 /** @typedef {{ index: number, strength: number, learnedAt: number }} Route */
@@ -52,19 +51,38 @@ class Routes {
   choose({ subject, args }) {
     const members = this.#learned.get(subject);
     if (!members || !args) return undefined;
-    const [text, staleAt] = [
-      args.slice(0, SEARCHED_CHARACTERS_MAX),
-      performance.now() - ROUTE_LIFETIME_MS,
-    ];
-    let [values, best] = [members.get(""), /** @type {Route | undefined} */ (undefined)];
-    for (let match; (match = SCALAR.exec(text));) {
-      if (match[2]) values = members.get(match[1]);
-      const route = match[2] ? undefined : values?.get(match[1] ?? match[0]);
-      if (!route || route.learnedAt <= Math.max(staleAt, this.#failedAt[route.index])) continue;
-      if (!best || route.strength > best.strength) best = route;
+    const staleAt = performance.now() - ROUTE_LIFETIME_MS;
+    let values = members.get("");
+    /** @type {Route | undefined} */
+    let best;
+    for (let at = 0, end = 0; at < Math.min(args.length, SEARCHED_CHARACTERS_MAX); at = end + 1) {
+      end = endOfScalar(args, at);
+      if (end === at) continue;
+      const start = args.charCodeAt(at) === QUOTE ? at + 1 : at;
+      if (args.charCodeAt(end + 1) === COLON) values = members.get(args.slice(start, end));
+      else if (values) {
+        const route = values.get(args.slice(start, end));
+        if (!route || route.learnedAt <= Math.max(staleAt, this.#failedAt[route.index])) continue;
+        if (!best || route.strength > best.strength) best = route;
+      }
     }
     return best && this.#workers[best.index].isConnected() ? best.index : undefined;
   }
+}
+
+/**
+ * Where the string or the digits that begin at `at` end. If neither does, that is `at`.
+ * @param {string} json @param {number} at
+ */
+function endOfScalar(json, at) {
+  if (json.charCodeAt(at) !== QUOTE) {
+    while (json.charCodeAt(at) >= ZERO && json.charCodeAt(at) <= NINE) at++;
+    return at;
+  }
+  for (at++; at < SEARCHED_CHARACTERS_MAX && json.charCodeAt(at) !== QUOTE; at++) {
+    if (json.charCodeAt(at) === BACKSLASH) at++;
+  }
+  return at;
 }
 
 /** @template T @param {Map<string, Map<string, T>>} outer @param {string} name @returns {Map<string, T>} */
