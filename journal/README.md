@@ -52,6 +52,7 @@ Older entries use older words, which [one entry](words.md) translates.
 **What users hold**
 
 - [The SDKs and the testbed](sdks.md)
+- [Batching in the SDKs](sdk-batching.md)
 - [Numbers that a double cannot hold](large-numbers.md)
 - [TLS, tokens and settings](security.md)
 - [The dashboard](dashboard.md)

@@ -1,6 +1,6 @@
 # The SDKs and the testbed
 
-These are reasons, not measurements. The SDKs speak HTTP, and the batched protocol is left to the Rust client.
+These are reasons, not measurements. How the SDKs came to batch their calls, with figures, is [its own entry](sdk-batching.md).
 
 ## A wrong address, or a lost answer?
 
@@ -12,8 +12,9 @@ Once one copy of a request is in doubt, a later refusal is reported as unknown t
 
 ## Dependencies
 
-- **TypeScript** is JavaScript with type declarations, checked by `tsc`. So it needs no build, and the program can carry it for `leaseflow init`. It uses `node:http`, because `fetch` cannot take a CA file without a dependency, and turns the keys `.` and `..` into steps along the path.
-- **Python** decides everything in generators that do no I/O, and the blocking and asyncio clients only follow them. `h11` parses HTTP for both. `httpx` would have given us both transports, but its timeouts bound each read and not the call, and it too rewrites those keys.
+- **TypeScript** is JavaScript with type declarations, checked by `tsc`. So it needs no build, and the program can carry it for `leaseflow init`. It is CommonJS, which Jest needs and `import` also loads. Shipping both kinds would need a build, and would give a program two `AbortedError` classes. It uses `node:http`, because `fetch` cannot take a CA file without a dependency, and turns the keys `.` and `..` into steps along the path.
+- **Python** is an asyncio client, which the blocking one runs on a thread. `h11` parses HTTP. `httpx` would have done more for us, but its timeouts bound each read and not the call, and it too rewrites those keys.
+- **Go** uses only the standard library, and nothing newer than Debian 12's Go 1.19. `net/http` silently resends a request that has an `Idempotency-Key`, so a refusal of the second copy would have passed for the answer to the first. The client switches that off, and a test fails without it.
 
 Python's first pool kept idle connections after a failure. On review, a restarted worker would have left up to 256 dead ones, each costing an attempt and a pause. One failure now empties that worker's pool.
 

@@ -27,6 +27,7 @@ func TestCalls(t *testing.T) {
 		t.Run("any key and any value can be read", func(t *testing.T) { testKeys(t, client) })
 		t.Run("keys are listed over several pages", func(t *testing.T) { testListing(t, client) })
 		t.Run("only handled events are acknowledged", func(t *testing.T) { testEvents(t, client) })
+		t.Run("a traceparent reaches the failures", func(t *testing.T) { testTracing(t, c, client) })
 		t.Run("an id from before the window is refused", func(t *testing.T) { testWindow(t, c, client) })
 	})
 }
@@ -117,6 +118,7 @@ func testListing(t *testing.T, client *leaseflow.Client) {
 	}
 	equal(t, list(leaseflow.Listing{}), keys)
 	equal(t, list(leaseflow.Listing{Start: keys[5], Limit: 1002}), keys[5:1007])
+	equal(t, list(leaseflow.Listing{Reverse: true, Values: true, Limit: 2}), []string{keys[2099] + "1", keys[2098] + "1"})
 }
 
 func testEvents(t *testing.T, client *leaseflow.Client) {
@@ -144,6 +146,16 @@ func testEvents(t *testing.T, client *leaseflow.Client) {
 	left, err := client.Receive(ctx, "news", brief)
 	equal(t, []any{len(left), err}, []any{0, nil})
 	equal(t, refusal(t, client.Consume(ctx, "no topic", brief, nil)), "bad_request")
+}
+
+func testTracing(t *testing.T, c *cluster, client *leaseflow.Client) {
+	traceparent := "00-" + strings.Repeat("a", 32) + "-" + strings.Repeat("b", 16) + "-01"
+	err := client.Run(ctx, "misbehave", "throw", nil, leaseflow.WithTraceparent(traceparent))
+	equal(t, as[*leaseflow.AbortedError](t, err).Code, "exception")
+	for start := time.Now(); !strings.Contains(c.operate("failures"), traceparent); {
+		equal(t, time.Since(start) < patience, true)
+	}
+	counts(t, 1, client, "traced", leaseflow.WithTraceparent("\n"))
 }
 
 func testWindow(t *testing.T, c *cluster, client *leaseflow.Client) {

@@ -76,9 +76,15 @@ class Waiting:
     def __getattr__(self, name):
         return lambda *args, **options: self.wait(getattr(self.client, name)(*args, **options))
 
-    def keys(self, prefix):
+    def keys(self, prefix, **options):
+        return self.collect(self.client.keys(prefix, **options))
+
+    def entries(self, prefix, **options):
+        return self.collect(self.client.entries(prefix, **options))
+
+    def collect(self, listing):
         async def collect():
-            return [key async for key in self.client.keys(prefix)]
+            return [each async for each in listing]
 
         return self.wait(collect())
 

@@ -19,7 +19,7 @@ from types import SimpleNamespace
 import pytest
 from conftest import CLONE, PATIENCE_S
 
-from leaseflow import Committed, RefusedError, UnknownError
+from leaseflow import AbortedError, Committed, RefusedError, UnknownError
 
 
 def at_once(count, call):
@@ -85,6 +85,23 @@ def test_with_batching_off_nothing_is_upgraded(connect, tunnel):
     assert client.run("increment", {"keys": ["plain"]}, id="plain") == [1]
     assert client.outcome("plain") == client.cancel("plain") == Committed([1])
     assert (client.get("plain"), tunnel.upgrades) == (1, 0)
+
+
+@pytest.mark.parametrize("batching", [False, True])
+def test_a_traceparent_reaches_the_failures(cluster, connect, batching):
+    traceparent = f"00-{'a' * 31}{batching:d}-{'b' * 16}-01"
+    client, deadline = connect(cluster.urls, batching=batching), time.monotonic() + PATIENCE_S
+    with pytest.raises(AbortedError, match="exception"):
+        client.run("misbehave", "throw", traceparent=traceparent)
+    while traceparent not in cluster.operate("failures"):
+        assert time.monotonic() < deadline
+    assert client.run("increment", {"keys": []}, traceparent="\n") == []
+
+
+def test_a_listing_has_values_a_direction_and_a_limit(client):
+    client.run("increment", {"keys": ["", "list:a", "list:b", "list:c"]})
+    assert list(client.entries("list:", reverse=True, limit=2)) == [("list:c", 1), ("list:b", 1)]
+    assert list(client.keys("", start="", reverse=True)) == [""]
 
 
 def test_a_return_may_arrive_a_byte_at_a_time(connect, tunnel):

@@ -69,6 +69,25 @@ test("with batching off, nothing is upgraded", async (t) => {
   assert.deepEqual([await client.get("plain"), seen.upgrades], [1, 0]);
 });
 
+test("a traceparent reaches the failures, by either protocol", patient, async () => {
+  for (const batching of [false, true]) {
+    const traceparent = `00-${"a".repeat(31)}${+batching}-${"b".repeat(16)}-01`;
+    const client = connect(cluster.urls, { batching });
+    await assert.rejects(client.run("misbehave", "throw", { traceparent }), { code: "exception" });
+    while (!(await cluster.operate("failures")).includes(traceparent));
+    assert.deepEqual(await client.run("increment", { keys: [] }, { traceparent: "\n" }), []);
+  }
+});
+
+test("a listing has values, a direction and a limit", async () => {
+  const [client, listed] = [connect(cluster.urls), /** @type {unknown[]} */ ([])];
+  await client.run("increment", { keys: ["", "list:a", "list:b", "list:c"] });
+  for await (const entry of client.entries("list:", { reverse: true, limit: 2 }))
+    listed.push(...entry);
+  for await (const key of client.keys("", { start: "", reverse: true })) listed.push(key);
+  assert.deepEqual(listed, ["list:c", 1, "list:b", 1, ""]);
+});
+
 test("a return may arrive a byte at a time", async (t) => {
   const seen = await tunnel(t, cluster.urls[0], async (bytes, client) => {
     for (const byte of bytes)
