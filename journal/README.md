@@ -56,6 +56,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Numbers that a double cannot hold](large-numbers.md)
 - [TLS, tokens and settings](security.md)
 - [The dashboard](dashboard.md)
+- [Finding failures](failures.md), and redoing them from dead letters
 - [Packages and containers](packaging.md), and who may say that a cluster is new
 - [The local cluster](local-cluster.md), and what 300 workers showed
 

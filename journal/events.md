@@ -57,11 +57,46 @@ nor 300 workers has been measured.
 - A slow journal made outboxes larger, and they made it slower: one run at 30,000 a second fell to 7,000. Now a part prefers an outbox
   that is already in the open entry. The next two runs held 30,000 and 50,000, at 97 and 86 µs in workers against 89 and 60 without events,
   and with events arriving at p99 500 ms. But the machine was so starved that a run without events collapsed too, so this needs a quiet one.
-- With an id window, a cancellation would have been forgotten before its timer came due. It is now dated at the timer's time.
+- With an id window, a cancellation would have been forgotten before its timer came due. Dating it at the timer's time mended that, but not the next.
+- A timer counted as first sent at its time, so one that came later than the id window was refused and dropped: after an outage, with its
+  workflow removed, or in any restore of an old backup. The simulator's check excused just that. [See below](#late-timers).
+- An event got its id when it was sorted, so one that a backup found in an outbox got another at the restore, and a consumer that
+  had seen it could not tell. [See below](#ids-that-survive-a-restore).
+
+## Late timers
+
+A late timer cannot just claim a new time of first sending. It may have run, or been cancelled, and that may have been forgotten.
+So the evidence must last as long as the message does.
+
+| Option | Why not |
+|---|---|
+| A marker key for every timer, deleted by its run | A claim and a second run of each workflow that schedules one |
+| The run removes its own message | The 256 timers of a chunk would take turns on it. |
+| Hold the horizon behind the oldest timer that is due | One stuck timer would stop all forgetting. |
+| **Pin the id's date until the message is removed** | Built. It costs a second write of each timer's id. |
+
+Each delivery counts as first sent at the end of its lease, and unpinning dates the id no earlier. So a worker that was paused with a
+batch meets either the outcome or rule 14. Ids are not forgotten while a snapshot is open, or a backup could have the timer without its outcome.
+
+With a window of 5 s, a million timers due at one instant each ran once, in 22 s, on a shared machine. So most were later than the window. Other
+requests took 11 ms at worst meanwhile. On PostgreSQL, 200,000 took 16 s. Cancelling a made-up timer's id that is already forgotten pins it for good, which is a small leak.
+
+## Ids that survive a restore
+
+An acknowledgement finds its chunk by the event's id, so an id drawn at `emit` would need an index of its own. Instead an event's chunk
+and place now follow from what is before it in its outbox, and a restore works them out again. The price is that two outboxes no
+longer share a chunk.
+
+## The backlog
+
+Counters of events in and out drift with every restart, and an exact count in the index would need steps that cannot be repeated. So each
+pointer says how many messages it leads to, and the oldest worker adds up the indexes' records each second. Pointers in spilled pages go stale
+until a consumer reaches them: after 100,000 dead letters had been acknowledged and never received, the gauge still said 92,471. So
+`leaseflow dead-letters` ends by going round the topic once.
 
 ## What is left
 
 - An outbox is journaled whole each time that it is written, so the journal takes two to three times the bytes, and more when sorting falls behind.
-- There is no gauge of a topic's backlog or age, only counters, and no way to drop a topic but to consume it.
+- There is no gauge of the oldest event's age, and no way to drop a topic but to consume it.
 - Nothing but the sweeper looks at a dead worker's outboxes, so its last few milliseconds of events wait for its recovery.
 - A waiting consumer polls its topic's index every 15 ms, once for each worker. Nothing pushes.

@@ -85,7 +85,22 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         [Fate::Committed, Fate::Aborted, Fate::Discarded, Fate::Kept]
             .map(|fate| counts.get(&fate).copied().unwrap_or(0));
     eprintln!("{committed} committed, {aborted} aborted, {discarded} discarded");
+    (&file).rewind()?;
+    let left = BufReader::new(&file).lines().count() - committed - aborted - discarded;
+    tidy(&client, left).await?;
     ensure!(kept == 0, "{kept} could not be run, and are still listed");
+    Ok(())
+}
+
+/// Only receiving clears acknowledged events out of a long topic's index, and so out of its
+/// backlog gauge. Nobody else may ever do that here, so this goes once round those that are `left`.
+async fn tidy(client: &Client, left: usize) -> Result<()> {
+    let mut passed = 0;
+    while passed <= left
+        && let count @ 1.. = client.touch_events(DEAD_LETTERS).await?
+    {
+        passed += count;
+    }
     Ok(())
 }
 

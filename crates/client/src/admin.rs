@@ -6,13 +6,13 @@
 use bytes::Bytes;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use leaseflow_protocol::access::{NewToken, TokenSpec, TokenSpecs};
-use leaseflow_protocol::limits::LISTING_KEYS_MAX;
+use leaseflow_protocol::limits::{EVENTS_PER_CALL_MAX, LISTING_KEYS_MAX};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::{item_texts, member_text};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::value::RawValue;
 
 use crate::client::{is_passing, unix_ms};
@@ -118,6 +118,20 @@ impl Client {
     /// JSON lines, each a [`DeadLetter`](leaseflow_protocol::failure::DeadLetter), as an export's.
     pub async fn dead_letters(&self) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
         self.download("dead-letters", "").await
+    }
+
+    /// Leases a topic's next events for a millisecond, and counts them. That takes none away, but
+    /// it makes the topic's index drop what it has passed over of those that are acknowledged.
+    pub async fn touch_events(&self, topic: &str) -> Result<usize, Error> {
+        #[derive(Deserialize)]
+        struct Received {
+            events: Vec<IgnoredAny>,
+        }
+        let path = format!("/v1/topics/{}/receive", utf8_percent_encode(topic, NON_ALPHANUMERIC));
+        let body = serde_json::json!({ "max": EVENTS_PER_CALL_MAX, "leaseMs": 1 }).to_string();
+        let received: Received =
+            parse(self.request(Method::POST, &path, body.into()).await?).await?;
+        Ok(received.events.len())
     }
 
     /// Removes a topic's events for good.

@@ -33,6 +33,10 @@ fn deploy(test: &TestCluster, amount: &str) {
     test.worker(0).command(&["deploy", &file, "--allow-removing"]).succeeds();
 }
 
+fn logs(test: &TestCluster) -> String {
+    test.cluster.nodes().iter().map(|node| fs::read_to_string(&node.log).unwrap()).collect()
+}
+
 fn listed(worker: &Api, command: &[&str]) -> Vec<Value> {
     let lines = worker.command(command).succeeds();
     lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
@@ -65,8 +69,7 @@ async fn a_failure_is_logged_once_and_any_worker_shows_its_id_stack_and_trace() 
     assert!(shown.contains("id ride-7\n  exception: TypeError"), "{shown}");
     assert_eq!(test.worker(0).command(&["failures", "--deployment", "1"]).succeeds(), "");
 
-    let logs: String =
-        test.cluster.nodes().iter().map(|it| fs::read_to_string(&it.log).unwrap()).collect();
+    let logs = logs(&test);
     let lines: Vec<_> = logs.lines().filter(|line| line.contains("a workflow failed")).collect();
     let parts = ["ride-7", "deployment=2", "run (pay.js:7)", TRACEPARENT];
     assert!(lines.len() == 1 && parts.iter().all(|part| lines[0].contains(part)), "{lines:?}");
@@ -118,6 +121,42 @@ async fn a_limit_leaves_a_dead_letter_too_and_long_arguments_are_not_redone() {
     assert_eq!(listed(worker, &["dead-letters"])[0]["code"], "limit_exceeded");
     worker.command(&["dead-letters", "--discard", "--yes"]).succeeds();
     assert_eq!(worker.command(&["dead-letters"]).succeeds(), "");
+}
+
+#[tokio::test]
+async fn a_long_backlog_of_dead_letters_is_counted_until_it_is_discarded() {
+    // Each fills a chunk, so there are more than the index holds without spilling.
+    const LETTERS: usize = 300;
+    let test = TestCluster::start().await;
+    let (worker, arguments) = (test.worker(0), json!({"padding": "-".repeat(33_000)}));
+    join_all((0..LETTERS).map(|_| worker.run("increment", arguments.clone()))).await;
+    let backlog_is = async |count: usize| {
+        let overview = worker.call(Method::GET, "/v1/overview").await.body;
+        (overview["backlog"]["topics"]["leaseflow.dead-letters"] == count).then_some(())
+    };
+    eventually("the backlog", async || backlog_is(LETTERS).await).await;
+    worker.command(&["dead-letters", "--discard", "--yes"]).succeeds();
+    eventually("no backlog", async || backlog_is(0).await).await;
+}
+
+#[tokio::test]
+async fn a_timer_whose_workflow_is_removed_is_logged_and_runs_when_that_returns() {
+    let test = TestCluster::start().await;
+    let module = |exports: &str| format!(r#"import {{ workflow }} from "leaseflow"; {exports}"#);
+    let set = r#"export const set = workflow({ run: (tx) => tx.schedule("ring", 0, { afterMs: 500 }) });"#;
+    let ring = r#"export const ring = workflow({ run(tx) { tx.add("rung", 1); tx.schedule("ring", 0, { afterMs: 500 }); } });"#;
+    let worker = test.worker(0);
+    for (name, exports) in [("both.js", format!("{set} {ring}")), ("one.js", set.to_owned())] {
+        worker
+            .command(&["deploy", &test.place.write(name, &module(&exports)), "--allow-removing"])
+            .succeeds();
+        worker.run_as("set", "set", "0").await.result();
+    }
+    eventually("a warning", async || logs(&test).contains(r#"workflow="ring""#).then_some(()))
+        .await;
+    let rung = worker.get("rung").await;
+    worker.command(&["rollback", "2"]).succeeds();
+    eventually("the timer", async || (worker.get("rung").await != rung).then_some(())).await;
 }
 
 #[tokio::test]

@@ -199,7 +199,7 @@ impl Queues {
                     keys.push(Key::id(&timer.id));
                     keys.extend(timer.has_marker.then(|| marker_key(&timer.id)));
                 } else {
-                    self.state().stats.count(Counter::TimersDeferred);
+                    self.defer(&timer, &answer, now_ms);
                     overloaded.extend(answer.is_overloaded().then_some((place, timer)));
                 }
             }
@@ -209,6 +209,21 @@ impl Queues {
             }
         }
         drop(remove(host, TIMERS, done, keys).await);
+    }
+
+    /// A refusal, as when its workflow is gone, lasts until somebody acts. So it is logged.
+    fn defer(&self, Timer { id, workflow, .. }: &Timer, answer: &Answer, now_ms: u64) {
+        let mut state = self.state();
+        state.stats.count(Counter::TimersDeferred);
+        if let Answer::Refused(Problem { message, .. }) = answer
+            && now_ms.abs_diff(state.warned_ms) >= TIMER_LEASE_MS
+        {
+            state.warned_ms = now_ms;
+            drop(state);
+            let advice =
+                "a timer cannot run, and waits; deploy code that takes it, or cancel its id";
+            tracing::warn!(id, workflow, error = message, "{advice}");
+        }
     }
 }
 

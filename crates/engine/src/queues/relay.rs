@@ -79,6 +79,8 @@ pub(super) struct State {
     pub timers_due_ms: Option<u64>,
     /// When the store's clock was last read, and how far ours was ahead of it.
     pub clock: Option<(u64, u64)>,
+    /// When a timer that cannot run was last logged.
+    pub warned_ms: u64,
     pub stats: Stats,
 }
 
