@@ -63,6 +63,8 @@ async fn limits_can_be_raised_to_their_ceilings_and_what_they_allow_is_restored(
         );
     }
     run(0, "small", json!([1, 2, "too long"])).await.message(413, "refused", "too_large");
+    let dry = cluster.worker(0).command(&["run", "many", "[100, 2]", "--dry-run"]).succeeds();
+    assert!(dry.contains("k99"), "{dry}");
     run(1, "many", json!([256, 64 << 10])).await.result();
     run(2, "large", json!([64, 256 << 10])).await.result();
 
