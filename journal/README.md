@@ -53,6 +53,7 @@ Older entries use older words, which [one entry](words.md) translates.
 
 - [The SDKs and the testbed](sdks.md)
 - [Batching in the SDKs](sdk-batching.md)
+- [Packages, schemas and limits](packages-and-schemas.md): npm, refusing bad arguments, and why zod was slow
 - [Numbers that a double cannot hold](large-numbers.md)
 - [TLS, tokens and settings](security.md)
 - [The dashboard](dashboard.md)

@@ -103,6 +103,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("no schema, beside zod", &schemas, &["unchecked"], KESTREL_RIDE, Entry::Run),
         ("zod as args", &schemas, &["checked"], KESTREL_RIDE, Entry::Run),
         ("zod, parsing in run", &schemas, &["parses"], KESTREL_RIDE, Entry::Run),
+        ("zod, not warmed", &schemas, &["cold"], KESTREL_RIDE, Entry::Run),
         ("zod, built in run", &schemas, &["builds"], KESTREL_RIDE, Entry::Run),
         ("500 workflows, one in use", &many, &names[..1], RIDE, Entry::Run),
         ("500 workflows, 20 in use by turns", &many, &names[..20], RIDE, Entry::Run),

@@ -69,6 +69,24 @@ async fn listings_give_values_either_way_and_an_export_takes_a_prefix() {
 }
 
 #[tokio::test]
+async fn a_split_counter_is_listed_as_one_number() {
+    let (cluster, mut total) = (TestCluster::start().await, 0);
+    eventually("the counter is split", async || {
+        let mut is_split = false;
+        for worker in cluster.workers.iter().cycle().take(32) {
+            worker.run("collect", json!({"key": "fees", "amount": 7})).await.result();
+            total += 7;
+            let metrics = worker.request(Method::GET, "/metrics").send().await.unwrap();
+            is_split |= metrics.text().await.unwrap().contains("splits_total 1");
+        }
+        is_split.then_some(())
+    })
+    .await;
+    let page = cluster.worker(0).call(Method::GET, "/v1/keys?values=true").await;
+    assert_eq!(page.body, json!({"keys": ["fees"], "values": [total], "next": null}));
+}
+
+#[tokio::test]
 async fn each_does_every_key_once_though_it_is_killed() {
     const KEYS: usize = 12_000;
     let cluster = TestCluster::start().await;
