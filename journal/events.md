@@ -85,7 +85,9 @@ requests took 11 ms at worst meanwhile. On PostgreSQL, 200,000 took 16 s. Cancel
 
 An acknowledgement finds its chunk by the event's id, so an id drawn at `emit` would need an index of its own. Instead an event's chunk
 and place now follow from what is before it in its outbox, and a restore works them out again. The price is that two outboxes no
-longer share a chunk.
+longer share a chunk. That does not show in `bench steady --rate 80000 --scale 0.01 --events`, run once each for 6 s on a quiet machine:
+107 + 70 µs a settle in workers and store, against 100 + 76 at `7b71efe`, with events arriving at p99 79 ms against 139. The engine and the store had
+other changes in between, so that rules out only a large cost.
 
 ## The backlog
 

@@ -1,6 +1,6 @@
 //! An id that has been forgotten never runs again.
 
-use leaseflow_protocol::request::{Answer, Code};
+use leaseflow_protocol::request::{Answer, Code, Mode, Operation};
 use leaseflow_protocol::store::{MetaRequest, Request};
 use leaseflow_protocol::{Id, IdWindow, Key};
 
@@ -66,4 +66,20 @@ fn an_id_from_a_fast_clock_is_kept_until_its_own_time_has_passed() {
     world.wait(3 * LONG_AFTER_MS);
     assert_eq!(world.send(B, first_sent_ms), Ok(true));
     assert_eq!(world.send(B, Some(u64::MAX)), Err(Code::BadRequest));
+}
+
+#[test]
+fn a_timer_that_is_delivered_again_after_the_window_does_not_run_again() {
+    let mut world = with_a_window();
+    for (worker, is_replay) in [(A, false), (B, true)] {
+        let id = Some(Id { name: "alarm".into(), first_sent_ms: Some(world.now_ms) });
+        let (workflow, arguments, mode) = ("add".into(), r#"["x"]"#.into(), Mode::Timer);
+        let ticket =
+            world.submit_operation(worker, Operation::RunWith { workflow, arguments, id, mode });
+        world.settle();
+        let answer = world.answer(ticket);
+        assert!(matches!(answer, Some(Answer::Decided { replayed, .. }) if *replayed == is_replay));
+        world.wait(LONG_AFTER_MS);
+    }
+    assert_eq!(world.run(A, "read", &["x"]), [1]);
 }
