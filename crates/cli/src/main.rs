@@ -3,6 +3,7 @@
 //! Each command is a module with its flags and a `run`. Results go to standard
 //! output, and everything else to standard error. A failure exits non-zero.
 
+mod allocator;
 mod backup;
 mod certs;
 mod cluster;
@@ -40,9 +41,6 @@ use std::thread;
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use tokio::runtime::{self, Runtime};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Short TypeScript workflows over shared keys, each one strictly serializable transaction.
 #[derive(Debug, Parser)]
@@ -165,6 +163,9 @@ fn print_completions(shell: clap_complete::Shell) -> io::Result<()> {
 /// A thread that has run a workflow blocks signals for good, and the engine's thread may run
 /// them. So it is not the main thread, which is left to take SIGTERM.
 fn run_on_its_thread(command: Command) -> Result<ExitCode> {
+    if matches!(command, Command::Store(_) | Command::Worker(_)) {
+        allocator::purge_in_background();
+    }
     if !matches!(command, Command::Worker(_)) {
         return run(command);
     }
