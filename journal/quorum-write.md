@@ -84,7 +84,7 @@ flight. They left together, came back together, and all that arrived in between 
 | The 99th | 2.43 | 0.52 | 0.31 | 3.76 | 0.78 |
 
 So a call now waits until it is [a fair share](../crates/engine/src/calls.rs) of those in flight. And the follower whose answer
-comes too late to count is a [spare](../crates/store/src/peer/append.rs), which is sent to every 4 ms. Each row below adds to the one above.
+comes too late to count is a [spare](../crates/store/src/raft/peer/append.rs), which is sent to every 4 ms. Each row below adds to the one above.
 They are three alternate runs of 4 s at 60,000 a second, on 841,000 accounts. The host was busy in the first round's first three.
 
 | | p50 ms | p99 ms | Workers' µs | Store's µs |

@@ -6,7 +6,7 @@ Figures are from `leaseflow verify` on an 8-core virtual machine, unless they sa
 
 A killed worker was recovered at once, but a killed store leader was waited out like a silent one, for
 half a second. Now a follower whose leader's connection ends dials it. If that is refused, it
-[campaigns at once](../crates/store/src/replica/succession.rs). It is an ordinary election, with a pre-vote,
+[campaigns at once](../crates/store/src/raft/replica/succession.rs). It is an ordinary election, with a pre-vote,
 so a mistake deposes nobody. We did not shorten the timeouts, since they are the slack for a busy machine.
 A lost machine refuses nothing, and still costs half a second.
 
@@ -43,7 +43,7 @@ four times over. The 32-core machine was shared, so only those can be compared.
 | | At first | After about 100 terms a group | After 220 or more | With refilled disks |
 |---|---|---|---|---|
 | `eb77ac0` | 1.7 to 2.2 | 4.1 to 4.7 | | 195 to 213, at 114 to 162 terms |
-| With a [sparse index](../crates/store/src/log/index.rs) | 1.7 | 1.9 to 2.0 | 2.5 to 2.6 | 15.6, and then 6.4 to 7.3 |
+| With a [sparse index](../crates/store/src/raft/log/index.rs) | 1.7 | 1.9 to 2.0 | 2.5 to 2.6 | 15.6, and then 6.4 to 7.3 |
 | And commits of 1 MiB | 1.3 to 1.5 | 1.8 to 2.1 | 1.9 to 2.3 | 6.2, and then 2.3 |
 
 At `eb77ac0` those last restarts took 11 to 18 s. Now, with the machine to ourselves, every node was ready after 0.76 to 0.77 s at first, and

@@ -36,7 +36,7 @@ pub trait Table {
 pub trait Sink {
     /// Replaces the record of `key` if that has an older stamp, or if there is none and this
     /// `may_create` one. Nobody learns which, so a table on disk can put off finding out.
-    fn offer(&mut self, key: &Key, record: &Record, may_create: bool);
+    fn merge_record(&mut self, key: &Key, record: &Record, may_create: bool);
 }
 
 /// A [`Table`] in memory.
@@ -77,7 +77,7 @@ impl Table for MemoryTable {
 }
 
 impl Sink for MemoryTable {
-    fn offer(&mut self, key: &Key, record: &Record, may_create: bool) {
+    fn merge_record(&mut self, key: &Key, record: &Record, may_create: bool) {
         if BTreeMap::get(self, key).map_or(may_create, |stored| stored.stamp() < record.stamp()) {
             self.insert(key.clone(), record.clone());
         }

@@ -3,14 +3,11 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use leaseflow_net::access::Hosts;
 use leaseflow_net::tls::Transport;
 
-use crate::FORMAT;
-use crate::directory::Directory;
-use crate::folder::is_in_memory;
+use crate::codec::FORMAT;
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape, Tier};
 
 const SHARED_MEMORY: &str = "/dev/shm";
@@ -32,7 +29,7 @@ pub struct NodeConfig {
     pub shape: Shape,
     /// Its own place in `peers`.
     pub index: NodeIndex,
-    /// Peer addresses as this node should dial them: the founders', its own, and all
+    /// Peer addresses as this node should dial them: the initial nodes', its own, and all
     /// between. Other nodes dial its own, unless they were given another.
     pub peers: Vec<String>,
     /// Where it listens for other store nodes and for workers.
@@ -126,11 +123,6 @@ impl NodeConfig {
         Identity { cluster: self.cluster, shape: self.shape, index: self.index }
     }
 
-    pub(crate) fn peer_directory(&self) -> Directory {
-        let network = Arc::new(self.transport.clone());
-        Directory::new(network, self.cluster, self.shape, self.peers.clone().into())
-    }
-
     pub(crate) fn check(&self) -> Result<(), Error> {
         self.shape.check().map_err(Error::Config)?;
         let nodes = self.shape.nodes;
@@ -199,4 +191,12 @@ impl Error {
     pub(crate) fn at(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |error| Self::Io(path.display().to_string(), error)
     }
+}
+
+/// `TMPFS_MAGIC` and `RAMFS_MAGIC`, from statfs(2).
+const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+
+/// Whether a restart of the machine empties `directory`.
+pub(crate) fn is_in_memory(directory: &Path) -> io::Result<bool> {
+    Ok(MEMORY_FILE_SYSTEMS.contains(&(rustix::fs::statfs(directory)?.f_type as u32)))
 }

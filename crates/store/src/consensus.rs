@@ -1,23 +1,18 @@
 //! The types and settings that openraft runs with.
 
+use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
-use std::{fmt, io};
 
 use leaseflow_machines::{Directive, Epoch};
 use leaseflow_protocol::Value;
-use openraft::async_runtime::WatchReceiver;
 use openraft::raft::responder::Responder;
 use openraft::type_config::alias;
-use openraft::{EmptyNode, EntryPayload, Instant, SnapshotPolicy};
-use serde::de::DeserializeOwned;
+use openraft::{EmptyNode, EntryPayload, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
-use tokio::runtime::{Handle, RuntimeFlavor};
 
-use crate::machine::Machine;
-use crate::net::{FRAME_BYTES_MAX, MESSAGE_BYTES_MAX};
+use crate::codec::{FRAME_BYTES_MAX, MESSAGE_BYTES_MAX};
+use crate::codec::{decode, decompress, encode_after};
 use crate::shape::{NodeIndex, Tier};
-use crate::threads;
 
 /// What an entry or a request is taken to cost beyond its own bytes.
 const OVERHEAD_BYTES: usize = 128;
@@ -37,7 +32,6 @@ openraft::declare_raft_types!(
         AsyncRuntime = Runtime,
 );
 
-pub(crate) type Raft = openraft::Raft<Types, Machine>;
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
@@ -51,7 +45,7 @@ pub(crate) struct Proposal {
     pub wall_ms: u64,
     /// From the leader of a record group. It is applied first.
     pub directive: Option<Directive>,
-    pub orders: Vec<Value>,
+    pub commands: Vec<Value>,
 }
 
 /// A [`Proposal`] as it is sent and logged.
@@ -80,7 +74,7 @@ impl Proposal {
     }
 
     fn size_bytes(&self) -> usize {
-        self.orders.iter().map(request_bytes).sum()
+        self.commands.iter().map(request_bytes).sum()
     }
 }
 
@@ -116,11 +110,6 @@ impl fmt::Display for Packed {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} bytes of requests", self.size_bytes())
     }
-}
-
-/// `None` if it is malformed, or says that it is longer than any frame.
-pub(crate) fn decompress(compressed: &[u8], bytes: usize) -> Option<Vec<u8>> {
-    (bytes <= FRAME_BYTES_MAX).then(|| lz4_flex::block::decompress(compressed, bytes).ok())?
 }
 
 /// A leadership is never held twice, nor resumed after a restart, so it can name an epoch.
@@ -164,10 +153,10 @@ pub(crate) fn config() -> openraft::Config {
         election_timeout_max: 250,
         enable_pre_vote: Some(true),
         backoff: Some("10ms 20ms ...100ms".into()),
-        // Whether a replica may campaign is for the gate to say.
+        // Whether a replica may campaign is for the startup check to say.
         enable_elect: false,
         enable_leader_restore: Some(false),
-        // Safe only because of the gate.
+        // Safe only because of the startup check.
         allow_log_reversion: Some(true),
         // openraft counts entries, and ours differ in size. See `replica::upkeep`.
         snapshot_policy: SnapshotPolicy::Never,
@@ -177,48 +166,21 @@ pub(crate) fn config() -> openraft::Config {
     config.validate().expect("these settings are valid")
 }
 
-/// The leader, if it has been heard by this replica, or by its quorum, within `silence_max`.
-pub(crate) fn leader_in_touch(raft: &Raft, silence_max: Duration) -> Option<NodeIndex> {
-    let metrics = raft.metrics();
-    let metrics = metrics.borrow_watched();
-    let heard = metrics.last_quorum_acked.or(metrics.last_leader_contact);
-    let in_touch = heard.is_some_and(|at| at.into_inner().elapsed() < silence_max);
-    let alone = metrics.membership_config.voter_ids().count() == 1;
-    metrics.current_leader.filter(|_| in_touch || alone)
+/// How far a replica has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct HardState {
+    pub vote: Option<Vote>,
+    /// The end of its log.
+    pub position: Option<LogId>,
 }
 
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our own types can be encoded")
-}
-
-pub(crate) fn encode_after(start: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, start).expect("our own types can be encoded")
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
-}
-
-/// Does work that may wait for a disk without holding up heartbeats. A simulation
-/// has one thread and no such waits, so there it is done in place.
-pub(crate) async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    match Handle::current().runtime_flavor() {
-        #[cfg(test)]
-        RuntimeFlavor::CurrentThread => crate::simulation::runtime::slowly(work()).await,
-        #[cfg(not(test))]
-        RuntimeFlavor::CurrentThread => work(),
-        _ => tokio::task::spawn_blocking(work).await?,
+impl HardState {
+    /// Whether a disk that stands here has kept all that `mark` promised.
+    pub(crate) fn covers(&self, mark: &Self) -> bool {
+        self.vote >= mark.vote && self.position >= mark.position
     }
-}
 
-/// Like [`blocking`], for long work that holds no lock and that nobody is waiting for yet.
-pub(crate) async fn background<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    match Handle::current().runtime_flavor() {
-        RuntimeFlavor::CurrentThread => blocking(work).await,
-        _ => blocking(|| threads::in_background(work)).await,
+    pub(crate) fn leadership(&self) -> Option<Leadership> {
+        self.vote.map(|vote| vote.leader_id)
     }
 }

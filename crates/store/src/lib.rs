@@ -1,61 +1,49 @@
 //! The replicated store behind [`leaseflow_protocol::store`].
 //!
-//! Each shard is a Raft *group*, with a *replica* on one, three or five *nodes*.
-//! Consensus is openraft's, the log is raft-engine's, the tables are RocksDB's,
-//! and the rules of each shard are in [`leaseflow_machines`]. This crate joins
-//! them, and adds the one thing that Raft lacks: a `gate` that keeps a replica
-//! with an old or empty disk from voting. Replicas can move between nodes, and a
-//! `chart` says where they are. A shard that grows too busy is spread over more
-//! groups, each with a `territory` of its own.
+//! Each shard is one or more Raft *groups*, each with a *replica* on one, three or five *nodes*.
+//! Consensus is openraft's, the log is raft-engine's, the tables are RocksDB's, and the rules of
+//! each shard are in [`leaseflow_machines`]. This crate joins them.
 //!
-//! A request travels through `client`, `net`, `host` and `replica` into the
-//! `log`, is copied by `peer`, and is answered by the `machine`. Reads take the
-//! same path, which is why they are linearizable. Only `claims` are answered from a leader's
-//! memory. All of that reaches the world
-//! only through the traits in `disk` and `net`, so it can be simulated. `folder`
-//! and `node` are the real thing.
+//! Reads go through the log as writes do, which is why they are linearizable. Only claims are
+//! answered from a leader's memory. Each module uses only those below it:
+//!
+//! | Module | Is |
+//! |---|---|
+//! | `node` | A real process: threads, ports, and the replicas that it hosts |
+//! | `raft` | A replica, its log, and its peers |
+//! | `client` | A worker's or an operator's way in |
+//! | `machine` | Applying entries, answering claims, and checkpoints |
+//! | `startup` | What Raft lacks: the check that keeps an old or empty disk from voting |
+//! | `storage`, `net` | Disks and connections, behind traits so that they can be simulated |
+//! | `command` | What a group is sent, and what it answers |
+//! | `rebalance` | Which nodes have each group, and which keys each group has |
+//! | `consensus`, `membership`, `shape` | The types that all those share |
 
-mod changes;
-mod chart;
-mod claims;
 mod client;
+mod codec;
+mod command;
 mod config;
 mod consensus;
-mod detector;
-mod directory;
-mod disk;
-mod embedded;
-mod epochs;
-mod folder;
-mod gate;
-mod gossip;
-mod host;
-mod http;
-mod lineage;
-mod log;
 mod machine;
+mod membership;
 mod metrics;
 mod net;
 mod node;
-mod order;
-mod pace;
-mod peer;
-mod replica;
+mod raft;
+mod rebalance;
 mod shape;
 #[cfg(test)]
 mod simulation;
+mod startup;
 mod status;
-mod territory;
+mod storage;
 mod threads;
 
 pub use client::{Client, GroupCounts, Progress};
 pub use config::{Error, NodeConfig};
-pub use detector::Suspicion;
-pub use embedded::Embedded;
-pub use folder::handles_panic;
+pub use net::detector::Suspicion;
 pub use node::Node;
+pub use node::embedded::Embedded;
 pub use shape::{ClusterId, NodeIndex, Shape};
 pub use status::{GroupStatus, Handover, NodeStatus, Phase, link_advice};
-
-/// The version of all that the store puts on a disk or on the wire.
-const FORMAT: u32 = 14;
+pub use storage::folder::handles_panic;

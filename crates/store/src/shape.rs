@@ -95,7 +95,7 @@ impl Shape {
         Layout::even(self.record_groups)
     }
 
-    /// How many replicas of `tier` a node has, if it has its share among the founders.
+    /// How many replicas of `tier` a node has, if it has its share among the initial nodes.
     pub(crate) fn groups_per_node(&self, tier: Tier) -> usize {
         let groups = self.groups().filter(|group| group.tier() == tier).count();
         (groups * usize::from(self.replicas)).div_ceil(self.nodes.into())
@@ -106,7 +106,7 @@ impl Shape {
         usize::from(self.replicas / 2 + 1)
     }
 
-    /// The founding ones. The chart has the rest.
+    /// The founding ones. The placement map has the rest.
     pub(crate) fn groups(&self) -> impl Iterator<Item = Group> + use<> {
         let journals = (0..self.journal_groups).map(Group::Journals);
         let records = (0..self.record_groups).map(|shard| Group::Records(Shard(shard)));

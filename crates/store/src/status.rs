@@ -2,23 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::time::Duration;
 
 use itertools::Itertools;
 use leaseflow_protocol::overview::StoreHealth;
 use leaseflow_protocol::store::Unavailable;
-use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::{Raft, leader_in_touch};
-use crate::detector::Suspicion;
-use crate::directory::Directory;
-use crate::gate::{Gate, Obstacle};
+use crate::net::detector::Suspicion;
+use crate::net::directory::Directory;
+use crate::rebalance::key_range::{KeyRange, Stage};
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
-use crate::territory::{Stage, Territory};
-
-/// A leader that has been out of touch for this long is not reported as one.
-const SILENCE_MAX: Duration = Duration::from_secs(1);
 
 /// One store node, as it sees itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,10 +77,10 @@ pub struct Handover {
 }
 
 impl Handover {
-    pub(crate) fn of(shape: Shape, group: Group, territory: &Territory) -> Option<Self> {
-        let child = territory.unsettled_child()?;
+    pub(crate) fn of(shape: Shape, group: Group, key_range: &KeyRange) -> Option<Self> {
+        let child = key_range.unsettled_child()?;
         let slots = shape.slots_of(child.group);
-        let handed = territory.places.start.slot.saturating_sub(slots.start);
+        let handed = key_range.places.start.slot.saturating_sub(slots.start);
         let percent = (100 * usize::from(handed) / slots.len().max(1)) as u16;
         let percent = (child.stage == Stage::Filling).then_some(percent);
         Some(Self { from: group.to_string(), to: child.group.to_string(), percent })
@@ -154,51 +147,6 @@ impl NodeStatus {
     }
 }
 
-impl GroupStatus {
-    pub(crate) fn new(
-        group: Group,
-        directory: &Directory,
-        gate: &Gate,
-        territory: &Territory,
-        raft: Option<&Raft>,
-    ) -> Self {
-        let metrics = raft.map(|raft| raft.metrics().borrow_watched().clone());
-        let metrics = metrics.as_ref();
-        let leader = raft.and_then(|raft| leader_in_touch(raft, SILENCE_MAX));
-        let (phase, obstacle) = match gate {
-            Gate::Closed(obstacle) => (Phase::Waiting, Some(obstacle)),
-            Gate::CatchingUp(_, obstacle) => (Phase::CatchingUp, obstacle.as_ref()),
-            Gate::Open => (Phase::Voting, None),
-        };
-        let obstacle = obstacle.filter(|_| leader.is_none());
-        let seating = directory.seating(group);
-        let preferred = directory.chart().preferred_leader(directory.shape, group);
-        let replicas =
-            seating.voters.iter().copied().sorted_by_key(|node| Some(*node) != preferred);
-        Self {
-            name: group.to_string(),
-            replicas: replicas.collect(),
-            joining: seating.learners.iter().copied().collect(),
-            leaving: seating.outgoing.difference(&seating.voters).copied().collect(),
-            phase,
-            leader,
-            term: metrics.map_or(0, |metrics| metrics.current_term),
-            last_index: metrics.and_then(|metrics| metrics.last_log_index),
-            applied_index: metrics.and_then(|metrics| Some(metrics.last_applied?.index)),
-            handover: Handover::of(directory.shape, group, territory),
-            awaiting: match obstacle {
-                Some(
-                    Obstacle::Awaiting(nodes)
-                    | Obstacle::Unconsulted(nodes)
-                    | Obstacle::Lost(nodes),
-                ) => nodes.clone(),
-                Some(Obstacle::NeverCreated) | None => Vec::new(),
-            },
-            advice: obstacle.and_then(advice),
-        }
-    }
-}
-
 pub(crate) fn health(
     directory: &Directory,
     statuses: &BTreeMap<NodeIndex, Result<NodeStatus, Unavailable>>,
@@ -248,30 +196,4 @@ pub fn link_advice<'a>(
         Some((*node, format!("store node {node} is slow or out of reach for {whom}. {remedy}")))
     };
     evidence.iter().filter_map(describe).collect()
-}
-
-fn advice(obstacle: &Obstacle) -> Option<String> {
-    let name = |nodes: &[NodeIndex]| nodes.iter().map(|node| format!("node {node}")).join(" and ");
-    Some(match obstacle {
-        Obstacle::Awaiting(nodes) if nodes.is_empty() => return None,
-        Obstacle::Awaiting(nodes) => format!(
-            "waiting for store {}, which may hold the only copy of an acknowledged write. Start \
-             it, or check its address. If it is gone for good, tell the store to go on without it: \
-             any such write is then lost, and if the node does return its data is set aside",
-            name(nodes)
-        ),
-        Obstacle::Unconsulted(nodes) => format!(
-            "waiting for store {}, which may alone know that a group has moved. Start it, or check \
-             its address. If it is gone for good, remove it, or tell the store to go on without it",
-            name(nodes)
-        ),
-        Obstacle::Lost(nodes) => format!(
-            "store {} may have acknowledged writes that no disk has now. Put the newest data folder back, \
-             or tell the store to go on without that node's data, and lose those writes",
-            name(nodes)
-        ),
-        Obstacle::NeverCreated => "every replica's data folder is empty. Check the folders, or, \
-                                   if this is meant to be a new cluster, create it first"
-            .into(),
-    })
 }

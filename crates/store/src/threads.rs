@@ -8,12 +8,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
-use futures::executor;
-use tokio::runtime::{self, Runtime};
-use tokio::sync::mpsc;
-
-use crate::log::commit::Committer;
-use crate::shape::Tier;
+use tokio::runtime::{self, Handle, Runtime, RuntimeFlavor};
 
 /// A tenth of an ordinary thread's share, so that it still ends on a machine that is full.
 const BACKGROUND_NICENESS: i32 = 10;
@@ -43,7 +38,7 @@ pub(crate) fn runtime_of_one_thread(name: &'static str, helpers_max: usize) -> i
 }
 
 /// Does `work` on a thread of its own, since none may raise its priority again.
-pub(crate) fn in_background<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+fn in_background<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
     thread::scope(|scope| {
         let thread =
             thread::Builder::new().name("checkpoint".into()).spawn_scoped(scope, || {
@@ -55,36 +50,26 @@ pub(crate) fn in_background<T: Send>(work: impl FnOnce() -> io::Result<T> + Send
     })
 }
 
-/// One for each tier's committer.
-pub(crate) struct LogThreads {
-    threads: Vec<JoinHandle<io::Result<()>>>,
-    report_end: mpsc::Sender<()>,
+/// Does work that may wait for a disk without holding up heartbeats. A simulation
+/// has one thread and no such waits, so there it is done in place.
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    match Handle::current().runtime_flavor() {
+        #[cfg(test)]
+        RuntimeFlavor::CurrentThread => crate::simulation::runtime::slowly(work()).await,
+        #[cfg(not(test))]
+        RuntimeFlavor::CurrentThread => work(),
+        _ => tokio::task::spawn_blocking(work).await?,
+    }
 }
 
-impl LogThreads {
-    /// The receiver hears when any has ended.
-    pub(crate) fn new() -> (Self, mpsc::Receiver<()>) {
-        let (report_end, ended) = mpsc::channel(1);
-        (Self { threads: Vec::new(), report_end }, ended)
-    }
-
-    pub(crate) fn start(&mut self, committers: Vec<Committer>) -> io::Result<()> {
-        for (tier, committer) in Tier::ALL.into_iter().zip(committers) {
-            let report_end = self.report_end.clone();
-            self.threads.push(spawn(&format!("{}-log", tier.name()), move || {
-                let ended = executor::block_on(committer.run());
-                report_end.try_send(()).ok();
-                ended
-            })?);
-        }
-        Ok(())
-    }
-
-    /// They end when the host has been dropped.
-    pub(crate) fn join(self) -> io::Result<()> {
-        let join = |thread: JoinHandle<_>| {
-            thread.join().unwrap_or_else(|_| Err(io::Error::other("the log panicked")))
-        };
-        self.threads.into_iter().map(join).fold(Ok(()), Result::and)
+/// Like [`blocking`], for long work that holds no lock and that nobody is waiting for yet.
+pub(crate) async fn background<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    match Handle::current().runtime_flavor() {
+        RuntimeFlavor::CurrentThread => blocking(work).await,
+        _ => blocking(|| in_background(work)).await,
     }
 }

@@ -6,7 +6,7 @@
 #[allow(dead_code, reason = "shared with the other tests")]
 #[path = "store/cluster.rs"]
 mod cluster;
-#[path = "../src/folder/inject.rs"]
+#[path = "../src/storage/folder/inject.rs"]
 mod inject;
 
 use std::collections::BTreeSet;

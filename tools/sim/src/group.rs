@@ -61,8 +61,8 @@ pub(crate) struct Entry {
 struct Replicas<'a>(&'a mut [MemoryTable; 2], Vec<AfterImage>);
 
 impl Sink for Replicas<'_> {
-    fn offer(&mut self, key: &Key, record: &Record, may_create: bool) {
-        self.0.iter_mut().for_each(|table| table.offer(key, record, may_create));
+    fn merge_record(&mut self, key: &Key, record: &Record, may_create: bool) {
+        self.0.iter_mut().for_each(|table| table.merge_record(key, record, may_create));
         self.1.push(AfterImage { key: key.clone(), record: record.clone() });
     }
 }

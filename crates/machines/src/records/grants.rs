@@ -252,7 +252,7 @@ impl Grants {
     }
 
     /// Drops the grants that an applied after-image covers. [`Self::watch`] calls it.
-    pub fn handle_offered(&mut self, key: &Key, token: FencingToken, may_create: bool) {
+    pub fn handle_merged(&mut self, key: &Key, token: FencingToken, may_create: bool) {
         while let Some(number) = self.covered_by(key, token) {
             assert!(may_create, "the floor has passed a grant");
             self.remove(number);
@@ -394,10 +394,10 @@ struct Watched<'a, S> {
 }
 
 impl<S: Sink> Sink for Watched<'_, S> {
-    fn offer(&mut self, key: &Key, record: &Record, may_create: bool) {
-        self.sink.offer(key, record, may_create);
+    fn merge_record(&mut self, key: &Key, record: &Record, may_create: bool) {
+        self.sink.merge_record(key, record, may_create);
         if let Some(grants) = &mut self.grants {
-            grants.handle_offered(key, record.token, may_create);
+            grants.handle_merged(key, record.token, may_create);
         }
     }
 }

@@ -193,8 +193,8 @@ impl Records {
         record.token < self.floor && (is_tombstone() || self.is_forgotten(key, record))
     }
 
-    /// Notes an after-image that is about to be offered, and says whether it may create a record.
-    /// [`Self::apply`] calls it. It is for a caller that offers them without decoding them.
+    /// Notes an after-image that is about to be merged, and says whether it may create a record.
+    /// [`Self::apply`] calls it. It is for a caller that merges them without decoding them.
     pub fn admit(&mut self, key: &Key, token: FencingToken, has_value: bool) -> bool {
         self.valueless_images[0] += u64::from(!has_value);
         if !has_value || key.space() == Space::Id {
@@ -204,7 +204,7 @@ impl Records {
     }
 
     fn write(&mut self, sink: &mut impl Sink, AfterImage { key, record }: &AfterImage) {
-        sink.offer(key, record, self.admit(key, record.token, record.value.is_some()));
+        sink.merge_record(key, record, self.admit(key, record.token, record.value.is_some()));
     }
 
     /// A retired tenure's grant may have a token that has since been given again.

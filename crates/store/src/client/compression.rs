@@ -8,8 +8,8 @@ use leaseflow_machines::PAGE_BYTES;
 use leaseflow_protocol::Value;
 use leaseflow_protocol::store::{JournalRequest, PendingReply, Reply, Request, Unavailable};
 
-use crate::consensus::decompress;
-use crate::net::MESSAGE_BYTES_MAX;
+use crate::codec::MESSAGE_BYTES_MAX;
+use crate::codec::decompress;
 
 /// The store bounds a page only as it is compressed. What is beyond this is read again later.
 const UNPACKED_PAGE_BYTES: usize = 4 * PAGE_BYTES;

@@ -1,16 +1,14 @@
 //! A worker's or an operator's way into the store.
 //!
-//! Each group has a [`lane`] of its own, so trouble in one delays no other. Only
-//! [`claims`] go by [`links`], one to each node. The [`router`] knows which group has what.
+//! Each group has a [`session`] of its own, so trouble in one delays no other. Only
+//! claims go by links, one to each node. The [`router`] knows which group has what.
 
-mod claims;
 mod compression;
-mod lane;
-mod links;
 mod plan;
 mod rearrange;
 mod router;
 mod search;
+mod session;
 mod spread;
 
 use std::collections::BTreeMap;
@@ -29,11 +27,16 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::rearrange::Progress;
 use self::router::Router;
 pub use self::spread::GroupCounts;
-use crate::directory::Directory;
+use crate::net::directory::Directory;
 use crate::net::{Connection, Introduction, Network, Purpose, within};
 use crate::shape::{ClusterId, NodeIndex, Shape};
 use crate::status::{NodeStatus, health};
 
+/// Outlasts an election, so that most calls never notice one.
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a leader may owe a reply before the session looks for a later one. Half of
+/// what an election takes: any sooner, and a leader that is only slow gets a crowd of callers.
+const QUIET_MAX: Duration = Duration::from_millis(250);
 const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A connection to a store. Clones share it, and it closes with the last of them.
@@ -49,7 +52,7 @@ impl Client {
     /// Learns about a store from whichever of `addresses` answers first. Fails within
     /// about a second if none does. Its tasks run on the caller's runtime.
     ///
-    /// Given the peer addresses of the first nodes in order, the founders at least, it
+    /// Given the peer addresses of the first nodes in order, the initial nodes at least, it
     /// uses those. For the rest, it uses the addresses that the nodes have for each other.
     pub async fn connect(addresses: &[String]) -> Result<Self, Unavailable> {
         Self::connect_over(&Transport::default(), addresses).await
@@ -69,7 +72,7 @@ impl Client {
             .collect();
         let mut failures = Vec::new();
         while let Some((place, address, met)) = attempts.next().await {
-            let Introduction { identity, peers, chart } = match met {
+            let Introduction { identity, peers, placement } = match met {
                 Ok(introduction) => introduction,
                 Err(error) => {
                     failures.push(format!("{address}: {error}"));
@@ -86,7 +89,7 @@ impl Client {
             let is_complete = is_in_order && addresses.len() >= usize::from(shape.nodes);
             let given = if is_complete { addresses.into() } else { peers.into() };
             let directory = Directory::new(network, cluster, shape, given);
-            directory.learn(chart);
+            directory.learn(placement);
             return Ok(Self::over(directory).probing());
         }
         Err(Unavailable(format!("no store node answered ({})", failures.join("; "))))

@@ -8,7 +8,7 @@ use std::mem::discriminant;
 
 use itertools::{Itertools, iproduct};
 
-use crate::chart::Nodes;
+use crate::membership::Nodes;
 use crate::shape::{Group, NodeIndex};
 
 pub(super) type Placement = BTreeMap<Group, Nodes>;
@@ -75,7 +75,12 @@ fn best_move(placement: &Placement, zones: &Zones) -> Option<Move> {
 }
 
 /// Where to create `group`: across zones, on the nodes with the fewest replicas.
-pub(super) fn founders(placement: &Placement, zones: &Zones, group: Group, count: usize) -> Nodes {
+pub(super) fn initial_nodes(
+    placement: &Placement,
+    zones: &Zones,
+    group: Group,
+    count: usize,
+) -> Nodes {
     let mut chosen = Nodes::new();
     for _ in 0..count {
         let next = zones.keys().filter(|node| !chosen.contains(node)).min_by_key(|node| {
@@ -99,7 +104,7 @@ mod tests {
     use super::*;
     use crate::shape::Shape;
 
-    /// How many moves it takes from three founders, and where they end.
+    /// How many moves it takes from three initial nodes, and where they end.
     fn plan(zones: &Zones) -> (usize, Placement) {
         let shape = Shape { journal_groups: 3, ..Shape::for_nodes(3) };
         let founding = |group| (group, shape.replicas_of(group).into_iter().collect());

@@ -11,9 +11,10 @@ use tokio::time::sleep;
 
 use super::Client;
 use super::plan::{self, Placement, Zones};
-use crate::chart::{Chart, Nodes};
+use crate::command::Stepped;
+use crate::membership::Nodes;
 use crate::net::{Purpose, Service};
-use crate::replica::Stepped;
+use crate::rebalance::placement::PlacementMap;
 use crate::shape::{Group, NodeIndex};
 use crate::status::Handover;
 
@@ -56,8 +57,10 @@ impl Client {
         let placement = self.placement();
         let nodes = placement.values().flatten().chain(added).copied();
         let zones = self.zones(&nodes.filter(|node| !removed.contains(node)).collect()).await?;
-        self.directory
-            .learn(Chart { dismissed: removed.iter().copied().collect(), ..Chart::default() });
+        self.directory.learn(PlacementMap {
+            dismissed: removed.iter().copied().collect(),
+            ..PlacementMap::default()
+        });
         self.directory.survey().await;
         loop {
             let mut placement = self.placement();
@@ -66,13 +69,14 @@ impl Client {
                 let (count, group) = (moves.len(), next.group.to_string());
                 report(Progress::Moving { number, count, group, from: next.from, to: next.to });
                 let target = next.applied_to(&placement[&next.group]);
-                self.seat(next.group, &target, &mut report).await;
+                self.with_membership(next.group, &target, &mut report).await;
                 placement.insert(next.group, target);
             }
             if moves.is_empty() {
-                // The chart may be behind, and an earlier run may have left a move half done.
+                // The placement map may be behind, and an earlier run may have left a move half
+                // done.
                 for (group, voters) in &placement {
-                    self.seat(*group, voters, &mut report).await;
+                    self.with_membership(*group, voters, &mut report).await;
                 }
                 return Ok(());
             }
@@ -81,7 +85,7 @@ impl Client {
 
     pub(super) fn placement(&self) -> Placement {
         let groups = self.directory.groups().into_iter();
-        groups.map(|group| (group, self.directory.seating(group).voters)).collect()
+        groups.map(|group| (group, self.directory.membership(group).voters)).collect()
     }
 
     pub(super) async fn zones(&self, nodes: &Nodes) -> Result<Zones, Unavailable> {
@@ -100,13 +104,18 @@ impl Client {
     }
 
     /// Returns once the group's leader says that it has these voters, and no other replica.
-    async fn seat(&self, group: Group, target: &Nodes, report: &mut impl FnMut(Progress)) {
+    async fn with_membership(
+        &self,
+        group: Group,
+        target: &Nodes,
+        report: &mut impl FnMut(Progress),
+    ) {
         let mut reported = String::new();
         loop {
             match self.step(group, target).await {
-                Ok(seating) => {
-                    let is_done = seating.voters == *target && seating.nodes() == *target;
-                    self.directory.learn(Chart::of_group(group, seating));
+                Ok(membership) => {
+                    let is_done = membership.voters == *target && membership.nodes() == *target;
+                    self.directory.learn(PlacementMap::of_group(group, membership));
                     if is_done {
                         return;
                     }
@@ -124,7 +133,7 @@ impl Client {
 
     async fn step(&self, group: Group, target: &Nodes) -> Stepped {
         let purpose = Purpose::Replica(group, Service::Move);
-        let nodes = &self.directory.seating(group).nodes() | target;
+        let nodes = &self.directory.membership(group).nodes() | target;
         let asking =
             nodes.iter().map(|node| Box::pin(self.directory.converse(*node, purpose, target)));
         if let Ok((stepped, _)) = select_ok(asking).await {

@@ -1,7 +1,7 @@
 //! Finding the leaders of groups.
 //!
-//! When a store is slow, all the lanes of all its clients search at once, and a dial costs it
-//! far more than a call. So a client's lanes take turns: however many are searching, each node
+//! When a store is slow, all the sessions of all its clients search at once, and a dial costs it
+//! far more than a call. So a client's sessions take turns: however many are searching, each node
 //! has only a few dials in progress, and the slower it is, the fewer it gets.
 
 use std::collections::BTreeMap;
@@ -17,18 +17,18 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::lane::{CALL_TIMEOUT, QUIET_MAX};
-use crate::chart::Nodes;
+use super::{CALL_TIMEOUT, QUIET_MAX};
 use crate::consensus::Leadership;
-use crate::directory::Directory;
+use crate::membership::Nodes;
+use crate::net::directory::Directory;
 use crate::net::{Connection, Purpose, Service, within};
 use crate::shape::{Group, NodeIndex};
 
 /// For each node.
 const DIALS_AT_ONCE_MAX: usize = 2;
 const REDIAL_PAUSE: Duration = Duration::from_millis(25);
-/// How often a search looks at the chart again.
-const CHART_INTERVAL: Duration = Duration::from_millis(25);
+/// How often a search looks at the placement map again.
+const PLACEMENT_INTERVAL: Duration = Duration::from_millis(25);
 /// While a leader is missing, a client asks every node whether any group has moved. The
 /// pause doubles each time that none has.
 const SURVEY_PAUSE_MIN: Duration = Duration::from_millis(250);
@@ -39,11 +39,11 @@ pub(super) struct Leader {
     pub connection: Connection,
 }
 
-/// What one client's lanes share.
+/// What one client's sessions share.
 pub(super) struct Search {
     directory: Directory,
     turns: Mutex<BTreeMap<NodeIndex, Arc<Semaphore>>>,
-    /// Held by whichever lane is surveying for them all.
+    /// Held by whichever session is surveying for them all.
     surveys: Mutex<Surveys>,
 }
 
@@ -71,13 +71,13 @@ impl Search {
             let mut surveys =
                 pin!(OptionFuture::from(after.is_none().then(|| self.keep_surveying())));
             loop {
-                let nodes = self.directory.seating(group).nodes().into_iter();
+                let nodes = self.directory.membership(group).nodes().into_iter();
                 let unasked = nodes.filter(|node| courted.insert(*node));
                 courting.extend(unasked.map(|node| self.court(group, node, after)));
                 tokio::select! {
                     biased;
                     Some(leader) = courting.next() => return leader,
-                    () = sleep(CHART_INTERVAL) => {}
+                    () = sleep(PLACEMENT_INTERVAL) => {}
                     Some(never) = &mut surveys => match never {},
                 }
             }
@@ -86,19 +86,19 @@ impl Search {
     }
 
     async fn keep_surveying(&self) -> Infallible {
-        sleep(CHART_INTERVAL).await;
+        sleep(PLACEMENT_INTERVAL).await;
         let mut surveys = self.surveys.lock().await;
         loop {
             if surveys.next.elapsed() >= SURVEY_PAUSE_MAX {
                 surveys.pause = Duration::ZERO;
             }
             sleep_until(surveys.next).await;
-            // Beforehand, since this lane may find its leader meanwhile.
+            // Beforehand, since this session may find its leader meanwhile.
             surveys.pause = (2 * surveys.pause).clamp(SURVEY_PAUSE_MIN, SURVEY_PAUSE_MAX);
             surveys.next = Instant::now() + surveys.pause;
-            let known = self.directory.chart();
+            let known = self.directory.placement();
             self.directory.survey().await;
-            if self.directory.chart() != known {
+            if self.directory.placement() != known {
                 *surveys =
                     Surveys { next: Instant::now() + SURVEY_PAUSE_MIN, pause: Duration::ZERO };
             }

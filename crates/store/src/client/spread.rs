@@ -11,11 +11,11 @@ use tokio::time::{Instant, sleep};
 
 use super::router::misfit;
 use super::{Client, Progress, plan};
-use crate::lineage::SPREAD_GROUPS_MAX;
-use crate::order::{Order, Outcome, Step};
+use crate::command::{Command, Outcome, Step};
+use crate::rebalance::key_range::{KeyRange, Place};
+use crate::rebalance::lineage::SPREAD_GROUPS_MAX;
 use crate::shape::Group;
 use crate::status::Handover;
-use crate::territory::{Place, Territory};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -72,21 +72,27 @@ impl Client {
         let journals = (shape.journal_groups..wanted.journals).map(Group::Journals);
         let records = (shape.record_groups..wanted.records).map(Shard).map(Group::Records);
         for child in journals.chain(records) {
-            let founders = plan::founders(&self.placement(), &zones, child, shape.replicas.into());
-            self.await_settled(child, Step::Beget(child, founders), &mut report).await;
+            let initial_nodes =
+                plan::initial_nodes(&self.placement(), &zones, child, shape.replicas.into());
+            self.await_settled(child, Step::CreateChild(child, initial_nodes), &mut report).await;
         }
         Ok(())
     }
 
-    async fn await_settled(&self, child: Group, beget: Step, report: &mut impl FnMut(Progress)) {
+    async fn await_settled(
+        &self,
+        child: Group,
+        create_child: Step,
+        report: &mut impl FnMut(Progress),
+    ) {
         let shape = self.shape();
         let parent = shape.parent_of(child).expect("it is not a founding group");
         let mut reported = None;
         loop {
-            let progress = match self.show_after(parent, beget.clone()).await {
-                Ok(territory) => match territory.children.iter().find(|had| had.group == child) {
+            let progress = match self.show_after(parent, create_child.clone()).await {
+                Ok(key_range) => match key_range.children.iter().find(|had| had.group == child) {
                     Some(child) if child.is_settled() => return,
-                    _ => Handover::of(shape, parent, &territory).map(Progress::Spreading),
+                    _ => Handover::of(shape, parent, &key_range).map(Progress::Spreading),
                 },
                 Err(Unavailable(why)) => Some(Progress::Waiting(format!("{parent}: {why}"))),
             };
@@ -114,13 +120,13 @@ impl Client {
                 _ => measure(held.clone()).await?,
             };
             let released_at = Instant::now();
-            let Outcome::Parcel(parcel) = self.take(parent, Step::Release(held..end)).await? else {
+            let Outcome::Chunk(chunk) = self.take(parent, Step::Release(held..end)).await? else {
                 return Err(misfit(parent));
             };
-            holds.keys += parcel.images.len();
+            holds.keys += chunk.images.len();
             // The next page is measured meanwhile, which saves one round of Raft in three.
-            let next = parcel.places.end.clone();
-            let adopting = self.show_after(child, Step::Adopt(parcel));
+            let next = chunk.places.end.clone();
+            let adopting = self.show_after(child, Step::Adopt(chunk));
             let (adopted, next_end) = futures::join!(adopting, measure(next.clone()));
             (held, measured) = (adopted?.places.end, Some((next, next_end)));
             let hold = released_at.elapsed();
@@ -135,18 +141,18 @@ impl Client {
     }
 
     pub(crate) async fn take(&self, group: Group, step: Step) -> Result<Outcome, Unavailable> {
-        self.router.ask(group, &Order::Step(step)).await
+        self.router.ask(group, &Command::Step(step)).await
     }
 
     pub(crate) async fn show_after(
         &self,
         group: Group,
         step: Step,
-    ) -> Result<Territory, Unavailable> {
-        let Outcome::Territory(territory) = self.take(group, step).await? else {
+    ) -> Result<KeyRange, Unavailable> {
+        let Outcome::KeyRange(key_range) = self.take(group, step).await? else {
             return Err(misfit(group));
         };
-        self.router.learn(group, &territory);
-        Ok(*territory)
+        self.router.learn(group, &key_range);
+        Ok(*key_range)
     }
 }

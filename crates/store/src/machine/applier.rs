@@ -9,15 +9,15 @@ use parking_lot::Mutex;
 
 use super::buffer::Buffer;
 use super::cache::{Cache, CacheBudget};
-use super::leader::Leader;
 use super::records::Rows;
 use super::saved::{self, Applied, Saved};
 use super::state::{Effect, Query, Setting, Shard, State};
-use crate::changes::{Change, Changes};
-use crate::consensus::{decode, encode};
-use crate::disk::Table;
-use crate::order::{Order, Outcome};
+use crate::codec::{decode, encode};
+use crate::command::{Command, Outcome};
+use crate::rebalance::key_range::KeyRange;
 use crate::shape::{Group, Shape};
+use crate::storage::Table;
+use crate::storage::changes::{Change, Changes};
 
 /// Bounds how many keys a handover holds up at once, and how long entries wait behind its reads.
 const PAGE_BYTES_MAX: usize = 512 << 10;
@@ -39,6 +39,12 @@ pub(super) struct Applier {
     pub table_rows: AtomicU64,
     /// What it last had the table give back the room of.
     reclaimed: Obsolete,
+}
+
+pub(super) struct Leader {
+    pub grants: Grants,
+    /// As it will be once every release that was proposed is applied.
+    pub granting: Option<KeyRange>,
 }
 
 /// A measure of the rows that no answer depends on any more.
@@ -92,7 +98,7 @@ impl Applier {
 
     fn obsolete(&self) -> Obsolete {
         let Some(records) = self.records() else { return Obsolete::default() };
-        let slots_before = self.state.territory.first_slot_kept(self.shape);
+        let slots_before = self.state.key_range.first_slot_kept(self.shape);
         let (ids_before_ms, tombstones) = (records.ids_forgotten_before_ms(), records.tombstones());
         let rows = self.table_rows.load(Ordering::Relaxed) + self.buffer.fresh_rows() as u64;
         let Obsolete { merges, .. } = self.reclaimed;
@@ -124,27 +130,27 @@ impl Applier {
         }
     }
 
-    /// Says whether it was of this epoch, and so whether this leader prepared the entry's orders.
+    /// Says whether it was of this epoch, and so whether this leader prepared the entry's commands.
     pub(super) fn apply_directive(&mut self, mut directive: Directive) -> bool {
-        let State { territory, shard: Shard::Records(records) } = &mut self.state else {
+        let State { key_range, shard: Shard::Records(records) } = &mut self.state else {
             return false;
         };
-        if territory.unsettled_child().is_some() {
+        if key_range.unsettled_child().is_some() {
             directive.floor = records.floor();
         }
         let grants = self.leader.get_mut().as_mut().map(|leader| &mut leader.grants);
         records.apply_directive(&mut Grants::watch(grants, &mut self.buffer), &directive)
     }
 
-    pub(super) fn apply(&mut self, order: &Order, wall_ms: u64, is_prepared: bool) -> Effect {
+    pub(super) fn apply(&mut self, command: &Command, wall_ms: u64, is_prepared: bool) -> Effect {
         let setting = Setting { shape: self.shape, group: self.group, wall_ms, is_prepared };
         let grants = self.leader.get_mut().as_mut().map(|leader| &mut leader.grants);
-        self.state.apply(&mut Grants::watch(grants, &mut self.buffer), order, setting)
+        self.state.apply(&mut Grants::watch(grants, &mut self.buffer), command, setting)
     }
 
     /// May wait for the disk.
     pub(super) fn read(&self, query: Query) -> io::Result<Outcome> {
-        let places = self.state.territory.places.clone();
+        let places = self.state.key_range.places.clone();
         let rows = Rows { table: &self.cache.table, buffer: &self.buffer, places };
         self.state.read(rows, query, self.page_bytes)
     }
@@ -167,7 +173,7 @@ impl Frozen {
         let saved = saved::rows(table.as_ref(), &self.applied, &encode(&self.state))?;
         let saved = saved.iter().map(|(key, row)| (&**key, Change::Put(row)));
         let records = self.changes.sorted_from(Vec::new());
-        table.write(&mut saved.chain(records.map(|(key, row)| (key, Change::Offer(row)))))?;
+        table.write(&mut saved.chain(records.map(|(key, row)| (key, Change::Merge(row)))))?;
         self.cache.absorb(&self.changes);
         Ok(table)
     }

@@ -4,7 +4,7 @@
 //! to the table as one sorted run, so a row that changed many times is written once.
 //! The frozen half is dropped once the table has it.
 //!
-//! Every change is an offer, which may be made twice. So the halves bring up to date any row
+//! Every change is an operand, which may be merged twice. So the halves bring up to date any row
 //! that was read from the table since a frozen half was last dropped.
 
 use std::cmp::Ordering;
@@ -15,8 +15,8 @@ use itertools::{EitherOrBoth, Itertools};
 use leaseflow_machines::Sink;
 use leaseflow_protocol::{Key, Record};
 
-use super::records::{RowKey, row_key};
-use crate::changes::{Changes, encode_offer, settle};
+use crate::storage::changes::{Changes, encode_operand, settle};
+use crate::storage::rows::{RowKey, row_key};
 
 type Row = io::Result<(Vec<u8>, Vec<u8>)>;
 
@@ -57,8 +57,8 @@ impl Buffer {
         self.fresh.warm(keys);
     }
 
-    pub(super) fn add(&mut self, key: &[u8], offer: &[u8]) {
-        self.fresh.add(key, offer);
+    pub(super) fn add(&mut self, key: &[u8], operand: &[u8]) {
+        self.fresh.add(key, operand);
     }
 
     /// Makes it quicker to read `keys`.
@@ -85,13 +85,14 @@ impl Buffer {
         stored: impl Iterator<Item = Row>,
         end: Vec<u8>,
     ) -> impl Iterator<Item = Row> {
-        let order = |one: &[u8], other: &[u8]| other.cmp(one);
-        let older = changed(stored, self.frozen.reversed_before(end.clone()), order);
-        changed(older, self.fresh.reversed_before(end), order)
+        let command = |one: &[u8], other: &[u8]| other.cmp(one);
+        let older = changed(stored, self.frozen.reversed_before(end.clone()), command);
+        changed(older, self.fresh.reversed_before(end), command)
     }
 
     /// Gives up the frozen half, which the table must have by now. It must go before the table is
-    /// told of a later floor, or an old offer in it would show where a tombstone was dropped (S8).
+    /// told of a later floor, or an old operand in it would show where a tombstone was dropped
+    /// (S8).
     pub(super) fn take_frozen(&mut self) -> Changes {
         self.generation += 1;
         Arc::into_inner(std::mem::take(&mut self.frozen)).unwrap_or_default()
@@ -107,26 +108,26 @@ impl Buffer {
 }
 
 impl Sink for Buffer {
-    fn offer(&mut self, key: &Key, record: &Record, may_create: bool) {
-        encode_offer(record, may_create, &mut self.scratch);
+    fn merge_record(&mut self, key: &Key, record: &Record, may_create: bool) {
+        encode_operand(record, may_create, &mut self.scratch);
         self.fresh.add(&row_key(key), &self.scratch);
     }
 }
 
 fn changed<'a>(
     rows: impl Iterator<Item = Row>,
-    offers: impl Iterator<Item = (&'a [u8], &'a [u8])>,
-    order: impl Fn(&[u8], &[u8]) -> Ordering,
+    operands: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+    command: impl Fn(&[u8], &[u8]) -> Ordering,
 ) -> impl Iterator<Item = Row> {
     // An error comes first, or the rows behind it would silently be left out.
-    let pairs = rows.merge_join_by(offers, move |row, (changed, _)| {
-        row.as_ref().map_or(Ordering::Less, |(key, _)| order(key, changed))
+    let pairs = rows.merge_join_by(operands, move |row, (changed, _)| {
+        row.as_ref().map_or(Ordering::Less, |(key, _)| command(key, changed))
     });
     let rows = pairs.map(|pair| match pair {
         EitherOrBoth::Left(row) => row,
-        EitherOrBoth::Right((key, offer)) => Ok((key.to_vec(), settle(&[], offer).to_vec())),
-        EitherOrBoth::Both(row, (_, offer)) => {
-            row.map(|(key, stored)| (key, settle(&stored, offer).to_vec()))
+        EitherOrBoth::Right((key, operand)) => Ok((key.to_vec(), settle(&[], operand).to_vec())),
+        EitherOrBoth::Both(row, (_, operand)) => {
+            row.map(|(key, stored)| (key, settle(&stored, operand).to_vec()))
         }
     });
     rows.filter_ok(|(_, row)| !row.is_empty())

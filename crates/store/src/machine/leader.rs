@@ -2,7 +2,7 @@
 //! its soft grants show in the log wherever an entry depends on them.
 //!
 //! The rules are those of [`Grants`]. This finds it the rows, with no lock held while the table
-//! is read, and keeps it to the group's territory.
+//! is read, and keeps it to the group's key range.
 
 use std::convert::Infallible;
 use std::io;
@@ -14,20 +14,15 @@ use leaseflow_machines::{Claim, Directive, Epoch, GrantLimits, Grants, Records};
 use leaseflow_protocol::Value;
 
 use super::Machine;
-use super::applier::Applier;
+use super::applier::{Applier, Leader};
 use super::cache::Row;
-use super::records::{RowKey, record_of, row_key};
-use crate::consensus::{background, decode};
-use crate::order::{ClaimOutcome, Order, Step};
-use crate::territory::{Territory, spot_of};
+use crate::codec::decode;
+use crate::command::{ClaimOutcome, Command, Step};
+use crate::rebalance::key_range::spot_of;
+use crate::storage::rows::{RowKey, record_of, row_key};
+use crate::threads::background;
 
 const CACHE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-
-pub(super) struct Leader {
-    pub grants: Grants,
-    /// As it will be once every release that was proposed is applied.
-    granting: Option<Territory>,
-}
 
 impl Machine {
     /// Starts a table of soft grants, if the last entry applied is of `epoch`. Says whether it is.
@@ -79,24 +74,27 @@ impl Machine {
         Some(work(&mut applier.leader.lock().as_mut()?.grants, applier.records()?))
     }
 
-    /// What must be applied just before `orders`, which the leader is about to propose.
-    pub(crate) fn prepare<'a>(&self, orders: impl Iterator<Item = &'a Value>) -> Option<Directive> {
+    /// What must be applied just before `commands`, which the leader is about to propose.
+    pub(crate) fn prepare<'a>(
+        &self,
+        commands: impl Iterator<Item = &'a Value>,
+    ) -> Option<Directive> {
         let applier = self.applier.read();
         let mut leader = applier.leader.lock();
         let Leader { grants, granting } = leader.as_mut()?;
         let mut directive = Directive { epoch: grants.epoch(), ..Directive::default() };
-        for order in orders.filter_map(|bytes| decode::<Order>(bytes).ok()) {
-            if let Some(request) = order.about_records() {
+        for command in commands.filter_map(|bytes| decode::<Command>(bytes).ok()) {
+            if let Some(request) = command.about_records() {
                 grants.prepare(request, &mut directive);
-            } else if let Order::Step(Step::Release(places)) = &order {
+            } else if let Command::Step(Step::Release(places)) = &command {
                 // A page leaves with all its grants in its rows, and gets no more (S10).
-                let mut territory = applier.state.territory.clone();
-                territory.release(self.shape, places);
+                let mut key_range = applier.state.key_range.clone();
+                key_range.release(self.shape, places);
                 let leaving =
-                    grants.iter().filter(|image| !territory.contains(spot_of(&image.key)));
+                    grants.iter().filter(|image| !key_range.contains(spot_of(&image.key)));
                 directive.persist.extend(leaving.cloned());
-                if granting.as_ref().is_none_or(|old| old.places.start < territory.places.start) {
-                    *granting = Some(territory);
+                if granting.as_ref().is_none_or(|old| old.places.start < key_range.places.start) {
+                    *granting = Some(key_range);
                 }
             }
         }
@@ -128,7 +126,7 @@ impl Applier {
         stored: &[Row],
         now_ms: u64,
     ) -> io::Result<ClaimOutcome> {
-        let (territory, root) = (&self.state.territory, self.shape.root_of(self.group));
+        let (key_range, root) = (&self.state.key_range, self.shape.root_of(self.group));
         if !claim.keys.iter().all(|key| self.shape.group_of_key(key) == root) {
             return Ok(ClaimOutcome::Misrouted);
         }
@@ -142,8 +140,8 @@ impl Applier {
             return Ok(ClaimOutcome::NotNow);
         };
         let spots = || claim.keys.iter().map(spot_of);
-        Ok(if !spots().all(|spot| territory.contains(spot)) {
-            ClaimOutcome::Territory(Box::new(territory.clone()))
+        Ok(if !spots().all(|spot| key_range.contains(spot)) {
+            ClaimOutcome::KeyRange(Box::new(key_range.clone()))
         } else if granting
             .as_ref()
             .is_some_and(|t| spots().any(|spot| spot < t.places.start.spot()))

@@ -31,18 +31,17 @@ use tokio::sync::Mutex;
 use self::applier::Applier;
 pub(crate) use self::cache::CacheBudget;
 use self::lock::ReadersFirst;
-pub(crate) use self::records::is_obsolete_row;
 pub(crate) use self::saved::{Applied, Saved};
 use self::state::Effect;
-use crate::changes::Changes;
-use crate::consensus::{
-    Entry, LogId, Proposal, Types, background, blocking, decode, encode, epoch_of,
-};
-use crate::disk::{Cursor, Table};
-use crate::net::MESSAGE_BYTES_MAX;
-use crate::order::{Answer, Order};
+use crate::codec::MESSAGE_BYTES_MAX;
+use crate::codec::{decode, encode};
+use crate::command::{Answer, Command};
+use crate::consensus::{Entry, LogId, Proposal, Types, epoch_of};
+use crate::rebalance::key_range::KeyRange;
 use crate::shape::{Group, Shape};
-use crate::territory::Territory;
+use crate::storage::changes::Changes;
+use crate::storage::{Cursor, Table};
+use crate::threads::{background, blocking};
 
 /// The rest of the buffer is for what is applied before a checkpoint gets under way.
 const CHECKPOINT_FILL: f64 = 0.75;
@@ -106,11 +105,11 @@ impl Machine {
         (fill / CHECKPOINT_FILL, applier.has_room_to_give_back())
     }
 
-    pub(crate) async fn territory(&self) -> Territory {
-        self.applier.read().state.territory.clone()
+    pub(crate) async fn key_range(&self) -> KeyRange {
+        self.applier.read().state.key_range.clone()
     }
 
-    /// Gives an answer for each order, if anyone waits for them.
+    /// Gives an answer for each command, if anyone waits for them.
     async fn apply_entry(&self, entry: Entry, is_awaited: bool) -> io::Result<Vec<Answer>> {
         let turn = self.entry_turn.lock().await;
         self.applier.write().enter(epoch_of(entry.log_id.leader_id));
@@ -118,12 +117,12 @@ impl Machine {
         match entry.payload {
             EntryPayload::Normal(packed) => {
                 let proposal = packed.unpack();
-                let Proposal { wall_ms, ref directive, ref orders } = *proposal;
+                let Proposal { wall_ms, ref directive, ref commands } = *proposal;
                 let is_prepared = directive
                     .clone()
                     .is_some_and(|directive| self.applier.write().apply_directive(directive));
-                for order in orders {
-                    let effect = self.apply_order(order, wall_ms, is_prepared);
+                for command in commands {
+                    let effect = self.apply_command(command, wall_ms, is_prepared);
                     if is_awaited {
                         answers.push(self.answer(effect).await);
                     }
@@ -137,7 +136,8 @@ impl Machine {
         }
         let is_full = {
             let mut applier = self.applier.write();
-            applier.applied.last_log_id = Some(entry.log_id);
+            let before = applier.applied.last_log_id.replace(entry.log_id);
+            assert!(before < Some(entry.log_id), "entries are applied once, and in order");
             applier.buffer.fresh_bytes() >= self.buffer_bytes_max
         };
         drop(turn);
@@ -147,12 +147,13 @@ impl Machine {
         answers.into_iter().collect()
     }
 
-    fn apply_order(&self, order: &[u8], wall_ms: u64, is_prepared: bool) -> Effect {
-        let effect = match self.write_back_prefix.as_deref().and_then(|it| order.strip_prefix(it)) {
+    fn apply_command(&self, command: &[u8], wall_ms: u64, is_prepared: bool) -> Effect {
+        let effect = match self.write_back_prefix.as_deref().and_then(|it| command.strip_prefix(it))
+        {
             Some(images) => self.apply_write_back(images).map(Effect::Answer),
-            None => decode::<Order>(order)
+            None => decode::<Command>(command)
                 .ok()
-                .map(|order| self.applier.write().apply(&order, wall_ms, is_prepared)),
+                .map(|command| self.applier.write().apply(&command, wall_ms, is_prepared)),
         };
         effect.unwrap_or_else(|| Effect::Answer(Err("this is not a request".into())))
     }

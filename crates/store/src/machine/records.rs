@@ -1,26 +1,20 @@
-//! Records as rows of a table.
+//! Reading a group's records: its table, seen through its buffer.
 //!
-//! A row's key is the record's space, then its slot, then its name. So a scan of
-//! a space is one range, and a territory is one range for each space.
 //! Names are in order only within a slot, so a listing merges the slots.
 
-use std::cmp::Ordering;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use leaseflow_machines::Records;
-use leaseflow_protocol::{AfterImage, Key, Record, SLOT_COUNT, Space, Stamp};
-use smallvec::SmallVec;
+use leaseflow_protocol::{AfterImage, Key, Record, SLOT_COUNT, Space};
 
 use super::buffer::Buffer;
-use crate::consensus::decode;
-use crate::disk::Table;
-use crate::territory::{Place, spot_of};
-
-/// Made several times for each after-image, so a usual one needs no allocation.
-pub(super) type RowKey = SmallVec<[u8; 64]>;
+use crate::rebalance::key_range::{Place, spot_of};
+use crate::storage::Table;
+use crate::storage::rows::{
+    first_row_key, image_of, record_of, row_key, row_key_in, rows_of_slots,
+};
 
 /// A table as it is now: seen through its buffer.
 pub(super) struct Rows<'a> {
@@ -130,76 +124,4 @@ fn merged(
 /// Drops the rows of the slots before `end`. The state that gave them up must be flushed.
 pub(super) fn drop_slots(table: &dyn Table, end: u16) -> io::Result<()> {
     if end == 0 { Ok(()) } else { table.drop_ranges(&rows_of_slots(0..end)) }
-}
-
-/// Whether a row says nothing, now that `records` is saved. A damaged one is kept.
-pub(crate) fn is_obsolete_row(row_key: &[u8], row: &[u8], records: &Records) -> bool {
-    // Most rows are passed over without being copied.
-    let may_be = match postcard::from_bytes::<(bool, Stamp, Option<&[u8]>)>(row) {
-        Ok((_, _, Some(_))) if records.ids_forgotten_before_ms() == 0 => false,
-        Ok((_, _, Some(_))) => row_key.starts_with(&[Space::Id as u8]),
-        Ok((_, _, None)) => true,
-        Err(_) => false,
-    };
-    let is_obsolete = |AfterImage { key, record }| records.is_obsolete(&key, &record);
-    row.is_empty() || may_be && image_of(row_key, row).is_ok_and(is_obsolete)
-}
-
-pub(super) fn row_key(key: &Key) -> RowKey {
-    row_key_in(key.slot(), key)
-}
-
-pub(super) fn push_row_key(key: &Key, bytes: &mut Vec<u8>) {
-    bytes.extend_from_slice(&stem(key.slot(), key));
-    bytes.extend_from_slice(&key.encoded()[1..]);
-}
-
-fn stem(slot: usize, key: &Key) -> [u8; 3] {
-    let [high, low] = (slot as u16).to_be_bytes();
-    [key.encoded()[0], high, low]
-}
-
-pub(super) fn slot_of(row_key: &[u8]) -> usize {
-    u16::from_be_bytes([row_key[1], row_key[2]]).into()
-}
-
-/// One range for each space.
-pub(super) fn rows_of_slots(
-    Range { start, end }: Range<u16>,
-) -> [Range<Vec<u8>>; Space::ALL.len()] {
-    Space::ALL.map(|space| {
-        first_row_key(space, &Place::of_slot(start))..first_row_key(space, &Place::of_slot(end))
-    })
-}
-
-/// Where `key` would be, if it hashed to `slot`.
-fn row_key_in(slot: usize, key: &Key) -> RowKey {
-    let name = &key.encoded()[1..];
-    let mut row_key = RowKey::from_elem(0, 3 + name.len());
-    row_key[..3].copy_from_slice(&stem(slot, key));
-    row_key[3..].copy_from_slice(name);
-    row_key
-}
-
-/// Parts the rows of `space` that are before `place` from the rest.
-fn first_row_key(space: Space, place: &Place) -> Vec<u8> {
-    let (slot, name) = match place.key.first().cmp(&Some(&(space as u8))) {
-        Ordering::Less => (place.slot, &[][..]),
-        Ordering::Equal => (place.slot, &place.key[1..]),
-        Ordering::Greater => (place.slot.saturating_add(1), &[][..]),
-    };
-    [&[space as u8][..], &slot.to_be_bytes(), name].concat()
-}
-
-pub(super) fn record_of(row: &[u8]) -> io::Result<Record> {
-    decode::<(bool, Stamp, Record)>(row).map(|(_, _, record)| record)
-}
-
-fn image_of(row_key: &[u8], row: &[u8]) -> io::Result<AfterImage> {
-    let key = match row_key {
-        [space, _, _, name @ ..] => Key::decode([&[*space], name].concat().into()),
-        _ => None,
-    };
-    let key = key.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a row has no key"))?;
-    Ok(AfterImage { key, record: record_of(row)? })
 }

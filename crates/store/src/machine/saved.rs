@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use openraft::type_config::alias;
 
-use crate::consensus::{Types, decode, encode};
-use crate::disk::{Cursor, Table};
+use crate::codec::{decode, encode};
+use crate::consensus::Types;
+use crate::storage::{Cursor, Table};
 
 /// The first key of any table.
 const APPLIED_KEY: &[u8] = &[0];

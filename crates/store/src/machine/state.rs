@@ -1,9 +1,9 @@
-//! What a group keeps in memory, and what each order does to it.
+//! What a group keeps in memory, and what each command does to it.
 //!
 //! The shard's own rules are in [`leaseflow_machines`]. This confines them to the
-//! group's [territory](crate::territory), and takes the steps that change that.
+//! group's [key range](crate::rebalance::key_range), and takes the steps that change that.
 //!
-//! An order is first applied, in memory and on every replica. If its answer must then be read
+//! A command is first applied, in memory and on every replica. If its answer must then be read
 //! from the table, only the replica that was asked does so.
 
 use std::io;
@@ -15,16 +15,16 @@ use leaseflow_protocol::{AfterImage, Key, Space, Value};
 use serde::{Deserialize, Serialize};
 
 use super::records::Rows;
-use crate::order::{Answer, Order, Outcome, Parcel, Step, is_for_whole_shard};
+use crate::command::{Answer, Chunk, Command, Outcome, Step, is_for_whole_shard};
+use crate::rebalance::key_range::{KeyRange, Place, spot_of};
 use crate::shape::{Group, Shape};
-use crate::territory::{Place, Territory, spot_of};
 
 /// What a record is taken to add to a page beyond its bytes, so that small ones are bounded too.
 const RECORD_OVERHEAD_BYTES: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct State {
-    pub territory: Territory,
+    pub key_range: KeyRange,
     pub shard: Shard,
 }
 
@@ -35,7 +35,7 @@ pub(super) enum Shard {
     Records(Records),
 }
 
-/// What an order is applied with.
+/// What a command is applied with.
 #[derive(Clone, Copy)]
 pub(super) struct Setting {
     pub shape: Shape,
@@ -45,19 +45,19 @@ pub(super) struct Setting {
     pub is_prepared: bool,
 }
 
-/// What comes of applying an order.
+/// What comes of applying a command.
 pub(super) enum Effect {
     Answer(Answer),
     Unread(Query),
 }
 
-/// An answer that has yet to be read from the table, before any other order is applied.
+/// An answer that has yet to be read from the table, before any other command is applied.
 pub(super) enum Query {
     Serve(RecordRequest),
     /// Where the first page of these places ends.
     Measure(Range<Place>),
     /// The first records of these places, which have been released.
-    Parcel(Range<Place>),
+    Chunk(Range<Place>),
 }
 
 impl State {
@@ -67,42 +67,42 @@ impl State {
             Group::Journals(_) => Shard::Journals(Journals::default()),
             Group::Records(_) => Shard::Records(Records::default()),
         };
-        Self { territory: Territory::first(shape, group), shard }
+        Self { key_range: KeyRange::first(shape, group), shard }
     }
 
     pub(super) fn apply(
         &mut self,
         sink: &mut impl Sink,
-        order: &Order,
+        command: &Command,
         setting: Setting,
     ) -> Effect {
         let Setting { shape, group, wall_ms, .. } = setting;
-        let territory = &self.territory;
+        let key_range = &self.key_range;
         let misfit = || Effect::Answer(Err(format!("this is not a request for {group}")));
-        let outcome = match (order, &mut self.shard) {
-            (Order::Step(step), _) => return self.take(sink, step, setting),
-            (Order::Replay(replay), Shard::Records(records)) => {
+        let outcome = match (command, &mut self.shard) {
+            (Command::Step(step), _) => return self.take(sink, step, setting),
+            (Command::Replay(replay), Shard::Records(records)) => {
                 // A key left only once its grants were in its row, and took that row along.
                 let mut replay = Replay::clone(replay);
-                replay.grants.retain(|grant| territory.contains(spot_of(&grant.key)));
+                replay.grants.retain(|grant| key_range.contains(spot_of(&grant.key)));
                 records.apply_replay(sink, &replay);
                 Outcome::Reply(Reply::Done)
             }
-            (Order::Serve(request), _) if !shape.owns(shape.root_of(group), request) => {
+            (Command::Serve(request), _) if !shape.owns(shape.root_of(group), request) => {
                 return misfit();
             }
-            (Order::Serve(Request::Meta(request)), Shard::Meta(meta)) => {
+            (Command::Serve(Request::Meta(request)), Shard::Meta(meta)) => {
                 Outcome::Reply(meta.apply(request.clone(), wall_ms))
             }
-            (Order::Serve(Request::Journal(tenure, request)), Shard::Journals(journals)) => {
-                match territory.heir_of_tenure(shape, *tenure) {
-                    Some(_) => shown(territory),
+            (Command::Serve(Request::Journal(tenure, request)), Shard::Journals(journals)) => {
+                match key_range.child_with_tenure(shape, *tenure) {
+                    Some(_) => shown(key_range),
                     None => Outcome::Reply(journals.apply(*tenure, request.clone())),
                 }
             }
-            (Order::Serve(Request::Records(_, request)), Shard::Records(records)) => {
-                if !request.keys().all(|key| territory.contains(spot_of(key))) {
-                    return Effect::Answer(Ok(shown(territory)));
+            (Command::Serve(Request::Records(_, request)), Shard::Records(records)) => {
+                if !request.keys().all(|key| key_range.contains(spot_of(key))) {
+                    return Effect::Answer(Ok(shown(key_range)));
                 }
                 records.apply(sink, request);
                 match request {
@@ -117,11 +117,13 @@ impl State {
 
     fn take(&mut self, sink: &mut impl Sink, step: &Step, setting: Setting) -> Effect {
         let Setting { shape, group, is_prepared, .. } = setting;
-        let territory = &mut self.territory;
+        let key_range = &mut self.key_range;
         match (step, &mut self.shard) {
-            (Step::Beget(child, founders), _) => territory.beget(shape, group, *child, founders),
+            (Step::CreateChild(child, initial_nodes), _) => {
+                key_range.create_child(shape, group, *child, initial_nodes)
+            }
             (Step::Measure(start), Shard::Records(_)) => {
-                if let Some(child) = territory.unsettled_child() {
+                if let Some(child) = key_range.unsettled_child() {
                     let end = Place::of_slot(shape.slots_of(child.group).end);
                     return Effect::Unread(Query::Measure(start.clone()..end));
                 }
@@ -131,30 +133,30 @@ impl State {
                 let may_release = is_prepared && records.awaited().is_empty();
                 // But a page that is on its way must arrive, even during grace: recovery may
                 // have to write to it before it can retire the tenure that is awaited.
-                let released = &territory.places.start;
+                let released = &key_range.places.start;
                 let end = if may_release { &places.end } else { released.min(&places.end) };
                 let places = places.start.clone()..end.clone();
-                if !places.is_empty() && territory.release(shape, &places) {
-                    return Effect::Unread(Query::Parcel(places));
+                if !places.is_empty() && key_range.release(shape, &places) {
+                    return Effect::Unread(Query::Chunk(places));
                 }
             }
-            (Step::Adopt(parcel), Shard::Records(records)) => {
-                if territory.extend(&parcel.places) {
-                    records.inherit(&parcel.records);
-                    parcel
+            (Step::Adopt(chunk), Shard::Records(records)) => {
+                if key_range.extend(&chunk.places) {
+                    records.inherit(&chunk.records);
+                    chunk
                         .images
                         .iter()
-                        .for_each(|image| sink.offer(&image.key, &image.record, true));
+                        .for_each(|image| sink.merge_record(&image.key, &image.record, true));
                 }
             }
             (Step::Settle(child), Shard::Journals(journals)) => {
                 let unheard_of = journals.last_tenure().map_or(0, |last| u64::from(last.0) + 1);
-                territory.settle(shape, *child, unheard_of);
+                key_range.settle(shape, *child, unheard_of);
             }
-            (Step::Settle(child), _) => territory.settle(shape, *child, 0),
+            (Step::Settle(child), _) => key_range.settle(shape, *child, 0),
             (Step::Show | Step::Measure(_) | Step::Release(_) | Step::Adopt(_), _) => {}
         }
-        Effect::Answer(Ok(shown(territory)))
+        Effect::Answer(Ok(shown(key_range)))
     }
 
     /// `page_bytes` is how much is handed over at a time. Replicas may differ in it.
@@ -164,38 +166,38 @@ impl State {
         query: Query,
         page_bytes: usize,
     ) -> io::Result<Outcome> {
-        let (territory, Shard::Records(records)) = (&self.territory, &self.shard) else {
+        let (key_range, Shard::Records(records)) = (&self.key_range, &self.shard) else {
             unreachable!("only a record group has rows");
         };
         Ok(match query {
             Query::Serve(RecordRequest::Scan { space, cursor }) => {
-                scan(territory, records, rows, space, cursor.as_ref())?
+                scan(key_range, records, rows, space, cursor.as_ref())?
             }
             Query::Serve(request) if is_for_whole_shard(&request) => {
-                Outcome::Partial(records.answer(&rows, &request)?, Box::new(territory.clone()))
+                Outcome::Partial(records.answer(&rows, &request)?, Box::new(key_range.clone()))
             }
             Query::Serve(request) => Outcome::Reply(records.answer(&rows, &request)?),
             Query::Measure(places) => {
                 Outcome::Measured(read_page(Rows { places, ..rows }, page_bytes)?.1)
             }
-            Query::Parcel(places) => {
+            Query::Chunk(places) => {
                 // With room for whatever was written there since the page was measured.
                 let start = places.start.clone();
                 let (images, end) = read_page(Rows { places, ..rows }, 2 * page_bytes)?;
                 let records = records.clone();
-                Outcome::Parcel(Box::new(Parcel { places: start..end, images, records }))
+                Outcome::Chunk(Box::new(Chunk { places: start..end, images, records }))
             }
         })
     }
 }
 
-fn shown(territory: &Territory) -> Outcome {
-    Outcome::Territory(Box::new(territory.clone()))
+fn shown(key_range: &KeyRange) -> Outcome {
+    Outcome::KeyRange(Box::new(key_range.clone()))
 }
 
 /// The cursor is a place, so the next page can come from whichever group has that by then.
 fn scan(
-    territory: &Territory,
+    key_range: &KeyRange,
     records: &Records,
     mut rows: Rows<'_>,
     space: Space,
@@ -204,14 +206,14 @@ fn scan(
     let Some(start) = Place::of_cursor(cursor) else {
         return Ok(Outcome::Reply(Reply::Page { images: Vec::new(), cursor: None }));
     };
-    if !territory.contains(start.spot()) {
-        return Ok(shown(territory));
+    if !key_range.contains(start.spot()) {
+        return Ok(shown(key_range));
     }
-    rows.places = start..territory.places.end.clone();
+    rows.places = start..key_range.places.end.clone();
     let mut reply = records.answer(&rows, &RecordRequest::Scan { space, cursor: None })?;
     if let Reply::Page { cursor, .. } = &mut reply {
         let after_last = cursor.take().and_then(Key::decode).map(|last| Place::after(&last));
-        *cursor = after_last.as_ref().unwrap_or(&territory.places.end).to_cursor();
+        *cursor = after_last.as_ref().unwrap_or(&key_range.places.end).to_cursor();
     }
     Ok(Outcome::Reply(reply))
 }
@@ -243,19 +245,19 @@ mod tests {
 
     fn take(state: &mut State, step: Step, is_prepared: bool) -> Effect {
         let setting = Setting { shape: SHAPE, group: PARENT, wall_ms: 0, is_prepared };
-        state.apply(&mut MemoryTable::new(), &Order::Step(step), setting)
+        state.apply(&mut MemoryTable::new(), &Command::Step(step), setting)
     }
 
     fn parent() -> State {
         let mut state = State::first(SHAPE, PARENT);
-        take(&mut state, Step::Beget(Group::Records(store::Shard(1)), [0].into()), true);
+        take(&mut state, Step::CreateChild(Group::Records(store::Shard(1)), [0].into()), true);
         state
     }
 
-    /// Asks for the slots before `end`, and says where the parcel ends, if there is one.
+    /// Asks for the slots before `end`, and says where the chunk ends, if there is one.
     fn release(state: &mut State, end: u16, is_prepared: bool) -> Option<Place> {
         match take(state, Step::Release(Place::of_slot(0)..Place::of_slot(end)), is_prepared) {
-            Effect::Unread(Query::Parcel(places)) => Some(places.end),
+            Effect::Unread(Query::Chunk(places)) => Some(places.end),
             _ => None,
         }
     }

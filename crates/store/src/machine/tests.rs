@@ -10,10 +10,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
+use crate::command::{ClaimOutcome, Outcome};
 use crate::consensus::Leadership;
-use crate::disk::Disk;
-use crate::folder::Folder;
-use crate::order::{ClaimOutcome, Outcome};
+use crate::storage::Disk;
+use crate::storage::folder::Folder;
 use crate::{ClusterId, NodeConfig};
 
 const GROUP: Group = Group::Records(Shard(0));
@@ -52,8 +52,8 @@ impl Replicas {
         records.apply(table, &request);
         let Ok(expected) = records.answer(table, &request);
         let is_scan = matches!(request, RecordRequest::Scan { .. });
-        let orders = vec![encode(&Order::Serve(Request::Records(Shard(0), request))).into()];
-        let (proposal, mut replies) = (Proposal { wall_ms: 0, directive, orders }, Vec::new());
+        let commands = vec![encode(&Command::Serve(Request::Records(Shard(0), request))).into()];
+        let (proposal, mut replies) = (Proposal { wall_ms: 0, directive, commands }, Vec::new());
         let log_id = LogId::new(LEADERSHIP, self.next_index);
         self.next_index += 1;
         for machine in &self.machines {

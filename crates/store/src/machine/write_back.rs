@@ -16,12 +16,12 @@ use serde::Deserialize;
 
 use super::Machine;
 use super::applier::Applier;
-use super::records::push_row_key;
 use super::state::{Shard, State};
-use crate::consensus::{encode, encode_after};
-use crate::order::{Answer, Order, Outcome};
+use crate::codec::{encode, encode_after};
+use crate::command::{Answer, Command, Outcome};
+use crate::rebalance::key_range::spot_of;
 use crate::shape::{Group, Shape};
-use crate::territory::spot_of;
+use crate::storage::rows::push_row_key;
 
 /// The most that a claim waits to see applied.
 const SLICE_IMAGES: usize = 32;
@@ -49,14 +49,14 @@ struct Image {
     has_value: bool,
     /// In the slice's bytes.
     row_key: Range<usize>,
-    offer: Range<usize>,
+    operand: Range<usize>,
 }
 
 /// How every write-back to `group` begins: all that comes before the number of its after-images.
 pub(super) fn prefix(shape: Shape, group: Group) -> Option<Vec<u8>> {
     let Group::Records(shard) = shape.root_of(group) else { return None };
     let empty = Request::Records(shard, RecordRequest::WriteBack(Vec::new()));
-    let mut bytes = encode(&Order::Serve(empty));
+    let mut bytes = encode(&Command::Serve(empty));
     assert_eq!(bytes.pop(), Some(0), "an empty write-back ends with its length");
     Some(bytes)
 }
@@ -91,8 +91,8 @@ impl Slice {
         let row_key = start..self.bytes.len();
         self.bytes = encode_after(std::mem::take(&mut self.bytes), &(false, Stamp(token, version)));
         self.bytes.extend_from_slice(&after_key[..after_key.len() - rest.len()]);
-        let offer = row_key.end..self.bytes.len();
-        self.images.push(Image { key, token, has_value: value.is_some(), row_key, offer });
+        let operand = row_key.end..self.bytes.len();
+        self.images.push(Image { key, token, has_value: value.is_some(), row_key, operand });
         Some(rest)
     }
 }
@@ -100,7 +100,7 @@ impl Slice {
 impl Applier {
     /// Applies all of it, or none and says why.
     fn apply_slice(&mut self, Slice { images, bytes }: &mut Slice) -> Option<Answer> {
-        let State { territory, shard: Shard::Records(records) } = &mut self.state else {
+        let State { key_range, shard: Shard::Records(records) } = &mut self.state else {
             unreachable!("only a record group takes write-backs");
         };
         self.buffer.warm_fresh(images.iter().map(|image| &bytes[image.row_key.clone()]));
@@ -108,15 +108,15 @@ impl Applier {
         if !images.iter().all(|image| self.shape.group_of_key(&image.key) == root) {
             return Some(Err(format!("this is not a request for {}", self.group)));
         }
-        if !images.iter().all(|image| territory.contains(spot_of(&image.key))) {
-            return Some(Ok(Outcome::Territory(Box::new(territory.clone()))));
+        if !images.iter().all(|image| key_range.contains(spot_of(&image.key))) {
+            return Some(Ok(Outcome::KeyRange(Box::new(key_range.clone()))));
         }
-        for Image { key, token, has_value, row_key, offer } in &*images {
+        for Image { key, token, has_value, row_key, operand } in &*images {
             let may_create = records.admit(key, *token, *has_value);
-            bytes[offer.start] = may_create.into();
-            self.buffer.add(&bytes[row_key.clone()], &bytes[offer.clone()]);
+            bytes[operand.start] = may_create.into();
+            self.buffer.add(&bytes[row_key.clone()], &bytes[operand.clone()]);
             if let Some(leader) = self.leader.get_mut() {
-                leader.grants.handle_offered(key, *token, may_create);
+                leader.grants.handle_merged(key, *token, may_create);
             }
         }
         None

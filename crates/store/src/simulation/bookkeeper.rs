@@ -193,8 +193,12 @@ impl Bookkeeper {
     async fn check_journals(&self, tenures: &[Tenure]) {
         let checks = tenures.iter().map(async |&tenure| {
             let late = JournalRequest::Append { sequence: Sequence(2), entry: "late".into() };
-            let standing = insist(&self.client, Request::Journal(tenure, late)).await;
-            assert_eq!(standing, Reply::Journal { end: Sequence(1), sealed: true }, "of {tenure}");
+            let hard_state = insist(&self.client, Request::Journal(tenure, late)).await;
+            assert_eq!(
+                hard_state,
+                Reply::Journal { end: Sequence(1), sealed: true },
+                "of {tenure}"
+            );
         });
         futures::future::join_all(checks).await;
     }

@@ -12,12 +12,12 @@ use openraft::LogIdOptionExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::chart::Chart;
 use crate::consensus::Entry;
-use crate::disk::{Cursor, Disk, Header, LogWrite, Marker, Marks, Sorted, Table};
-use crate::log::index::Index;
-use crate::machine::is_obsolete_row;
+use crate::raft::log::index::Index;
+use crate::rebalance::placement::PlacementMap;
 use crate::shape::Group;
+use crate::storage::rows::is_obsolete_row;
+use crate::storage::{Cursor, Disk, Header, LogWrite, Marker, Marks, Sorted, Table};
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -27,7 +27,7 @@ pub(super) struct Durable {
     logs: BTreeMap<Group, (Header, BTreeMap<u64, Entry>)>,
     indexes: BTreeMap<Group, Index>,
     tables: BTreeMap<Group, Rows>,
-    pub chart: Chart,
+    pub placement: PlacementMap,
 }
 
 impl Durable {
@@ -163,12 +163,12 @@ impl Disk for SimulatedDisk {
         Ok(())
     }
 
-    fn chart(&self) -> Chart {
-        self.state().durable.chart.clone()
+    fn placement(&self) -> PlacementMap {
+        self.state().durable.placement.clone()
     }
 
-    fn save_chart(&self, chart: &Chart) -> io::Result<()> {
-        self.writable()?.durable.chart = chart.clone();
+    fn save_placement(&self, placement: &PlacementMap) -> io::Result<()> {
+        self.writable()?.durable.placement = placement.clone();
         Ok(())
     }
 

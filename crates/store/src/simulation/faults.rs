@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use super::disk::Durable;
 use super::workload::{Knowledge, Workload};
 use super::world::World;
-use crate::chart::Chart;
+use crate::rebalance::placement::PlacementMap;
 use crate::shape::{NodeIndex, Shape};
 use crate::status::{NodeStatus, Phase};
 
@@ -35,8 +35,8 @@ pub(super) struct Run {
     backups: Vec<Durable>,
     /// Nodes that lost their disk, and have not been seen voting since.
     amnesiac: BTreeSet<usize>,
-    /// All that any node has ever charted.
-    chart: Chart,
+    /// All that any node has ever published.
+    placement: PlacementMap,
     pub reached: BTreeSet<&'static str>,
 }
 
@@ -72,8 +72,8 @@ impl Run {
             world.add_client(move |client| Workload::new(client, knowledge, seed).run());
         }
         let backups = world.nodes.iter().map(|node| node.disk.state().durable.clone()).collect();
-        let (amnesiac, chart, reached) = Default::default();
-        let mut run = Run { world, random, knowledge, backups, amnesiac, chart, reached };
+        let (amnesiac, placement, reached) = Default::default();
+        let mut run = Run { world, random, knowledge, backups, amnesiac, placement, reached };
         run.world.run_until("started", World::is_ready);
         run
     }
@@ -108,7 +108,7 @@ impl Run {
         for _ in 0..=self.random.random_range(0..ms_max) / 20 {
             self.world.run_for(20);
             for node in &self.world.nodes {
-                self.chart.merge(node.disk.state().durable.chart.clone());
+                self.placement.merge(node.disk.state().durable.placement.clone());
             }
             for status in self.world.statuses() {
                 if status.groups.iter().any(|group| !group.leaving.is_empty()) {
@@ -124,12 +124,12 @@ impl Run {
         }
     }
 
-    /// A node that has lost its disk has also lost its chart.
+    /// A node that has lost its disk has also lost its placement map.
     fn has_all_its_groups(&self, status: &NodeStatus) -> bool {
         let shape = self.world.shape;
-        let mut groups = self.chart.groups(shape);
+        let mut groups = self.placement.groups(shape);
         groups.all(|group| {
-            !self.chart.seating(shape, group).nodes().contains(&status.index)
+            !self.placement.membership(shape, group).nodes().contains(&status.index)
                 || status.groups.iter().any(|had| had.name == group.to_string())
         })
     }

@@ -16,16 +16,17 @@ use proptest::sample::{Index, select};
 use tokio::io::AsyncWriteExt;
 
 use super::world::{PORT, World, directory};
-use crate::claims::ClaimCall;
-use crate::consensus::{Entry, decode, encode};
-use crate::disk::{Header, LogWrite};
-use crate::gate::Report;
+use crate::codec::{decode, encode};
+use crate::command::{Answer, Command, Step};
+use crate::consensus::Entry;
 use crate::machine::Applied;
 use crate::net::{Call, Introduction, Notice, Priority, Purpose, Response, Service, within};
-use crate::order::{Answer, Order, Step};
+use crate::node::host::claims::ClaimCall;
+use crate::rebalance::key_range::Place;
 use crate::shape::{ClusterId, Group, Identity, Shape};
+use crate::startup::Report;
 use crate::status::NodeStatus;
-use crate::territory::Place;
+use crate::storage::{Header, LogWrite};
 
 const SHAPE: Shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_groups: 1 };
 const SERVICES: &[Service] = &[
@@ -55,12 +56,15 @@ fn request() -> impl Strategy<Value = Vec<u8>> {
     let key = Key::user("key");
     let known = vec![AfterImage { key: key.clone(), record: Record::default() }];
     let claim = RecordRequest::claim(Tenure(1), vec![key], known);
-    let orders = [
-        Order::Serve(Request::Records(Shard(0), claim)),
-        Order::Step(Step::Measure(Place::after(&Key::user("key")))),
-        Order::Step(Step::Release(Place::of_slot(1)..Place::after(&Key::user("key")))),
+    let commands = [
+        Command::Serve(Request::Records(Shard(0), claim)),
+        Command::Step(Step::Measure(Place::after(&Key::user("key")))),
+        Command::Step(Step::Release(Place::of_slot(1)..Place::after(&Key::user("key")))),
     ];
-    prop_oneof![noise(), select(orders.map(|order| encode(&order)).to_vec()).prop_flat_map(mangled)]
+    prop_oneof![
+        noise(),
+        select(commands.map(|command| encode(&command)).to_vec()).prop_flat_map(mangled)
+    ]
 }
 
 fn soft_claim() -> impl Strategy<Value = Vec<u8>> {
@@ -100,7 +104,7 @@ proptest! {
                     1 => Priority::Replay,
                     _ => Priority::Usual,
                 };
-                node.send(&Call { priority, order: request.into() }).await.unwrap();
+                node.send(&Call { priority, command: request.into() }).await.unwrap();
                 match node.receive().await.unwrap() {
                     Response::Answer(answer) => drop(decode::<Answer>(&answer).unwrap()),
                     Response::Busy => panic!("a node that is alone was slow to answer"),

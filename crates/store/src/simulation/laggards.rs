@@ -6,8 +6,8 @@ use openraft::LogIdOptionExt;
 
 use super::scripts::{SHAPE, leads_all};
 use super::world::{World, incompressible};
-use crate::disk::{Disk, Header};
 use crate::shape::Group;
+use crate::storage::{Disk, Header};
 
 const RETAINED_ENTRIES: u64 = 64;
 const LAGGARD: usize = 2;

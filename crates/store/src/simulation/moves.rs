@@ -1,6 +1,6 @@
 //! The same faults, while an operator who keeps changing their mind moves replicas about.
 //!
-//! The founders and the clients are told only of the founders. In the end some nodes
+//! The initial nodes and the clients are told only of the initial nodes. In the end some nodes
 //! are removed and stopped for good, and all that was ever known must be on the rest.
 
 use std::cell::Cell;
@@ -91,8 +91,8 @@ pub(super) fn rearrange(world: &mut World, added: &[NodeIndex], removed: &[NodeI
     }
 }
 
-/// Node 2 misses everything, and then two more founders forget it. Between them they
-/// are the whole of the first seating, and only a newcomer knows that it is history.
+/// Node 2 misses everything, and then two more initial nodes forget it. Between them they
+/// are the whole of the first membership, and only a newcomer knows that it is history.
 #[test]
 fn the_nodes_that_a_group_has_left_do_not_revive_it() {
     let mut run = Run::start(THREE_REPLICAS, JOINERS);
@@ -107,12 +107,12 @@ fn the_nodes_that_a_group_has_left_do_not_revive_it() {
         (disk.durable, disk.marks) = (Durable::default(), Default::default());
     }
     [3, 0, 1, 2].into_iter().for_each(|node| run.world.start(node));
-    // The founders hear from each other well before they hear from it.
-    let founders = ["store-0", "store-1", "store-2"];
-    founders.into_iter().for_each(|founder| run.world.sim.hold("store-3", founder));
+    // The initial nodes hear from each other well before they hear from it.
+    let initial_nodes = ["store-0", "store-1", "store-2"];
+    initial_nodes.into_iter().for_each(|founder| run.world.sim.hold("store-3", founder));
     for step in 0..300 {
         if step == 50 {
-            founders.into_iter().for_each(|founder| run.world.sim.release("store-3", founder));
+            initial_nodes.into_iter().for_each(|founder| run.world.sim.release("store-3", founder));
         }
         run.world.run_for(10);
         let emptied = (0..2).filter_map(|node| run.world.status(node));

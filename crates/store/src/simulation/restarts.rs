@@ -11,8 +11,8 @@ use super::disk::Durable;
 use super::scripts::SHAPE;
 use super::seeds;
 use super::world::{World, incompressible};
-use crate::disk::{Disk, Header};
 use crate::shape::Group;
+use crate::storage::{Disk, Header};
 
 const NODES: [usize; 3] = [0, 1, 2];
 

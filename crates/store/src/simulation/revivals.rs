@@ -1,7 +1,7 @@
 //! Scripts in which the nodes that a group has left look like the whole of it.
 //!
 //! Node 2 misses a move, and then nodes 0 and 1 forget it, while every node that
-//! knows of it is down. Between them they are the whole of the first seating.
+//! knows of it is down. Between them they are the whole of the first membership.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -12,7 +12,8 @@ use super::moves::{JOINERS, THREE_REPLICAS, rearrange};
 use super::world::World;
 use crate::status::Phase;
 
-/// Returns the founders' disks as they were before the move. Node 2 is left with no chart.
+/// Returns the initial nodes' disks as they were before the move. Node 2 is left with no placement
+/// map.
 fn leave_the_founders() -> (Run, Vec<Durable>) {
     let mut run = Run::start(THREE_REPLICAS, JOINERS);
     run.world.run_for(500);
@@ -26,7 +27,7 @@ fn leave_the_founders() -> (Run, Vec<Durable>) {
     (0..2).for_each(|node| run.world.start(node));
     run.world.run_for(500);
     run.world.kill(&[0, 1, 3, 4, 5]);
-    run.world.nodes[2].disk.state().durable.chart = Default::default();
+    run.world.nodes[2].disk.state().durable.placement = Default::default();
     // These clients know of the move, and would tell.
     for (client, founder) in itertools::iproduct!(6..run.world.names.len(), 0..3) {
         run.world.cut(client, founder);
@@ -39,7 +40,7 @@ fn restore(world: &World, disks: &[Durable], has_rebooted: bool) {
     for (node, durable) in world.nodes.iter().zip(disks).take(2) {
         let mut disk = node.disk.state();
         disk.durable = durable.clone();
-        disk.durable.chart = Default::default();
+        disk.durable.placement = Default::default();
         disk.marks.retain(|_, _| !has_rebooted);
     }
 }
@@ -85,12 +86,12 @@ fn old_disks_revive_no_group_if_they_are_given_a_newcomers_address() {
 fn old_disks_revive_no_group_while_a_newcomer_that_only_a_founder_knows_of_is_slow() {
     let (mut run, disks) = leave_the_founders();
     restore(&run.world, &disks, true);
-    run.world.nodes[2].disk.state().durable.chart = disks[2].chart.clone();
+    run.world.nodes[2].disk.state().durable.placement = disks[2].placement.clone();
     [3, 0, 1, 2].into_iter().for_each(|node| run.world.start(node));
-    let founders = ["store-0", "store-1", "store-2"];
-    founders.into_iter().for_each(|founder| run.world.sim.hold("store-3", founder));
+    let initial_nodes = ["store-0", "store-1", "store-2"];
+    initial_nodes.into_iter().for_each(|founder| run.world.sim.hold("store-3", founder));
     assert_waiting(&mut run.world, 500);
-    founders.into_iter().for_each(|founder| run.world.sim.release("store-3", founder));
+    initial_nodes.into_iter().for_each(|founder| run.world.sim.release("store-3", founder));
     assert_waiting(&mut run.world, 2500);
     run.mend(&[4, 5]);
     run.audit(0);

@@ -13,9 +13,9 @@ use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 use super::disk::Durable;
 use super::world::{HANDSHAKE, World};
 use crate::consensus;
-use crate::disk::Disk;
 use crate::machine::Saved;
 use crate::shape::{Group, Shape};
+use crate::storage::Disk;
 
 pub(super) const SHAPE: Shape =
     Shape { nodes: 3, replicas: 3, journal_groups: 1, record_groups: 1 };

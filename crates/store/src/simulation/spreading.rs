@@ -20,9 +20,9 @@ use super::faults::{FAULTS, Run, Story};
 use super::moves::choose;
 use super::world::World;
 use crate::client::{Client, GroupCounts};
-use crate::order::{Outcome, Parcel, Step};
+use crate::command::{Chunk, Outcome, Step};
+use crate::rebalance::key_range::{Place, spot_of};
 use crate::shape::{Group, Shape};
-use crate::territory::{Place, spot_of};
 
 const FINALLY: GroupCounts = GroupCounts { journals: 4, records: 9 };
 
@@ -128,13 +128,13 @@ const CHILD: Group = Group::Records(Shard(1));
 
 /// Cuts the parent off from its child amid a handover. Then releases all that is left, and
 /// plays `script` with the first page of that.
-fn with_a_page_on_its_way(script: impl AsyncFnOnce(Client, Box<Parcel>) + 'static) -> World {
+fn with_a_page_on_its_way(script: impl AsyncFnOnce(Client, Box<Chunk>) + 'static) -> World {
     let shape = Shape { nodes: 2, replicas: 1, journal_groups: 1, record_groups: 1 };
     let mut world = World::new(0, shape, 1 << 10);
     world.add_client(async |client| {
         let keys: Vec<_> = (0..100).map(|number| Key::user(&number.to_string())).collect();
         join_all(keys.iter().map(|key| put(&client, key, "old".into()))).await;
-        client.take(PARENT, Step::Beget(CHILD, [1].into())).await.unwrap();
+        client.take(PARENT, Step::CreateChild(CHILD, [1].into())).await.unwrap();
     });
     world.run_until("began a handover", is_amid_a_handover);
     world.cut(0, 1);
@@ -144,8 +144,8 @@ fn with_a_page_on_its_way(script: impl AsyncFnOnce(Client, Box<Parcel>) + 'stati
         client.show_after(PARENT, Step::Show).await.unwrap();
         let held = client.show_after(CHILD, Step::Show).await.unwrap().places.end;
         let release = Step::Release(held..Place::of_slot(shape.slots_of(CHILD).end));
-        let Ok(Outcome::Parcel(parcel)) = client.take(PARENT, release).await else { panic!() };
-        script(client, parcel).await;
+        let Ok(Outcome::Chunk(chunk)) = client.take(PARENT, release).await else { panic!() };
+        script(client, chunk).await;
     });
     await_end(&mut world, player);
     world
@@ -153,10 +153,9 @@ fn with_a_page_on_its_way(script: impl AsyncFnOnce(Client, Box<Parcel>) + 'stati
 
 #[test]
 fn a_listing_or_a_scan_waits_for_a_page_that_is_on_its_way() {
-    with_a_page_on_its_way(async |client, parcel| {
+    with_a_page_on_its_way(async |client, chunk| {
         let listing = Listing { prefix: String::new(), start: String::new(), limit: 100 };
-        let scan =
-            RecordRequest::Scan { space: Space::User, cursor: parcel.places.end.to_cursor() };
+        let scan = RecordRequest::Scan { space: Space::User, cursor: chunk.places.end.to_cursor() };
         for request in [RecordRequest::List(listing), scan] {
             let refusal = client.call(Request::Records(Shard(0), request)).await.unwrap_err();
             assert!(refusal.0.contains("on their way"), "{refusal}");
@@ -166,7 +165,7 @@ fn a_listing_or_a_scan_waits_for_a_page_that_is_on_its_way() {
 
 #[test]
 fn a_parents_floor_stands_still_until_its_child_has_every_page() {
-    with_a_page_on_its_way(async |client, parcel| {
+    with_a_page_on_its_way(async |client, chunk| {
         let kept = client.show_after(PARENT, Step::Show).await.unwrap();
         let mut keys = (0..).map(|number| Key::user(&format!("deleted/{number}")));
         let key = keys.find(|key| kept.contains(spot_of(key))).unwrap();
@@ -176,9 +175,9 @@ fn a_parents_floor_stands_still_until_its_child_has_every_page() {
         client.call(Request::Records(Shard(0), write_back)).await.unwrap();
         sleep(Duration::from_secs(3)).await;
 
-        let again = client.take(PARENT, Step::Release(parcel.places.clone())).await;
-        let Ok(Outcome::Parcel(again)) = again else { panic!() };
-        assert_eq!(again.records.floor(), parcel.records.floor());
+        let again = client.take(PARENT, Step::Release(chunk.places.clone())).await;
+        let Ok(Outcome::Chunk(again)) = again else { panic!() };
+        assert_eq!(again.records.floor(), chunk.records.floor());
     });
 }
 
@@ -205,10 +204,10 @@ fn a_grace_period_strands_no_page_that_is_on_its_way() {
 
 #[test]
 fn a_late_copy_of_a_page_undoes_no_write() {
-    let mut world = with_a_page_on_its_way(async |client, parcel| {
-        client.take(CHILD, Step::Adopt(parcel.clone())).await.unwrap();
-        put(&client, &parcel.images[0].key, "new".into()).await;
-        client.take(CHILD, Step::Adopt(parcel)).await.unwrap();
+    let mut world = with_a_page_on_its_way(async |client, chunk| {
+        client.take(CHILD, Step::Adopt(chunk.clone())).await.unwrap();
+        put(&client, &chunk.images[0].key, "new".into()).await;
+        client.take(CHILD, Step::Adopt(chunk)).await.unwrap();
     });
     world.heal();
     let reader = world.add_client(async |client| {
@@ -221,10 +220,10 @@ fn a_late_copy_of_a_page_undoes_no_write() {
 
 #[test]
 fn a_late_copy_of_a_page_brings_back_no_deleted_value() {
-    with_a_page_on_its_way(async |client, parcel| {
-        client.take(CHILD, Step::Adopt(parcel.clone())).await.unwrap();
+    with_a_page_on_its_way(async |client, chunk| {
+        client.take(CHILD, Step::Adopt(chunk.clone())).await.unwrap();
         let call = async |request| insist(&client, Request::Records(Shard(0), request)).await;
-        let mut tombstones = parcel.images.clone();
+        let mut tombstones = chunk.images.clone();
         for AfterImage { record, .. } in &mut tombstones {
             *record = Record { token: FencingToken(record.token.0 + 1), ..Record::default() };
         }
@@ -233,7 +232,7 @@ fn a_late_copy_of_a_page_brings_back_no_deleted_value() {
         // For the floor to pass them, and the table to drop them.
         sleep(Duration::from_secs(10)).await;
 
-        client.take(CHILD, Step::Adopt(parcel)).await.unwrap();
+        client.take(CHILD, Step::Adopt(chunk)).await.unwrap();
         let Reply::Records(records) = call(RecordRequest::Read(keys)).await else { panic!() };
         assert!(!records.is_empty() && records.iter().all(|record| record.value.is_none()));
     });

@@ -20,15 +20,16 @@ use super::bad_links;
 use super::disk::SimulatedDisk;
 use super::runtime::NEXT_SEED;
 use crate::client::Client;
-use crate::directory::Directory;
-use crate::disk::LogWrite;
-use crate::host::{Context, Host, Opened};
-use crate::log::commit::Committer;
 use crate::machine::CacheBudget;
 use crate::metrics::Metrics;
+use crate::net::directory::Directory;
 use crate::net::{Connection, Network};
+use crate::node::host::{Host, Opened};
+use crate::raft::context::Context;
+use crate::raft::log::commit::Committer;
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape};
 use crate::status::NodeStatus;
+use crate::storage::LogWrite;
 use futures::future::try_join_all;
 
 pub(super) const PORT: u16 = 7400;
@@ -149,7 +150,7 @@ impl World {
                 started: tokio::time::Instant::now(),
                 wall_ms: || turmoil::elapsed().as_millis() as u64,
                 metrics: metrics.clone(),
-                saving_chart: Arc::default(),
+                saving_placement: Arc::default(),
                 has_gossiped: false.into(),
                 is_stopping: false.into(),
             };

@@ -33,7 +33,7 @@ impl Filter {
     }
 
     pub(super) fn prefetch(&self, hash: u64) {
-        crate::changes::prefetch(&self.words[self.locate(hash).0]);
+        crate::storage::changes::prefetch(&self.words[self.locate(hash).0]);
     }
 
     pub(super) fn may_have(&self, hash: u64) -> bool {

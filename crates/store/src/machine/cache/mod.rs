@@ -30,11 +30,11 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::filter::Filter;
-use super::records::{RowKey, slot_of};
-use crate::changes::{Bucket, Changes, settle};
-use crate::consensus::blocking;
-use crate::disk::Table;
 use crate::shape::Shape;
+use crate::storage::Table;
+use crate::storage::changes::{Bucket, Changes, settle};
+use crate::storage::rows::{RowKey, slot_of};
+use crate::threads::blocking;
 
 /// As many as RocksDB reads together.
 const BATCH_KEYS: usize = 32;
@@ -194,14 +194,14 @@ impl Cache {
     /// Takes on `changes`, which the table has just been given.
     pub(super) fn absorb(&self, changes: &Changes) {
         self.writes.fetch_add(1, Ordering::SeqCst);
-        for (stem, offers) in changes.buckets() {
+        for (stem, operands) in changes.buckets() {
             let Some(slot) = self.slots.get(slot_of(stem)) else { continue };
             // An id is read again only by a retry.
             let keeps_new =
                 self.keeps_rows() && stem[0] != Space::Id as u8 && self.budget.has_room_to_spare();
             self.change(&mut slot.lock(), |slot| {
                 if slot.size_bytes() > 0 || slot.latecomers.is_some() {
-                    offers.iter().for_each(|(key, offer)| slot.absorb(key, offer, keeps_new));
+                    operands.iter().for_each(|(key, operand)| slot.absorb(key, operand, keeps_new));
                 }
             });
         }
@@ -242,17 +242,17 @@ impl Slot {
         filter_bytes + self.young.size_bytes() + self.old.size_bytes()
     }
 
-    fn absorb(&mut self, key: &[u8], offer: &[u8], keeps_new: bool) {
+    fn absorb(&mut self, key: &[u8], operand: &[u8], keeps_new: bool) {
         let hash = xxh3_64(key);
         self.latecomers.iter_mut().for_each(|latecomers| latecomers.push(hash));
         let is_new = self.filter.as_mut().is_some_and(|filter| filter.insert(hash));
         // Even a key that is new to the table may still have its dropped tombstone here.
         if self.young.get(key).is_some() {
-            self.young.add(key, offer);
+            self.young.add(key, operand);
         } else if let Some(row) = self.old.get(key) {
-            self.young.add(key, settle(row, offer));
-        } else if is_new && keeps_new && !settle(&[], offer).is_empty() {
-            self.old.add(key, offer);
+            self.young.add(key, settle(row, operand));
+        } else if is_new && keeps_new && !settle(&[], operand).is_empty() {
+            self.old.add(key, operand);
         }
     }
 }

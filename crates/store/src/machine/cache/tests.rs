@@ -14,13 +14,14 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::changes::Change;
-use crate::disk::{Cursor, Sorted};
-use crate::machine::records::row_key;
-use crate::machine::{Applied, Contents, Machine, is_obsolete_row};
-use crate::order::{ClaimOutcome, Order, Parcel, Step};
+use crate::command::{Chunk, ClaimOutcome, Command, Step};
+use crate::machine::{Applied, Contents, Machine};
+use crate::rebalance::key_range::Place;
 use crate::shape::Group;
-use crate::territory::Place;
+use crate::storage::changes::Change;
+use crate::storage::rows::is_obsolete_row;
+use crate::storage::rows::row_key;
+use crate::storage::{Cursor, Sorted};
 
 /// A child, so that it can adopt pages.
 const GROUP: Group = Group::Records(Shard(1));
@@ -137,10 +138,10 @@ impl World {
             (0..).flat_map(|name| [Key::user(&format!("{name}")), Key::id(&format!("{name}"))]);
         let keys = Vec::from_iter(all.filter(|key| key.slot() == usize::from(slot)).take(12));
         let images = Vec::from_iter(keys[..6].iter().map(|key| self.next_image(key, true)));
-        images.iter().for_each(|image| self.model.1.offer(&image.key, &image.record, true));
+        images.iter().for_each(|image| self.model.1.merge_record(&image.key, &image.record, true));
         let places = Place::of_slot(slot)..Place::of_slot(slot + 1);
-        let parcel = Box::new(Parcel { places, images, records: Records::default() });
-        self.machine.applier.write().apply(&Order::Step(Step::Adopt(parcel)), 0, false);
+        let chunk = Box::new(Chunk { places, images, records: Records::default() });
+        self.machine.applier.write().apply(&Command::Step(Step::Adopt(chunk)), 0, false);
         self.keys.extend(keys);
     }
 
@@ -154,8 +155,8 @@ impl World {
     fn write_back(&mut self, image: AfterImage) {
         let request = RecordRequest::WriteBack(vec![image]);
         self.model.0.apply(&mut self.model.1, &request);
-        let order = Order::Serve(Request::Records(Shard(0), request));
-        self.machine.applier.write().apply(&order, 0, false);
+        let command = Command::Serve(Request::Records(Shard(0), request));
+        self.machine.applier.write().apply(&command, 0, false);
     }
 
     fn write(&mut self, key: &Key) {

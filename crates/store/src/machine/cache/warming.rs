@@ -13,8 +13,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::filter::Filter;
 use super::{Cache, Slot};
-use crate::changes::Bucket;
-use crate::machine::records::rows_of_slots;
+use crate::storage::changes::Bucket;
+use crate::storage::rows::rows_of_slots;
 
 /// One call goes on to another slot only if it has read fewer rows than this.
 const SCAN_ROWS: usize = 64 << 10;

@@ -1,0 +1,121 @@
+//! A client's claims: answered from a leader's memory where they can be, and else by its log.
+//!
+//! Every grant goes through the group's [`ReplayQueue`](leaseflow_machines::ReplayQueue) before the
+//! caller sees it, and is replayed from here when the group has a new leader. So to the caller a
+//! soft grant is as good as a durable one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use leaseflow_machines::{Claim, SoftAnswer};
+use leaseflow_protocol::store::{
+    Claimed, PendingReply, RecordRequest, Reply, Request, Shard, Unavailable,
+};
+use leaseflow_protocol::{Key, Record};
+use tokio::time::{Instant, timeout};
+
+use super::{DETOURS_MAX, Router, misfit};
+use crate::client::CALL_TIMEOUT;
+use crate::command::{ClaimOutcome, Command, Outcome};
+use crate::shape::Group;
+
+/// The pause before a claim is tried again doubles up to this. News of a leader ends it early.
+const PAUSE_MAX: Duration = Duration::from_millis(16);
+const PAUSE_MIN: Duration = Duration::from_millis(1);
+
+impl Router {
+    /// Sends `claim` now, if the leader of `group` is known.
+    pub(super) fn claim(
+        self: &Arc<Self>,
+        (shard, group): (Shard, Group),
+        claim: Claim,
+        detours: u64,
+    ) -> PendingReply {
+        let (router, mut sent) = (self.clone(), self.send_claim(group, &claim));
+        Box::pin(async move {
+            let (mut deadline, mut pause) = (None, PAUSE_MIN);
+            let answers = loop {
+                let outcome = match sent {
+                    Some(answered) => answered.await.unwrap_or(ClaimOutcome::NotNow),
+                    None => ClaimOutcome::NotNow,
+                };
+                match outcome {
+                    ClaimOutcome::Answered(reply) => match router.keep(group, &claim.keys, reply) {
+                        Some(answers) if !is_all_delayed(&answers) => break answers,
+                        _ => {}
+                    },
+                    ClaimOutcome::KeyRange(key_range) => {
+                        let Claim { tenure, keys, known } = claim;
+                        let request = RecordRequest::Claim { tenure, keys, known };
+                        let request = Request::Records(shard, request);
+                        return router.redirect(group, &key_range, request, detours).await;
+                    }
+                    ClaimOutcome::Misrouted => return Err(misfit(group)),
+                    ClaimOutcome::NotNow => {}
+                }
+                if *deadline.get_or_insert_with(|| Instant::now() + CALL_TIMEOUT) <= Instant::now()
+                {
+                    return Err(Unavailable(format!("no leader of {group} granted in time")));
+                }
+                timeout(pause, router.links.news.notified()).await.ok();
+                (sent, pause) = (router.send_claim(group, &claim), PAUSE_MAX.min(2 * pause));
+            };
+            let mut claimed: Vec<_> = answers.into_iter().map(settled).collect();
+            if claimed.contains(&None) {
+                router.claim_by_log((shard, group), &claim, &mut claimed, detours).await?;
+            }
+            Ok(Reply::Claimed(claimed.into_iter().flatten().collect()))
+        })
+    }
+
+    /// Fills the gaps in `claimed`. A logged claim shows the keys that are the taker's already,
+    /// and registers it, so that it can then be granted the rest.
+    async fn claim_by_log(
+        self: &Arc<Self>,
+        (shard, group): (Shard, Group),
+        claim: &Claim,
+        claimed: &mut [Option<Claimed>],
+        detours: u64,
+    ) -> Result<(), Unavailable> {
+        let command = Command::Serve(Request::Records(shard, rest_of(claim, claimed)));
+        if let Outcome::Reply(Reply::Claimed(logged)) = self.ask(group, &command).await? {
+            let is_held =
+                |one: &Claimed| !matches!(one, Claimed::Record(Record { holder: None, .. }));
+            fill(claimed, logged.into_iter().map(|one| Some(one).filter(is_held)));
+        }
+        if claimed.contains(&None) && detours < DETOURS_MAX {
+            let request = Request::Records(shard, rest_of(claim, claimed));
+            if let Reply::Claimed(granted) = self.send(request, detours + 1).await? {
+                fill(claimed, granted.into_iter().map(Some));
+            }
+        }
+        if claimed.contains(&None) { Err(misfit(group)) } else { Ok(()) }
+    }
+}
+
+/// Otherwise the caller is given what there is, since only part of its work may need the rest.
+fn is_all_delayed(answers: &[SoftAnswer]) -> bool {
+    !answers.is_empty() && answers.iter().all(|answer| *answer == SoftAnswer::NotYet)
+}
+
+fn settled(answer: SoftAnswer) -> Option<Claimed> {
+    match answer {
+        SoftAnswer::Granted(record) => Some(Claimed::Record(record)),
+        SoftAnswer::Denied(claimed) => Some(claimed),
+        SoftAnswer::NotYet => Some(Claimed::Record(Record::default())),
+        SoftAnswer::NeedsLog => None,
+    }
+}
+
+/// A claim of the keys that have no answer yet.
+fn rest_of(claim: &Claim, claimed: &[Option<Claimed>]) -> RecordRequest {
+    let unanswered = claim.keys.iter().zip(claimed).filter(|(_, claimed)| claimed.is_none());
+    let keys: Vec<Key> = unanswered.map(|(key, _)| key.clone()).collect();
+    let known = claim.known.iter().filter(|image| keys.contains(&image.key)).cloned().collect();
+    RecordRequest::Claim { tenure: claim.tenure, keys, known }
+}
+
+fn fill(claimed: &mut [Option<Claimed>], answers: impl Iterator<Item = Option<Claimed>>) {
+    let gaps = claimed.iter_mut().filter(|claimed| claimed.is_none());
+    gaps.zip(answers).for_each(|(gap, answer)| *gap = answer);
+}

@@ -1,0 +1,280 @@
+//! Taking each request to whichever groups now serve its shard.
+//!
+//! A request goes where the client last knew its keys to be, in parts if need be. A group
+//! that no longer has them does nothing but show its key range, and the request is sent on
+//! from here. So a worker sees the same shards for ever, and never hears of a handover.
+
+mod claims;
+mod links;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, RwLock};
+use std::time::Duration;
+
+use futures::future::{self, try_join_all};
+use futures::{FutureExt, TryFutureExt};
+use itertools::Itertools;
+use leaseflow_machines::Claim;
+use leaseflow_protocol::admin::KeyPage;
+use leaseflow_protocol::store::{PendingReply, RecordRequest, Reply, Request, Shard, Unavailable};
+use tokio::runtime::Handle;
+use tokio::time::sleep;
+
+use self::links::Links;
+use super::search::Search;
+use super::session::{Pending, Session};
+use crate::command::{Command, Outcome, is_for_whole_shard};
+use crate::net::directory::Directory;
+use crate::rebalance::key_range::{KeyRange, Place, Spot, spot_of};
+use crate::rebalance::placement::PlacementMap;
+use crate::shape::{Group, Shape};
+
+/// Each pause for a page that is on its way is a millisecond longer: a second in all.
+pub(super) const DETOURS_MAX: u64 = 45;
+
+/// The latest that each group has shown. One that is not here may have any of its share.
+type KeyRanges = BTreeMap<Group, KeyRange>;
+
+pub(super) struct Router {
+    pub directory: Directory,
+    pub runtime: Handle,
+    links: Links,
+    search: Arc<Search>,
+    sessions: RwLock<BTreeMap<Group, Session>>,
+    key_ranges: Mutex<Arc<KeyRanges>>,
+}
+
+impl Router {
+    pub(super) fn new(directory: Directory) -> Self {
+        let (links, sessions, key_ranges) = Default::default();
+        let search = Arc::new(Search::new(directory.clone()));
+        Self { directory, runtime: Handle::current(), links, search, sessions, key_ranges }
+    }
+
+    /// Sends `command` now.
+    pub(super) fn ask(&self, group: Group, command: &Command) -> Pending<Outcome> {
+        let sessions = self.sessions.read().expect("nothing panics while it holds the sessions");
+        if let Some(session) = sessions.get(&group) {
+            return session.call(command).unwrap_or_else(|refusal| future::err(refusal).boxed());
+        }
+        drop(sessions);
+        if !self.directory.groups().contains(&group) {
+            return future::err(Unavailable(format!("this store has no group {group}"))).boxed();
+        }
+        let mut sessions =
+            self.sessions.write().expect("nothing panics while it holds the sessions");
+        sessions.entry(group).or_insert_with(|| self.open_session(group));
+        drop(sessions);
+        self.ask(group, command)
+    }
+
+    pub(super) fn open_session(&self, group: Group) -> Session {
+        let _within = self.runtime.enter();
+        Session::new(&self.directory, self.search.clone(), group)
+    }
+
+    /// Says whether it was news.
+    pub(super) fn learn(&self, group: Group, key_range: &KeyRange) -> bool {
+        let mut known = self.key_ranges.lock().expect("nothing panics while it is held");
+        let is_news = known.get(&group).map_or(0, |known| known.revision) < key_range.revision;
+        if is_news {
+            self.directory.learn(PlacementMap::of_key_range(key_range));
+            Arc::make_mut(&mut known).insert(group, key_range.clone());
+        }
+        is_news
+    }
+
+    pub(super) fn send(self: &Arc<Self>, request: Request, detours: u64) -> PendingReply {
+        let (shape, root) = (self.directory.shape, self.directory.shape.group_of(&request));
+        let known = self.key_ranges.lock().expect("nothing panics while it is held").clone();
+        let group = match &request {
+            Request::Records(_, whole) if is_for_whole_shard(whole) => {
+                return self.send_to_all(root, request);
+            }
+            _ if !known.contains_key(&root) => root,
+            Request::Meta(_) => root,
+            Request::Journal(tenure, _) => {
+                descend(&known, root, |key_range| key_range.child_with_tenure(shape, *tenure))
+            }
+            Request::Records(_, RecordRequest::Scan { cursor, .. }) => {
+                let start = Place::of_cursor(cursor.as_ref()).unwrap_or_default();
+                owner_of(&known, shape, root, start.spot())
+            }
+            Request::Records(shard, keyed) => {
+                let owner = |key| owner_of(&known, shape, root, spot_of(key));
+                let owners: Vec<_> = keyed.keys().map(owner).collect();
+                if !owners.iter().all_equal() {
+                    return self.send_in_parts(*shard, keyed, owners, detours);
+                }
+                owners.first().copied().unwrap_or(root)
+            }
+        };
+        self.send_to(group, request, detours)
+    }
+
+    fn send_to(self: &Arc<Self>, group: Group, request: Request, detours: u64) -> PendingReply {
+        let request = match request {
+            Request::Records(shard, RecordRequest::Claim { tenure, keys, known }) => {
+                return self.claim((shard, group), Claim { tenure, keys, known }, detours);
+            }
+            other => other,
+        };
+        let (router, command) = (self.clone(), Command::Serve(request));
+        let sent = self.ask(group, &command);
+        Box::pin(async move {
+            match (sent.await?, command) {
+                (Outcome::Reply(reply), _) => Ok(reply),
+                (Outcome::KeyRange(key_range), Command::Serve(request)) => {
+                    router.redirect(group, &key_range, request, detours).await
+                }
+                _ => Err(misfit(group)),
+            }
+        })
+    }
+
+    /// Sends on a request that `group` has turned down by showing its key range.
+    pub(super) async fn redirect(
+        self: &Arc<Self>,
+        group: Group,
+        key_range: &KeyRange,
+        request: Request,
+        detours: u64,
+    ) -> Result<Reply, Unavailable> {
+        if !self.learn(group, key_range) || detours >= DETOURS_MAX {
+            await_page(group, detours).await?;
+        }
+        self.send(request, detours + 1).await
+    }
+
+    /// `owners` has the group of each of the request's keys.
+    fn send_in_parts(
+        self: &Arc<Self>,
+        shard: Shard,
+        request: &RecordRequest,
+        owners: Vec<Group>,
+        detours: u64,
+    ) -> PendingReply {
+        let groups: Vec<Group> = owners.iter().copied().sorted().dedup().collect();
+        let send_part = |&group: &Group| {
+            let part = part_of(request, owners.iter().map(|owner| *owner == group));
+            self.send_to(group, Request::Records(shard, part), detours)
+        };
+        let (replies, first) = (try_join_all(groups.iter().map(send_part)), groups[0]);
+        let (RecordRequest::Claim { keys, .. } | RecordRequest::Read(keys)) = request else {
+            return replies.map_ok(|_| Reply::Done).boxed();
+        };
+        let part_of_key = |owner| groups.partition_point(|group| group < owner);
+        let parts: Vec<usize> = owners[..keys.len()].iter().map(part_of_key).collect();
+        replies.map(move |replies| join(replies?, &parts).ok_or_else(|| misfit(first))).boxed()
+    }
+
+    fn send_to_all(self: &Arc<Self>, root: Group, request: Request) -> PendingReply {
+        let listing = match &request {
+            Request::Records(_, RecordRequest::List(listing)) => Some((listing.limit, false)),
+            Request::Records(_, RecordRequest::ListReverse(listing)) => Some((listing.limit, true)),
+            _ => None,
+        };
+        let sweeping = self.sweep(root, Arc::new(Command::Serve(request)), Place::default());
+        Box::pin(async move {
+            let mut replies = sweeping.await?;
+            let Some((limit, reverse)) = listing else { return Ok(replies.swap_remove(0)) };
+            let pages = replies.into_iter().map(|reply| match reply {
+                Reply::Keys(page) => Ok(page),
+                _ => Err(misfit(root)),
+            });
+            Ok(Reply::Keys(KeyPage::merge(pages.try_collect()?, limit.into(), reverse)))
+        })
+    }
+
+    /// Asks `group`, once it has the places before `due`, and then each child that it had
+    /// released any to by then. In that order no place is missed, however they move: a page
+    /// that is released later carries the request's effect with it.
+    fn sweep(
+        self: &Arc<Self>,
+        group: Group,
+        command: Arc<Command>,
+        due: Place,
+    ) -> Pending<Vec<Reply>> {
+        let (router, mut sent) = (self.clone(), self.ask(group, &command));
+        Box::pin(async move {
+            let mut detours = 0;
+            let (reply, key_range) = loop {
+                let Outcome::Partial(reply, key_range) = sent.await? else {
+                    return Err(misfit(group));
+                };
+                if key_range.places.end >= due {
+                    break (reply, key_range);
+                }
+                await_page(group, detours).await?;
+                (sent, detours) = (router.ask(group, &command), detours + 1);
+            };
+            router.learn(group, &key_range);
+            let released = key_range.released(router.directory.shape);
+            let successors = try_join_all(
+                released.map(|(successor, due)| router.sweep(successor, command.clone(), due)),
+            );
+            Ok([reply].into_iter().chain(successors.await?.into_iter().flatten()).collect())
+        })
+    }
+}
+
+fn owner_of(known: &KeyRanges, shape: Shape, root: Group, spot: Spot<'_>) -> Group {
+    descend(known, root, |key_range| key_range.child_with(shape, spot))
+}
+
+fn descend(
+    known: &KeyRanges,
+    mut group: Group,
+    successor: impl Fn(&KeyRange) -> Option<Group>,
+) -> Group {
+    while let Some(child) = known.get(&group).and_then(&successor).filter(|child| *child > group) {
+        group = child;
+    }
+    group
+}
+
+/// `request` with only some of its keys. `is_kept` is in the order of [`RecordRequest::keys`].
+fn part_of(request: &RecordRequest, mut is_kept: impl Iterator<Item = bool>) -> RecordRequest {
+    let (mut part, mut is_kept) = (request.clone(), || is_kept.next() == Some(true));
+    if let RecordRequest::Claim { keys, .. } | RecordRequest::Read(keys) = &mut part {
+        keys.retain(|_| is_kept());
+    }
+    if let RecordRequest::Claim { known: images, .. } | RecordRequest::WriteBack(images) = &mut part
+    {
+        images.retain(|_| is_kept());
+    }
+    part
+}
+
+/// `parts` says which reply has the answer for each key.
+fn join(replies: Vec<Reply>, parts: &[usize]) -> Option<Reply> {
+    fn deal<T>(lists: Vec<Vec<T>>, parts: &[usize]) -> Option<Vec<T>> {
+        let mut lists: Vec<_> = lists.into_iter().map(Vec::into_iter).collect();
+        parts.iter().map(|part| lists.get_mut(*part)?.next()).collect()
+    }
+    let (mut claimed, mut read) = (Vec::new(), Vec::new());
+    for reply in replies {
+        match reply {
+            Reply::Claimed(part) => claimed.push(part),
+            Reply::Records(part) => read.push(part),
+            _ => return None,
+        }
+    }
+    match (claimed.is_empty(), read.is_empty()) {
+        (false, true) => deal(claimed, parts).map(Reply::Claimed),
+        (true, false) => deal(read, parts).map(Reply::Records),
+        _ => None,
+    }
+}
+
+async fn await_page(group: Group, detours: u64) -> Result<(), Unavailable> {
+    if detours >= DETOURS_MAX {
+        return Err(Unavailable(format!("some keys are still on their way to {group}")));
+    }
+    sleep(Duration::from_millis(detours)).await;
+    Ok(())
+}
+
+pub(super) fn misfit(group: Group) -> Unavailable {
+    Unavailable(format!("{group} gave an answer that does not fit"))
+}

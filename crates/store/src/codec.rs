@@ -1,0 +1,30 @@
+//! How the store encodes what it sends and saves, and how large that may be.
+
+use std::io;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The version of all that the store puts on a disk or on the wire.
+pub(crate) const FORMAT: u32 = 14;
+/// The longest request or reply.
+pub(crate) const MESSAGE_BYTES_MAX: usize = 96 << 20;
+/// Leaves room for whatever is batched with the longest message.
+pub(crate) const FRAME_BYTES_MAX: usize = MESSAGE_BYTES_MAX + (8 << 20);
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our own types can be encoded")
+}
+
+pub(crate) fn encode_after(start: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, start).expect("our own types can be encoded")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}
+
+/// `None` if it is malformed, or says that it is longer than any frame.
+pub(crate) fn decompress(compressed: &[u8], bytes: usize) -> Option<Vec<u8>> {
+    (bytes <= FRAME_BYTES_MAX).then(|| lz4_flex::block::decompress(compressed, bytes).ok())?
+}

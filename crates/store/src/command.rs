@@ -1,0 +1,96 @@
+//! What a group is sent and what it answers: the contract's requests, and the steps of a handover.
+
+use std::ops::Range;
+
+use leaseflow_machines::{Records, Replay, SoftReply};
+use leaseflow_protocol::AfterImage;
+use leaseflow_protocol::store::{RecordRequest, Reply, Request};
+use serde::{Deserialize, Serialize};
+
+use crate::membership::Membership;
+use crate::membership::Nodes;
+use crate::rebalance::key_range::{KeyRange, Place};
+use crate::shape::Group;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Serve(Request),
+    Step(Step),
+    /// → [`Reply::Done`]
+    Replay(Replay),
+}
+
+impl Command {
+    pub(crate) fn about_records(&self) -> Option<&RecordRequest> {
+        if let Self::Serve(Request::Records(_, request)) = self { Some(request) } else { None }
+    }
+}
+
+/// One that is out of turn changes nothing, and gets [`Outcome::KeyRange`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// Changes nothing. → [`Outcome::KeyRange`]
+    Show,
+    /// Decides, once and for all, where a child is to be created. → [`Outcome::KeyRange`]
+    CreateChild(Group, Nodes),
+    /// Finds the end of a page that starts here, and changes nothing. → [`Outcome::Measured`]
+    Measure(Place),
+    /// Stops serving these places, and reads the first of them or all. → [`Outcome::Chunk`]
+    Release(Range<Place>),
+    /// To the child, which starts serving them. → [`Outcome::KeyRange`]
+    Adopt(Box<Chunk>),
+    /// Ends the handover to this child. → [`Outcome::KeyRange`]
+    Settle(Group),
+}
+
+/// All that a parent knows about some places that it has released.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub places: Range<Place>,
+    pub images: Vec<AfterImage>,
+    /// Who is retired, and what has been removed or forgotten.
+    pub records: Records,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Reply(Reply),
+    /// To a request [for the whole shard](is_for_whole_shard). It holds for this key range only.
+    Partial(Reply, Box<KeyRange>),
+    /// To a request, this says that not all of it is this group's, and that it must be sent again.
+    KeyRange(Box<KeyRange>),
+    Measured(Place),
+    Chunk(Box<Chunk>),
+}
+
+/// What a node says to a claim, from memory.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ClaimOutcome {
+    Answered(SoftReply),
+    /// Not all of its keys are this group's.
+    KeyRange(Box<KeyRange>),
+    /// Not all of its keys are this shard's.
+    Misrouted,
+    /// The node does not lead the group, or some of the keys are about to leave.
+    NotNow,
+}
+
+/// What a client is sent for each command: an outcome, or why the command made no sense.
+pub(crate) type Answer = Result<Outcome, String>;
+
+/// Whether every group that serves the shard must be sent `request`.
+pub(crate) fn is_for_whole_shard(request: &RecordRequest) -> bool {
+    match request {
+        RecordRequest::Retire(_)
+        | RecordRequest::List(_)
+        | RecordRequest::ListReverse(_)
+        | RecordRequest::ForgetIds { .. } => true,
+        RecordRequest::Claim { .. }
+        | RecordRequest::WriteBack(_)
+        | RecordRequest::Read(_)
+        | RecordRequest::Scan { .. } => false,
+    }
+}
+
+/// The group's committed membership after a step, or why no step can be taken yet.
+pub(crate) type Stepped = Result<Membership, String>;

@@ -1,0 +1,197 @@
+//! A failure detector for nodes that are up, but slow or out of reach for those who need them.
+//!
+//! Raft notices only a leader that its followers cannot hear. So every process, client or node,
+//! probes each store node ten times a second. A probe is *late* if it takes far longer than the
+//! median node's. That compares nodes with their peers, so a process that is itself slow or cut
+//! off suspects nobody, and nor does an overload of the whole store.
+//!
+//! A client's probes also name the nodes that it suspects. A node takes another for *impaired*
+//! if it suspects that one itself, or if most of the clients that reach it do. What follows from
+//! that is in `replica::succession`, and affects nothing that is correct.
+
+mod probes;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::membership::Nodes;
+use crate::net::{Connection, within};
+use crate::shape::NodeIndex;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// Then it is dialled again, since TCP backs off for far longer than most faults last.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A probe is late once it has taken this much more than twice the median.
+const LATE_MARGIN: Duration = Duration::from_millis(40);
+/// Under load every node has a queue, and the busiest machine's is many times the median's. To
+/// replace that leader would only move its load, to a node with cold caches. So the margin grows
+/// to this many medians, up to a limit.
+const LOAD_MARGIN_MEDIANS: u32 = 20;
+const LOAD_MARGIN_MAX: Duration = Duration::from_millis(500);
+/// A node is suspected once it has been late in so many of the last 20 rounds.
+const LATE_ROUNDS_MIN: u32 = 5;
+const SUSPECTING_ROUNDS: u32 = 20;
+/// It stays so until it has been in time for this many in a row. That is short, since it cannot
+/// stand in for another meanwhile. It must stay clear for longer before it is given groups back.
+const CLEARING_ROUNDS: u32 = 10;
+/// How long a client counts after its last probe.
+const OPINION_LIFETIME: Duration = Duration::from_secs(1);
+
+/// Whom the sender suspects, if it is a client. The answer is `()`.
+type Probe = Option<Nodes>;
+
+/// What one process knows of the links to the store's nodes.
+#[derive(Default)]
+pub(crate) struct Detector {
+    state: Mutex<State>,
+    connections: AtomicU64,
+}
+
+#[derive(Default)]
+struct State {
+    links: BTreeMap<NodeIndex, Link>,
+    /// At a node: each client's last probe, by the number of its connection.
+    opinions: BTreeMap<u64, (Instant, Nodes)>,
+}
+
+#[derive(Default)]
+struct Link {
+    round_trip: Duration,
+    unanswered_since: Option<Instant>,
+    /// One bit for each round, the latest lowest.
+    late_rounds: u32,
+    is_suspect: bool,
+    /// Whether the last dial was refused, as by a machine whose node is not running.
+    is_down: bool,
+}
+
+/// One store node's evidence against another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspicion {
+    /// The node that is slow or out of reach.
+    pub node: NodeIndex,
+    /// Whether it is so for the node that says this.
+    pub is_first_hand: bool,
+    /// For how many clients it is so.
+    pub clients_affected: usize,
+    /// How many reach the node that says this.
+    pub clients: usize,
+}
+
+impl Suspicion {
+    pub(crate) fn affects_most_clients(&self) -> bool {
+        2 * self.clients_affected > self.clients
+    }
+}
+
+impl Link {
+    fn delay(&self) -> Duration {
+        self.round_trip.max(self.unanswered_since.map_or(Duration::ZERO, |since| since.elapsed()))
+    }
+
+    fn end_round(&mut self, is_late: bool) {
+        self.late_rounds = self.late_rounds << 1 | u32::from(is_late);
+        let late_in_last = |rounds: u32| (self.late_rounds & ((1 << rounds) - 1)).count_ones();
+        self.is_suspect = match self.is_suspect {
+            false => is_late && late_in_last(SUSPECTING_ROUNDS) >= LATE_ROUNDS_MIN,
+            true => late_in_last(CLEARING_ROUNDS) > 0,
+        };
+    }
+}
+
+impl State {
+    fn suspects(&self) -> Nodes {
+        self.links.iter().filter(|(_, link)| link.is_suspect).map(|(node, _)| *node).collect()
+    }
+
+    fn end_round(&mut self) {
+        let mut delays: Vec<_> = self.links.values().map(Link::delay).collect();
+        delays.sort_unstable();
+        let Some(median) = delays.get(delays.len().saturating_sub(1) / 2) else { return };
+        let margin = LATE_MARGIN.max(LOAD_MARGIN_MAX.min(LOAD_MARGIN_MEDIANS * *median));
+        for (node, link) in &mut self.links {
+            let was_suspect = link.is_suspect;
+            link.end_round(link.delay() > 2 * *median + margin);
+            match (was_suspect, link.is_suspect) {
+                (false, true) => tracing::warn!(
+                    "store node {node} answers late or not at all, unlike the other nodes"
+                ),
+                (true, false) => tracing::info!("store node {node} answers in time again"),
+                _ => {}
+            }
+        }
+        self.opinions.retain(|_, (heard_at, _)| heard_at.elapsed() < OPINION_LIFETIME);
+    }
+}
+
+impl Detector {
+    /// Whether this process's own probes of `node` are often late.
+    pub(crate) fn suspects(&self, node: NodeIndex) -> bool {
+        self.lock().links.get(&node).is_some_and(|link| link.is_suspect)
+    }
+
+    pub(crate) fn is_impaired(&self, node: NodeIndex) -> bool {
+        let suspicion = self.suspicion(node);
+        suspicion.is_first_hand || suspicion.affects_most_clients()
+    }
+
+    /// Leaves out the nodes that are plainly down.
+    pub(crate) fn suspicions(&self) -> Vec<Suspicion> {
+        let is_up = |(node, link): (&NodeIndex, &Link)| (!link.is_down).then_some(*node);
+        let nodes: Vec<_> = self.lock().links.iter().filter_map(is_up).collect();
+        let suspicions = nodes.into_iter().map(|node| self.suspicion(node));
+        suspicions.filter(|it| it.is_first_hand || it.clients_affected > 0).collect()
+    }
+
+    fn suspicion(&self, node: NodeIndex) -> Suspicion {
+        let (is_first_hand, state) = (self.suspects(node), self.lock());
+        let affected = state.opinions.values().filter(|(_, suspects)| suspects.contains(&node));
+        let (clients_affected, clients) = (affected.count(), state.opinions.len());
+        Suspicion { node, is_first_hand, clients_affected, clients }
+    }
+
+    /// A node's end of one process's probes.
+    pub(crate) async fn serve(&self, mut prober: Connection) -> io::Result<()> {
+        let number = self.connections.fetch_add(1, Ordering::Relaxed);
+        loop {
+            if let Some(suspects) = within(2 * PROBE_TIMEOUT, prober.receive::<Probe>()).await? {
+                self.lock().opinions.insert(number, (Instant::now(), suspects));
+            }
+            prober.send(&()).await?;
+        }
+    }
+
+    fn change(&self, node: NodeIndex, change: impl FnOnce(&mut Link)) {
+        change(self.lock().links.entry(node).or_default());
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics while it holds the detector")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn suspects(round_trips_ms: [u64; 3]) -> Vec<NodeIndex> {
+        let link = |ms| Link { round_trip: Duration::from_millis(ms), ..Link::default() };
+        let links = (0..).zip(round_trips_ms.map(link)).collect();
+        let mut state = State { links, ..State::default() };
+        (0..SUSPECTING_ROUNDS).for_each(|_| state.end_round());
+        state.suspects().into_iter().collect()
+    }
+
+    #[test]
+    fn the_busiest_of_busy_nodes_is_not_suspected_but_a_slow_one_is() {
+        assert!(suspects([10, 15, 200]).is_empty());
+        assert_eq!(suspects([1, 1, 50]), [2]);
+        assert_eq!(suspects([100, 100, 800]), [2]);
+    }
+}

@@ -1,0 +1,68 @@
+//! Sending the probes that a [detector](super) goes by.
+
+use std::convert::Infallible;
+use std::io;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep};
+
+use super::{Link, PROBE_INTERVAL, PROBE_TIMEOUT, Probe};
+use crate::membership::Nodes;
+use crate::net::directory::Directory;
+use crate::net::{Purpose, within};
+use crate::shape::NodeIndex;
+
+impl Directory {
+    /// Probes every other node that has a replica. `me` is `None` in a client.
+    pub(crate) async fn probe_nodes(self, me: Option<NodeIndex>) -> Infallible {
+        let (mut known, mut probing) = (Nodes::from_iter(me), FuturesUnordered::new());
+        loop {
+            let new = self.nodes().into_iter().filter(|node| known.insert(*node));
+            probing.extend(new.map(|node| self.keep_probing(node, me.is_none())));
+            tokio::select! {
+                biased;
+                Some(never) = probing.next() => return never,
+                () = sleep(PROBE_INTERVAL) => self.detector.lock().end_round(),
+            }
+        }
+    }
+
+    async fn keep_probing(&self, node: NodeIndex, is_client: bool) -> Infallible {
+        loop {
+            if self.is_in_use(node) {
+                let Err(error) = self.probe(node, is_client).await;
+                let is_down = error.kind() == io::ErrorKind::ConnectionRefused;
+                self.detector.change(node, |link| link.is_down = is_down);
+            } else {
+                self.detector.lock().links.remove(&node);
+            }
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    async fn probe(&self, node: NodeIndex, is_client: bool) -> io::Result<Infallible> {
+        let await_answer =
+            |link: &mut Link| _ = link.unanswered_since.get_or_insert(Instant::now());
+        self.detector.change(node, await_answer);
+        let mut connection = self.dial(node, Purpose::Probes).await?;
+        loop {
+            self.detector.change(node, await_answer);
+            let probe: Probe = is_client.then(|| self.detector.lock().suspects());
+            let sent_at = Instant::now();
+            let exchange = async {
+                connection.send(&probe).await?;
+                connection.receive::<()>().await
+            };
+            within(PROBE_TIMEOUT, exchange).await?;
+            self.detector.change(node, |link| {
+                // That a node was down says nothing of its links.
+                if link.is_down {
+                    *link = Link::default();
+                }
+                (link.round_trip, link.unanswered_since) = (sent_at.elapsed(), None);
+            });
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! How one process finds and reaches each node of a store.
+//!
+//! An address that the process was given always wins over one that it has heard,
+//! since two processes may well reach the same node in different ways.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::membership::{Membership, Nodes};
+use crate::net::detector::Detector;
+use crate::net::timeouts::Pace;
+use crate::net::{Connection, DIAL_TIMEOUT, Network, Purpose, within};
+use crate::rebalance::placement::PlacementMap;
+use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
+
+/// Clones learn together.
+#[derive(Clone)]
+pub(crate) struct Directory {
+    network: Arc<dyn Network>,
+    pub cluster: ClusterId,
+    pub shape: Shape,
+    /// By index, from 0. Nodes that joined later may be missing.
+    pub given: Arc<[String]>,
+    pub detector: Arc<Detector>,
+    placement: Arc<Mutex<Arc<PlacementMap>>>,
+    paces: Arc<Mutex<BTreeMap<NodeIndex, Arc<Pace>>>>,
+}
+
+impl Directory {
+    pub(crate) fn new(
+        network: Arc<dyn Network>,
+        cluster: ClusterId,
+        shape: Shape,
+        given: Arc<[String]>,
+    ) -> Self {
+        let (detector, placement, paces) = Default::default();
+        Self { network, cluster, shape, given, detector, placement, paces }
+    }
+
+    /// One that learns apart from this, as a node's own client must: its news is not saved.
+    pub(crate) fn copy(&self) -> Self {
+        Self { placement: Arc::new(Mutex::new(self.placement())), ..self.clone() }
+    }
+
+    pub(crate) fn placement(&self) -> Arc<PlacementMap> {
+        self.placement.lock().expect("nothing panics while it holds the placement map").clone()
+    }
+
+    pub(crate) fn learn(&self, news: PlacementMap) {
+        let mut placement =
+            self.placement.lock().expect("nothing panics while it holds the placement map");
+        Arc::make_mut(&mut placement).merge(news);
+    }
+
+    pub(crate) fn membership(&self, group: Group) -> Membership {
+        self.placement().membership(self.shape, group)
+    }
+
+    pub(crate) fn groups(&self) -> Vec<Group> {
+        self.placement().groups(self.shape).collect()
+    }
+
+    /// Every node that it has an address for, whether or not that has any replica.
+    pub(crate) fn nodes(&self) -> Nodes {
+        let given = (0..=NodeIndex::MAX).take(self.given.len());
+        given.chain(self.placement().addresses.keys().copied()).collect()
+    }
+
+    /// Whether `node` has any replica.
+    pub(crate) fn is_in_use(&self, node: NodeIndex) -> bool {
+        self.groups().into_iter().any(|group| self.membership(group).nodes().contains(&node))
+    }
+
+    pub(crate) fn address(&self, node: NodeIndex) -> Option<String> {
+        let heard = || Some(self.placement().addresses.get(&node)?.text.clone());
+        self.given.get(usize::from(node)).cloned().or_else(heard)
+    }
+
+    /// How long to wait for `node`: the `usual` time, or more while it is slow.
+    pub(crate) fn patience(&self, node: NodeIndex, usual: Duration) -> Duration {
+        self.pace(node).patience(usual)
+    }
+
+    pub(crate) fn pace(&self, node: NodeIndex) -> Arc<Pace> {
+        let mut paces = self.paces.lock().expect("nothing panics while it holds the paces");
+        paces.entry(node).or_default().clone()
+    }
+
+    pub(crate) async fn dial(&self, index: NodeIndex, purpose: Purpose) -> io::Result<Connection> {
+        let address = self.address(index);
+        let address = address.ok_or_else(|| io::Error::other(format!("no store node {index}")))?;
+        let to = Identity { cluster: self.cluster, shape: self.shape, index };
+        let pace = self.pace(index);
+        let dialing = Connection::dial(self.network.as_ref(), &address, Some(to), purpose);
+        let dialed = pace.time(pace.patience(DIAL_TIMEOUT), dialing).await;
+        if dialed.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            let route = (self.network.clone(), address.clone());
+            pace.scout(move || {
+                let (network, address) = route.clone();
+                async move { Connection::dial(&*network, &address, None, Purpose::Introduction).await }
+            });
+        }
+        dialed.map_err(|error| {
+            io::Error::new(error.kind(), format!("store node {index} at {address}: {error}"))
+        })
+    }
+
+    /// For the purposes that a node answers with one message.
+    pub(crate) async fn ask<T: DeserializeOwned>(
+        &self,
+        index: NodeIndex,
+        purpose: Purpose,
+    ) -> io::Result<T> {
+        let mut connection = self.dial(index, purpose).await?;
+        within(self.patience(index, DIAL_TIMEOUT), connection.receive()).await
+    }
+
+    /// For the purposes that take one message, and give one.
+    pub(crate) async fn converse<T: DeserializeOwned>(
+        &self,
+        index: NodeIndex,
+        purpose: Purpose,
+        message: &impl Serialize,
+    ) -> io::Result<T> {
+        let mut connection = self.dial(index, purpose).await?;
+        within(self.patience(index, purpose.patience()), async {
+            connection.send(message).await?;
+            connection.receive().await
+        })
+        .await
+    }
+
+    pub(crate) async fn swap_placements(
+        &self,
+        node: NodeIndex,
+        ours: &PlacementMap,
+    ) -> io::Result<PlacementMap> {
+        self.converse(node, Purpose::PlacementMap, ours).await
+    }
+
+    /// For a client, whose placement map is only in memory. Learns from each node as it answers,
+    /// and tells it, since a client may remember a move that an old disk does not.
+    pub(crate) async fn survey(&self) {
+        let asking = self.nodes().into_iter().map(async |node| {
+            self.learn(self.swap_placements(node, &self.placement()).await.unwrap_or_default());
+        });
+        futures::future::join_all(asking).await;
+    }
+}

@@ -1,0 +1,253 @@
+//! Connections to a store node, and the greeting that opens each one.
+//!
+//! A connection has one [`Purpose`], and most serve one group. So heartbeats never
+//! queue behind entries, nor journals behind records, and whoever is at the other
+//! end has not restarted since the greeting.
+
+pub(crate) mod detector;
+pub(crate) mod directory;
+pub(crate) mod timeouts;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use leaseflow_machines::Epoch;
+use leaseflow_net::tls::{Stream, Transport};
+use leaseflow_protocol::Value;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio_util::either::Either;
+
+use crate::codec::{FORMAT, FRAME_BYTES_MAX};
+use crate::command::ClaimOutcome;
+use crate::rebalance::placement::PlacementMap;
+use crate::shape::{Group, Identity, NodeIndex};
+
+const MAGIC: [u8; 8] = *b"lf-store";
+pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How far a timeout may grow for a node that is slow. See `pace`.
+pub(crate) const PATIENCE_MAX: Duration = Duration::from_secs(16);
+/// For one step of a move, which may ask other nodes and wait for a commit.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(6);
+/// Frees the connections of machines that vanished.
+const KEEPALIVE: Duration = Duration::from_secs(30);
+
+pub(crate) type Reader = leaseflow_net::wire::Reader<ReadHalf<Socket>>;
+pub(crate) type Writer = leaseflow_net::wire::Writer<WriteHalf<Socket>>;
+type Socket = Either<Stream, Box<dyn Pipe>>;
+
+/// Stands in for a socket, within a process or in a simulation.
+pub(crate) trait Pipe: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Pipe for T {}
+
+/// Opens connections: over TCP, within a process, or in a simulation.
+pub(crate) trait Network: Send + Sync + 'static {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>>;
+}
+
+impl Network for Transport {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
+        async move {
+            let stream = tuned(TcpStream::connect(address).await?)?;
+            Transport::connect(self, stream).await.map(Connection::over_tcp)
+        }
+        .boxed()
+    }
+}
+
+pub(crate) fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    Ok(stream)
+}
+
+/// What a connection is for, and what follows the greeting.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// The node sends an [`Introduction`].
+    Introduction,
+    /// The node sends its status.
+    Status,
+    /// The node's starting replicas stop waiting for this one. It sends `()`.
+    GoOnWithout(NodeIndex),
+    /// The caller sends its placement map, and the node its own.
+    PlacementMap,
+    /// The caller sends probes, and the node answers each. See `detector`.
+    Probes,
+    /// Something for the node's replica of one group.
+    Replica(Group, Service),
+    /// The caller sends [claims](crate::node::host::claims) for any group, and the node [`Notice`]s.
+    Claims,
+}
+
+impl Purpose {
+    pub(crate) fn patience(self) -> Duration {
+        if let Self::Replica(_, Service::Move) = self { MOVE_TIMEOUT } else { DIAL_TIMEOUT }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Service {
+    /// The replica sends its leadership once it has one, then answers requests in order.
+    Requests,
+    /// The replica sends its report.
+    Report,
+    Append,
+    Vote,
+    PreVote,
+    Snapshot,
+    TransferLeader,
+    /// The caller names the voters that it wants, and a leader takes one step towards them.
+    Move,
+}
+
+/// What a client sends to a leader, to be logged.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Call {
+    pub priority: Priority,
+    pub command: Value,
+}
+
+/// What a leader must know of a call without decoding it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Priority {
+    /// A replay of grants, which the whole group is waiting for.
+    Replay,
+    Usual,
+    /// A write-back or a trim, which can wait and depends on no grant.
+    Cleanup,
+}
+
+/// What a leader sends back.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Response {
+    /// It is at work, and has its quorum.
+    Busy,
+    /// Encoded. To the oldest call that has had none.
+    Answer(Value),
+}
+
+/// What a node sends on a connection for claims.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    /// Of the oldest claim that has had none.
+    Outcome(ClaimOutcome),
+    /// The record groups that it now leads.
+    Epochs(BTreeMap<Group, Epoch>),
+    PlacementMap(Box<PlacementMap>),
+}
+
+/// All that a client needs to know, from any one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Introduction {
+    pub identity: Identity,
+    pub peers: Vec<String>,
+    pub placement: PlacementMap,
+}
+
+/// Sent first and never changed, so that any two versions can tell that they differ.
+#[derive(Serialize, Deserialize)]
+struct Preamble {
+    magic: [u8; 8],
+    format: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    /// Whom the caller means to reach. Only an introduction needs none.
+    to: Option<Identity>,
+    purpose: Purpose,
+}
+
+/// The reply to a greeting: nothing, or why the caller is turned away.
+type Welcome = Result<(), String>;
+
+pub(crate) struct Connection {
+    pub reader: Reader,
+    pub writer: Writer,
+}
+
+impl Connection {
+    pub(crate) fn over(pipe: impl Pipe + 'static) -> Self {
+        Self::split(Either::Right(Box::new(pipe)))
+    }
+
+    pub(crate) fn over_tcp(stream: Stream) -> Self {
+        Self::split(Either::Left(stream))
+    }
+
+    fn split(socket: Socket) -> Self {
+        let (reader, writer) = tokio::io::split(socket);
+        Self { reader: Reader::new(reader, FRAME_BYTES_MAX), writer: Writer::new(writer) }
+    }
+
+    /// Has this runtime watch the socket, in place of the one that accepted it. Call it
+    /// right after the greeting: a caller sends nothing more until it is welcomed.
+    pub(crate) fn moved_here(self) -> io::Result<Self> {
+        let mut socket = self.reader.into_source().unsplit(self.writer.into_sink());
+        if let Either::Left(stream) = &mut socket {
+            stream.move_here()?;
+        }
+        Ok(Self::split(socket))
+    }
+
+    /// The caller must limit how long this takes.
+    pub(crate) async fn dial(
+        network: &dyn Network,
+        address: &str,
+        to: Option<Identity>,
+        purpose: Purpose,
+    ) -> io::Result<Self> {
+        let mut connection = network.connect(address).await?;
+        connection.writer.push(&Preamble { magic: MAGIC, format: FORMAT });
+        connection.send(&Hello { to, purpose }).await?;
+        connection.receive::<Welcome>().await?.map_err(io::Error::other)?;
+        Ok(connection)
+    }
+
+    /// Reads a greeting, and turns it away unless it is meant for `me`.
+    pub(crate) async fn accept(&mut self, me: Identity) -> io::Result<Purpose> {
+        let greeting = within(PATIENCE_MAX, async {
+            let Preamble { magic, format } = self.receive().await?;
+            if (magic, format) != (MAGIC, FORMAT) {
+                let advice = "run one version of Leaseflow everywhere";
+                return Ok(Err(format!("it speaks format {FORMAT}, not {format}; {advice}")));
+            }
+            Ok(match self.receive().await? {
+                Hello { to: None, purpose: purpose @ Purpose::Introduction } => Ok(purpose),
+                Hello { to: Some(to), purpose } if to == me => Ok(purpose),
+                Hello { to, .. } => {
+                    let expected = to.map_or("any node".into(), |to| to.to_string());
+                    Err(format!("it is {me}, not {expected}; check the addresses and their order"))
+                }
+            })
+        });
+        let greeting = greeting.await?;
+        self.send::<Welcome>(&greeting.clone().map(drop)).await?;
+        greeting.map_err(io::Error::other)
+    }
+
+    pub(crate) async fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+        self.writer.push(message);
+        self.writer.flush().await.map_err(io::Error::other)
+    }
+
+    pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.reader.next().await.map_err(io::Error::other)
+    }
+}
+
+pub(crate) async fn within<T>(
+    limit: Duration,
+    work: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let late = || io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {limit:?}"));
+    tokio::time::timeout(limit, work).await.map_err(|_| late())?
+}

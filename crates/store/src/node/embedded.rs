@@ -1,0 +1,107 @@
+//! A whole store inside the calling process: one node, one replica, no ports.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
+use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, Store};
+use tokio::sync::mpsc;
+
+use crate::client::Client;
+use crate::config::{Error, NodeConfig};
+use crate::net::directory::Directory;
+use crate::net::{Connection, Network};
+use crate::node::Node;
+use crate::shape::ClusterId;
+use crate::storage::folder::{self, Folder};
+
+const PIPE_BYTES: usize = 1 << 20;
+const BACKLOG_MAX: usize = 64;
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// A durable store for development. Dropping it frees its folder.
+pub struct Embedded {
+    client: Client,
+    _node: Node,
+}
+
+impl Embedded {
+    /// Opens the store in `directory`, or creates one there, and waits until it serves.
+    pub async fn open(directory: &Path) -> Result<Self, Error> {
+        let existing = folder::cluster_of(directory);
+        let cluster = existing.unwrap_or_else(ClusterId::random);
+        let (peers, unused) = (vec!["this process".into()], SocketAddr::from(([0; 4], 0)));
+        let mut config = NodeConfig::new(cluster, 0, directory.into(), peers, unused, unused);
+        // With no peers to repair from, an old copy of the folder is all that there is.
+        config.marker_directory = None;
+        let folder = Folder::lock(&config)?;
+        if existing.is_none() {
+            folder.create()?;
+        }
+
+        let (callers, backlog) = mpsc::channel(BACKLOG_MAX);
+        let peers = config.peers.clone().into();
+        let directory = Directory::new(Arc::new(Pipes(callers)), cluster, config.shape, peers);
+        let backlog = Arc::new(Mutex::new(backlog));
+        let listen = move || {
+            let backlog = backlog.clone();
+            let next = move |context: &mut std::task::Context<'_>| {
+                backlog.lock().expect("nothing panics while it is held").poll_recv(context)
+            };
+            Ok(stream::poll_fn(next).boxed())
+        };
+        let node = Node::run(config, folder, Box::new(listen))?;
+        await_ready(&node).await?;
+        Ok(Self { client: Client::over(directory), _node: node })
+    }
+
+    /// For the store's id and status.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+}
+
+async fn await_ready(node: &Node) -> Result<(), Error> {
+    loop {
+        let status = node.status();
+        if status.is_ready() {
+            return Ok(());
+        }
+        let advice = status.groups.into_iter().find_map(|group| group.advice);
+        if let Some(reason) = status.fault.or(advice) {
+            return Err(Error::Stuck(reason));
+        }
+        tokio::time::sleep(READY_POLL_INTERVAL).await;
+    }
+}
+
+impl Store for Embedded {
+    fn layout(&self) -> &Layout {
+        self.client.layout()
+    }
+
+    fn call(&self, request: Request) -> PendingReply {
+        self.client.call(request)
+    }
+
+    fn health(&self) -> PendingHealth<'_> {
+        self.client.health()
+    }
+}
+
+struct Pipes(mpsc::Sender<Connection>);
+
+impl Network for Pipes {
+    fn connect<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
+        async {
+            let (near, far) = tokio::io::duplex(PIPE_BYTES);
+            let sent = self.0.send(Connection::over(far)).await;
+            sent.map(|()| Connection::over(near)).map_err(|_| io::ErrorKind::BrokenPipe.into())
+        }
+        .boxed()
+    }
+}

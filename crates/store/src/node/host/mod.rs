@@ -1,0 +1,245 @@
+//! All the replicas of one node, for one run between opening its disk and failing.
+//!
+//! A host owns no thread, socket or file. `node` gives it real ones, and the
+//! simulation gives it false ones.
+//!
+//! Any node may come to have any group. A replica is opened once the placement map makes
+//! the node a member, or a peer asks after it. One that has moved away idles, as a
+//! Raft node that nobody counts, and is erased at the next start.
+
+pub(crate) mod claims;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{FutureExt, Stream, StreamExt};
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use tokio::time::{interval, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::net::{Connection, Introduction, Purpose, Service};
+use crate::raft::context::Context;
+use crate::raft::log::Log;
+use crate::raft::log::commit::{Committer, Queue};
+use crate::raft::replica::Replica;
+use crate::rebalance::placement::PlacementMap;
+use crate::shape::{Group, Tier};
+use crate::status::NodeStatus;
+use crate::storage::{Header, Marker, Marks};
+use crate::threads::blocking;
+
+const CONNECTIONS_MAX: usize = 32 << 10;
+const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(40);
+
+pub(crate) struct Host {
+    context: Arc<Context>,
+    /// By tier.
+    queues: Vec<Queue>,
+    /// What the marker said at the start.
+    marks: Marks,
+    /// One for each group in the placement map.
+    slots: RwLock<BTreeMap<Group, Arc<ReplicaSlot>>>,
+    claim_connections: AtomicUsize,
+}
+
+/// Room for one group's replica.
+struct ReplicaSlot {
+    group: Group,
+    replica: OnceLock<Arc<Replica>>,
+    is_asked_after: AtomicBool,
+    runtime: Handle,
+}
+
+/// A host that has read its disk, and has not started.
+pub(crate) struct Opened {
+    pub host: Arc<Host>,
+    /// By tier. They must be run beside the host.
+    pub committers: Vec<Committer>,
+}
+
+impl Host {
+    pub(crate) fn open(context: Context, marker: Option<Arc<dyn Marker>>) -> io::Result<Opened> {
+        let context = Arc::new(context);
+        let Context { identity, directory, disk, metrics, .. } = context.as_ref();
+        let marks = marker.as_ref().map(|marker| marker.read()).unwrap_or_default();
+        let marking = marker.map(|marker| Arc::new((marker, marks.clone()).into()));
+        let committer = |tier| Committer::new(disk.clone(), tier, marking.clone(), metrics);
+        let (committers, queues) = Tier::ALL.into_iter().map(committer).unzip();
+        directory.learn(disk.placement());
+        for (group, membership) in &directory.placement().moved {
+            let has_left = !membership.nodes().contains(&identity.index);
+            if has_left && disk.header(*group)? != Header::default() {
+                tracing::info!(%group, "erasing a replica that has moved to another node");
+                // Its mark stays, to expose a copy of this disk from before the move.
+                disk.erase(*group)?;
+            }
+        }
+        let host =
+            Self { context, queues, marks, slots: RwLock::default(), claim_connections: 0.into() };
+        let slots = host.add_slots();
+        let mut joined = slots.iter().filter(|slot| host.context.is_member_of(slot.group));
+        joined.try_for_each(|slot| host.open_replica(slot).map(drop))?;
+        Ok(Opened { host: Arc::new(host), committers })
+    }
+
+    /// Makes room for the groups that are new to the placement map, and returns those slots.
+    fn add_slots(&self) -> Vec<Arc<ReplicaSlot>> {
+        let mut slots = self.slots.write().expect("nothing panics while it holds the slots");
+        let mut groups = self.context.directory.groups();
+        groups.retain(|group| !slots.contains_key(group));
+        // A leader does most of a group's work, so those that it is to lead are dealt out first.
+        // In their own order they would be every third, and could all fall to one thread.
+        groups.sort_by_cached_key(|group| {
+            (!self.context.is_to_lead(*group), !self.context.is_member_of(*group))
+        });
+        let added = groups.into_iter().map(|group| {
+            let runtimes = &self.context.runtimes[group.tier() as usize];
+            let earlier = slots.keys().filter(|other| other.tier() == group.tier()).count();
+            let runtime = runtimes[earlier % runtimes.len()].clone();
+            let (replica, is_asked_after) = Default::default();
+            let slot = Arc::new(ReplicaSlot { group, replica, is_asked_after, runtime });
+            slots.insert(group, slot.clone());
+            slot
+        });
+        added.collect()
+    }
+
+    fn slots(&self) -> RwLockReadGuard<'_, BTreeMap<Group, Arc<ReplicaSlot>>> {
+        self.slots.read().expect("nothing panics while it holds the slots")
+    }
+
+    fn open_replica(&self, slot: &ReplicaSlot) -> io::Result<Arc<Replica>> {
+        let (group, mark) = (slot.group, self.marks.get(&slot.group).copied());
+        let queue = self.queues[group.tier() as usize].clone();
+        let log = Log::open(group, self.context.disk.clone(), queue)?;
+        let replica = Arc::new(Replica::open(self.context.clone(), group, log, mark)?);
+        Ok(slot.replica.get_or_init(|| replica).clone())
+    }
+
+    async fn run_replica(self: Arc<Self>, slot: Arc<ReplicaSlot>) -> io::Result<Infallible> {
+        if let Some(replica) = slot.replica.get() {
+            return replica.run().await;
+        }
+        while !self.context.is_member_of(slot.group) && !slot.is_asked_after.load(Ordering::Relaxed)
+        {
+            sleep(MEMBERSHIP_CHECK_INTERVAL).await;
+        }
+        blocking(move || self.open_replica(&slot)).await?.run().await
+    }
+
+    pub(crate) fn context(&self) -> &Context {
+        &self.context
+    }
+
+    pub(crate) fn replica(&self, group: Group) -> Option<Arc<Replica>> {
+        self.slots().get(&group)?.replica.get().cloned()
+    }
+
+    fn replicas(&self) -> Vec<Arc<Replica>> {
+        self.slots().values().filter_map(|slot| slot.replica.get().cloned()).collect()
+    }
+
+    /// Hands every group that it leads to another node, and takes on no more.
+    pub(crate) async fn hand_over(&self) {
+        self.context.is_stopping.store(true, Ordering::Relaxed);
+        join_all(self.replicas().iter().map(|replica| replica.hand_over())).await;
+    }
+
+    /// Serves `callers` until any replica fails. Raft's own tasks end only with the runtime.
+    pub(crate) async fn run(
+        self: Arc<Self>,
+        mut callers: impl Stream<Item = Connection> + Unpin,
+    ) -> io::Error {
+        let (mut replicas, mut connections) = (JoinSet::new(), JoinSet::new());
+        let mut unrun: Vec<_> = self.slots().values().cloned().collect();
+        let mut checks = interval(MEMBERSHIP_CHECK_INTERVAL);
+        let context = self.context.clone();
+        replicas.spawn(async move { context.gossip().await });
+        let Context { directory, identity, .. } = self.context.as_ref();
+        replicas.spawn(directory.clone().probe_nodes(Some(identity.index)).map(Ok));
+        loop {
+            for slot in unrun.drain(..) {
+                replicas.spawn_on(self.clone().run_replica(slot.clone()), &slot.runtime);
+            }
+            tokio::select! {
+                biased;
+                Some(ended) = replicas.join_next() => {
+                    let Err(failure) = ended.map_err(io::Error::from).flatten();
+                    return failure;
+                }
+                Some(ended) = connections.join_next() => {
+                    if let Ok(Err(error)) = ended {
+                        tracing::debug!(%error, "a connection ended");
+                    }
+                }
+                _ = checks.tick() => unrun = self.add_slots(),
+                Some(caller) = callers.next(), if connections.len() < CONNECTIONS_MAX => {
+                    connections.spawn(self.clone().serve(caller));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn status(&self) -> NodeStatus {
+        let Context { name, zone, identity, .. } = self.context.as_ref();
+        let is_in_touch = self.context.is_in_touch();
+        let joined = self
+            .context
+            .directory
+            .groups()
+            .into_iter()
+            .filter(|group| self.context.is_member_of(*group));
+        let replicas: Vec<_> = joined.map(|group| self.replica(group)).collect();
+        NodeStatus {
+            knows_its_groups: is_in_touch && replicas.iter().all(Option::is_some),
+            groups: replicas.into_iter().flatten().map(|replica| replica.status()).collect(),
+            suspicions: self.context.directory.detector.suspicions(),
+            ..NodeStatus::new(name, zone.clone(), *identity)
+        }
+    }
+
+    async fn serve(self: Arc<Self>, mut caller: Connection) -> io::Result<()> {
+        let identity = self.context.identity;
+        match caller.accept(identity).await? {
+            Purpose::Introduction => {
+                let directory = &self.context.directory;
+                let (peers, placement) =
+                    (directory.given.to_vec(), PlacementMap::clone(&directory.placement()));
+                caller.send(&Introduction { identity, peers, placement }).await
+            }
+            Purpose::PlacementMap => self.context.serve_placement(caller).await,
+            Purpose::Probes => self.context.directory.detector.serve(caller).await,
+            Purpose::Status => caller.send(&self.status()).await,
+            Purpose::GoOnWithout(node) => {
+                self.replicas().iter().for_each(|replica| replica.go_on_without(node));
+                caller.send(&()).await
+            }
+            Purpose::Claims => {
+                let (number, runtimes) = (
+                    self.claim_connections.fetch_add(1, Ordering::Relaxed),
+                    &self.context.claim_runtimes,
+                );
+                let (runtime, host) = (&runtimes[number % runtimes.len()], self.clone());
+                let serving = async move { claims::serve(&host, caller.moved_here()?).await };
+                AbortOnDropHandle::new(runtime.spawn(serving)).await?
+            }
+            Purpose::Replica(group, service) => {
+                let missing = || io::Error::other(format!("this node has no replica of {group}"));
+                let slot = self.slots().get(&group).cloned().ok_or_else(missing)?;
+                // A peer may know of a move that no placement map shows yet, and need this
+                // report to start.
+                slot.is_asked_after.fetch_or(matches!(service, Service::Report), Ordering::Relaxed);
+                let (replica, runtime) =
+                    (slot.replica.get().ok_or_else(missing)?.clone(), &slot.runtime);
+                let serving = async move { replica.serve(caller.moved_here()?, service).await };
+                AbortOnDropHandle::new(runtime.spawn(serving)).await?
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! A node's HTTP port, which only reports.
+//!
+//! A secured node shows only whether it is up and ready to a caller with no credential.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Json, Router};
+use itertools::Itertools;
+use leaseflow_net::access::{Keyring, guard};
+use leaseflow_protocol::access::Need;
+use tokio::net::TcpListener;
+
+use crate::client::Client;
+use crate::config::NodeConfig;
+use crate::node::Watch;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(crate) async fn serve(listener: TcpListener, config: &NodeConfig, watch: Arc<Watch>) {
+    let is_secured = config.transport.is_secured();
+    let router = router(watch, Arc::new(config.clone()));
+    let serve = |router| {
+        leaseflow_net::access::serve(listener, config.transport.clone(), config.hosts, router)
+    };
+    if !is_secured {
+        return serve(router).await;
+    }
+    let (keyring, store) = (Arc::<Keyring>::default(), Client::over(config.peer_directory()));
+    let guarded = guard(router, keyring.clone(), |head, _| {
+        (!matches!(head.uri.path(), "/healthz" | "/readyz")).then_some(Need::Monitor)
+    });
+    tokio::join!(serve(guarded), keyring.follow(&store));
+}
+
+fn router(watch: Arc<Watch>, config: Arc<NodeConfig>) -> Router {
+    let is_secured = config.transport.is_secured();
+    Router::new()
+        .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(move |watch| ready(watch, is_secured)))
+        .route("/metrics", get(move |watch| metrics(watch, config)))
+        .route("/v1/status", get(async |State(watch): State<Arc<Watch>>| Json(watch.status())))
+        .with_state(watch)
+}
+
+async fn ready(State(watch): State<Arc<Watch>>, is_secured: bool) -> (StatusCode, String) {
+    let status = watch.status();
+    if status.is_ready() {
+        return (StatusCode::OK, "ready\n".into());
+    }
+    if is_secured {
+        return (StatusCode::SERVICE_UNAVAILABLE, "not ready; see `leaseflow status`\n".into());
+    }
+    let advice = status.groups.iter().filter_map(|group| group.advice.as_ref());
+    let reasons = status.fault.iter().chain(advice).unique().map(|reason| format!("{reason}\n"));
+    (StatusCode::SERVICE_UNAVAILABLE, format!("not ready\n{}", reasons.format("")))
+}
+
+async fn metrics(State(watch): State<Arc<Watch>>, config: Arc<NodeConfig>) -> impl IntoResponse {
+    ([(CONTENT_TYPE, OPEN_METRICS)], watch.metrics.render(&watch.status(), &config))
+}

@@ -1,0 +1,283 @@
+//! A real store node: a data folder, two ports, and threads of its own.
+//!
+//! There is one way to stop, which is to crash. When the disk fills or turns out
+//! to be damaged, the node drops everything that it has in memory, says why in
+//! its status, and starts again from the disk as often as it takes.
+
+pub(crate) mod embedded;
+pub(crate) mod host;
+mod http;
+mod log_threads;
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::pin::pin;
+use std::sync::{Arc, Mutex, Weak};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, SystemTime};
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use leaseflow_net::tls::{Port, Transport};
+use tokio::runtime::{self, Runtime};
+use tokio::sync::watch;
+
+use self::host::{Host, Opened};
+use self::log_threads::LogThreads;
+use crate::config::{Error, NodeConfig};
+use crate::machine::CacheBudget;
+use crate::metrics::Metrics;
+use crate::net::directory::Directory;
+use crate::net::{Connection, Purpose, tuned};
+use crate::raft::context::Context;
+use crate::shape::Tier;
+use crate::status::NodeStatus;
+use crate::storage::folder::Folder;
+use crate::threads::blocking;
+use crate::threads::{CLAIM_READERS_MAX, GROUP_HELPERS_MAX, runtime_of_one_thread, spawn};
+
+const REOPEN_PAUSE: Duration = Duration::from_secs(1);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
+const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Gives each run of a node its callers. Called within that run's runtime.
+pub(crate) type Listen = Box<dyn Fn() -> io::Result<BoxStream<'static, Connection>> + Send>;
+
+/// A running store node. Dropping it stops it, and waits until its folder is free.
+pub struct Node {
+    watch: Arc<Watch>,
+    stop: watch::Sender<bool>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// What can be seen of a node from outside its runtime.
+pub(crate) struct Watch {
+    /// The host while it runs, and the status to show while it does not.
+    current: Mutex<(Weak<Host>, NodeStatus)>,
+    pub metrics: Metrics,
+}
+
+impl Watch {
+    pub(crate) fn status(&self) -> NodeStatus {
+        let (host, stopped) = &*self.current.lock().expect("nothing panics while it is held");
+        host.upgrade().map_or_else(|| stopped.clone(), |host| host.status())
+    }
+
+    fn show(&self, host: Weak<Host>, fault: Option<String>) {
+        let mut current = self.current.lock().expect("nothing panics while it is held");
+        (current.0, current.1.fault) = (host, fault);
+    }
+}
+
+impl Node {
+    /// Makes an empty data folder into a node of a new cluster. Do this once for
+    /// each node. The cluster first serves once all of its nodes have started.
+    pub fn create(config: &NodeConfig) -> Result<(), Error> {
+        config.check()?;
+        Folder::lock(config)?.create()
+    }
+
+    /// Starts a node, and returns without waiting for it to be ready. On an empty
+    /// folder it joins as an empty replica, and copies its data from its peers.
+    pub async fn start(config: NodeConfig) -> Result<Self, Error> {
+        config.check()?;
+        let folder = Folder::lock(&config)?;
+        let (peer_listener, http_listener) = (bind(config.peer_listen)?, bind(config.http_listen)?);
+        let transport = config.transport.clone();
+        let listen = Box::new(move || accept(&peer_listener, transport.clone()));
+        let mut node = Self::run(config.clone(), folder, listen)?;
+        node.serve_http(http_listener, config)
+            .map_err(|error| Error::Io("the HTTP port".into(), error))?;
+        Ok(node)
+    }
+
+    /// Hands every group that it leads to another node, so that nobody waits for an
+    /// election, and then stops. Takes a few seconds at most.
+    pub async fn shutdown(self) {
+        let host = self.watch.current.lock().expect("nothing panics while it is held").0.upgrade();
+        if let Some(host) = host
+            && tokio::time::timeout(HAND_OVER_TIMEOUT, host.hand_over()).await.is_err()
+        {
+            tracing::warn!("stopping while still a leader; the others will elect a new one");
+        }
+    }
+
+    /// How the node stands now.
+    pub fn status(&self) -> NodeStatus {
+        self.watch.status()
+    }
+
+    pub(crate) fn run(config: NodeConfig, folder: Folder, listen: Listen) -> Result<Self, Error> {
+        folder.check_identity()?;
+        let stopped = NodeStatus::new(&config.name, config.zone.clone(), config.identity());
+        let current = Mutex::new((Weak::new(), stopped));
+        let watch = Arc::new(Watch { current, metrics: Metrics::new() });
+        let (stop, stopping) = watch::channel(false);
+        let supervisor = Supervisor { config, folder, listen, watch: watch.clone(), stopping };
+        let thread = spawn("store", move || supervisor.run());
+        let thread = thread.map_err(|error| Error::Io("a thread".into(), error))?;
+        Ok(Self { watch, stop, threads: vec![thread] })
+    }
+
+    /// On a thread of its own, so that it answers while the rest is stopped or busy.
+    fn serve_http(&mut self, listener: TcpListener, config: NodeConfig) -> io::Result<()> {
+        let (watch, mut stopping) = (self.watch.clone(), self.stop.subscribe());
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        self.threads.push(spawn("store-http", move || {
+            let served = runtime.block_on(async {
+                let listener = tokio::net::TcpListener::from_std(listener)?;
+                tokio::select! {
+                    () = http::serve(listener, &config, watch) => {}
+                    _ = stopping.wait_for(|stop| *stop) => {}
+                }
+                io::Result::Ok(())
+            });
+            served.unwrap_or_else(|error| tracing::error!(%error, "the HTTP port has stopped"));
+        })?);
+        Ok(())
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.stop.send_replace(true);
+        for thread in self.threads.drain(..) {
+            thread.join().ok();
+        }
+    }
+}
+
+struct Supervisor {
+    config: NodeConfig,
+    folder: Folder,
+    listen: Listen,
+    watch: Arc<Watch>,
+    stopping: watch::Receiver<bool>,
+}
+
+impl Supervisor {
+    fn run(mut self) {
+        while !*self.stopping.borrow() {
+            let Err(fault) = self.run_once() else { return };
+            tracing::error!(%fault, "the store node has stopped, and will start again");
+            self.watch.metrics.faults.inc();
+            self.watch.show(Weak::new(), Some(fault.to_string()));
+            if self.explain_for(REOPEN_PAUSE).is_err() {
+                thread::sleep(REOPEN_PAUSE);
+            }
+        }
+    }
+
+    /// Tells whoever asks why the node has stopped, and hangs up on every other caller.
+    fn explain_for(&self, pause: Duration) -> io::Result<()> {
+        let explain = async |mut caller: Connection| {
+            if let Ok(Purpose::Status) = caller.accept(self.config.identity()).await {
+                caller.send(&self.watch.status()).await.ok();
+            }
+        };
+        runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let explaining = (self.listen)()?.for_each_concurrent(None, explain);
+            tokio::time::timeout(pause, explaining).await.ok();
+            Ok(())
+        })
+    }
+
+    /// Leaves no thread or open file behind.
+    fn run_once(&mut self) -> io::Result<()> {
+        let disk = self.folder.open()?;
+        let start = |count, name, helpers_max| -> io::Result<Vec<_>> {
+            (0..count).map(|_| runtime_of_one_thread(name, helpers_max)).collect()
+        };
+        let runtimes = [
+            start(1, "journals-raft", GROUP_HELPERS_MAX)?,
+            start(self.config.threads, "records-raft", GROUP_HELPERS_MAX)?,
+        ];
+        let claim_runtimes =
+            start(self.config.threads.div_ceil(3), "store-claims", CLAIM_READERS_MAX)?;
+        let handles = |all: &Vec<Runtime>| all.iter().map(|one| one.handle().clone()).collect();
+        let context = Context {
+            name: self.config.name.clone(),
+            zone: self.config.zone.clone(),
+            identity: self.config.identity(),
+            directory: self.config.peer_directory(),
+            disk: disk.clone(),
+            log_retained_bytes: self.config.log_retained_bytes,
+            buffer_bytes_max: self.config.buffer_bytes_max(),
+            cache_budget: CacheBudget::new(self.config.row_cache_bytes(), self.config.shape),
+            runtimes: runtimes.each_ref().map(handles),
+            claim_runtimes: handles(&claim_runtimes),
+            epochs: Default::default(),
+            started: tokio::time::Instant::now(),
+            wall_ms,
+            metrics: self.watch.metrics.clone(),
+            saving_placement: Arc::default(),
+            has_gossiped: false.into(),
+            is_stopping: false.into(),
+        };
+        let Opened { host, committers } = Host::open(context, self.folder.marker())?;
+        let (mut logs, mut log_ended) = LogThreads::new();
+        self.watch.show(Arc::downgrade(&host), None);
+
+        let (folder, watch) = (&self.folder, &self.watch);
+        let mut has_caught_up = false;
+        let mut note_progress = || {
+            if !has_caught_up && watch.status().is_ready() {
+                has_caught_up = true;
+                folder.mark_caught_up();
+            }
+        };
+        let outcome = runtimes[Tier::Records as usize][0].block_on(async {
+            logs.start(committers)?;
+            let reclaiming = pin!(async {
+                loop {
+                    tokio::time::sleep(RECLAIM_INTERVAL).await;
+                    note_progress();
+                    let disk = disk.clone();
+                    blocking(move || disk.reclaim()).await?;
+                }
+            });
+            tokio::select! {
+                fault = host.clone().run((self.listen)()?) => Err(fault),
+                fault = reclaiming => fault,
+                _ = log_ended.recv() => Err(io::Error::other("the log has stopped")),
+                _ = self.stopping.wait_for(|stop| *stop) => Ok(()),
+            }
+        });
+        note_progress();
+        self.watch.show(Weak::new(), None);
+        drop((host, runtimes, claim_runtimes));
+        // If the log failed, that is the cause of whatever else did.
+        logs.join().and(outcome)
+    }
+}
+
+fn wall_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+fn bind(address: SocketAddr) -> Result<TcpListener, Error> {
+    let bound = TcpListener::bind(address).and_then(|listener| {
+        // After an election, every worker calls at once.
+        socket2::SockRef::from(&listener).listen(4096)?;
+        listener.set_nonblocking(true).map(|()| listener)
+    });
+    bound.map_err(|error| match error.kind() {
+        io::ErrorKind::AddrInUse => Error::PortInUse(address),
+        _ => Error::Io(address.to_string(), error),
+    })
+}
+
+fn accept(
+    listener: &TcpListener,
+    transport: Transport,
+) -> io::Result<BoxStream<'static, Connection>> {
+    let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
+    Ok(transport.listen(Port::Peer, listener, tuned).map(Connection::over_tcp).boxed())
+}
+
+impl NodeConfig {
+    pub(crate) fn peer_directory(&self) -> Directory {
+        let network = Arc::new(self.transport.clone());
+        Directory::new(network, self.cluster, self.shape, self.peers.clone().into())
+    }
+}

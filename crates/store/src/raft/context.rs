@@ -1,0 +1,63 @@
+//! What all of a node's replicas share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use tokio::runtime::Handle;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use crate::machine::CacheBudget;
+use crate::metrics::Metrics;
+use crate::net::directory::Directory;
+use crate::raft::epochs::Epochs;
+use crate::shape::{Group, Identity, Tier};
+use crate::storage::Disk;
+
+pub(crate) struct Context {
+    pub name: String,
+    pub zone: Option<String>,
+    pub identity: Identity,
+    pub directory: Directory,
+    pub disk: Arc<dyn Disk>,
+    pub log_retained_bytes: u64,
+    /// For the changes that each record group has not yet frozen, if there are as many as at first.
+    pub buffer_bytes_max: usize,
+    pub cache_budget: Arc<CacheBudget>,
+    /// By tier, and dealt out to its groups. All that a group does stays on one.
+    pub runtimes: [Vec<Handle>; 2],
+    /// Dealt out to the connections for claims, which so never wait for an entry to be applied.
+    pub claim_runtimes: Vec<Handle>,
+    pub epochs: Epochs,
+    pub started: Instant,
+    pub wall_ms: fn() -> u64,
+    pub metrics: Metrics,
+    pub saving_placement: Arc<Mutex<()>>,
+    pub has_gossiped: AtomicBool,
+    pub is_stopping: AtomicBool,
+}
+
+impl Context {
+    /// By a clock that never goes back.
+    pub(crate) fn now_ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
+    }
+
+    /// For a replica that is opened now. It is less once the node has more record groups.
+    pub(crate) fn buffer_share_bytes(&self) -> usize {
+        let groups = self.directory.groups().into_iter();
+        let records = groups.filter(|group| matches!(group, Group::Records(_)));
+        let at_first = self.identity.shape.groups_per_node(Tier::Records);
+        let now = records.filter(|group| self.is_member_of(*group)).count();
+        self.buffer_bytes_max * at_first / now.max(at_first)
+    }
+
+    pub(crate) fn is_member_of(&self, group: Group) -> bool {
+        self.directory.membership(group).nodes().contains(&self.identity.index)
+    }
+
+    pub(crate) fn is_to_lead(&self, group: Group) -> bool {
+        let Identity { shape, index, .. } = self.identity;
+        self.directory.placement().preferred_leader(shape, group) == Some(index)
+    }
+}

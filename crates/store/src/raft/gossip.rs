@@ -1,0 +1,103 @@
+//! How a node keeps its placement map: on its disk, and level with every other node's.
+//!
+//! News is durable before it is acted on or passed on. So a node that has said
+//! that it knows of its membership in a group will open that replica at every start.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use crate::membership::Nodes;
+use crate::net::Connection;
+use crate::raft::context::Context;
+use crate::rebalance::placement::{Address, PlacementMap};
+use crate::threads::blocking;
+
+const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
+/// Until any node has answered, since this one is not ready before that.
+const FIRST_GOSSIP_INTERVAL: Duration = Duration::from_millis(40);
+
+impl Context {
+    /// Runs until the disk fails.
+    pub(crate) async fn gossip(&self) -> io::Result<Infallible> {
+        loop {
+            self.announce().await?;
+            self.exchange_placements(&self.other_nodes()).await?;
+            sleep(if self.is_in_touch() { GOSSIP_INTERVAL } else { FIRST_GOSSIP_INTERVAL }).await;
+        }
+    }
+
+    /// Whether it has seen another node's placement map since it started, if there is another.
+    pub(crate) fn is_in_touch(&self) -> bool {
+        self.has_gossiped.load(Ordering::Relaxed) || self.other_nodes().is_empty()
+    }
+
+    pub(crate) fn other_nodes(&self) -> Nodes {
+        &self.directory.nodes() - &[self.identity.index].into()
+    }
+
+    /// Returns those that did not answer.
+    pub(crate) async fn exchange_placements(&self, nodes: &Nodes) -> io::Result<Nodes> {
+        let exchanges = nodes.iter().map(async |&node| {
+            let Ok(theirs) =
+                self.directory.swap_placements(node, &self.directory.placement()).await
+            else {
+                return Ok(Some(node));
+            };
+            self.learn(theirs).await?;
+            self.has_gossiped.store(true, Ordering::Relaxed);
+            io::Result::Ok(None)
+        });
+        Ok(try_join_all(exchanges).await?.into_iter().flatten().collect())
+    }
+
+    /// Learns all that any node knows. Returns those that did not answer, and have not left.
+    pub(crate) async fn consult_everyone(&self) -> io::Result<Nodes> {
+        let (mut consulted, mut silent) = (Nodes::new(), Nodes::new());
+        // An empty disk knows only the initial nodes, whose placement maps may name others to ask.
+        while let unconsulted = &self.other_nodes() - &consulted
+            && !unconsulted.is_empty()
+        {
+            silent.extend(self.exchange_placements(&unconsulted).await?);
+            consulted.extend(unconsulted);
+        }
+        silent.retain(|node| !self.directory.placement().has_left(self.identity.shape, *node));
+        Ok(silent)
+    }
+
+    pub(crate) async fn serve_placement(&self, mut caller: Connection) -> io::Result<()> {
+        self.learn(caller.receive().await?).await?;
+        caller.send(self.directory.placement().as_ref()).await
+    }
+
+    pub(crate) async fn learn(&self, news: PlacementMap) -> io::Result<()> {
+        let (saving, directory) =
+            (self.saving_placement.clone().lock_owned().await, &self.directory);
+        let mut placement = PlacementMap::clone(&directory.placement());
+        if !placement.merge(news) {
+            return Ok(());
+        }
+        let (disk, directory) = (self.disk.clone(), directory.clone());
+        blocking(move || {
+            let _saving = saving;
+            disk.save_placement(&placement).map(|()| directory.learn(placement))
+        })
+        .await
+    }
+
+    async fn announce(&self) -> io::Result<()> {
+        let me = self.identity.index;
+        let Some(text) = self.directory.address(me) else { return Ok(()) };
+        let revision = match self.directory.placement().addresses.get(&me) {
+            Some(known) if known.text == text => return Ok(()),
+            Some(known) => known.revision.saturating_add(1),
+            None => 0,
+        };
+        let addresses = [(me, Address { revision, text })].into();
+        self.learn(PlacementMap { addresses, ..PlacementMap::default() }).await
+    }
+}

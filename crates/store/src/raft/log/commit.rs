@@ -1,0 +1,128 @@
+//! Group commit: one sync for whatever one tier's groups have queued.
+//!
+//! The order is the point: the disk, then the marker, then the acknowledgement.
+//! So the marker is never ahead of the disk, and never behind a promise.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use openraft::LogIdOptionExt;
+use openraft::storage::IOFlushed;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::Histogram;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use crate::consensus::{Types, entry_bytes};
+use crate::metrics::Metrics;
+use crate::shape::Tier;
+use crate::storage::{Disk, LogWrite, Marker, Marks};
+
+const JOBS_MAX: usize = 1024;
+/// A commit takes no more jobs once it has this much. Reading one entry reads its whole commit,
+/// so after a start each group that had a share in it reads all of it.
+const COMMIT_BYTES: usize = 1 << 20;
+
+pub(crate) type Queue = mpsc::Sender<Job>;
+
+pub(crate) struct Job {
+    /// `None` only waits for the jobs before it.
+    pub change: Option<Change>,
+    pub waiter: Waiter,
+}
+
+pub(crate) struct Change {
+    pub write: LogWrite,
+    /// Whether the replica is known to hold all it ever promised. Only then is it marked.
+    pub trusted: bool,
+    /// Told where the group's log ends, once the write is durable.
+    pub durable_end: Arc<AtomicU64>,
+}
+
+pub(crate) enum Waiter {
+    Nobody,
+    Raft(IOFlushed<Types>),
+    Task(oneshot::Sender<()>),
+}
+
+impl Waiter {
+    fn acknowledge(self) {
+        match self {
+            Self::Nobody => {}
+            Self::Raft(callback) => callback.io_completed(Ok(())),
+            Self::Task(sender) => sender.send(()).unwrap_or(()),
+        }
+    }
+}
+
+/// A node's marker and what it says, which the committers of both tiers keep up.
+pub(crate) type Marking = Arc<Mutex<(Arc<dyn Marker>, Marks)>>;
+
+pub(crate) struct Committer {
+    disk: Arc<dyn Disk>,
+    marking: Option<Marking>,
+    jobs: mpsc::Receiver<Job>,
+    log_bytes: Counter,
+    sync_seconds: Histogram,
+}
+
+impl Committer {
+    pub(crate) fn new(
+        disk: Arc<dyn Disk>,
+        tier: Tier,
+        marking: Option<Marking>,
+        metrics: &Metrics,
+    ) -> (Self, Queue) {
+        let (queue, jobs) = mpsc::channel(JOBS_MAX);
+        let (log_bytes, sync_seconds) =
+            (metrics.log_bytes.clone(), metrics.log_sync_seconds_of(tier));
+        (Self { disk, marking, jobs, log_bytes, sync_seconds }, queue)
+    }
+
+    /// Runs until the queue closes or a write fails. Give it a thread of its own.
+    pub(crate) async fn run(mut self) -> io::Result<()> {
+        while let Some(first) = self.jobs.recv().await {
+            let (changes, waiters) = self.gather(first);
+            if !changes.is_empty() {
+                self.commit(changes).await?;
+            }
+            waiters.into_iter().for_each(Waiter::acknowledge);
+        }
+        Ok(())
+    }
+
+    fn gather(&mut self, first: Job) -> (Vec<Change>, Vec<Waiter>) {
+        let (mut changes, mut waiters, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let mut next = Some(first);
+        while let Some(Job { change, waiter }) = next {
+            let entries = change.iter().flat_map(|change| &change.write.entries);
+            bytes += entries.map(entry_bytes).sum::<usize>();
+            changes.extend(change);
+            waiters.push(waiter);
+            next = if bytes < COMMIT_BYTES { self.jobs.try_recv().ok() } else { None };
+        }
+        self.log_bytes.inc_by(bytes as u64);
+        (changes, waiters)
+    }
+
+    async fn commit(&mut self, changes: Vec<Change>) -> io::Result<()> {
+        let started = Instant::now();
+        let writes: Vec<_> = changes.iter().map(|change| &change.write).collect();
+        self.disk.commit(&writes).await?;
+        self.sync_seconds.observe(started.elapsed().as_secs_f64());
+        for Change { write, durable_end, .. } in &changes {
+            durable_end.store(write.header.last.next_index(), Ordering::Release);
+        }
+        let Some(marking) = &self.marking else { return Ok(()) };
+        let (marker, marks) = &mut *marking.lock().expect("nothing panics while it is held");
+        for Change { write, trusted, .. } in &changes {
+            if *trusted {
+                marks.insert(write.group, write.header.hard_state());
+            } else {
+                marks.remove(&write.group);
+            }
+        }
+        marker.write(marks)
+    }
+}

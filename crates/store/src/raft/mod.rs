@@ -1,0 +1,32 @@
+//! One node's part in its Raft groups.
+//!
+//! A [`replica`] takes a group's requests and proposes them. Its [`log`] makes entries durable,
+//! [`peer`] copies them to the other replicas, and the [`machine`](crate::machine) applies them.
+
+pub(crate) mod context;
+pub(crate) mod epochs;
+mod gossip;
+pub(crate) mod log;
+pub(crate) mod peer;
+pub(crate) mod replica;
+
+use std::time::Duration;
+
+use openraft::Instant;
+use openraft::async_runtime::WatchReceiver;
+
+use crate::consensus::Types;
+use crate::machine::Machine;
+use crate::shape::NodeIndex;
+
+pub(crate) type Raft = openraft::Raft<Types, Machine>;
+
+/// The leader, if it has been heard by this replica, or by its quorum, within `silence_max`.
+pub(crate) fn leader_in_touch(raft: &Raft, silence_max: Duration) -> Option<NodeIndex> {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    let heard = metrics.last_quorum_acked.or(metrics.last_leader_contact);
+    let in_touch = heard.is_some_and(|at| at.into_inner().elapsed() < silence_max);
+    let alone = metrics.membership_config.voter_ids().count() == 1;
+    metrics.current_leader.filter(|_| in_touch || alone)
+}

@@ -1,0 +1,208 @@
+//! Raft's messages between the replicas of one group.
+//!
+//! Each submodule has both ends of one exchange. openraft leaves all timeouts to
+//! the transport, so every wait for a peer has one here.
+
+pub(crate) mod append;
+pub(crate) mod snapshot;
+pub(crate) mod validator;
+pub(crate) mod vote;
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt, stream};
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::WatchReceiverOf;
+use openraft::{EmptyNode, LogIdOptionExt, RaftMetrics, RaftNetworkFactory, RaftNetworkV2};
+
+use self::append::Pipeline;
+use self::snapshot::Transfers;
+use self::vote::Ballots;
+use crate::consensus::{LogId, Types, Vote};
+use crate::machine::{Contents, Snapshot};
+use crate::membership::Membership;
+use crate::net::directory::Directory;
+use crate::net::{Connection, Purpose, Service, within};
+use crate::raft::log::Log;
+use crate::shape::{Group, NodeIndex};
+
+/// For an exchange that may wait on the peer's disk.
+const DISK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Short, since no heartbeat is sent to a peer while another is unanswered.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
+
+type Outcome<T> = Result<T, RPCError<Types>>;
+
+/// The other replicas of one group.
+#[derive(Clone)]
+pub(crate) struct Peers {
+    pub directory: Directory,
+    pub group: Group,
+    pub ballots: Arc<Ballots>,
+    pub transfers: Arc<Transfers>,
+    /// Set once Raft has started, which is before it may campaign.
+    pub metrics: Arc<OnceLock<WatchReceiverOf<Types, RaftMetrics<Types>>>>,
+    pub log: Log,
+    /// The entries before this have been kept for long enough.
+    pub obsolete_end: Arc<AtomicU64>,
+}
+
+impl Peers {
+    /// openraft drops no entry at all while it is streaming obsolete ones to a replica. That
+    /// lets one catch up after a long snapshot. But one that loses ground would fill our disk.
+    /// Once it has lost as much as the log retains, its stream is broken, and it gets a snapshot.
+    fn check_pace(&self, matched: Option<LogId>, least_lag: &mut u64) -> io::Result<()> {
+        let end = self.log.header().last.next_index();
+        let lag = end.saturating_sub(matched.next_index());
+        *least_lag = lag.min(*least_lag);
+        let retained = end.saturating_sub(self.obsolete_end.load(Ordering::Relaxed));
+        if lag - *least_lag > retained {
+            return Err(io::Error::other("a replica keeps falling further behind"));
+        }
+        Ok(())
+    }
+}
+
+/// One of them, for one of openraft's tasks.
+pub(crate) struct Peer {
+    peers: Peers,
+    target: NodeIndex,
+    append_timeout: Duration,
+    pipeline: Option<Pipeline>,
+}
+
+impl Peer {
+    async fn dial(&self, service: Service) -> io::Result<Connection> {
+        self.peers.directory.dial(self.target, Purpose::Replica(self.peers.group, service)).await
+    }
+
+    fn patience(&self, usual: Duration) -> Duration {
+        self.peers.directory.patience(self.target, usual)
+    }
+}
+
+impl RaftNetworkFactory<Types> for Peers {
+    type Network = Peer;
+
+    async fn new_client(&mut self, target: NodeIndex, _: &EmptyNode) -> Peer {
+        Peer { peers: self.clone(), target, append_timeout: DISK_TIMEOUT, pipeline: None }
+    }
+
+    async fn new_heartbeat_client(&mut self, target: NodeIndex, node: &EmptyNode) -> Peer {
+        Peer { append_timeout: HEARTBEAT_TIMEOUT, ..self.new_client(target, node).await }
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Contents;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        option: RPCOption,
+    ) -> Outcome<AppendResult<Types>> {
+        let mut results = self.stream_append(stream::iter([request]), option).await?;
+        results.next().await.expect("every request has a result")
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Outcome<BoxStream<'s, Outcome<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        async move {
+            let pipeline = match self.pipeline.take().filter(Pipeline::is_idle) {
+                Some(pipeline) => pipeline,
+                None => Pipeline::new(self.dial(Service::Append).await.map_err(unreachable)?),
+            };
+            let timeout = self.patience(self.append_timeout);
+            let (peers, mut least_lag) = (&self.peers, u64::MAX);
+            let committed = || peers.metrics.get()?.borrow_watched().local_committed;
+            let results = self.pipeline.insert(pipeline).send(requests, timeout, committed);
+            let check = move |result: io::Result<AppendResult<Types>>| {
+                if let Ok(Ok(matched)) = result {
+                    peers.check_pace(matched, &mut least_lag).map_err(unreachable)?;
+                }
+                Ok(result.map_err(unreachable)?)
+            };
+            Ok(results.map(check).boxed())
+        }
+        .boxed()
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Outcome<VoteResponse<Types>> {
+        let voting = async {
+            let connection = self.dial(Service::Vote).await?;
+            let metrics = self.peers.metrics.get().ok_or(io::ErrorKind::NotConnected)?;
+            let membership = Membership::of(&metrics.borrow_watched().membership_config);
+            self.peers.ballots.request((self.target, connection), &request, membership).await
+        };
+        Ok(within(self.patience(DISK_TIMEOUT), voting).await.map_err(unreachable)?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Outcome<VoteResponse<Types>> {
+        let voting = async { vote::ask(&mut self.dial(Service::PreVote).await?, &request).await };
+        let (voting, slack) =
+            (within(self.patience(DISK_TIMEOUT), voting), self.patience(Duration::ZERO));
+        let canvassed = self.peers.ballots.canvass(self.target, request.vote, slack, voting).await;
+        Ok(canvassed.map_err(unreachable)?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let sending = async {
+            let connection = self.dial(Service::Snapshot).await?;
+            let _keeping_log = self.peers.transfers.begin(&snapshot);
+            snapshot::send(connection, vote, snapshot).await
+        };
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            sent = sending => Ok(SnapshotResponse::new(sent.map_err(unreachable)?)),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Outcome<TransferLeaderResponse<Types>> {
+        let transferring = async {
+            let mut connection = self.dial(Service::TransferLeader).await?;
+            connection.send(&request).await?;
+            connection.receive().await
+        };
+        Ok(within(self.patience(DISK_TIMEOUT), transferring).await.map_err(unreachable)?)
+    }
+}
+
+fn unreachable(error: io::Error) -> Unreachable<Types> {
+    Unreachable::new(&error)
+}

@@ -1,0 +1,121 @@
+//! Sending a whole table to a replica that is too far behind for the log.
+//!
+//! The rows are streamed in chunks into a staged table, so neither end holds more
+//! than a chunk in memory, and a transfer that breaks off changes nothing.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
+
+use leaseflow_protocol::Value;
+use openraft::LogIdOptionExt;
+
+use super::validator::Validator;
+use crate::consensus::Vote;
+use crate::machine::{Contents, Saved, Snapshot};
+use crate::net::{Connection, within};
+use crate::raft::Raft;
+use crate::raft::log::Log;
+use crate::storage::changes::Change;
+use crate::storage::{Cursor, Table};
+use crate::threads::blocking;
+
+const CHUNK_BYTES: usize = 1 << 20;
+/// For each chunk, not for the whole transfer.
+const STEP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Keys and values. An empty one ends the transfer.
+type Chunk = Vec<(Value, Value)>;
+
+/// The snapshots that one replica is sending, by the first entry that each one lacks.
+#[derive(Default)]
+pub(crate) struct Transfers(Mutex<Vec<Weak<u64>>>);
+
+impl Transfers {
+    /// The transfer lasts until what this returns is dropped.
+    pub(super) fn begin(&self, snapshot: &Snapshot) -> Arc<u64> {
+        let next_index = Arc::new(snapshot.meta.last_log_id.next_index());
+        self.under_way().push(Arc::downgrade(&next_index));
+        next_index
+    }
+
+    /// The first entry that a receiver will need, once it has its snapshot.
+    pub(crate) fn first_needed(&self) -> Option<u64> {
+        self.under_way().iter().filter_map(Weak::upgrade).map(|next_index| *next_index).min()
+    }
+
+    fn under_way(&self) -> MutexGuard<'_, Vec<Weak<u64>>> {
+        let mut transfers = self.0.lock().expect("nothing panics while it is held");
+        transfers.retain(|transfer| transfer.strong_count() > 0);
+        transfers
+    }
+}
+
+/// Returns the receiver's vote.
+pub(super) async fn send(
+    mut connection: Connection,
+    vote: Vote,
+    snapshot: Snapshot,
+) -> io::Result<Vote> {
+    let Contents::Outgoing(mut rows) = snapshot.snapshot else {
+        return Err(io::Error::other("only a replica's own snapshot can be sent"));
+    };
+    within(STEP_TIMEOUT, connection.send(&vote)).await?;
+    loop {
+        let chunk;
+        (chunk, rows) = blocking(move || Ok((next_chunk(&mut rows)?, rows))).await?;
+        within(STEP_TIMEOUT, connection.send(&chunk)).await?;
+        if chunk.is_empty() {
+            return within(STEP_TIMEOUT, connection.receive()).await;
+        }
+    }
+}
+
+fn next_chunk(rows: &mut Cursor) -> io::Result<Chunk> {
+    let (mut chunk, mut bytes) = (Chunk::new(), 0);
+    while bytes < CHUNK_BYTES
+        && let Some((key, value)) = rows.next().transpose()?
+    {
+        bytes += key.len() + value.len();
+        chunk.push((key.into(), value.into()));
+    }
+    Ok(chunk)
+}
+
+pub(crate) async fn receive(
+    mut connection: Connection,
+    staged: Arc<dyn Table>,
+    raft: &Raft,
+    log: &Log,
+    validator: Validator,
+) -> io::Result<()> {
+    let vote: Vote = within(STEP_TIMEOUT, connection.receive()).await?;
+    loop {
+        let chunk: Chunk = within(STEP_TIMEOUT, connection.receive()).await?;
+        if chunk.is_empty() {
+            break;
+        }
+        if !chunk.is_sorted_by(|(before, _), (after, _)| before < after) {
+            return Err(io::Error::other("a snapshot's rows are out of order"));
+        }
+        let table = staged.clone();
+        blocking(move || {
+            table.write(&mut chunk.iter().map(|(key, row)| (&**key, Change::Put(row))))
+        })
+        .await?;
+    }
+    let table = staged.clone();
+    let meta = blocking(move || table.flush().and_then(|()| Saved::read(table))).await?.applied;
+    let position = meta.last_log_id;
+    validator.check(vote, position)?;
+    let snapshot = Snapshot { meta, snapshot: Contents::Incoming(staged) };
+    let response = raft.install_full_snapshot(vote, snapshot).await.map_err(io::Error::other)?;
+    // openraft answers once the table is in place. The log and the marker must show it too.
+    let marked = async {
+        while response.vote == vote && log.hard_state().await?.position < position {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        connection.send(&response.vote).await
+    };
+    within(STEP_TIMEOUT, marked).await
+}

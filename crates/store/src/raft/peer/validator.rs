@@ -1,0 +1,69 @@
+//! Checks on what a leader sends, which openraft takes for granted.
+//!
+//! Given a malformed message it would panic or write a broken log. Given a leader
+//! whose log contradicts what was applied here, it would diverge in silence. That
+//! happens when an operator gave up on this node, and the node came back.
+
+use std::io;
+use std::sync::Arc;
+
+use openraft::RaftMetrics;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::AppendEntriesRequest;
+use openraft::type_config::alias::WatchReceiverOf;
+use tokio::sync::watch;
+
+use crate::consensus::{LogId, Types, Vote};
+use crate::membership::Nodes;
+use crate::shape::Group;
+use crate::storage::Disk;
+
+pub(crate) struct Validator {
+    pub group: Group,
+    /// The store's other nodes. Any may lead, since this replica's membership may be old.
+    pub others: Nodes,
+    pub metrics: WatchReceiverOf<Types, RaftMetrics<Types>>,
+    pub disk: Arc<dyn Disk>,
+    /// A leader that is being replaced, and is sent no acknowledgements meanwhile.
+    pub ignored: watch::Receiver<Option<Vote>>,
+}
+
+impl Validator {
+    pub(super) fn check_append(&self, request: &AppendEntriesRequest<Types>) -> io::Result<()> {
+        if *self.ignored.borrow() == Some(request.vote) {
+            return Err(io::Error::other("that leader is being replaced"));
+        }
+        let mut last = request.prev_log_id;
+        self.check(request.vote, last)?;
+        for entry in &request.entries {
+            let before = last.replace(entry.log_id);
+            if before >= last || before.map(|id| id.index) != entry.log_id.index.checked_sub(1) {
+                return Err(io::Error::other("a leader's entries are out of order"));
+            }
+            self.check(request.vote, last)?;
+        }
+        Ok(())
+    }
+
+    /// Checks a claim, by the leader with `vote`, that its log has `position`.
+    pub(super) fn check(&self, vote: Vote, position: Option<LogId>) -> io::Result<()> {
+        let could_lead = vote.committed && self.others.contains(&vote.leader_id.node_id);
+        if !could_lead || position.is_some_and(|position| position.leader_id > vote.leader_id) {
+            return Err(io::Error::other("a message does not fit its sender's vote"));
+        }
+        let (own_vote, applied) = {
+            let metrics = self.metrics.borrow_watched();
+            (metrics.vote, metrics.last_applied)
+        };
+        // A deposed leader may well have entries that lost. A current one cannot.
+        if let Some((position, applied)) = position.zip(applied)
+            && vote >= own_vote
+            && position > applied
+            && position.index <= applied.index
+        {
+            let group = self.group;
+            return Err(self.disk.condemn(format!("{group} went on without writes applied here")));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,168 @@
+//! The life of a record group's leader: one epoch of soft grants, from election to handover.
+//!
+//! It begins once the leader has applied an entry of its own. From then on it tells every client
+//! of the epoch, logs its table's upkeep, and tells the membership service whom it awaits.
+
+use std::convert::Infallible;
+use std::time::Duration;
+use std::{io, mem};
+
+use leaseflow_machines::{Directive, Epoch, GrantLimits};
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Store};
+use openraft::ServerState;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Replica;
+use crate::client::Client;
+use crate::codec::encode;
+use crate::command::Command;
+use crate::consensus::{Proposal, epoch_of};
+use crate::raft::{Raft, leader_in_touch};
+use crate::shape::{Group, NodeIndex};
+
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Longer than a healthy client takes to replay.
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// A handover goes ahead after this, and leaves its successor a grace period.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
+const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Replica {
+    /// `latest` is the epoch of the vote that was on the disk at the start.
+    pub(super) async fn lead(&self, raft: &Raft, latest: Epoch) -> io::Result<Infallible> {
+        if !matches!(self.group, Group::Records(_)) {
+            return std::future::pending().await;
+        }
+        let is_preferred = || self.preferred_leader() == Some(self.context.identity.index);
+        tokio::select! {
+            biased;
+            failure = self.lead_when_elected(raft, latest) => failure,
+            failure = self.machine.keep_cache_warm(|| self.leading().is_some() || is_preferred()) => failure,
+        }
+    }
+
+    async fn lead_when_elected(&self, raft: &Raft, mut latest: Epoch) -> io::Result<Infallible> {
+        let mut server = raft.server_metrics();
+        loop {
+            let elected = server.wait_until(|server| {
+                server.state == ServerState::Leader && epoch_of(server.vote.leader_id) > latest
+            });
+            let vote = elected.await.map_err(io::Error::other)?.vote;
+            latest = epoch_of(vote.leader_id);
+            tokio::select! {
+                biased;
+                deposed = server.wait_until(|server| server.vote != vote) => drop(deposed),
+                never = self.lead_in(latest, raft) => match never {},
+            }
+            self.machine.end_leading();
+            self.context.epochs.set(self.group, None);
+        }
+    }
+
+    async fn lead_in(&self, epoch: Epoch, raft: &Raft) -> Infallible {
+        while !self.machine.begin_leading(epoch, GrantLimits::default()) {
+            sleep(POLL_INTERVAL).await;
+        }
+        self.context.epochs.set(self.group, Some(epoch));
+        futures::join!(self.keep_up(raft), self.shorten_grace(raft)).0
+    }
+
+    async fn keep_up(&self, raft: &Raft) -> Infallible {
+        loop {
+            let now_ms = self.context.now_ms();
+            let upkeep = self.machine.with_grants(|grants, records| {
+                (grants.poll_upkeep(records, now_ms), grants.is_pressed())
+            });
+            let (directive, is_pressed) = upkeep.unwrap_or_default();
+            let is_busy = directive.is_some() && is_pressed;
+            if let Some(directive) = directive {
+                // A copy that seems to have failed may yet be applied, but only before this one.
+                while !self.log_own(raft, Some(directive.clone()), None).await {
+                    sleep(UPKEEP_INTERVAL).await;
+                }
+                self.machine.with_grants(|grants, _| grants.finish_upkeep());
+            }
+            if !is_busy {
+                timeout(UPKEEP_INTERVAL, self.upkeep_wanted.notified()).await.ok();
+            }
+        }
+    }
+
+    async fn log_own(
+        &self,
+        raft: &Raft,
+        directive: Option<Directive>,
+        command: Option<Command>,
+    ) -> bool {
+        let commands = command.iter().map(|command| encode(command).into()).collect();
+        let proposal = Proposal { wall_ms: (self.context.wall_ms)(), directive, commands };
+        raft.client_write(proposal.pack(self.group.tier())).await.is_ok()
+    }
+
+    /// Has the membership service give up on the tenures that do not replay, so that they are
+    /// recovered.
+    async fn shorten_grace(&self, raft: &Raft) {
+        let awaited = || {
+            self.machine.with_grants(|_, records| {
+                let awaited: Vec<Tenure> = records.awaited().iter().copied().collect();
+                (awaited.len() > records.registered().len(), awaited)
+            })
+        };
+        let (mut client, mut stragglers_since, mut count) = (None, Instant::now(), 0);
+        loop {
+            sleep(REPORT_INTERVAL).await;
+            let Some((is_most, tenures)) = awaited().filter(|(_, all)| !all.is_empty()) else {
+                return;
+            };
+            // While replays keep being applied, the rest may only be waiting their turn here.
+            if mem::replace(&mut count, tenures.len()) > tenures.len() || is_most {
+                stragglers_since = Instant::now();
+            }
+            let waited_ms = stragglers_since.elapsed().as_millis() as u64;
+            let client = client.get_or_insert_with(|| Client::over(self.context.directory.copy()));
+            let reply = client.call(Request::Meta(MetaRequest::Await { tenures, waited_ms }));
+            let (Ok(Reply::Retired(retired)), Group::Records(shard)) =
+                (reply.await, self.context.identity.shape.root_of(self.group))
+            else {
+                continue;
+            };
+            // The membership service hears of a retirement last, so this is news only if writes
+            // were lost.
+            for retire in retired.into_iter().map(RecordRequest::Retire) {
+                self.log_own(raft, None, Some(Command::Serve(Request::Records(shard, retire))))
+                    .await;
+            }
+        }
+    }
+
+    /// Hands the group to `successor`, and waits a little for that. Every planned change of leader
+    /// must come this way: it first logs the soft grants, so that nobody has to replay (S10).
+    pub(super) async fn transfer_to(&self, successor: NodeIndex, raft: &Raft) {
+        let set_draining = |is_draining| {
+            self.machine.with_grants(|grants, _| grants.set_draining(is_draining));
+        };
+        set_draining(true);
+        // Even if this is cancelled.
+        let _resume = scopeguard::guard((), |()| set_draining(false));
+        self.upkeep_wanted.notify_one();
+        let has_clients =
+            || self.machine.with_grants(|_, records| !records.registered().is_empty());
+        let drained = async {
+            while has_clients() == Some(true) {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        timeout(DRAIN_TIMEOUT, drained).await.ok();
+        raft.trigger().transfer_leader(successor).await.ok();
+        let followed = async {
+            while leader_in_touch(raft, TRANSFER_TIMEOUT).is_none_or(|node| node == *raft.node_id())
+            {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        timeout(TRANSFER_TIMEOUT, followed).await.ok();
+    }
+}

@@ -1,0 +1,289 @@
+//! One node's replica of one group: its life, and its side of every connection.
+//!
+//! Raft does not run until the replica has a floor, and every message that could
+//! make it a voter or a leader passes the startup check here.
+
+mod children;
+mod leading;
+mod moves;
+mod proposer;
+mod requests;
+mod start;
+mod status;
+mod succession;
+mod upkeep;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use leaseflow_machines::{Claim, SoftAnswer};
+use openraft::StorageHelper;
+use openraft::raft::VoteRequest;
+use tokio::sync::{Notify, OnceCell, watch};
+
+use self::proposer::{Queue, Submitted};
+use crate::command::ClaimOutcome;
+use crate::consensus::HardState;
+use crate::consensus::{Leadership, Types, Vote, epoch_of};
+use crate::machine::Machine;
+use crate::membership::{Membership, Nodes};
+use crate::net::{Connection, Service};
+use crate::raft::Raft;
+use crate::raft::context::Context;
+use crate::raft::log::Log;
+use crate::raft::peer::validator::Validator;
+use crate::raft::peer::{Peers, append, snapshot};
+use crate::rebalance::key_range::KeyRange;
+use crate::rebalance::placement::PlacementMap;
+use crate::shape::{Group, NodeIndex};
+use crate::startup::{Obstacle, Report, Startup};
+use crate::status::GroupStatus;
+use crate::threads::blocking;
+
+pub(crate) struct Replica {
+    context: Arc<Context>,
+    group: Group,
+    /// The last membership in its log, until Raft runs.
+    first_membership: OnceCell<Membership>,
+    peers: Peers,
+    log: Log,
+    machine: Machine,
+    /// As the machine had it a moment ago.
+    key_range: watch::Sender<KeyRange>,
+    /// What the marker said of this group at the start.
+    mark: Option<HardState>,
+    startup: Mutex<Startup>,
+    excused: Mutex<Nodes>,
+    /// Set once the replica is no longer waiting.
+    raft: OnceLock<Raft>,
+    replays: Queue,
+    requests: Queue,
+    submitted: tokio::sync::Mutex<Submitted>,
+    upkeep_wanted: Notify,
+    receiving_snapshot: tokio::sync::Mutex<()>,
+    seeking_leader: tokio::sync::Mutex<()>,
+    ignored_leader: watch::Sender<Option<Vote>>,
+}
+
+impl Replica {
+    pub(crate) fn open(
+        context: Arc<Context>,
+        group: Group,
+        log: Log,
+        mark: Option<HardState>,
+    ) -> io::Result<Self> {
+        let (table, shape) = (context.disk.open_table(group)?, context.identity.shape);
+        let (buffer_bytes, budget) = (context.buffer_share_bytes(), context.cache_budget.clone());
+        let (machine, applied) = Machine::over(table, group, shape, buffer_bytes, budget)?;
+        if !log.header().continues(applied) {
+            return Err(context.disk.condemn(format!("the log of {group} does not fit its table")));
+        }
+        let others =
+            &context.directory.membership(group).nodes() - &[context.identity.index].into();
+        let (submitted, replays, requests) = Submitted::new();
+        Ok(Self {
+            startup: Mutex::new(Startup::Waiting(Obstacle::Awaiting(others.into_iter().collect()))),
+            peers: Peers {
+                directory: context.directory.clone(),
+                group,
+                transfers: Arc::default(),
+                ballots: Arc::default(),
+                metrics: Arc::default(),
+                log: log.clone(),
+                obsolete_end: Arc::default(),
+            },
+            context,
+            group,
+            first_membership: OnceCell::new(),
+            log,
+            machine,
+            key_range: watch::Sender::default(),
+            mark,
+            excused: Mutex::default(),
+            raft: OnceLock::new(),
+            replays,
+            requests,
+            submitted: submitted.into(),
+            upkeep_wanted: Notify::new(),
+            receiving_snapshot: tokio::sync::Mutex::default(),
+            seeking_leader: tokio::sync::Mutex::default(),
+            ignored_leader: watch::Sender::default(),
+        })
+    }
+
+    /// Runs until the disk or Raft fails.
+    pub(crate) async fn run(&self) -> io::Result<Infallible> {
+        let led_before = self.log.header().vote.map(|vote| epoch_of(vote.leader_id));
+        let raft = self.start().await?;
+        let living = async {
+            self.catch_up(raft).await?;
+            self.balance_leaders(raft).await
+        };
+        tokio::select! {
+            biased;
+            failure = self.propose(raft) => failure,
+            failure = self.lead(raft, led_before.unwrap_or_default()) => failure,
+            failure = living => failure,
+            failure = self.replace_impaired_leaders(raft) => failure,
+            failure = self.publish_moves(raft) => failure,
+            failure = self.publish_children() => failure,
+            failure = self.raise_children() => failure,
+            failure = self.bound_log(raft) => failure,
+        }
+    }
+
+    pub(crate) async fn serve(&self, mut caller: Connection, service: Service) -> io::Result<()> {
+        match (service, self.raft.get()) {
+            (Service::Report, _) => caller.send(&self.report().await?).await,
+            (_, None) => Err(io::Error::other("this replica is waiting to start")),
+            (Service::Requests, Some(raft)) => self.serve_requests(caller, raft).await,
+            (Service::Move, Some(raft)) => self.serve_move(caller, raft).await,
+            (Service::Append, Some(raft)) => {
+                let served = append::serve(caller, raft, self.validator(raft)).await;
+                served.and(self.replace_leader_if_gone(raft).await)
+            }
+            (Service::Vote, Some(raft)) => loop {
+                let response = raft.vote(self.hear_candidate(&mut caller).await?).await;
+                caller.send(&response.map_err(io::Error::other)?).await?;
+            },
+            (Service::PreVote, Some(raft)) => {
+                let request = self.hear_candidate(&mut caller).await?;
+                let candidate = request.vote.leader_id.node_id;
+                let slack = self.context.directory.patience(candidate, Duration::ZERO);
+                if self.log.is_vote_settling(slack) {
+                    return Err(io::Error::other("the last election has not had time to end"));
+                }
+                caller.send(&raft.pre_vote(request).await.map_err(io::Error::other)?).await
+            }
+            (Service::Snapshot, Some(raft)) => {
+                let _alone = self.receiving_snapshot.try_lock().map_err(io::Error::other)?;
+                let (disk, group) = (self.context.disk.clone(), self.group);
+                let staged = blocking(move || disk.stage_table(group)).await?;
+                snapshot::receive(caller, staged, raft, &self.log, self.validator(raft)).await?;
+                self.context.metrics.snapshots_installed.inc();
+                Ok(())
+            }
+            (Service::TransferLeader, Some(raft)) => {
+                let request = caller.receive().await?;
+                if self.startup() != Startup::Voting || self.is_stopping() {
+                    return Err(io::Error::other("this replica may not campaign yet"));
+                }
+                let response = raft.handle_transfer_leader(request).await;
+                caller.send(&response.map_err(io::Error::other)?).await
+            }
+        }
+    }
+
+    pub(crate) async fn claim(&self, claim: &Claim) -> io::Result<ClaimOutcome> {
+        let outcome = self.machine.claim(claim, self.context.now_ms()).await?;
+        if let ClaimOutcome::Answered(reply) = &outcome
+            && reply.answers.contains(&SoftAnswer::NotYet)
+        {
+            // The table may be full.
+            self.upkeep_wanted.notify_one();
+        }
+        Ok(outcome)
+    }
+
+    /// Stops waiting for `node`, for this start only.
+    pub(crate) fn go_on_without(&self, node: NodeIndex) {
+        if self.startup() != Startup::Voting && (self.is_awaiting(node) || self.is_member(node)) {
+            tracing::warn!(group = %self.group, node, "an operator gave up on a node's data");
+            self.excused.lock().expect("nothing panics while it is held").insert(node);
+        }
+    }
+
+    pub(crate) fn status(&self) -> GroupStatus {
+        let (directory, key_range) = (&self.context.directory, self.key_range.borrow());
+        GroupStatus::new(self.group, directory, &self.startup(), &key_range, self.raft.get())
+    }
+
+    async fn hear_candidate(&self, caller: &mut Connection) -> io::Result<VoteRequest<Types>> {
+        let request: VoteRequest<Types> = caller.receive().await?;
+        let Vote { leader_id, committed } = request.vote;
+        let is_candidate = !committed && self.context.other_nodes().contains(&leader_id.node_id);
+        if !is_candidate || !self.startup().hears_candidate(request.last_log_id) {
+            return Err(io::Error::other("this replica may not vote for that candidate"));
+        }
+        Ok(request)
+    }
+
+    fn startup(&self) -> Startup {
+        self.startup.lock().expect("nothing panics while it holds the startup check").clone()
+    }
+
+    fn is_awaiting(&self, node: NodeIndex) -> bool {
+        self.status().awaiting.contains(&node)
+    }
+
+    fn is_member(&self, node: NodeIndex) -> bool {
+        self.context.directory.membership(self.group).nodes().contains(&node)
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.context.is_stopping.load(Ordering::Relaxed)
+    }
+
+    fn is_impaired(&self, node: NodeIndex) -> bool {
+        node != self.context.identity.index && self.context.directory.detector.is_impaired(node)
+    }
+
+    fn preferred_leader(&self) -> Option<NodeIndex> {
+        self.context.directory.placement().preferred_leader(self.context.identity.shape, self.group)
+    }
+
+    fn validator(&self, raft: &Raft) -> Validator {
+        let (others, disk) = (self.context.other_nodes(), self.context.disk.clone());
+        let ignored = self.ignored_leader.subscribe();
+        Validator { group: self.group, others, metrics: raft.metrics(), disk, ignored }
+    }
+
+    fn leading(&self) -> Option<Leadership> {
+        Some(*self.raft.get()?.as_leader().ok()?.leader_id())
+    }
+
+    async fn report(&self) -> io::Result<Report> {
+        let (open, stopping) = (self.startup() == Startup::Voting, self.is_stopping());
+        let lost = self.mark.and_then(|mark| mark.position).filter(|_| !open);
+        // In this order, so that the membership is at least as late as the hard state.
+        let (hard_state, membership) = (self.log.hard_state().await?, self.membership().await?);
+        let (leading, committed_membership) =
+            (self.leading(), self.context.directory.membership(self.group));
+        let wants_new_leader =
+            hard_state.vote.is_some_and(|vote| self.is_impaired(vote.leader_id.node_id));
+        Ok(Report {
+            hard_state,
+            lost,
+            open,
+            leading,
+            membership,
+            committed_membership,
+            stopping,
+            wants_new_leader,
+            warm: self.machine.is_cache_warm(),
+        })
+    }
+
+    /// The last membership in its log.
+    async fn membership(&self) -> io::Result<Membership> {
+        if let Some(raft) = self.raft.get() {
+            let read =
+                raft.with_raft_state(|raft| Membership::of(raft.membership_state.effective()));
+            return read.await.map_err(io::Error::other);
+        }
+        let reading = self.first_membership.get_or_try_init(async || {
+            self.found().await?;
+            let (mut log, mut machine) = (self.log.clone(), self.machine.clone());
+            let found = StorageHelper::new(&mut log, &mut machine).get_membership().await;
+            let found = found.map_err(io::Error::other)?;
+            self.context
+                .learn(PlacementMap::of_group(self.group, Membership::of(found.committed())))
+                .await?;
+            Ok(Membership::of(found.effective()))
+        });
+        reading.await.cloned()
+    }
+}

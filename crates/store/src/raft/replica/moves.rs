@@ -1,0 +1,156 @@
+//! A leader's side of moving its group to other nodes, and of stepping down.
+//!
+//! A move is three entries of the log: the newcomers become learners, then old and
+//! new voters decide together, then the new ones alone. Each step is chosen from
+//! the log and nothing else, so any leader can take up a move, or turn it elsewhere.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use futures::future::join_all;
+use openraft::async_runtime::WatchReceiver;
+use openraft::{EntryPayload, Precondition};
+use tokio::time::{sleep, timeout};
+
+use super::Replica;
+use crate::consensus::LogId;
+use crate::membership::{Membership, Nodes};
+use crate::net::{Connection, Purpose, Service};
+use crate::raft::{Raft, leader_in_touch};
+use crate::rebalance::placement::PlacementMap;
+use crate::shape::NodeIndex;
+use crate::startup::Report;
+
+/// A learner has caught up once it is less than this far behind.
+const LAG_MAX: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
+const SILENCE_MAX: Duration = Duration::from_millis(500);
+
+impl Replica {
+    pub(super) async fn serve_move(&self, mut caller: Connection, raft: &Raft) -> io::Result<()> {
+        let target: Nodes = caller.receive().await?;
+        if leader_in_touch(raft, SILENCE_MAX) != Some(self.context.identity.index) {
+            return Err(io::Error::other("this replica does not lead"));
+        }
+        let stepped = self.step_towards(target, raft).await;
+        caller.send(&stepped.map_err(|error| error.to_string())).await
+    }
+
+    async fn step_towards(&self, target: Nodes, raft: &Raft) -> io::Result<Membership> {
+        let is_known = target.is_subset(&self.context.directory.nodes());
+        if !is_known || target.len() != usize::from(self.context.identity.shape.replicas) {
+            return Err(io::Error::other("its leader has not heard of all those nodes"));
+        }
+        let metrics = raft.metrics().borrow_watched().clone();
+        let now = Membership::of(&metrics.committed_membership_config);
+        if now.since != *metrics.membership_config.log_id() {
+            return Err(io::Error::other("its last step has not reached a majority"));
+        }
+        self.context.learn(PlacementMap::of_group(self.group, now.clone())).await?;
+
+        let newcomers = &target - &now.voters;
+        let next = if !now.outgoing.is_empty() {
+            if !now.voters.contains(&self.context.identity.index) {
+                self.step_down(raft).await;
+                return Ok(now);
+            }
+            Membership { outgoing: Nodes::new(), ..now }
+        } else if now.learners != newcomers {
+            Membership { learners: newcomers, ..now }
+        } else if newcomers.is_empty() {
+            return Ok(now);
+        } else {
+            self.check_fit_to_vote(&now, &target, raft).await?;
+            Membership { voters: target, outgoing: now.voters, learners: Nodes::new(), ..now }
+        };
+        let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: next.since };
+        let written = raft.append_membership(next.to_raft(), EntryPayload::Blank, [unchanged]);
+        let written = written.await.map_err(|error| match error.forward_to_leader() {
+            Some(_) => io::Error::other("its leader has just changed"),
+            None => io::Error::other(error),
+        });
+        Ok(Membership { since: Some(written?.log_id), ..next })
+    }
+
+    /// A learner gets a vote only once it is past its startup check, and knows of its membership
+    /// for good.
+    async fn check_fit_to_vote(
+        &self,
+        now: &Membership,
+        target: &Nodes,
+        raft: &Raft,
+    ) -> io::Result<()> {
+        self.context.exchange_placements(&now.learners).await?;
+        let (reports, end) = (self.ask_for_reports(target).await, self.log.header().last);
+        for &node in &now.learners {
+            let unfit = |why| Err(io::Error::other(format!("store node {node} {why}")));
+            let Some(report) = reports.get(&node) else { return unfit("has not reported") };
+            let keeping_up = async {
+                while matched(raft, node) < end {
+                    sleep(POLL_INTERVAL).await;
+                }
+            };
+            let is_member = report.open && report.committed_membership.since >= now.since;
+            if !is_member || timeout(LAG_MAX, keeping_up).await.is_err() {
+                return unfit("is copying it");
+            }
+        }
+        let open = reports.iter().filter(|(_, report)| report.open).map(|(node, _)| *node);
+        if !Membership::founding(target.clone()).is_quorum(&open.collect()) {
+            return Err(io::Error::other("too few of the nodes that would have it are ready"));
+        }
+        Ok(())
+    }
+
+    /// Hands the group to its most advanced voter that can lead. Says whether there was one.
+    pub(super) async fn step_down(&self, raft: &Raft) -> bool {
+        let mut voters = Membership::of(&raft.metrics().borrow_watched().membership_config).voters;
+        voters.remove(&self.context.identity.index);
+        // Waiting for the report of one that is cut off would outlast an election.
+        let asking = voters.iter().map(async |node| {
+            let can_lead = timeout(TRANSFER_TIMEOUT, self.can_lead_at(*node, false)).await;
+            can_lead.unwrap_or(false).then_some(*node)
+        });
+        let successors = join_all(asking).await.into_iter().flatten();
+        let successor =
+            successors.max_by_key(|node| (!self.is_impaired(*node), matched(raft, *node)));
+        let Some(successor) = successor else { return false };
+        self.transfer_to(successor, raft).await;
+        true
+    }
+
+    /// For a node that is about to stop. Returns once this replica does not lead, or must.
+    pub(crate) async fn hand_over(&self) {
+        let Some(raft) = self.raft.get() else { return };
+        raft.runtime_config().elect(false);
+        while self.leading().is_some() && self.step_down(raft).await {}
+    }
+
+    pub(super) async fn can_lead_at(&self, node: NodeIndex, must_be_warm: bool) -> bool {
+        let reports = self.ask_for_reports(&[node].into()).await;
+        reports
+            .get(&node)
+            .is_some_and(|report| report.open && !report.stopping && (report.warm || !must_be_warm))
+    }
+
+    /// Of those of `nodes` that answer.
+    pub(super) async fn ask_for_reports(&self, nodes: &Nodes) -> BTreeMap<NodeIndex, Report> {
+        let asking = nodes.iter().map(async |&node| {
+            let report = if node == self.context.identity.index {
+                self.report().await
+            } else {
+                let purpose = Purpose::Replica(self.group, Service::Report);
+                self.context.directory.ask(node, purpose).await
+            };
+            Some((node, report.inspect_err(|error| tracing::debug!(%error, "no report")).ok()?))
+        });
+        join_all(asking).await.into_iter().flatten().collect()
+    }
+}
+
+/// How much of this leader's log `node` is known to have.
+fn matched(raft: &Raft, node: NodeIndex) -> Option<LogId> {
+    *raft.metrics().borrow_watched().replication.as_ref()?.get(&node)?
+}

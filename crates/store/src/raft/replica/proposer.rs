@@ -1,0 +1,164 @@
+//! Turning the requests of all a group's clients into entries of its log.
+//!
+//! An entry costs every replica far more than a request does, so requests share them:
+//!
+//! - Replays of grants go first. Nothing is granted until they are all in, and a tenure whose
+//!   replay is late is fenced.
+//! - One that finds the group idle goes at once.
+//! - While an entry is in flight, the next is [`ENTRY_INTERVAL`] behind it.
+//! - Small write-backs and trims, which no client waits for, go with the next other request, or
+//!   else [`CLEANUP_INTERVAL`] after the last entry.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use leaseflow_protocol::Value;
+use openraft::raft::ClientWriteResult;
+use tokio::sync::mpsc::error::TryRecvError;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Replica;
+use crate::consensus::{Proposal, Receipt, Types};
+use crate::net::{Call, Priority};
+use crate::raft::{Raft, leader_in_touch};
+
+/// In each queue, for all of a group's clients together. Beyond it, their connections are not read.
+pub(super) const SUBMITTED_BYTES_MAX: usize = 32 << 20;
+/// A proposal takes no more requests once it has this much.
+pub(super) const PROPOSAL_BYTES: usize = 512 << 10;
+const PROPOSALS_IN_FLIGHT_MAX: usize = 4;
+const ENTRY_INTERVAL: Duration = Duration::from_micros(500);
+const CLEANUP_INTERVAL: Duration = Duration::from_millis(20);
+/// One this large is from a recovery or an import, whose next is waiting for it.
+const SMALL_CLEANUP_BYTES_MAX: usize = 64 << 10;
+/// Soon after this long without its quorum, Raft turns proposals down though it still leads.
+const QUORUM_SILENCE_MAX: Duration = Duration::from_millis(200);
+const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Requests that arrived together on one connection.
+pub(super) struct Submission {
+    pub calls: Vec<Call>,
+    /// Dropped if they fail.
+    pub answers: oneshot::Sender<Vec<Value>>,
+    /// Their size, out of [`SUBMITTED_BYTES_MAX`].
+    pub room: OwnedSemaphorePermit,
+}
+
+impl Submission {
+    fn can_wait(&self) -> bool {
+        let is_small = |call: &Call| call.command.len() <= SMALL_CLEANUP_BYTES_MAX;
+        self.calls.iter().all(|call| call.priority == Priority::Cleanup && is_small(call))
+    }
+}
+
+/// Where submissions of one priority wait.
+pub(super) struct Queue {
+    /// For requests that Raft has not finished with, in bytes.
+    pub room: Arc<Semaphore>,
+    pub submissions: mpsc::UnboundedSender<Submission>,
+}
+
+/// The other ends of a replica's two queues.
+pub(super) struct Submitted([mpsc::UnboundedReceiver<Submission>; 2]);
+
+impl Submitted {
+    /// With the queue for replays, and the one for all else.
+    pub(super) fn new() -> (Self, Queue, Queue) {
+        let [(replays, first), (others, second)] = [(); 2].map(|()| {
+            let (submissions, submitted) = mpsc::unbounded_channel();
+            (Queue { room: Arc::new(Semaphore::new(SUBMITTED_BYTES_MAX)), submissions }, submitted)
+        });
+        (Self([first, second]), replays, others)
+    }
+
+    async fn recv(&mut self) -> Option<Submission> {
+        let [replays, others] = &mut self.0;
+        tokio::select! {
+            biased;
+            replay = replays.recv() => replay,
+            other = others.recv() => other,
+        }
+    }
+
+    fn try_recv(&mut self) -> Result<Submission, TryRecvError> {
+        let [replays, others] = &mut self.0;
+        replays.try_recv().or_else(|_| others.try_recv())
+    }
+}
+
+impl Replica {
+    pub(super) async fn propose(&self, raft: &Raft) -> io::Result<Infallible> {
+        let mut submitted = self.submitted.lock().await;
+        let turns = Arc::new(Semaphore::new(PROPOSALS_IN_FLIGHT_MAX));
+        let mut proposed_at = Instant::now();
+        loop {
+            let turn = turns.clone().acquire_owned().await.map_err(io::Error::other)?;
+            let mut submissions = gather(&mut submitted, &turns, proposed_at).await;
+            // A stall then costs only its own length, and no client has to send again.
+            while self.leading().is_some() && leader_in_touch(raft, QUORUM_SILENCE_MAX).is_none() {
+                sleep(QUORUM_POLL_INTERVAL).await;
+            }
+            // A client that has hung up will send the same again.
+            submissions.retain(|submission| !submission.answers.is_closed());
+            if submissions.is_empty() {
+                continue;
+            }
+            let calls = || submissions.iter().flat_map(|submission| &submission.calls);
+            let others =
+                calls().filter(|call| call.priority != Priority::Cleanup).map(|call| &call.command);
+            let proposal = Proposal {
+                wall_ms: (self.context.wall_ms)(),
+                directive: self.machine.prepare(others),
+                commands: calls().map(|call| call.command.clone()).collect(),
+            };
+            let packed = proposal.pack(self.group.tier());
+            if !packed.can_be_sent() {
+                continue;
+            }
+            let receipt = Receipt::new(move |result: ClientWriteResult<Types>| {
+                drop(turn);
+                let Ok(applied) = result else { return };
+                let mut answers = applied.data.into_iter();
+                for submission in submissions {
+                    let own = answers.by_ref().take(submission.calls.len()).collect();
+                    submission.answers.send(own).ok();
+                }
+            });
+            proposed_at = Instant::now();
+            raft.write(packed).responder(receipt).await.map_err(io::Error::other)?;
+        }
+    }
+}
+
+/// Takes all that has arrived, and then more until the entry is due. The caller has one turn.
+async fn gather(
+    submitted: &mut Submitted,
+    turns: &Semaphore,
+    proposed_at: Instant,
+) -> Vec<Submission> {
+    let (mut submissions, mut bytes, mut can_wait) = (Vec::new(), 0, true);
+    let mut next = submitted.recv().await;
+    while let Some(submission) = next {
+        bytes += submission.room.num_permits();
+        can_wait &= submission.can_wait();
+        submissions.push(submission);
+        if bytes >= PROPOSAL_BYTES {
+            break;
+        }
+        let due = proposed_at + if can_wait { CLEANUP_INTERVAL } else { ENTRY_INTERVAL };
+        next = match submitted.try_recv() {
+            // The timer may be a millisecond late, but under load another request comes first.
+            Err(_) if Instant::now() < due => tokio::select! {
+                biased;
+                _idle = turns.acquire_many(PROPOSALS_IN_FLIGHT_MAX as u32 - 1), if !can_wait => None,
+                arrived = submitted.recv() => arrived,
+                () = sleep_until(due) => None,
+            },
+            arrived => arrived.ok(),
+        };
+    }
+    submissions
+}

@@ -1,0 +1,132 @@
+//! Taking a replica through its startup check: from waiting, through catching up, to voting.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::Replica;
+use crate::consensus::{self};
+use crate::membership::Nodes;
+use crate::raft::Raft;
+use crate::startup::{self, Floor, Obstacle, Reports, Startup};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(40);
+
+impl Replica {
+    /// Starts Raft, once it is safe to follow a leader.
+    pub(super) async fn start(&self) -> io::Result<&Raft> {
+        let hard_state = self.log.header().hard_state();
+        if self.mark.is_some_and(|mark| hard_state.covers(&mark)) {
+            self.start_voting().await?;
+        } else {
+            if self.mark.is_some() {
+                tracing::warn!(
+                    group = %self.group,
+                    "this disk lacks writes that it once acknowledged; they will be fetched from peers"
+                );
+            }
+            let floor = self.await_floor().await?;
+            self.log.raise_vote(floor.leadership).await?;
+            self.set_startup(Startup::CatchingUp(floor, None));
+        }
+        let (index, config) = (self.context.identity.index, Arc::new(consensus::config()));
+        let raft =
+            Raft::new(index, config, self.peers.clone(), self.log.clone(), self.machine.clone())
+                .await;
+        let raft = raft.map_err(io::Error::other)?;
+        self.peers.metrics.get_or_init(|| raft.metrics());
+        Ok(self.raft.get_or_init(|| raft))
+    }
+
+    /// Lets the replica campaign, once its log has reached its floor.
+    pub(super) async fn catch_up(&self, raft: &Raft) -> io::Result<()> {
+        while let Startup::CatchingUp(floor, _) = self.startup() {
+            tokio::select! {
+                biased;
+                reached = self.reach(floor) => {
+                    reached?;
+                    self.start_voting().await?;
+                }
+                // The leader may fail, or drop entries that were never committed. Any
+                // floor found since this start is safe, so the lower position will do.
+                found = async { sleep(POLL_INTERVAL).await; self.find_floor().await } => {
+                    self.set_startup(match found? {
+                        Ok(found) => {
+                            let position = found.position.min(floor.position);
+                            Startup::CatchingUp(Floor { position, ..found }, None)
+                        }
+                        Err(obstacle) => Startup::CatchingUp(floor, Some(obstacle)),
+                    });
+                }
+            }
+        }
+        assert_eq!(self.startup(), Startup::Voting, "only a current replica may campaign");
+        raft.runtime_config().elect(true);
+        if self.preferred_leader() == Some(self.context.identity.index) {
+            raft.trigger().elect(true).await.map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+
+    async fn reach(&self, floor: Floor) -> io::Result<()> {
+        while self.log.hard_state().await?.position < floor.position {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn start_voting(&self) -> io::Result<()> {
+        self.log.trust().await?;
+        self.set_startup(Startup::Voting);
+        Ok(())
+    }
+
+    async fn await_floor(&self) -> io::Result<Floor> {
+        loop {
+            match self.find_floor().await? {
+                Ok(floor) => return Ok(floor),
+                Err(obstacle) => self.set_startup(Startup::Waiting(obstacle)),
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn find_floor(&self) -> io::Result<Result<Floor, Obstacle>> {
+        let me = self.context.identity.index;
+        // This also publishes what its own log shows to be committed.
+        self.membership().await?;
+        while !self.is_member(me) {
+            sleep(POLL_INTERVAL).await;
+        }
+        let mut reports = Reports::from([(me, self.report().await?)]);
+        let mut asked = Nodes::from([me]);
+        while let unasked = &startup::witnesses(&reports) - &asked
+            && !unasked.is_empty()
+        {
+            reports.extend(self.ask_for_reports(&unasked).await);
+            asked.extend(unasked);
+        }
+        let excused = self.excused.lock().expect("nothing panics while it is held").clone();
+        if startup::floor(&reports, &excused).is_ok_and(|floor| floor.unanimous) {
+            // With no leader to vouch for them, these may all be nodes that the group has left.
+            let silent = &self.context.consult_everyone().await? - &excused;
+            if !silent.is_empty() {
+                return Ok(Err(Obstacle::Unconsulted(silent.into_iter().collect())));
+            }
+            let committed_membership = self.context.directory.membership(self.group);
+            reports.entry(me).and_modify(|own| own.committed_membership = committed_membership);
+        }
+        Ok(startup::floor(&reports, &excused))
+    }
+
+    fn set_startup(&self, startup: Startup) {
+        let mut current =
+            self.startup.lock().expect("nothing panics while it holds the startup check");
+        if *current != startup {
+            tracing::debug!(group = %self.group, ?startup, "startup moved on");
+            *current = startup;
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! What one replica tells people about itself.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use openraft::async_runtime::WatchReceiver;
+
+use crate::net::directory::Directory;
+use crate::raft::{Raft, leader_in_touch};
+use crate::rebalance::key_range::KeyRange;
+use crate::shape::{Group, NodeIndex};
+use crate::startup::{Obstacle, Startup};
+use crate::status::{GroupStatus, Handover, Phase};
+
+/// A leader that has been out of touch for this long is not reported as one.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+impl GroupStatus {
+    pub(super) fn new(
+        group: Group,
+        directory: &Directory,
+        startup: &Startup,
+        key_range: &KeyRange,
+        raft: Option<&Raft>,
+    ) -> Self {
+        let metrics = raft.map(|raft| raft.metrics().borrow_watched().clone());
+        let metrics = metrics.as_ref();
+        let leader = raft.and_then(|raft| leader_in_touch(raft, SILENCE_MAX));
+        let (phase, obstacle) = match startup {
+            Startup::Waiting(obstacle) => (Phase::Waiting, Some(obstacle)),
+            Startup::CatchingUp(_, obstacle) => (Phase::CatchingUp, obstacle.as_ref()),
+            Startup::Voting => (Phase::Voting, None),
+        };
+        let obstacle = obstacle.filter(|_| leader.is_none());
+        let membership = directory.membership(group);
+        let preferred = directory.placement().preferred_leader(directory.shape, group);
+        let replicas =
+            membership.voters.iter().copied().sorted_by_key(|node| Some(*node) != preferred);
+        Self {
+            name: group.to_string(),
+            replicas: replicas.collect(),
+            joining: membership.learners.iter().copied().collect(),
+            leaving: membership.outgoing.difference(&membership.voters).copied().collect(),
+            phase,
+            leader,
+            term: metrics.map_or(0, |metrics| metrics.current_term),
+            last_index: metrics.and_then(|metrics| metrics.last_log_index),
+            applied_index: metrics.and_then(|metrics| Some(metrics.last_applied?.index)),
+            handover: Handover::of(directory.shape, group, key_range),
+            awaiting: match obstacle {
+                Some(
+                    Obstacle::Awaiting(nodes)
+                    | Obstacle::Unconsulted(nodes)
+                    | Obstacle::Lost(nodes),
+                ) => nodes.clone(),
+                Some(Obstacle::NeverCreated) | None => Vec::new(),
+            },
+            advice: obstacle.and_then(advice),
+        }
+    }
+}
+
+fn advice(obstacle: &Obstacle) -> Option<String> {
+    let name = |nodes: &[NodeIndex]| nodes.iter().map(|node| format!("node {node}")).join(" and ");
+    Some(match obstacle {
+        Obstacle::Awaiting(nodes) if nodes.is_empty() => return None,
+        Obstacle::Awaiting(nodes) => format!(
+            "waiting for store {}, which may hold the only copy of an acknowledged write. Start \
+             it, or check its address. If it is gone for good, tell the store to go on without it: \
+             any such write is then lost, and if the node does return its data is set aside",
+            name(nodes)
+        ),
+        Obstacle::Unconsulted(nodes) => format!(
+            "waiting for store {}, which may alone know that a group has moved. Start it, or check \
+             its address. If it is gone for good, remove it, or tell the store to go on without it",
+            name(nodes)
+        ),
+        Obstacle::Lost(nodes) => format!(
+            "store {} may have acknowledged writes that no disk has now. Put the newest data folder back, \
+             or tell the store to go on without that node's data, and lose those writes",
+            name(nodes)
+        ),
+        Obstacle::NeverCreated => "every replica's data folder is empty. Check the folders, or, \
+                                   if this is meant to be a new cluster, create it first"
+            .into(),
+    })
+}

@@ -1,0 +1,126 @@
+//! Replacing a leader early: one whose process is seen to be gone, or one that is impaired.
+//!
+//! Both only start an ordinary election, with its pre-vote. So a mistake costs no
+//! right answer, and replicas that still hear their leader turn the candidate down.
+//!
+//! An impaired leader is not asked to hand over, since its network is what has failed. Once a
+//! quorum of its followers agree, they stop taking its entries, and so it is as good as gone.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::TransferLeaderRequest;
+use tokio::time::{sleep, timeout};
+
+use super::Replica;
+use crate::consensus::Vote;
+use crate::membership::Nodes;
+use crate::net::Purpose;
+use crate::raft::Raft;
+use crate::shape::NodeIndex;
+use crate::startup::{NOBODY, Startup};
+
+/// A dying process may close its connections before its port, and hang up on a first dial.
+const DIALS_MAX: usize = 3;
+/// Between dials, and for the other followers to make theirs.
+const NOTICE: Duration = Duration::from_millis(10);
+/// How long each follower leaves the election to the one before it in line.
+const TURN: Duration = Duration::from_millis(50);
+const IMPAIRMENT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Between attempts, which cost a dial to each voter.
+const ATTEMPT_PAUSE: Duration = Duration::from_millis(200);
+/// If no other leader is elected in this time, the impaired one is better than none.
+const IGNORING_MAX: Duration = Duration::from_secs(1);
+
+impl Replica {
+    /// Call it when a leader's connection ends.
+    pub(super) async fn replace_leader_if_gone(&self, raft: &Raft) -> io::Result<()> {
+        let Ok(_alone) = self.seeking_leader.try_lock() else { return Ok(()) };
+        let vote = current_vote(raft);
+        if self.may_succeed(vote) && self.is_gone(vote.leader_id.node_id).await {
+            self.campaign_in_turn(raft, vote).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn replace_impaired_leaders(&self, raft: &Raft) -> io::Result<Infallible> {
+        loop {
+            sleep(IMPAIRMENT_CHECK_INTERVAL).await;
+            let vote = current_vote(raft);
+            let leader = vote.leader_id.node_id;
+            if !self.is_impaired(leader) || !self.may_succeed(vote) {
+                continue;
+            }
+            if self.has_quorum_against(vote).await {
+                tracing::warn!(
+                    group = %self.group,
+                    "replacing store node {leader} as leader, since it is slow or out of reach"
+                );
+                self.ignored_leader.send_replace(Some(vote));
+                // For the entries that were let in before, which would renew its lease.
+                sleep(NOTICE).await;
+                self.campaign_in_turn(raft, vote).await?;
+                let mut server = raft.server_metrics();
+                timeout(IGNORING_MAX, server.wait_until(|server| server.vote != vote)).await.ok();
+                self.ignored_leader.send_replace(None);
+            }
+            sleep(ATTEMPT_PAUSE).await;
+        }
+    }
+
+    /// Whether enough sound voters follow the leader with `vote`, and want another.
+    async fn has_quorum_against(&self, vote: Vote) -> bool {
+        let membership = self.context.directory.membership(self.group);
+        let sound: Nodes =
+            membership.nodes().into_iter().filter(|node| !self.is_impaired(*node)).collect();
+        if !membership.is_quorum(&sound) {
+            return false;
+        }
+        let mut reports = self.ask_for_reports(&sound).await;
+        reports.retain(|_, it| it.open && it.wants_new_leader && it.hard_state.vote == Some(vote));
+        membership.is_quorum(&reports.into_keys().collect())
+    }
+
+    fn may_succeed(&self, vote: Vote) -> bool {
+        let is_in_line = self.place_in_line(vote.leader_id.node_id).is_some();
+        vote.committed && is_in_line && self.startup() == Startup::Voting
+    }
+
+    async fn campaign_in_turn(&self, raft: &Raft, vote: Vote) -> io::Result<()> {
+        let Some(place) = self.place_in_line(vote.leader_id.node_id) else { return Ok(()) };
+        // Until a leader has handed over, or been silent for long, Raft hears no candidate.
+        let abdication = TransferLeaderRequest::new(vote, NOBODY, None);
+        raft.handle_transfer_leader(abdication).await.map_err(io::Error::other)?.ok();
+        sleep(NOTICE + TURN * place).await;
+        if current_vote(raft) == vote && !self.is_stopping() {
+            raft.trigger().elect(true).await.map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+
+    /// Among the other voters. The line turns with each group, to share them out.
+    fn place_in_line(&self, leader: NodeIndex) -> Option<u32> {
+        let directory = &self.context.directory;
+        let successors = &directory.membership(self.group).voters - &[leader].into();
+        let rank = successors.iter().position(|node| *node == self.context.identity.index)?;
+        let turns = directory.groups().iter().position(|group| *group == self.group)?;
+        Some(((rank + turns) % successors.len()) as u32)
+    }
+
+    async fn is_gone(&self, node: NodeIndex) -> bool {
+        for _ in 0..DIALS_MAX {
+            match self.context.directory.dial(node, Purpose::Introduction).await {
+                Ok(_) => return false,
+                Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => return true,
+                Err(_) => sleep(NOTICE).await,
+            }
+        }
+        false
+    }
+}
+
+fn current_vote(raft: &Raft) -> Vote {
+    raft.metrics().borrow_watched().vote
+}

@@ -1,0 +1,181 @@
+//! A replica's chores: keeping its log short, its group's leader where it belongs, and
+//! its node's placement map up to date.
+//!
+//! None affects what is correct.
+
+use std::convert::Infallible;
+use std::f64::consts::GOLDEN_RATIO;
+use std::io;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep};
+
+use super::Replica;
+use crate::consensus::LogId;
+use crate::membership::Membership;
+use crate::raft::Raft;
+use crate::raft::log::index::Landmark;
+use crate::rebalance::placement::PlacementMap;
+use crate::shape::{Group, Identity};
+
+const LOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds how much of the log is applied again after a crash.
+const CHECKPOINT_BYTES_MAX: u64 = 128 << 20;
+/// The log keeps a note in memory of where each entry is, however small that is.
+const RETAINED_ENTRIES_MAX: u64 = 1 << 18;
+/// Every group starts at once, and hears at once that ids are forgotten. The checkpoints
+/// that they then owe are spread over this.
+const OWED_SPREAD: Duration = Duration::from_secs(2);
+
+const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// How many checks in a row the preferred leader must pass, so that one that
+/// keeps failing does not keep taking its group down with it.
+const STEADY_CHECKS: u32 = 12;
+
+/// When one replica checkpoints. Groups fill at one pace, and would all write at the same
+/// moment, so each replica's first checkpoint comes early by a share of its own. So does the
+/// first after one that was owed, since every replica owes those together.
+struct Cadence {
+    /// Between 0 and 1.
+    phase: f64,
+    due_fill: f64,
+    owed_at: Option<Instant>,
+}
+
+impl Cadence {
+    fn new(Identity { shape, index, .. }: Identity, group: Group) -> Self {
+        let earlier_groups = shape.groups().take_while(|other| *other != group).count();
+        let number = earlier_groups * usize::from(shape.nodes) + usize::from(index);
+        // However many multiples of the golden ratio are taken, their fractions lie evenly.
+        let phase = (number as f64 * GOLDEN_RATIO).fract();
+        Self { phase, due_fill: 1.0 - phase, owed_at: None }
+    }
+
+    /// `fill` is 1 once there is a whole checkpoint's worth to save.
+    fn is_due(&mut self, fill: f64, is_owed: bool) -> bool {
+        let spread = || Instant::now() + OWED_SPREAD.mul_f64(self.phase);
+        self.owed_at = is_owed.then(|| self.owed_at.unwrap_or_else(spread));
+        let is_due = fill >= self.due_fill || self.owed_at.is_some_and(|at| at <= Instant::now());
+        if is_due {
+            self.due_fill = if is_owed { 1.0 - self.phase } else { 1.0 };
+        }
+        is_due
+    }
+}
+
+impl Replica {
+    /// Checkpoints the table as the log grows, and drops entries well behind it.
+    /// Also ends with Raft's error, if Raft stops.
+    pub(super) async fn bound_log(&self, raft: &Raft) -> io::Result<Infallible> {
+        let retained_bytes = self.context.log_retained_bytes;
+        let step_bytes = (retained_bytes / 2).clamp(1, CHECKPOINT_BYTES_MAX);
+        let position = |Landmark { id, offset }: Landmark| {
+            offset + id.index * (retained_bytes / RETAINED_ENTRIES_MAX)
+        };
+        let mut cadence = Cadence::new(self.context.identity, self.group);
+        let start = self.log.end();
+        // Where the log ended at the last checkpoint since this start, and what that must cover.
+        let mut checkpoint: Option<(u64, LogId)> = None;
+        // The first entry that a snapshot's receiver needs, and where the log ended when it had it.
+        let mut needed = (u64::MAX, 0);
+        loop {
+            sleep(LOG_CHECK_INTERVAL).await;
+            let metrics = raft.metrics().borrow_watched().clone();
+            metrics.running_state.map_err(io::Error::other)?;
+            let Some((applied, end)) = metrics.last_applied.zip(self.log.end().map(position))
+            else {
+                continue;
+            };
+            let saved = checkpoint.map(|(end, _)| end).or(start.map(position)).unwrap_or(0);
+            let (buffer_fill, has_ids_to_drop) = self.machine.reasons_to_checkpoint().await;
+            let fill = buffer_fill.max(end.saturating_sub(saved) as f64 / step_bytes as f64);
+            // Or a node that restarts often would apply a longer log again at each start.
+            let has_just_replayed = checkpoint.is_none()
+                && start
+                    .is_some_and(|start| metrics.snapshot < Some(start.id) && applied >= start.id);
+            if cadence.is_due(fill, has_ids_to_drop || has_just_replayed) {
+                checkpoint = Some((end, applied));
+                self.log.index_end();
+            }
+            // Raft ignores a request while it makes a checkpoint, or to drop what none covers.
+            if checkpoint.map(|(_, applied)| applied) > metrics.snapshot {
+                raft.trigger().snapshot().await.map_err(io::Error::other)?;
+            }
+            // A snapshot's receiver will need the log after it, and time to fetch that. The
+            // rest must still go, or a receiver that always fails would fill this disk.
+            needed = self.peers.transfers.first_needed().map_or(needed, |first| (first, end));
+            let old = self.log.last_landmark(|landmark| {
+                let needed_until = if landmark.id.index >= needed.0 { needed.1 } else { 0 };
+                end >= position(*landmark).max(needed_until) + retained_bytes
+                    && Some(landmark.id) <= metrics.snapshot
+            });
+            if let Some(Landmark { id: LogId { index, .. }, .. }) = old
+                && self.peers.obsolete_end.swap(index + 1, Ordering::Relaxed) != index + 1
+            {
+                raft.trigger().purge_log(index).await.map_err(io::Error::other)?;
+            }
+        }
+    }
+
+    /// Hands the group back to its preferred leader, once that keeps up and its cache is warm.
+    pub(super) async fn balance_leaders(&self, raft: &Raft) -> io::Result<Infallible> {
+        let me = self.context.identity.index;
+        let (mut steady_checks, mut last_before) = (0, None);
+        loop {
+            sleep(BALANCE_INTERVAL).await;
+            // A replica that was moved away is not told by the log, and would campaign for ever.
+            raft.runtime_config().elect(self.is_member(me) && !self.is_stopping());
+            let preferred = self.preferred_leader().unwrap_or(me);
+            let matched = raft.metrics().borrow_watched().replication.clone();
+            let keeps_up = preferred != me
+                && !self.is_impaired(preferred)
+                && matched.is_some_and(|matched| matched.get(&preferred) >= Some(&last_before));
+            last_before = self.log.header().last;
+            steady_checks = if keeps_up && self.can_lead_at(preferred, true).await {
+                steady_checks + 1
+            } else {
+                0
+            };
+            if steady_checks == STEADY_CHECKS {
+                self.transfer_to(preferred, raft).await;
+                steady_checks = 0;
+            }
+        }
+    }
+
+    pub(super) async fn publish_moves(&self, raft: &Raft) -> io::Result<Infallible> {
+        loop {
+            let committed = raft.metrics().borrow_watched().committed_membership_config.clone();
+            if *committed.log_id() > self.context.directory.membership(self.group).since {
+                self.context
+                    .learn(PlacementMap::of_group(self.group, Membership::of(&committed)))
+                    .await?;
+            }
+            sleep(LOG_CHECK_INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::shape::{ClusterId, Shape};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_checkpoint_that_all_replicas_owe_leaves_them_out_of_phase() {
+        let (shape, mut fills) = (Shape::for_nodes(3), Vec::new());
+        for (index, group) in itertools::iproduct!(0..3, shape.groups().collect::<Vec<_>>()) {
+            let mut cadence = Cadence::new(Identity { cluster: ClusterId(1), shape, index }, group);
+            while !cadence.is_due(0.0, true) {
+                sleep(LOG_CHECK_INTERVAL).await;
+            }
+            fills.extend(
+                (1..=100).find(|percent| cadence.is_due(f64::from(*percent) / 100.0, false)),
+            );
+        }
+        fills.sort_unstable();
+        assert!(fills.windows(3).all(|three| three[0] < three[2]), "due at {fills:?}%");
+    }
+}

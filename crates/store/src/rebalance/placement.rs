@@ -1,0 +1,125 @@
+//! Where each group's replicas are now, as far as one process has heard.
+//!
+//! The truth is in each group's own log. A [`PlacementMap`] copies only what has been
+//! committed there, so it may be behind but is never wrong, and two placement maps merge
+//! by keeping the later of each entry. It finds peers and leaders, and tells a node
+//! which replicas to run. It never counts a vote or an acknowledgement.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
+use crate::rebalance::key_range::{KeyRange, Stage};
+use crate::shape::{Group, NodeIndex, Shape};
+
+/// Where a node says that it can be reached. It raises the revision when that changes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Address {
+    pub revision: u64,
+    pub text: String,
+}
+
+/// Where a group that was added is created, as its parent's log has it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Founding {
+    /// Once it is, an empty disk has lost something, and must not create the group again.
+    pub is_over: bool,
+    pub initial_nodes: Nodes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PlacementMap {
+    pub addresses: BTreeMap<NodeIndex, Address>,
+    /// The groups that the store's shape does not have.
+    pub added: BTreeMap<Group, Founding>,
+    /// Any other group is where it was created.
+    pub moved: BTreeMap<Group, Membership>,
+    /// Nodes that an operator has ever asked to remove.
+    pub dismissed: Nodes,
+}
+
+impl PlacementMap {
+    pub(crate) fn of_group(group: Group, membership: Membership) -> Self {
+        Self { moved: [(group, membership)].into(), ..Self::default() }
+    }
+
+    pub(crate) fn of_key_range(key_range: &KeyRange) -> Self {
+        let added = key_range.children.iter().map(|child| {
+            let (is_over, initial_nodes) =
+                (child.stage != Stage::Founding, child.initial_nodes.clone());
+            (child.group, Founding { is_over, initial_nodes })
+        });
+        Self { added: added.collect(), ..Self::default() }
+    }
+
+    /// Says whether there was any news in `other`.
+    pub(crate) fn merge(&mut self, other: Self) -> bool {
+        let mut is_news = !other.dismissed.is_subset(&self.dismissed);
+        self.dismissed.extend(other.dismissed);
+        for (node, address) in other.addresses {
+            if self.addresses.get(&node) < Some(&address) {
+                self.addresses.insert(node, address);
+                is_news = true;
+            }
+        }
+        for (group, founding) in other.added {
+            if self.added.get(&group) < Some(&founding) {
+                self.added.insert(group, founding);
+                is_news = true;
+            }
+        }
+        let founded = Some(FIRST_LOG_ID);
+        for (group, membership) in other.moved {
+            if self.moved.get(&group).map_or(founded, |known| known.since) < membership.since {
+                self.moved.insert(group, membership);
+                is_news = true;
+            }
+        }
+        is_news
+    }
+
+    pub(crate) fn membership(&self, shape: Shape, group: Group) -> Membership {
+        match (self.moved.get(&group), self.added.get(&group), shape.parent_of(group)) {
+            (Some(membership), ..) => membership.clone(),
+            (None, Some(founding), _) => Membership::founding(founding.initial_nodes.clone()),
+            (None, None, None) => Membership::founding(shape.replicas_of(group)),
+            (None, None, Some(_)) => Membership::default(),
+        }
+    }
+
+    pub(crate) fn groups(&self, shape: Shape) -> impl Iterator<Item = Group> {
+        shape.groups().chain(self.added.keys().copied())
+    }
+
+    /// The membership that `group` is to be created with, while that may not have been done.
+    pub(crate) fn founding_of(&self, group: Group) -> Option<Membership> {
+        let founding = self.added.get(&group).filter(|founding| !founding.is_over)?;
+        (!self.moved.contains_key(&group))
+            .then(|| Membership::founding(founding.initial_nodes.clone()))
+    }
+
+    /// Whether `node` was removed, and so may be stopped for good.
+    pub(crate) fn has_left(&self, shape: Shape, node: NodeIndex) -> bool {
+        let is_member = |group| self.membership(shape, group).nodes().contains(&node);
+        self.dismissed.contains(&node) && !self.groups(shape).any(is_member)
+    }
+
+    /// Who should lead `group` whenever it can, so that every node leads about as many.
+    pub(crate) fn preferred_leader(&self, shape: Shape, group: Group) -> Option<NodeIndex> {
+        let mut led = BTreeMap::<NodeIndex, usize>::new();
+        for earlier in self.groups(shape) {
+            let leader = if self.moved.is_empty() && !self.added.contains_key(&earlier) {
+                shape.replicas_of(earlier).first().copied()
+            } else {
+                let voters = self.membership(shape, earlier).voters;
+                voters.into_iter().min_by_key(|node| led.get(node).copied())
+            };
+            if earlier == group {
+                return leader;
+            }
+            *led.entry(leader?).or_default() += 1;
+        }
+        None
+    }
+}

@@ -1,0 +1,74 @@
+//! The marker, as a small file in memory-backed storage.
+//!
+//! It outlives the process but not the machine, and no backup of the disk has
+//! it. One that cannot be read counts as gone, which is always safe.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+
+use rustix::fs::{Mode, OFlags};
+use rustix::process::geteuid;
+
+use super::seal;
+use crate::storage::{Marker, Marks};
+
+const FILE_BYTES_MAX: usize = 1 << 20;
+
+pub(super) struct MarkerFile(pub File);
+
+/// Any user can make files in shared memory. One who made this could vouch for an old
+/// disk, or point the node's writes at another file.
+pub(super) fn open(path: &Path) -> io::Result<File> {
+    let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let is_own = |found: fs::Metadata| found.uid() == geteuid().as_raw() && found.nlink() == 1;
+    match rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR).map(File::from) {
+        Ok(file) if is_own(file.metadata()?) => Ok(file),
+        Err(error) if !path.is_symlink() => Err(error.into()),
+        _ => Err(io::Error::other("it is a link, or belongs to another user; remove it")),
+    }
+}
+
+impl Marker for MarkerFile {
+    fn read(&self) -> Marks {
+        let mut bytes = vec![0; FILE_BYTES_MAX];
+        let length = self.0.read_at(&mut bytes, 0).unwrap_or(0);
+        seal::open(&bytes[..length]).unwrap_or_default()
+    }
+
+    fn write(&self, marks: &Marks) -> io::Result<()> {
+        self.0.write_all_at(&seal::close(marks), 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::consensus::HardState;
+    use crate::consensus::Vote;
+    use crate::shape::Group;
+
+    fn marks(term: u64) -> Marks {
+        [(Group::Meta, HardState { vote: Some(Vote::new(term, 0)), position: None })].into()
+    }
+
+    proptest! {
+        #[test]
+        fn a_torn_write_reads_as_the_old_marks_or_the_new_or_none(
+            old: u64,
+            new: u64,
+            torn_at: prop::sample::Index,
+        ) {
+            let file = MarkerFile(tempfile::tempfile()?);
+            file.write(&marks(old))?;
+            let bytes = seal::close(&marks(new));
+            file.0.write_all_at(&bytes[..torn_at.index(bytes.len())], 0)?;
+            prop_assert!([marks(old), marks(new), Marks::new()].contains(&file.read()));
+            file.write(&marks(new))?;
+            prop_assert_eq!(file.read(), marks(new));
+        }
+    }
+}

@@ -1,0 +1,347 @@
+//! A node's data folder: the real [`Disk`].
+//!
+//! ```text
+//! lock                   held by the running node
+//! data/identity.json     whose folder this is, and its format
+//! data/chart             which nodes have each group, as last heard
+//! data/log/TIER/         raft-engine: the logs and votes of one tier's groups
+//! data/tables/GROUP/N/   RocksDB: one group's table
+//! data/condemned         why all of data/ must be set aside
+//! damaged-TIME/          a data/ that was set aside
+//! ```
+//!
+//! Damage is never patched up in place. Once it is [proven](damage), the node sets
+//! everything [aside] and starts as an empty replica, which the startup check already makes safe.
+
+mod aside;
+mod damage;
+mod direct;
+mod fail_stop;
+mod generation;
+mod identity;
+#[cfg(test)]
+mod inject;
+mod log;
+mod marker;
+mod merge;
+mod paced_deletion;
+mod placement;
+mod reclaim;
+mod run;
+#[cfg(test)]
+mod sabotage;
+mod seal;
+#[cfg(test)]
+mod shortages;
+mod table;
+mod tables;
+#[cfg(test)]
+mod tests;
+mod tuning;
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use itertools::Itertools;
+
+use self::damage::{Fault, Place, Suspects, UNREADABLE_PATIENCE};
+use self::identity::Found;
+use self::log::Logs;
+pub use self::log::handles_panic;
+use self::marker::MarkerFile;
+use self::tables::Tables;
+use crate::config::{Error, NodeConfig, is_in_memory};
+use crate::consensus::Entry;
+use crate::raft::log::index::Index;
+use crate::rebalance::placement::PlacementMap;
+use crate::shape::{ClusterId, Group, Tier};
+use crate::storage::{Disk, Header, LogWrite, Marker, Table};
+
+const DATA: &str = "data";
+const CONDEMNED: &str = "condemned";
+
+/// A data folder that no other process is using.
+pub(crate) struct Folder {
+    config: NodeConfig,
+    data: PathBuf,
+    marker: Option<Arc<MarkerFile>>,
+    suspects: Suspects,
+    /// The last corruption that a fresh open looked for, and did not find.
+    unconfirmed: Option<Fault>,
+    /// Since when no open has got past a read error.
+    unreadable_since: Option<Instant>,
+    unreadable_patience: Duration,
+    _lock: File,
+}
+
+/// The cluster that a data folder belongs to, if it says.
+pub(crate) fn cluster_of(directory: &Path) -> Option<ClusterId> {
+    match identity::read(&directory.join(DATA)) {
+        Ok(Found::Node(identity)) => Some(identity.cluster),
+        _ => None,
+    }
+}
+
+impl Folder {
+    pub(crate) fn lock(config: &NodeConfig) -> Result<Self, Error> {
+        let directory = &config.directory;
+        fs::create_dir_all(directory).map_err(Error::at(directory))?;
+        let lock = lock_file(&directory.join("lock"), open_for_lock)?;
+        if let Some(folder) = &config.marker_directory
+            && !is_in_memory(folder).map_err(Error::at(folder))?
+        {
+            return Err(Error::MarkerOnDisk(folder.clone()));
+        }
+        let marker = config.marker_path().map(|path| lock_file(&path, marker::open)).transpose()?;
+        let marker = marker.map(|file| Arc::new(MarkerFile(file)));
+        Ok(Self {
+            config: config.clone(),
+            data: directory.join(DATA),
+            marker,
+            suspects: Suspects::default(),
+            unconfirmed: None,
+            unreadable_since: None,
+            unreadable_patience: UNREADABLE_PATIENCE,
+            _lock: lock,
+        })
+    }
+
+    /// Builds `data` under another name, so that a crash leaves all of it or none.
+    pub(crate) fn create(&self) -> Result<(), Error> {
+        if self.data.exists() {
+            return Err(Error::AlreadyCreated(self.config.directory.clone()));
+        }
+        if self.config.index >= self.config.shape.nodes {
+            let advice = "start it on an empty folder, and then add it to the store";
+            return Err(Error::Config(format!("only a founding node is created; {advice}")));
+        }
+        let draft = self.config.directory.join("draft");
+        let create = || {
+            if draft.exists() {
+                fs::remove_dir_all(&draft)?;
+            }
+            identity::write(&draft, self.config.identity())?;
+            let founding = LogWrite::founding(self.config.identity());
+            for tier in Tier::ALL {
+                let writes = Vec::from_iter(founding.iter().filter(|it| it.group.tier() == tier));
+                Logs::open(&draft, &self.config, tier, Suspects::default())?.commit(&writes)?;
+            }
+            sync_directory(&draft)?;
+            fs::rename(&draft, &self.data)?;
+            sync_directory(&self.config.directory)
+        };
+        create().map_err(Error::at(&self.config.directory))
+    }
+
+    /// Refuses a stranger's folder. One that cannot be read just now is left to [`Self::open`].
+    pub(crate) fn check_identity(&self) -> Result<(), Error> {
+        identity::read(&self.data).map_or(Ok(()), |found| self.accept(found))
+    }
+
+    fn accept(&self, found: Found) -> Result<(), Error> {
+        let (directory, expected) = (self.config.directory.clone(), self.config.identity());
+        match found {
+            Found::Format(format) => Err(Error::Format(directory, format)),
+            Found::Node(found) if found != expected => {
+                let (found, expected) = (found.to_string(), expected.to_string());
+                Err(Error::Foreign { directory, found, expected })
+            }
+            Found::Node(_) | Found::Nothing => Ok(()),
+        }
+    }
+
+    pub(crate) fn marker(&self) -> Option<Arc<dyn Marker>> {
+        self.marker.clone().map(|marker| marker as _)
+    }
+
+    /// Nothing of the last opening may still be in use.
+    pub(crate) fn open(&mut self) -> io::Result<Arc<OpenFolder>> {
+        let opened = self.open_and_verify();
+        let is_damaged = match opened.as_ref().map_err(Fault::within) {
+            Err(Some(Fault::Corrupt(_))) => true,
+            Err(Some(Fault::Unreadable(_))) => {
+                let since = self.unreadable_since.get_or_insert_with(Instant::now);
+                since.elapsed() >= self.unreadable_patience
+            }
+            Ok(_) | Err(_) => {
+                self.unreadable_since = None;
+                false
+            }
+        };
+        match opened {
+            Err(damage) if is_damaged => {
+                self.set_aside(&damage.to_string())?;
+                self.suspects.clear_all();
+                (self.unconfirmed, self.unreadable_since) = (None, None);
+                self.open_and_verify()
+            }
+            opened => opened,
+        }
+    }
+
+    /// Lets go of the copies that were set aside. Call it when every replica has caught up.
+    pub(crate) fn mark_caught_up(&self) {
+        // Unmarked, they are only kept for longer.
+        aside::mark_replaced(&self.config.directory).ok();
+    }
+
+    fn open_and_verify(&mut self) -> io::Result<Arc<OpenFolder>> {
+        let found = identity::read(&self.data)?;
+        let is_anonymous = found == Found::Nothing;
+        self.accept(found).map_err(io::Error::other)?;
+        if self.data.join(CONDEMNED).try_exists()? {
+            let reason = fs::read_to_string(self.data.join(CONDEMNED));
+            return Err(Fault::Corrupt(reason.unwrap_or_else(|_| CONDEMNED.into())).into());
+        }
+        if is_anonymous {
+            if self.data.join(log::DIRECTORY).try_exists()? {
+                return Err(Fault::Corrupt("its identity file is missing or wrong".into()).into());
+            }
+            identity::write(&self.data, self.config.identity())?;
+        }
+        let open_logs = |tier| Logs::open(&self.data, &self.config, tier, self.suspects.clone());
+        let disk = OpenFolder {
+            data: self.data.clone(),
+            placement: placement::read(&self.data)?,
+            logs: [open_logs(Tier::Journals)?, open_logs(Tier::Records)?],
+            tables: Tables::open(&self.data, &self.config, self.suspects.clone())?,
+            suspects: self.suspects.clone(),
+            condemned: OnceLock::new(),
+        };
+        sync_directory(&self.data)?;
+        sync_directory(&self.config.directory)?;
+        self.verify_suspects(&disk).map(|()| Arc::new(disk))
+    }
+
+    fn verify_suspects(&mut self, disk: &OpenFolder) -> io::Result<()> {
+        while let Some((place, fault)) = self.suspects.first() {
+            match place {
+                Place::Log(tier) => disk.logs[tier as usize].verify()?,
+                // Only lookups check a table's filters. Two openings have now found the same.
+                Place::Table(_) if self.unconfirmed.as_ref() == Some(&fault) => Err(fault.clone())?,
+                Place::Table(group) => disk.tables.current(group)?.verify(&fault.to_string())?,
+            }
+            tracing::warn!(%fault, "that was not found again, so the data is kept");
+            self.suspects.clear(place);
+            if matches!(fault, Fault::Corrupt(_)) {
+                self.unconfirmed = Some(fault);
+            }
+        }
+        Ok(())
+    }
+
+    fn set_aside(&self, reason: &str) -> io::Result<()> {
+        let directory = &self.config.directory;
+        if self.config.shape.replicas == 1 {
+            return Err(io::Error::other(format!(
+                "{} is damaged ({reason}), and there is no other replica; restore it from a backup",
+                directory.display()
+            )));
+        }
+        let aside = aside::add(directory, &self.data)?;
+        tracing::error!(
+            reason,
+            aside = %aside.display(),
+            "this node's data is damaged, and will be copied from its peers; \
+             delete what was set aside once the node is ready"
+        );
+        Ok(())
+    }
+}
+
+pub(crate) struct OpenFolder {
+    data: PathBuf,
+    /// As it was at the opening.
+    placement: PlacementMap,
+    /// By tier.
+    logs: [Logs; 2],
+    tables: Tables,
+    suspects: Suspects,
+    condemned: OnceLock<String>,
+}
+
+impl OpenFolder {
+    fn logs_of(&self, group: Group) -> &Logs {
+        &self.logs[group.tier() as usize]
+    }
+
+    /// Gives back the space of purged entries and deleted files. Call it now and then.
+    pub(crate) fn reclaim(&self) -> io::Result<()> {
+        self.logs.iter().try_for_each(Logs::reclaim)?;
+        self.tables.reclaim();
+        // Whoever found damage may have been serving a peer, which stops nothing.
+        let suspicion = self.suspects.first().map(|(_, fault)| fault.to_string());
+        let reason = self.condemned.get().cloned().or(suspicion);
+        reason.map_or(Ok(()), |reason| Err(io::Error::other(reason)))
+    }
+}
+
+impl Disk for OpenFolder {
+    fn header(&self, group: Group) -> io::Result<Header> {
+        self.logs_of(group).header(group)
+    }
+
+    fn log_index(&self, group: Group) -> io::Result<Index> {
+        self.logs_of(group).index(group)
+    }
+
+    fn entries(&self, group: Group, indexes: Range<u64>, bytes: usize) -> io::Result<Vec<Entry>> {
+        self.logs_of(group).entries(group, indexes, bytes)
+    }
+
+    fn commit<'a>(&'a self, writes: &'a [&LogWrite]) -> BoxFuture<'a, io::Result<()>> {
+        assert!(writes.iter().map(|write| write.group.tier()).all_equal());
+        Box::pin(async {
+            writes.first().map_or(Ok(()), |it| self.logs_of(it.group).commit(writes))
+        })
+    }
+
+    fn open_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
+        Ok(self.tables.current(group)?)
+    }
+
+    fn stage_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
+        self.tables.stage(group)
+    }
+
+    fn erase(&self, group: Group) -> io::Result<()> {
+        self.tables.erase(group)?;
+        self.logs_of(group).erase(group)
+    }
+
+    fn placement(&self) -> PlacementMap {
+        self.placement.clone()
+    }
+
+    fn save_placement(&self, placement: &PlacementMap) -> io::Result<()> {
+        placement::write(&self.data, placement)
+    }
+
+    fn condemn(&self, reason: String) -> io::Error {
+        // If the note cannot be written, the same will be found again.
+        fs::write(self.data.join(CONDEMNED), self.condemned.get_or_init(|| reason.clone())).ok();
+        io::Error::other(reason)
+    }
+}
+
+fn open_for_lock(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).open(path)
+}
+
+fn lock_file(path: &Path, open: fn(&Path) -> io::Result<File>) -> Result<File, Error> {
+    let file = open(path).map_err(Error::at(path))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(Error::Locked(path.into())),
+        Err(TryLockError::Error(error)) => Err(Error::at(path)(error)),
+    }
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}

@@ -1,0 +1,30 @@
+//! The file that keeps a node's placement map.
+//!
+//! One that is missing or damaged counts as empty: the other nodes soon fill it again.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use super::damage::Fault;
+use super::{seal, sync_directory};
+use crate::rebalance::placement::PlacementMap;
+
+const NAME: &str = "chart";
+
+pub(super) fn read(data: &Path) -> io::Result<PlacementMap> {
+    match fs::read(data.join(NAME)) {
+        Ok(bytes) => Ok(seal::open(&bytes).unwrap_or_default()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(PlacementMap::default()),
+        Err(error) => Err(Fault::of_read(data.join(NAME).display(), &error).into()),
+    }
+}
+
+pub(super) fn write(data: &Path, placement: &PlacementMap) -> io::Result<()> {
+    let draft = data.join(NAME).with_extension("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(&seal::close(placement))?;
+    file.sync_all()?;
+    fs::rename(&draft, data.join(NAME))?;
+    sync_directory(data)
+}

@@ -1,0 +1,162 @@
+//! All that a node keeps between one start and the next, as traits.
+//!
+//! `folder` implements them for real, and the simulation with faults. Any error
+//! from them stops the node, which then opens its disk afresh.
+
+pub(crate) mod changes;
+pub(crate) mod folder;
+pub(crate) mod rows;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use leaseflow_machines::Records;
+use openraft::LogIdOptionExt;
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::HardState;
+use crate::consensus::{Entry, LogId, Vote};
+use crate::membership::Membership;
+use crate::raft::log::index::Index;
+use crate::rebalance::placement::PlacementMap;
+use crate::shape::{Group, Identity};
+use crate::storage::changes::Change;
+
+/// One node's disk: a log for each tier of groups, and a table for each group.
+pub(crate) trait Disk: Send + Sync + 'static {
+    fn header(&self, group: Group) -> io::Result<Header>;
+
+    /// The last that was written.
+    fn log_index(&self, group: Group) -> io::Result<Index>;
+
+    /// The first entries of `indexes`: at least one, and about `bytes_max` at most.
+    fn entries(
+        &self,
+        group: Group,
+        indexes: Range<u64>,
+        bytes_max: usize,
+    ) -> io::Result<Vec<Entry>>;
+
+    /// Makes all of `writes`, which are of one tier, durable, or none. May block its thread.
+    fn commit<'a>(&'a self, writes: &'a [&LogWrite]) -> BoxFuture<'a, io::Result<()>>;
+
+    /// The table that was last adopted for `group`, or else an empty one, adopted.
+    fn open_table(&self, group: Group) -> io::Result<Arc<dyn Table>>;
+
+    /// An empty table, which is thrown away unless it is adopted.
+    fn stage_table(&self, group: Group) -> io::Result<Arc<dyn Table>>;
+
+    /// Deletes a group's table and then its log, neither of which is open.
+    fn erase(&self, group: Group) -> io::Result<()>;
+
+    /// The placement map that was last saved, or an empty one.
+    fn placement(&self) -> PlacementMap;
+
+    fn save_placement(&self, placement: &PlacementMap) -> io::Result<()>;
+
+    /// Has the whole disk set aside at the next start. Returns the error to stop with.
+    fn condemn(&self, reason: String) -> io::Error;
+}
+
+/// Where one group's log begins and ends, and its vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub vote: Option<Vote>,
+    /// The log's entries come after this one.
+    pub purged: Option<LogId>,
+    /// Equal to `purged` when there are none.
+    pub last: Option<LogId>,
+    /// How many bytes have ever been appended.
+    pub end_offset: u64,
+}
+
+impl Header {
+    pub(crate) fn hard_state(&self) -> HardState {
+        HardState { vote: self.vote, position: self.last }
+    }
+
+    /// Whether this log can go on from a table that has `applied` so much. A table may
+    /// be ahead of its log, since a majority without this replica can commit an entry.
+    pub(crate) fn continues(&self, applied: Option<LogId>) -> bool {
+        let ahead = applied.next_index() > self.last.next_index();
+        applied >= self.purged && ahead == (applied > self.last)
+    }
+}
+
+/// A change to one group's log. Entries outside the new header's range are gone.
+#[derive(Clone, Debug)]
+pub(crate) struct LogWrite {
+    pub group: Group,
+    pub entries: Vec<Entry>,
+    pub header: Header,
+    /// If it has changed.
+    pub index: Option<Index>,
+}
+
+impl LogWrite {
+    /// What creating a node writes: each group's first entry, which names its replicas.
+    pub(crate) fn founding(node: Identity) -> Vec<Self> {
+        let found = |group| {
+            let entry = Membership::founding(node.shape.replicas_of(group)).first_entry();
+            let header = Header { last: Some(entry.log_id), ..Header::default() };
+            Self { group, entries: vec![entry], header, index: None }
+        };
+        node.shape.groups_on(node.index).map(found).collect()
+    }
+}
+
+/// Keys and their values in order, as they were when the cursor was made.
+pub(crate) type Cursor = Box<dyn Iterator<Item = io::Result<(Vec<u8>, Vec<u8>)>> + Send>;
+
+/// Changes, in the order of their keys.
+pub(crate) type Sorted<'a, 'rows> = &'a mut dyn Iterator<Item = (&'rows [u8], Change<'rows>)>;
+
+/// An ordered map with no log of its own. A crash may undo the writes since the
+/// last flush, but only whole ones, and only the latest.
+pub(crate) trait Table: Send + Sync + 'static {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
+
+    /// What [`Self::get`] would give for each, at less cost.
+    fn get_many(&self, keys: &[&[u8]]) -> io::Result<Vec<Option<Vec<u8>>>>;
+
+    /// Visits every key in `keys` that has a row, and perhaps some that had one.
+    fn for_each_key(&self, keys: Range<Vec<u8>>, visit: &mut dyn FnMut(&[u8])) -> io::Result<()>;
+
+    fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor;
+
+    /// The rows before `end`, last first.
+    fn cursor_back(self: Arc<Self>, end: &[u8]) -> Cursor;
+
+    /// Makes all of `changes` at once.
+    fn write(&self, changes: Sorted<'_, '_>) -> io::Result<()>;
+
+    fn flush(&self) -> io::Result<()>;
+
+    /// Drops [obsolete rows](crate::storage::rows::is_obsolete_row), sooner or later, and without
+    /// waiting for other writes if `merges` has risen. `records` must have been flushed, or the
+    /// entries before it could replay differently.
+    fn drop_obsolete(&self, records: Records, merges: u64);
+
+    fn row_count_estimate(&self) -> u64;
+
+    /// Drops every row in `ranges`, and gives their space back sooner or later. It costs
+    /// little if they are gone already.
+    fn drop_ranges(&self, ranges: &[Range<Vec<u8>>]) -> io::Result<()>;
+
+    /// Durably makes this staged table its group's own, in place of the one before.
+    fn adopt(&self) -> io::Result<()>;
+}
+
+/// How far each group had got at its last acknowledgement.
+pub(crate) type Marks = BTreeMap<Group, HardState>;
+
+/// A note kept off the disk. It may vanish, but it is never out of date.
+pub(crate) trait Marker: Send + Sync + 'static {
+    /// Empty if the note has vanished.
+    fn read(&self) -> Marks;
+
+    fn write(&self, marks: &Marks) -> io::Result<()>;
+}
