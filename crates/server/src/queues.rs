@@ -20,8 +20,8 @@ const TIMER_BATCHES_MAX: usize = 4;
 const BACKLOG_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn start(shell: &Arc<Shell>) {
-    let (courier, sweeper) = (shell.clone(), shell.clone());
-    shell.tasks.spawn(async move { courier.queues.deliver(&*courier).await });
+    let (relay, sweeper) = (shell.clone(), shell.clone());
+    shell.tasks.spawn(async move { relay.queues.deliver(&*relay).await });
     shell.tasks.spawn(async move { sweeper.queues.sweep(&*sweeper).await });
     for runner in std::iter::repeat_n(shell.clone(), TIMER_BATCHES_MAX) {
         shell.tasks.spawn(async move { runner.queues.run_timers(&*runner).await });

@@ -84,12 +84,12 @@ pub(crate) async fn settle(shell: &Shell, mut redo: Redo) {
     let now_ms = || origin.elapsed().as_millis() as u64;
     let mut calls = FuturesUnordered::new();
     while !redo.is_done() {
-        while let Some((errand, request)) = redo.poll(now_ms()) {
+        while let Some((call, request)) = redo.poll(now_ms()) {
             let reply = shell.store.call(request);
-            calls.push(async move { (errand, reply.await) });
+            calls.push(async move { (call, reply.await) });
         }
         tokio::select! {
-            Some((errand, reply)) = calls.next() => redo.handle(now_ms(), errand, reply),
+            Some((call, reply)) = calls.next() => redo.handle(now_ms(), call, reply),
             () = tokio::time::sleep(REDO_POLL_INTERVAL) => {}
         }
     }

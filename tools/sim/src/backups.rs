@@ -101,8 +101,8 @@ impl World {
             members.map(|member| Redo::new(member.tenure, self.store.layout().clone())).collect()
         });
         for redo in unsettled.iter_mut() {
-            if let Some((errand, request)) = redo.poll(0) {
-                redo.handle(0, errand, Ok(self.apply(request)?));
+            if let Some((call, request)) = redo.poll(0) {
+                redo.handle(0, call, Ok(self.apply(request)?));
             }
         }
         if let Some((shard, space, cursor)) =

@@ -116,7 +116,7 @@ impl World {
     }
 
     /// With the usual threshold, a key is seldom shared again once it has been written.
-    /// The races of read leases need many recalls, close together.
+    /// The races of read leases need many revocations, close together.
     fn share_eagerly(&mut self) {
         for worker in &mut self.workers {
             worker.config.uses_per_write_min = self.dice.pick(&[0, 0, 2]);

@@ -57,7 +57,7 @@ impl Servers {
     /// A store whose connections are open, so that what is tested is a call and not a login.
     pub(crate) async fn connected(&self, request: &Request) -> PostgresStore {
         let store = self.open().await;
-        // Lanes have up to four connections, which take turns.
+        // Pools have up to four connections, which take turns.
         for _ in 0..4 {
             insist(&store, request.clone()).await;
         }

@@ -1,4 +1,4 @@
-//! Checks that counters are never overdrawn, never lose a portion, and never run dry too soon.
+//! Checks that counters are never overdrawn, never lose an escrow, and never run dry too soon.
 //!
 //! A count does not say which changes are in it. But it must include those that
 //! were known before it was asked for, and cannot include those sent after it was
