@@ -253,12 +253,8 @@ impl Coordinator {
         let mut has_any = false;
         while let Some(id) = self.scheduler.poll_preempted() {
             has_any = true;
-            match self.leases.stage(id) {
-                Some(Stage::Ready { .. }) if self.leases.has_hot_key_on_loan(&self.cx, id) => {
-                    self.start_over(id)
-                }
-                Some(Stage::Ready { .. }) => self.restart(id),
-                _ => {}
+            if let Some(Stage::Ready { .. }) = self.leases.stage(id) {
+                self.restart(id);
             }
         }
         has_any

@@ -21,9 +21,9 @@
 use super::entry::Entry;
 use super::table::Leases;
 use crate::context::Context;
-use crate::ids::{JobId, Slot};
+use crate::ids::Slot;
 use crate::message::LeaseRequest;
-use crate::placement::{Disposition, HotKeyTag, Weight};
+use crate::placement::{Disposition, Weight};
 
 /// A key is hot, whatever its history, once this many local jobs wait for it,
 const WAITING_JOBS_MIN: usize = 8;
@@ -90,16 +90,5 @@ impl Leases {
         let weight =
             hottest_keys.filter(|hottest| hottest.is_of_hot_key()).max()?.times(WEIGHT_FACTOR);
         (weight > request.terms.hottest && !request.terms.is_lender).then_some(weight)
-    }
-
-    /// Whether the job is in a backlog whose key has been lent. That is no fight: it was not
-    /// yet its turn.
-    pub(crate) fn has_hot_key_on_loan(&self, cx: &Context, job: JobId) -> bool {
-        let request = &self.jobs[job];
-        request.needs.iter().map(|need| &self.cache[need.slot]).any(|entry| {
-            entry.contention().is_some_and(|contention| contention.lent_ms.is_some())
-                && HotKeyTag::of(&entry.key) == request.used_with
-                && entry.user_count() >= backlog_jobs_min(cx)
-        })
     }
 }

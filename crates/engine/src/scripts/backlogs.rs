@@ -79,10 +79,10 @@ fn a_key_stays_with_its_backlog_though_the_asker_has_a_slightly_hotter_one() {
 }
 
 #[test]
-fn a_backlog_whose_key_is_lent_to_a_much_hotter_one_is_in_no_fight() {
+fn a_backlog_lends_its_key_to_a_much_hotter_one() {
     let mut world = world();
     let (holder, home) = settle_local(&mut world, 30);
-    let (restarts, loans) = (world.count(Counter::Restarts), world.count(Counter::Loans));
+    let loans = world.count(Counter::Loans);
     world.hold(home, Kind::ClaimReply);
     let add = |number| world.start(home, "add", &["local", &format!("cold/{number}")]);
     let backlog: Vec<_> = (0..2 * TURNS_MAX).map(add).collect();
@@ -94,7 +94,6 @@ fn a_backlog_whose_key_is_lent_to_a_much_hotter_one_is_in_no_fight() {
     world.release(holder, Kind::Results);
     assert_eq!((world.result(both)[1], world.result(backlog[0])[1]), (31, 1));
     assert_eq!(world.count(Counter::Loans), loans + 1);
-    assert_eq!(world.count(Counter::Restarts), restarts);
 }
 
 #[test]
