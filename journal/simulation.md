@@ -215,6 +215,9 @@ At 7a7a810, seeds 8,000,000 to 8,099,999 took 16 minutes, and about 150 ms of CP
 
 7111986, of an earlier hunt, was the write-back interval again. Its trace has one burst every 500 ms, and it passes with that fix alone.
 
+A later hunt found the reader's mistake once more. In 9403939 a backup was opened 13 ms before there were queues, and a worker posted before it
+had entered the snapshot. The reader now decides what to scan once all have entered.
+
 ## Still open
 
 - In 7112559, at 1f36751, a job waited out its 10 s in admission. The worker's window was three, it finished about 40 jobs a second, and each of

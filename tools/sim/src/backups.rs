@@ -57,11 +57,6 @@ impl World {
         if backup.opened.is_none() && self.faults.are_on && self.dice.chance(0.5) {
             self.leave_stragglers(backup.pause_us_max);
         }
-        // It may have been planned before there were queues, and have waited for its turn.
-        if backup.opened.is_none() && held.is_some() && self.queue_log.is_some() {
-            let shards = self.store.layout().shards();
-            backup.unread.extend(shards.map(|shard| (shard, Space::Queue, None)));
-        }
         backup.opened = backup.opened.or_else(|| Some((held?, self.history.next_moment())));
         if backup.opened.map(|(epoch, _)| epoch) != held {
             self.tally.add("cuts_lost", 1);
@@ -97,6 +92,9 @@ impl World {
 
     fn read_on(&mut self, backup: &mut Backup, epoch: SnapshotEpoch) -> Checked {
         let unsettled = backup.unsettled.get_or_insert_with(|| {
+            // There may have been no queues when it was planned, or even when it was opened.
+            let shards = self.store.layout().shards().filter(|_| self.queue_log.is_some());
+            backup.unread.extend(shards.map(|shard| (shard, Space::Queue, None)));
             let members = self.store.meta().view().members.into_iter();
             members.map(|member| Redo::new(member.tenure, self.store.layout().clone())).collect()
         });
