@@ -192,8 +192,23 @@ Between those two steps we expected to replace escalation too, and tried that on
 Weights that spread like labels gather one clique fastest. But loans that thrash are ended only by escalation, so that stays. The first column
 varies by a factor of two between builds that hardly differ, since the chase above was still there.
 
+### On real processes
+
+`bench spikes --workers 16 --rate 20000`, once each on a quiet 32-core machine: the orders' p99 fell from 41.5 ms to 8.6, where the goal is 25. `hot-promo` on 16 workers
+met its goals before and after: bystanders had 6.4 and 7.5 ms, and hot rides 8.6 and 9.7. `verify` with 80 workers, at 5,000 jobs a second and with three
+faults, kept every promise. **The run with 300 real workers has not been repeated.**
+
+### The rules for backlogs, raced again
+
+In virtual time, with and without each. Not counting a restart while a backlog's key is on loan made no clear difference in eight workloads, and was removed.
+Keeping a key with its backlog cuts both ways, and stays. After a paused holder at 40,000 a second, the last second's p99 was 44 ms with it and 800 without.
+But it draws two busy keys that share 1% of their jobs onto one worker, and near their limits 11 to 15% of jobs were then refused, against none.
+
 ## What is left
 
+- **A small key that is flooded slows its holder's other work.** At three times 55,000 a second the key kept 97% of that, but bystanders had a p99 of 22 ms,
+  where the goal is 10. At 300,000 a second it was 229 ms, with the generator 72 ms late. No lease is at fault. The holder's engine thread is saturated, and a delay
+  target of 4 ms in place of 30 changed little (20 ms), so the wait seems to be in front of admission. With a 60 KB value, bystanders had 9.3 ms.
 - Work that is all entangled runs at one worker, so one worker's speed is its limit.
 - A workflow that names a new key after a hot value, like a ticket number, takes a claim each, in turn. That was [cured later](backlogs.md#keys-that-are-named-after-a-number).
 - Keys that are on loan to a worker when it pauses are lost with it. With a hot promo, that is most cities.

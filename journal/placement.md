@@ -279,3 +279,17 @@ What they say:
 - **The precedence graph does not pay for a settle.** It was last compared at scale 1 at `88da7a1`. At 15,000 a second its p99
   was 86, 96 and 77 ms, against 65, 64 and 85 for `Serial`. Its highest rates for 20 s were 28,659 and 36,470, against 24,213 and 38,874,
   in the two rounds that no full disk spoiled. It [does pay](engine-thread.md#the-graph) for heavier workflows.
+
+## Raced again, on the fast path
+
+Each against its absence, by a switch that was not committed. Four workers on a quiet 32-core machine, at `--scale 0.01`, for 3 to 14 s. Every run is listed.
+
+| What | Run | With | Without | So |
+|---|---|---|---|---|
+| Moves for affinity and load | `storm-reroute`, 40,000 a second | 69% local, p99 6.9 ms, 93 µs a ride | 38% local, 6.2 ms, 91 µs | They restore locality, which saved nothing at this rate on loopback. |
+| Splitting a batch by its precedence graph | `steady`, 100,000 | p99 35, 13.5 ms; 74, 71 µs | 12.0, 12.0 ms; 73, 70 µs | No gain for a settle. Only [heavier workflows](engine-thread.md#the-graph) have shown one. |
+| Learned `keys` patterns | The same | 70, 72, 71 µs | 77, 75, 76 µs | They stay. |
+| Refusing a flooded key's requests by an argument's hash | `hot-key`, offered 300,000 and 165,000 | 55,700 and 53,300 served | 48,800 and 56,000 | Unclear alone. With [three earlier pairs](overload.md#refusals) it has won four of five, and stays. |
+| Learned routes | `scattered`, 80,000 | 94% local, p99 14 ms, 86 µs | 24% local, 27 ms, 88 µs | They stay. |
+
+Move budgets and the placement example had already been removed.
