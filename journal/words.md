@@ -21,6 +21,8 @@ Earlier entries of this journal keep the words of their time:
 | anchor, pull | hottest key, weight | rehearsal | reconnaissance run |
 | setback, rally | restart, escalation | clue | argument hash |
 | courtesy | quantum | courier | relay |
+| chart | placement map | territory | key range |
+| gate | startup check | parcel | chunk |
 
 *Sharer* stayed, since cache coherence has it. So did *tenure*: *session* and *epoch* each mean something else here.
 
