@@ -23,6 +23,7 @@ Earlier entries of this journal keep the words of their time:
 | courtesy | quantum | courier | relay |
 | chart | placement map | territory | key range |
 | gate | startup check | parcel | chunk |
+| seating | Raft membership | shredder | paced deletion |
 
 *Sharer* stayed, since cache coherence has it. So did *tenure*: *session* and *epoch* each mean something else here.
 
