@@ -196,7 +196,8 @@ varies by a factor of two between builds that hardly differ, since the chase abo
 
 `bench spikes --workers 16 --rate 20000`, once each on a quiet 32-core machine: the orders' p99 fell from 41.5 ms to 8.6, where the goal is 25. `hot-promo` on 16 workers
 met its goals before and after: bystanders had 6.4 and 7.5 ms, and hot rides 8.6 and 9.7. `verify` with 80 workers, at 5,000 jobs a second and with three
-faults, kept every promise. **The run with 300 real workers has not been repeated.**
+faults, kept every promise. Loopback is too quick to show the livelock: with 70 workers and 10,000 jobs a second, the old program kept up too.
+**The run with 300 real workers has not been repeated.**
 
 ### The rules for backlogs, raced again
 
