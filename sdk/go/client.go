@@ -174,7 +174,7 @@ func (c *Client) Run(ctx context.Context, workflow string, args, result any, opt
 		return err
 	}
 	if a.Status == "aborted" {
-		return a.outcome().Aborted
+		return a.outcome(r.id).Aborted
 	}
 	return decode(a.Result, result)
 }
@@ -193,14 +193,14 @@ func (c *Client) Get(ctx context.Context, key string, value any) (found bool, er
 // cluster may have forgotten is refused as "id_expired", rather than taken to have none.
 func (c *Client) Outcome(ctx context.Context, id ID) (*Outcome, error) {
 	a, err := c.settle(ctx, &request{verb: verbOutcome, subject: id.Name, id: &id})
-	return a.outcome(), err
+	return a.outcome(&id), err
 }
 
 // Cancel aborts an id for good unless it has an outcome, and gives the outcome either way.
 // A cluster with an id window needs FirstSent.
 func (c *Client) Cancel(ctx context.Context, id ID) (*Outcome, error) {
 	a, err := c.settle(ctx, &request{verb: verbCancel, subject: id.Name, id: &id})
-	return a.outcome(), err
+	return a.outcome(&id), err
 }
 
 // Listing says which keys [Client.List] visits.

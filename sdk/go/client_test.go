@@ -35,14 +35,16 @@ func TestCalls(t *testing.T) {
 func testAnswers(t *testing.T, client *leaseflow.Client) {
 	counts(t, 1, client, "told")
 	aborted := as[*leaseflow.AbortedError](t, client.Run(ctx, "decline", object{"key": "told"}, nil))
-	equal(t, *aborted, leaseflow.AbortedError{Code: "declined", Message: "not today"})
+	equal(t, *aborted, leaseflow.AbortedError{Code: "declined", Message: "not today", ID: aborted.ID})
+	outcome, err := client.Outcome(ctx, leaseflow.ID{Name: aborted.ID})
+	equal(t, []any{outcome, err}, []any{&leaseflow.Outcome{Aborted: aborted}, nil})
 	equal(t, refusal(t, client.Run(ctx, "absent", nil, nil)), "unknown_workflow")
 	equal(t, refusal(t, client.Run(ctx, "put", math.NaN(), nil)), "bad_request")
 	equal(t, refusal(t, client.Run(ctx, "put", strings.Repeat("x", 3<<20), nil)), "too_large")
 
 	cancelled, cancel := context.WithCancel(ctx)
 	cancel()
-	err := client.Run(cancelled, "increment", object{"keys": []string{"told"}}, nil)
+	err = client.Run(cancelled, "increment", object{"keys": []string{"told"}}, nil)
 	equal(t, []any{refusal(t, err), errors.Is(err, context.Canceled)}, []any{"interrupted", true})
 
 	err = client.Run(ctx, "increment", object{"keys": []string{"told"}}, new(string))

@@ -7,6 +7,8 @@ type AbortedError struct {
 	// Code is the workflow's own, or "exception", "limit_exceeded" or "cancelled".
 	Code    string
 	Message string
+	// ID is the id's name, by which "leaseflow dead-letters --id" finds a failure.
+	ID string
 }
 
 func (e *AbortedError) Error() string {

@@ -61,12 +61,12 @@ type answer struct {
 	advice                *advice
 }
 
-func (a *answer) outcome() *Outcome {
+func (a *answer) outcome(id *ID) *Outcome {
 	switch {
 	case a != nil && a.Status == "committed":
 		return &Outcome{Result: a.Result}
 	case a != nil && a.Status == "aborted":
-		return &Outcome{Aborted: &AbortedError{Code: a.Code, Message: a.Message}}
+		return &Outcome{Aborted: &AbortedError{Code: a.Code, Message: a.Message, ID: id.Name}}
 	}
 	return nil
 }
@@ -113,7 +113,7 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 		}
 		// This refusal speaks for every copy, since the id belongs to another request.
 		if a.Code == "id_reused" {
-			return answer{}, &RefusedError{Code: a.Code, Message: a.Message, Original: a.Original.outcome()}
+			return answer{}, &RefusedError{Code: a.Code, Message: a.Message, Original: a.Original.outcome(r.id)}
 		}
 		isInDoubt = isInDoubt || a.Status == "unknown"
 		if a.Status == "refused" && !isPassing(a.Code) {

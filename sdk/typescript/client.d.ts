@@ -131,7 +131,10 @@ export abstract class LeaseflowError extends Error {
 }
 
 /** The workflow ran, and ended with no effects. This is final for its id. */
-export class AbortedError extends LeaseflowError {}
+export class AbortedError extends LeaseflowError {
+  /** The run's id, which finds its stack and arguments if it failed: `leaseflow dead-letters --id`. */
+  readonly id: string;
+}
 
 /** This call had no effects, and never will. */
 export class RefusedError extends LeaseflowError {

@@ -16,7 +16,7 @@ export class Testbed<Module = AnyWorkflows> {
   /** Writes up to 1,024 keys. */
   put(values: Record<string, unknown>): Promise<void>;
 
-  /** As a client's. */
+  /** As a client's. A run with no id of its own gets `testbed-1`, then `testbed-2`, and so on. */
   run<Name extends NameIn<Module>>(
     name: Name,
     args: ArgumentsOf<Module[Name]>,

@@ -49,7 +49,11 @@ class LeaseflowError(Exception):
 
 
 class AbortedError(LeaseflowError):
-    """The workflow ran, and ended with no effects. This is final for its id."""
+    """The workflow ran, and ended with no effects. This is final for its `id`."""
+
+    def __init__(self, code: str, message: str, id: str | None = None) -> None:
+        super().__init__(code, message)
+        self.id = id
 
 
 class RefusedError(LeaseflowError):

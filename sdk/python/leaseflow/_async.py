@@ -112,7 +112,7 @@ class AsyncClient:
         run = Operation("run", name, id, first_sent_ms, _to_json(args), traceparent)
         body = await self._settle(run, timeout_s)
         if body["status"] == "aborted":
-            raise AbortedError(body["code"], body["message"])
+            raise AbortedError(body["code"], body["message"], id)
         return body["result"]
 
     async def get(self, key: str, default: Any = None, *, timeout_s: float | None = None) -> Any:

@@ -71,6 +71,12 @@ def test_a_result_an_abort_and_a_refusal_are_told_apart(client):
     assert client.get("told") == 1
 
 
+def test_an_abort_has_the_id_that_the_client_made(client):
+    with pytest.raises(AbortedError) as aborted:
+        client.run("decline", {"key": "a"})
+    assert client.outcome(aborted.value.id) == Aborted("declined", "not today")
+
+
 def test_a_large_integer_is_refused_on_its_way_in_and_exact_on_its_way_out(client):
     with pytest.raises(RefusedError, match="9007199254740993"):
         client.run("put", {"key": "large", "value": 2**53 + 1})

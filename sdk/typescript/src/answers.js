@@ -31,11 +31,11 @@ function silence(status, url, reason) {
 
 /**
  * The result in an answer's body, if it committed.
- * @param {any} body
+ * @param {any} body @param {string} [id] the run's
  */
-function resultOf({ status, result, code, message, original }) {
+function resultOf({ status, result, code, message, original }, id) {
   if (status === "committed") return result;
-  if (status === "aborted") throw new AbortedError(code, message);
+  if (status === "aborted") throw new AbortedError(code, message, { id });
   throw new RefusedError(code, message, original && { original });
 }
 

@@ -52,7 +52,7 @@ class Client {
     }
     const traceparent = options.traceparent?.match(TRACEPARENT)?.[0];
     const run = { verb: "run", subject: name, args: toJson(args), id, firstSentMs, traceparent };
-    return resultOf(await this.#workers.settle(run, timeoutMs));
+    return resultOf(await this.#workers.settle(run, timeoutMs), id);
   }
 
   /** @param {string} key @param {CallOptions} options */

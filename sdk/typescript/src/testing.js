@@ -15,6 +15,7 @@ class Testbed {
   /** @type {string[]} */
   logs = [];
   #child;
+  #idsMade = 0;
   /** @type {{ resolve(body: any): void, reject(error: Error): void }[]} */
   #waiting = [];
   /** @type {Error | undefined} */
@@ -43,9 +44,9 @@ class Testbed {
   }
 
   /** @param {string} workflow @param {unknown} args @param {{ id?: string }} options */
-  async run(workflow, args, { id } = {}) {
+  async run(workflow, args, { id = `testbed-${++this.#idsMade}` } = {}) {
     const run = { workflow, arguments: toJson(args), id, now: Math.floor(this.now) };
-    return JSON.parse(resultOf(await this.#ask({ run })));
+    return JSON.parse(resultOf(await this.#ask({ run }), id));
   }
 
   /** @param {string} key */

@@ -57,6 +57,11 @@ test("a result, an abort and a refusal are told apart", async () => {
   assert.equal(await client.get("told"), 1);
 });
 
+test("an abort has the id that the client made", async () => {
+  const { id } = await client.run("decline", { key: "a" }).catch((error) => error);
+  assert.equal((await client.outcome(id))?.status, "aborted");
+});
+
 test("a large integer is refused on its way in, and exact on its way out", async () => {
   await assert.rejects(client.run("put", { key: "large", value: 2 ** 60 }), TypeError);
   for (const amount of [2 ** 53 - 1, 2]) await client.run("collect", { key: "large", amount });

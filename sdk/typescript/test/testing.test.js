@@ -15,11 +15,11 @@ async function transcript(leaseflow) {
     () => leaseflow.run("increment", { keys: ["a", "a"] }, { id: "first" }),
     () => leaseflow.run("increment", { keys: ["a", "a"] }, { id: "first" }),
     () => leaseflow.run("increment", { keys: ["b"] }, { id: "first" }),
-    () => leaseflow.run("decline", { key: "a" }),
+    () => leaseflow.run("decline", { key: "a" }, { id: "declined" }),
     () => leaseflow.run("absent", null),
     () => leaseflow.run("put", { key: "order", value: { z: 1, a: [0.1, 2 ** 53] } }),
     ...["throw", "spin", "sprawl", "bloat", "mangle"].map(
-      (how) => () => leaseflow.run("misbehave", how),
+      (how) => () => leaseflow.run("misbehave", how, { id: how }),
     ),
     ...["a", "order", "misbehaved", "k".repeat(513)].map((key) => () => leaseflow.get(key)),
   ];
@@ -52,6 +52,14 @@ test("the test sets the time, and nothing carries over but keys", async () => {
   assert.deepEqual([await bed.get("zero"), await other.get("zero")], [0, undefined]);
   bed.close();
   await assert.rejects(bed.get("zero"), /closed/);
+});
+
+test("every run has an id, as a client's does", async () => {
+  const bed = open();
+  for (const id of ["testbed-1", "testbed-2"]) {
+    await assert.rejects(bed.run("decline", { key: "a" }), { id });
+    await assert.rejects(bed.run("increment", { keys: [] }, { id }), { code: "id_reused" });
+  }
 });
 
 test("a module that does not load fails the first call, with its file and line", async () => {
