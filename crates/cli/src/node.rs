@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
+use leaseflow_cluster::Cores;
 use leaseflow_net::access::Hosts;
 use leaseflow_net::tls::Transport;
 
@@ -20,6 +21,9 @@ pub(crate) struct Args {
     /// Listen beyond loopback without --tls-dir. Whoever can reach it can then do anything.
     #[arg(long)]
     insecure: bool,
+    /// Run only on these cores, such as 0,1,2. Three that it has to itself suit a busy worker.
+    #[arg(long, value_name = "LIST", default_value = "", hide_default_value = true)]
+    pub(crate) cores: Cores,
     /// What to log, such as `debug` or `info,leaseflow_store=debug`.
     #[arg(long, value_name = "FILTER")]
     pub(crate) log: Option<String>,

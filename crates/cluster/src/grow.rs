@@ -77,6 +77,7 @@ impl Cluster {
                 "--listen" => Some(node.http_address.to_string()),
                 "--peer-listen" | "--peer-advertise" => Some(node.peer_address.to_string()),
                 "--stores" => Some(stores.join(",")),
+                "--cores" if node.role == Role::Worker => Some(String::new()),
                 "--index" => Some(index.to_string()),
                 "--dir" => path(&node.dir),
                 "--lock-file" => path(&node.lock),

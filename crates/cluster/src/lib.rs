@@ -26,6 +26,7 @@
 //! ```
 
 mod cluster;
+mod cores;
 mod grow;
 mod image;
 mod lock;
@@ -39,6 +40,7 @@ mod spec;
 mod usage;
 
 pub use cluster::{Cluster, Guard};
+pub use cores::Cores;
 pub use lock::ProcessLock;
 pub use node::{Node, Role, StoreKind};
 pub use ports::Ports;

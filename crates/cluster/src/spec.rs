@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 
 use crate::sizing::Machine;
-use crate::{Node, Role, StoreKind, postgres};
+use crate::{Cores, Node, Role, StoreKind, postgres};
 
 /// No cluster uses more ports than this.
 const PORTS_MAX: usize = 2000;
@@ -108,6 +108,14 @@ impl Spec {
     /// How many ports a cluster of this size listens on.
     pub fn port_count(workers: usize, stores: usize) -> usize {
         workers.saturating_add(stores).saturating_mul(2)
+    }
+
+    /// The cores for one of its workers, or with `None` for the store and for load on this machine.
+    pub fn cores(&self, worker: Option<usize>) -> Cores {
+        match self.store_kind {
+            StoreKind::BuiltIn => Cores::choose(worker, self.workers, self.base_port.into()),
+            StoreKind::Postgres => Cores::default(),
+        }
     }
 
     /// Every node, none of them started.
@@ -222,6 +230,10 @@ impl Spec {
         };
         flag("--threads", &share.threads);
         flag("--cache-mib", &share.cache_mib);
+        let cores = self.cores((*role == Role::Worker).then_some(index));
+        if cores != Cores::default() {
+            flag("--cores", &cores);
+        }
         flag("--lock-file", &node.lock.display());
         command
     }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use leaseflow_client::{Client, Credentials, Lease};
-use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec};
+use leaseflow_cluster::{Cluster, Cores, Guard, Node, Ports, Role, Spec};
 use tempfile::TempDir;
 use tokio::process::Command;
 
@@ -48,6 +48,8 @@ pub(crate) struct Testbed {
     pub(crate) credentials: Credentials,
     /// Where its data is saved once the accounts are open, unless it started from there.
     image: Option<PathBuf>,
+    /// Those that its workers were not given.
+    spare_cores: Cores,
     /// Before `folder`, so that the nodes are gone before their files are.
     own: Option<(Guard, Ports)>,
     folder: TempDir,
@@ -60,12 +62,14 @@ impl Testbed {
         image: Option<PathBuf>,
     ) -> Result<Self> {
         let folder = args.new_folder()?;
+        let mut spare_cores = Cores::default();
         let (worker_urls, store_urls, own) = match &args.url {
             Some(url) => {
                 (discover_workers(url, &args.credentials).await?, args.store_urls.clone(), None)
             }
             None => {
-                let (cluster, ports) = start(args, folder.path(), image.as_deref()).await?;
+                let (cluster, ports, spec) = start(args, folder.path(), image.as_deref()).await?;
+                spare_cores = spec.cores(None);
                 let stores = cluster.with_role(Role::Store).map(|node| node.url.clone()).collect();
                 (cluster.worker_urls(), stores, Some((cluster, ports)))
             }
@@ -77,7 +81,17 @@ impl Testbed {
             clients
                 .push(Client::connect_with([url], &credentials).await?.with_timeout(ADMIN_TIMEOUT));
         }
-        Ok(Self { clients, worker_urls, store_urls, part, credentials, image, own, folder })
+        Ok(Self {
+            clients,
+            worker_urls,
+            store_urls,
+            part,
+            credentials,
+            image,
+            spare_cores,
+            own,
+            folder,
+        })
     }
 
     pub(crate) fn workers(&self) -> usize {
@@ -150,7 +164,11 @@ impl Testbed {
     }
 }
 
-async fn start(args: &ClusterArgs, folder: &Path, image: Option<&Path>) -> Result<(Guard, Ports)> {
+async fn start(
+    args: &ClusterArgs,
+    folder: &Path,
+    image: Option<&Path>,
+) -> Result<(Guard, Ports, Spec)> {
     let spec = Spec::new(env::current_exe()?, folder, args.worker_count(), args.stores, 0);
     let spec @ Spec { workers, stores, .. } = spec.on_postgres(args.postgres);
     eprintln!("starting {workers} workers and {stores} store nodes in {}", folder.display());
@@ -172,7 +190,7 @@ async fn start(args: &ClusterArgs, folder: &Path, image: Option<&Path>) -> Resul
         }
         None => error,
     });
-    Ok((cluster?.down_on_drop(), ports))
+    Ok((cluster?.down_on_drop(), ports, spec))
 }
 
 /// In an order that is the same for everyone who asks.

@@ -107,8 +107,11 @@ impl Subject for Testbed {
         _senders: usize,
     ) -> impl Fn() -> Result<Clients> + Clone + Send + 'static {
         let (urls, protocol) = (self.worker_urls.clone(), args.protocol());
-        let credentials = self.credentials.clone();
-        move || Clients::new(&urls, &credentials, names, protocol)
+        let (credentials, spare_cores) = (self.credentials.clone(), self.spare_cores.clone());
+        move || {
+            spare_cores.enter();
+            Clients::new(&urls, &credentials, names, protocol)
+        }
     }
 
     async fn read_books(
