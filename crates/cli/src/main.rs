@@ -129,7 +129,7 @@ impl Command {
     fn runtime(&self) -> io::Result<Runtime> {
         let mut builder = runtime::Builder::new_multi_thread();
         match self {
-            // This is the engine's thread. The worker starts its others itself.
+            // This is the network's thread. The worker starts its others itself.
             Self::Worker(_) => builder = runtime::Builder::new_current_thread(),
             // These put load on a cluster, and may need every core for it.
             Self::Bench(_) | Self::Verify(_) => {}
@@ -163,14 +163,15 @@ fn print_completions(shell: clap_complete::Shell) -> io::Result<()> {
 /// A thread that has run a workflow blocks signals for good, and the engine's thread may run
 /// them. So it is not the main thread, which is left to take SIGTERM.
 fn run_on_its_thread(command: Command) -> Result<ExitCode> {
+    command.node().inspect(|node| node.cores.enter());
     if matches!(command, Command::Store(_) | Command::Worker(_)) {
         allocator::purge_in_background();
     }
     if !matches!(command, Command::Worker(_)) {
         return run(command);
     }
-    let engine = thread::Builder::new().name("engine".to_owned()).spawn(|| run(command))?;
-    engine.join().expect("a panic stops the process")
+    let network = thread::Builder::new().name("network".to_owned()).spawn(|| run(command))?;
+    network.join().expect("a panic stops the process")
 }
 
 fn run(command: Command) -> Result<ExitCode> {

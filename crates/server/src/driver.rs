@@ -7,21 +7,19 @@
 //! many requests in flight, turns are spaced out, as a network card coalesces interrupts. With
 //! few there is no pause, and nor is there once a turn's own work fills the interval.
 
+use std::future::poll_fn;
 use std::ops::ControlFlow;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::Poll;
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{io, mem, thread};
 
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use leaseflow_engine::{Action, Call, Engine, Ticket};
+use leaseflow_engine::{Action, Engine, Ticket};
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::advice::Advice;
-use leaseflow_protocol::membership::{DeploymentId, Profile};
+use leaseflow_protocol::membership::{DeploymentId, Profile, View};
 use leaseflow_protocol::request::{Answer, Code, Problem};
-use leaseflow_protocol::store::{PendingReply, Reply, Unavailable};
 use slab::Slab;
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
@@ -29,7 +27,7 @@ use tokio::task::yield_now;
 
 use crate::executors::Executors;
 use crate::inbox::{Input, Report, Standing};
-use crate::peers::Peers;
+use crate::network::Outgoing;
 use crate::responder::{ReplyTo, Responder};
 use crate::shell::Shell;
 use crate::tally::{Tally, WorkflowSlot};
@@ -38,7 +36,7 @@ const REPORTED_HOT_KEYS_MAX: usize = 20;
 const DURABLE_CLAIMS_WINDOW_FACTOR: usize = 4;
 /// From the start of one turn to the next, for each request in flight.
 const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
-const INTERVAL_MAX: Duration = Duration::from_micros(300);
+const INTERVAL_MAX: Duration = Duration::from_micros(200);
 /// The kernel may lengthen any sleep by this much.
 const TIMER_SLACK: Duration = Duration::from_micros(50);
 /// How often requests are checked for clients that have hung up.
@@ -53,9 +51,10 @@ pub(crate) struct Driver {
     /// For the answer that follows it.
     advice: Option<(Ticket, Advice)>,
     next_sweep_ms: u64,
-    calls: FuturesUnordered<StoreCall>,
+    network: mpsc::UnboundedSender<Outgoing>,
+    /// The last that the network was given.
+    view: Arc<View>,
     executors: Executors,
-    peers: Peers,
     tally: Tally,
     standing: Standing,
     serving: DeploymentId,
@@ -64,23 +63,13 @@ pub(crate) struct Driver {
     required: DeploymentId,
 }
 
-/// With the engine's reason for asking.
-type StoreReply = (Call, Result<Reply, Unavailable>);
-
-struct StoreCall(Option<Call>, PendingReply);
-
-impl Future for StoreCall {
-    type Output = StoreReply;
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let reply = ready!(self.1.poll_unpin(context));
-        Poll::Ready((self.0.take().expect("it is not polled once it is ready"), reply))
-    }
-}
-
 impl Driver {
     /// Fails if the executors' threads cannot be started.
-    pub(crate) fn new(shell: Arc<Shell>, profile: Profile) -> io::Result<Self> {
+    pub(crate) fn new(
+        shell: Arc<Shell>,
+        profile: Profile,
+        network: mpsc::UnboundedSender<Outgoing>,
+    ) -> io::Result<Self> {
         let mut config = leaseflow_engine::Config {
             executors: shell.config.executors,
             cache_bytes_max: shell.config.cache_bytes,
@@ -96,9 +85,9 @@ impl Driver {
             requests: Slab::new(),
             advice: None,
             next_sweep_ms: 0,
-            calls: FuturesUnordered::new(),
+            network,
+            view: Arc::default(),
             executors: Executors::start(&shell)?,
-            peers: Peers::new(shell.clone()),
             tally: Tally::default(),
             standing: Standing::default(),
             serving: DeploymentId::default(),
@@ -115,20 +104,21 @@ impl Driver {
     async fn drive(mut self, mut inbox: mpsc::UnboundedReceiver<Input>) {
         let offload = self.shell.offload.clone();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
-        let (mut inputs, mut replies) = (Vec::new(), Vec::new());
+        let mut inputs = Vec::new();
         loop {
+            // Replies that were read just now reach the inbox by way of the network's task.
+            requeue().await;
             tokio::select! {
                 biased;
                 _ = inbox.recv_many(&mut inputs, usize::MAX) => {}
-                Some(reply) = self.calls.next() => replies.push(reply),
                 () = &mut timer => {}
                 () = async {}, if self.has_inline_work() => {}
             }
             let began = Instant::now();
-            if offload.measure(|| self.take_turn(&mut inputs, &mut replies)).is_break() {
+            if offload.measure(|| self.take_turn(&mut inputs)).is_break() {
                 return;
             }
-            // The connections share this thread. They now write what it gave them, and read more.
+            // If the connections share this thread, they now write what it gave them, and read more.
             yield_now().await;
             if self.has_code()
                 && let Some(executed) = self.executors.run_inline()
@@ -155,16 +145,8 @@ impl Driver {
         }
     }
 
-    fn take_turn(
-        &mut self,
-        inputs: &mut Vec<Input>,
-        replies: &mut Vec<StoreReply>,
-    ) -> ControlFlow<()> {
+    fn take_turn(&mut self, inputs: &mut Vec<Input>) -> ControlFlow<()> {
         let now_ms = self.now_ms();
-        replies.extend(std::iter::from_fn(|| self.calls.next().now_or_never().flatten()));
-        for (call, reply) in replies.drain(..) {
-            self.engine.handle_store(now_ms, call, reply);
-        }
         self.update_standing();
         inputs.drain(..).try_for_each(|input| self.handle(now_ms, input))?;
         self.act(now_ms);
@@ -198,6 +180,12 @@ impl Driver {
             Input::Envelopes(envelopes, _permit) => {
                 envelopes.into_iter().for_each(|envelope| engine.handle_peer(now_ms, envelope));
             }
+            Input::Replies(replies) => {
+                for (call, reply) in replies {
+                    engine.handle_store(now_ms, call, reply);
+                }
+                self.update_standing();
+            }
             Input::PeerGone(tenure) => engine.handle_peer_gone(now_ms, tenure),
             Input::Executed(executor, executed) => {
                 self.executors.handle_finished(executor);
@@ -217,7 +205,7 @@ impl Driver {
 
     /// Polls the engine, and does what it says.
     fn act(&mut self, now_ms: u64) {
-        let (shell, view, now) = (&*self.shell, self.engine.view().clone(), Instant::now());
+        let (shell, now, mut outgoing) = (&*self.shell, Instant::now(), Outgoing::default());
         for action in self.engine.poll_actions(now_ms) {
             match action {
                 Action::Answer(ticket, answer) => {
@@ -231,12 +219,18 @@ impl Driver {
                     responder.send(answer, advice.map(|(_, advice)| advice), shell);
                 }
                 Action::Advise(ticket, advice) => self.advice = Some((ticket, advice)),
-                Action::Store(call, request) => {
-                    self.calls.push(StoreCall(Some(call), shell.store.call(request)));
-                }
-                Action::Send(envelope) => self.peers.send(envelope, &view),
+                Action::Store(call, request) => outgoing.calls.push((call, request)),
+                Action::Send(envelope) => outgoing.envelopes.push(envelope),
                 Action::Execute(part) => self.executors.push(part),
             }
+        }
+        if !Arc::ptr_eq(&self.view, self.engine.view()) {
+            self.view = self.engine.view().clone();
+            outgoing.view = Some(self.view.clone());
+        }
+        if !outgoing.is_empty() {
+            // This fails only once the worker has stopped.
+            drop(self.network.send(outgoing));
         }
         if self.has_code() {
             self.executors.dispatch();
@@ -300,7 +294,6 @@ impl Driver {
         }
         let ready = self.engine.is_ready() && self.has_code();
         if (view.revision, tenure, ready) != (old.view.revision, old.tenure, old.ready) {
-            self.peers.forget_retired(view);
             self.standing = Standing { view: view.clone(), tenure, ready };
             self.shell.standing.send_replace(self.standing.clone());
         }
@@ -313,4 +306,17 @@ impl Driver {
     fn has_code(&self) -> bool {
         self.serving >= self.required
     }
+}
+
+/// Goes behind the tasks that are ready. Unlike `yield_now`, it does not poll the sockets.
+async fn requeue() {
+    let mut has_waited = false;
+    poll_fn(|context| {
+        if mem::replace(&mut has_waited, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
 }

@@ -10,7 +10,7 @@ use std::time::Instant;
 use leaseflow_engine::{Executed, Part};
 
 use crate::inbox::Input;
-use crate::offload::TIME_SLICE;
+use crate::offload::{Stage, TIME_SLICE};
 use crate::shell::Shell;
 use crate::tasks::spawn_thread;
 
@@ -52,7 +52,7 @@ impl Executors {
 
     /// Sends to their threads all the parts that cannot run inline.
     pub(crate) fn dispatch(&mut self) {
-        let is_offloaded = self.shell.offload.is_on();
+        let is_offloaded = self.shell.offload.is_on(Stage::Engine);
         for (index, thread) in self.threads.iter_mut().enumerate() {
             if is_offloaded || thread.unfinished_parts > 0 {
                 for part in self.waiting.extract_if(.., |part| part.executor() == index) {

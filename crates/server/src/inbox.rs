@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use leaseflow_engine::{Envelope, Executed, Gauges, Stats, Submission};
+use leaseflow_engine::{Call, Envelope, Executed, Gauges, Stats, Submission};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::overview::{LatestAbort, WorkflowCounts};
+use leaseflow_protocol::store::{Reply, Unavailable};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::metrics::Latencies;
@@ -19,6 +20,8 @@ pub(crate) enum Input {
     /// The permit holds the connection back until these are handled.
     Envelopes(Vec<Envelope>, OwnedSemaphorePermit),
     PeerGone(Tenure),
+    /// From the store, each with the engine's reason for asking. It bounds its calls in flight.
+    Replies(Vec<(Call, Result<Reply, Unavailable>)>),
     /// From that executor's thread. The engine gives out only a few parts at a time.
     Executed(usize, Executed),
     Deployed(DeploymentId),

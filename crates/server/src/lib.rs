@@ -4,14 +4,15 @@
 //! bounded queue that is emptied in one go, so batches grow with the load.
 //!
 //! ```text
-//!  intake                   the engine's thread         executors
-//!  clients' connections ◀─▶ driver, with the engine ◀─▶ workflows' `run`
-//!  workflows' `keys`        peers' connections
-//!                           the store's connections
+//!  network                       engine               executors
+//!  the store's connections   ◀─▶ driver, with     ◀─▶ workflows' `run`
+//!  peers' connections            the engine
+//!  clients' connections
+//!  workflows' `keys`
 //! ```
 //!
-//! Waking a thread costs more than a workflow does. So all that the engine talks to shares its
-//! thread, and so do intake and the executors, until there is enough work to `offload` them.
+//! Waking a thread costs more than a workflow does. So all of that shares the network's thread,
+//! until there is enough work to `offload` it.
 
 mod clock;
 mod config;
@@ -27,6 +28,7 @@ mod limits;
 mod listener;
 mod listing;
 mod metrics;
+mod network;
 mod offload;
 mod outbox;
 mod overview;

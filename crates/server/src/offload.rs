@@ -1,19 +1,20 @@
-//! Whether clients' connections and user code share the engine's thread, or have their own.
+//! Which of a worker's stages share the network's thread, and which have their own.
 //!
 //! Handing a request between threads costs more than running it: a wake-up each way, and cache
 //! misses on all that it touches. So a worker does everything *inline*, on one thread, for as
-//! long as one is enough. It *offloads* to its intake and executor threads:
+//! long as one is enough. It *offloads*, for at least a second:
 //!
-//! - while its work would fill most of one thread, and for a second afterwards;
-//! - after anything that ran inline has stalled the engine, for 200 times the stall.
+//! - the engine and the executors, while its work would fill most of one thread;
+//! - clients' connections too, while they alone would fill half of one;
+//! - all of them after user code has stalled the network's thread, for 200 times the stall.
 //!
 //! The runtime's CPU limit bounds one stall, far below a lease. So user code can delay a
-//! renewal only by that much, and hold the engine up for only 0.5% of the time.
+//! renewal only by that much, and hold the network up for only 0.5% of the time.
 //!
 //! Work is the CPU time of the engine, of user code and of clients' connections. The process's
 //! would not do: wake-ups and system calls expand to fill whatever threads it is using.
 //!
-//! Sockets stay registered with the engine's runtime either way. Only the tasks move.
+//! Sockets stay registered with the network's runtime either way. Only the tasks move.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -31,94 +32,113 @@ use crate::tasks::Tasks;
 
 /// Short, so that a spike is offloaded before it has built a long queue.
 const WINDOW: Duration = Duration::from_millis(20);
-const INLINE_CORES_MAX: f32 = 0.75;
+const INLINE_CORES_MAX: f32 = 0.65;
+const INTAKE_CORES_MAX: f32 = 0.5;
 const BUSY_HOLD: Duration = Duration::from_secs(1);
-/// Work that can be divided gives the engine its thread back after this long.
+/// Work that can be divided gives the network its thread back after this long.
 pub(crate) const TIME_SLICE: Duration = Duration::from_millis(1);
 const STALL_MIN: Duration = Duration::from_millis(3);
 const HOLD_PER_STALL: u32 = 200;
 
+/// What can leave the network's thread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stage {
+    /// The driver. Workflows then run on the executors' threads.
+    Engine,
+    /// Clients' connections, with workflows' `keys`.
+    Intake,
+}
+
 pub(crate) struct Offload {
-    engine: Handle,
-    intake: Handle,
+    network: Handle,
+    /// By stage: where it goes, and what `policy` last said.
+    own: [(Handle, AtomicBool); 2],
     tasks: Tasks,
-    /// What `policy` last said.
-    is_on: AtomicBool,
     policy: Mutex<Policy>,
 }
 
 impl Offload {
-    /// Must be called on the engine's runtime.
-    pub(crate) fn new(intake: Handle, tasks: Tasks) -> Self {
+    /// Must be called on the network's runtime.
+    pub(crate) fn new(engine: Handle, intake: Handle, tasks: Tasks) -> Self {
+        let own = [engine, intake].map(|runtime| (runtime, false.into()));
         let policy = Mutex::new(Policy::new(Instant::now()));
-        Self { engine: Handle::current(), intake, tasks, is_on: false.into(), policy }
+        Self { network: Handle::current(), own, tasks, policy }
     }
 
-    pub(crate) fn is_on(&self) -> bool {
-        self.is_on.load(Relaxed)
+    pub(crate) fn is_on(&self, stage: Stage) -> bool {
+        self.own[stage as usize].1.load(Relaxed)
     }
 
-    /// Does `work`, on any thread, and counts it.
+    /// Does `work` for the engine or an executor, on any thread, and counts it.
     pub(crate) fn measure<T>(&self, work: impl FnOnce() -> T) -> T {
-        self.account(work, false)
+        self.account(Stage::Engine, false, work)
     }
 
-    /// The same, for work that could have been offloaded and so must not stall the engine.
+    /// The same for workflows on the network's thread, which they must not stall.
     pub(crate) fn inline<T>(&self, work: impl FnOnce() -> T) -> T {
-        self.account(work, true)
+        self.account(Stage::Engine, true, work)
     }
 
-    fn account<T>(&self, work: impl FnOnce() -> T, is_inline: bool) -> T {
+    fn account<T>(&self, stage: Stage, may_stall: bool, work: impl FnOnce() -> T) -> T {
         // CPU time, since waiting for a core is nothing that more threads would prevent.
         let began = thread_cpu_time();
         let result = work();
         let (cpu_time, now) = (thread_cpu_time() - began, Instant::now());
         let mut policy = self.policy.lock();
-        policy.record(now, cpu_time, is_inline);
-        self.is_on.store(now < policy.until, Relaxed);
+        policy.record(now, stage, cpu_time, may_stall);
+        for ((_, is_on), until) in self.own.iter().zip(policy.until) {
+            is_on.store(now < until, Relaxed);
+        }
         result
     }
 
-    /// Runs a client's connection wherever it belongs. It moves when it is next woken.
-    pub(crate) fn spawn(self: &Arc<Self>, mut task: BoxFuture<'static, ()>) {
-        let (this, is_offloaded) = (self.clone(), self.is_on());
-        let _entered = if is_offloaded { self.intake.enter() } else { self.engine.enter() };
+    /// Runs a task wherever its stage belongs. It moves when it is next woken.
+    pub(crate) fn spawn(self: &Arc<Self>, stage: Stage, mut task: BoxFuture<'static, ()>) {
+        let (this, is_offloaded) = (self.clone(), self.is_on(stage));
+        let runtime = if is_offloaded { &self.own[stage as usize].0 } else { &self.network };
+        let _entered = runtime.enter();
         self.tasks.spawn(async move {
-            let must_move = poll_fn(|context| match (is_offloaded, this.is_on()) {
-                (true, true) => this.measure(|| task.as_mut().poll(context)).map(|()| false),
-                (false, false) => this.inline(|| task.as_mut().poll(context)).map(|()| false),
-                _ => Poll::Ready(true),
+            let must_move = poll_fn(|context| {
+                let mut poll = || task.as_mut().poll(context).map(|()| false);
+                match stage {
+                    _ if is_offloaded != this.is_on(stage) => Poll::Ready(true),
+                    Stage::Intake => this.account(stage, !is_offloaded, poll),
+                    // The driver measures its own turns.
+                    Stage::Engine => poll(),
+                }
             });
             if must_move.await {
-                this.spawn(task);
+                this.spawn(stage, task);
             }
         });
     }
 }
 
 struct Policy {
-    /// Work is offloaded before this moment.
-    until: Instant,
+    /// Each stage is offloaded before this moment.
+    until: [Instant; 2],
     window_began: Instant,
-    window_work: Duration,
+    window_work: [Duration; 2],
 }
 
 impl Policy {
     fn new(now: Instant) -> Self {
-        Self { until: now, window_began: now, window_work: Duration::ZERO }
+        Self { until: [now; 2], window_began: now, window_work: Default::default() }
     }
 
-    fn record(&mut self, now: Instant, work: Duration, is_inline: bool) {
-        if is_inline && work >= STALL_MIN {
-            self.until = self.until.max(now + work * HOLD_PER_STALL);
+    fn record(&mut self, now: Instant, stage: Stage, work: Duration, may_stall: bool) {
+        if may_stall && work >= STALL_MIN {
+            self.until = self.until.map(|until| until.max(now + work * HOLD_PER_STALL));
         }
-        self.window_work += work;
+        self.window_work[stage as usize] += work;
         let window = now.saturating_duration_since(self.window_began);
         if window >= WINDOW {
-            if self.window_work > window.mul_f32(INLINE_CORES_MAX) {
-                self.until = self.until.max(now + BUSY_HOLD);
+            let [engine, intake] = self.window_work.map(|work| work.div_duration_f32(window));
+            let are_busy = [engine + intake > INLINE_CORES_MAX, intake > INTAKE_CORES_MAX];
+            for (until, _) in self.until.iter_mut().zip(are_busy).filter(|(_, is_busy)| *is_busy) {
+                *until = (now + BUSY_HOLD).max(*until);
             }
-            (self.window_began, self.window_work) = (now, Duration::ZERO);
+            (self.window_began, self.window_work) = (now, Default::default());
         }
     }
 }
@@ -133,8 +153,9 @@ mod tests {
         let mut policy = Policy::new(now);
         let mut is_on_after = |time: Duration, cores: f32| {
             now += time;
-            policy.record(now, time.mul_f32(cores), false);
-            now < policy.until
+            policy.record(now, Stage::Engine, time.mul_f32(cores), false);
+            assert!(now >= policy.until[Stage::Intake as usize], "connections had nothing to do");
+            now < policy.until[Stage::Engine as usize]
         };
         assert!(!is_on_after(WINDOW, 0.5));
         assert!(!is_on_after(WINDOW / 2, 1.0), "half a window is too little to go on");
@@ -144,25 +165,29 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_task_that_stalls_the_engine_is_moved_off_its_thread() {
+    async fn a_task_that_stalls_the_network_is_moved_off_its_thread() {
         let intake = tokio::runtime::Runtime::new().unwrap();
-        let offload = Arc::new(Offload::new(intake.handle().clone(), Tasks::default()));
+        let offload =
+            Arc::new(Offload::new(Handle::current(), intake.handle().clone(), Tasks::default()));
         // Only the stall may decide, and not the load.
         offload.policy.lock().window_began += Duration::from_secs(3600);
         let (sender, threads) = tokio::sync::oneshot::channel();
-        offload.spawn(Box::pin(async move {
-            let thread_after = async |work: &(dyn Fn() + Sync)| {
-                work();
-                tokio::task::yield_now().await;
-                std::thread::current().id()
-            };
-            let spin = || {
-                let until = thread_cpu_time() + 30 * STALL_MIN;
-                while thread_cpu_time() < until {}
-            };
-            let after_waiting = thread_after(&|| std::thread::sleep(2 * STALL_MIN)).await;
-            sender.send((after_waiting, thread_after(&spin).await)).unwrap();
-        }));
+        offload.spawn(
+            Stage::Intake,
+            Box::pin(async move {
+                let thread_after = async |work: &(dyn Fn() + Sync)| {
+                    work();
+                    tokio::task::yield_now().await;
+                    std::thread::current().id()
+                };
+                let spin = || {
+                    let until = thread_cpu_time() + 30 * STALL_MIN;
+                    while thread_cpu_time() < until {}
+                };
+                let after_waiting = thread_after(&|| std::thread::sleep(2 * STALL_MIN)).await;
+                sender.send((after_waiting, thread_after(&spin).await)).unwrap();
+            }),
+        );
         let (after_waiting, after_spinning) = threads.await.unwrap();
         assert_eq!(after_waiting, std::thread::current().id());
         assert_ne!(after_spinning, std::thread::current().id());

@@ -9,8 +9,9 @@ use leaseflow_engine::{Counter, Queues, Redo};
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::store::{MetaRequest, Request, Store};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::runtime::{self, Runtime};
+use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{mpsc, watch};
+use tokio::task::coop::unconstrained;
 use tokio::time::{sleep, timeout};
 
 use crate::config::Config;
@@ -18,12 +19,12 @@ use crate::driver::Driver;
 use crate::inbox::{Input, Report};
 use crate::limits::{ConcurrencyLimits, MemoryBudget};
 use crate::metrics::Metrics;
-use crate::offload::Offload;
+use crate::offload::{Offload, Stage};
 use crate::outbox::Backlog;
 use crate::sandboxes::Sandboxes;
 use crate::shell::Shell;
 use crate::tasks::Tasks;
-use crate::{deployments, http, overview, peers, queues, records};
+use crate::{deployments, http, network, overview, peers, queues, records};
 
 const BACKLOG_CONNECTIONS_MAX: u32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -62,13 +63,25 @@ pub enum StartError {
 pub struct Worker {
     shell: Arc<Shell>,
     profile: Profile,
-    _intake: IntakeThreads,
+    _threads: [Threads; 2],
 }
 
 /// Can be dropped from a task, which a bare runtime cannot.
-struct IntakeThreads(Option<Runtime>);
+struct Threads(Option<Runtime>);
 
-impl Drop for IntakeThreads {
+impl Threads {
+    fn start(name: &str, count: usize) -> Result<Self, StartError> {
+        let mut builder = runtime::Builder::new_multi_thread();
+        builder.worker_threads(count).thread_name(name).enable_all();
+        Ok(Self(Some(builder.build().map_err(StartError::Thread)?)))
+    }
+
+    fn handle(&self) -> Handle {
+        self.0.as_ref().expect("it is there until it is dropped").handle().clone()
+    }
+}
+
+impl Drop for Threads {
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
@@ -78,22 +91,20 @@ impl Worker {
     /// Listens, and returns. The worker joins the cluster in the background,
     /// and answers `/healthz` and `/v1/status` even while the store is down.
     ///
-    /// The engine and its peers' connections run on the caller's runtime. That is
+    /// Its connections, and all else while it has little to do, run on the caller's runtime. That is
     /// fastest with a single thread, which `store`'s own tasks share.
     /// Workflows may run there too, and a thread that has run one takes no more signals.
     pub async fn start(config: Config, store: Arc<dyn Store>) -> Result<Self, StartError> {
         config.check().map_err(StartError::Config)?;
-        let mut builder = runtime::Builder::new_multi_thread();
-        builder.worker_threads(config.intake_threads).thread_name("intake").enable_all();
-        let intake = builder.build().map_err(StartError::Thread)?;
-        let (on_intake, _intake) = (intake.handle().clone(), IntakeThreads(Some(intake)));
+        let engine = Threads::start("engine", 1)?;
+        let intake = Threads::start("intake", config.intake_threads)?;
         let (http_listener, http_address) = listen(config.listen)?;
         let (peer_listener, peer_address) = listen(config.peer_listen)?;
         let profile = config.profile(http_address, peer_address);
         let (inputs, inbox) = mpsc::unbounded_channel();
         let tasks = Tasks::default();
         let shell = Arc::new(Shell {
-            offload: Arc::new(Offload::new(on_intake, tasks.clone())),
+            offload: Arc::new(Offload::new(engine.handle(), intake.handle(), tasks.clone())),
             sandboxes: Arc::new(Sandboxes::new(config.intake_threads + 1, config.executors)),
             queues: Queues::new(store.layout().clone()),
             queued: Default::default(),
@@ -112,8 +123,11 @@ impl Worker {
             deployment: watch::Sender::default(),
             inputs,
         });
-        let driver = Driver::new(shell.clone(), profile.clone()).map_err(StartError::Thread)?;
-        shell.tasks.spawn(driver.run(inbox));
+        let (network, outgoing) = mpsc::unbounded_channel();
+        let driver =
+            Driver::new(shell.clone(), profile.clone(), network).map_err(StartError::Thread)?;
+        shell.offload.spawn(Stage::Engine, Box::pin(driver.run(inbox)));
+        shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
         shell.tasks.spawn(deployments::follow(shell.clone()));
         shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
         shell.tasks.spawn(overview::keep_sampling(shell.clone()));
@@ -121,7 +135,7 @@ impl Worker {
         shell.tasks.spawn(async move { refusing.refusals.keep_releasing(&refusing.metrics).await });
         queues::start(&shell);
         shell.tasks.spawn(http::serve(shell.clone(), http_listener));
-        Ok(Self { shell, profile, _intake })
+        Ok(Self { shell, profile, _threads: [engine, intake] })
     }
 
     /// Where clients reach it.

@@ -23,6 +23,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::spelling;
 use crate::intake::Intake;
+use crate::offload::Stage;
 use crate::outbox::Outbox;
 use crate::responder::{ReplyTo, Responder};
 use crate::shell::Shell;
@@ -44,19 +45,22 @@ pub(super) async fn upgrade(
     // The connection keeps its permit from the listener.
     let permit = request.extensions().get::<Arc<OwnedSemaphorePermit>>().cloned();
     let upgraded = hyper::upgrade::on(request);
-    shell.offload.clone().spawn(Box::pin(async move {
-        let Ok(stream) = upgraded.await else { return };
-        let (source, sink) = tokio::io::split(TokioIo::new(stream));
-        let outbox = Arc::new(Outbox::sharing(shell.backlog.clone()));
-        let error = tokio::select! {
-            biased;
-            Err(error) = outbox.write_to(sink) => error.into(),
-            Err(error) = read(&shell, &caller, source, &outbox) => error,
-        };
-        tracing::debug!("a batched connection ended: {error}");
-        outbox.close();
-        drop(permit);
-    }));
+    shell.offload.clone().spawn(
+        Stage::Intake,
+        Box::pin(async move {
+            let Ok(stream) = upgraded.await else { return };
+            let (source, sink) = tokio::io::split(TokioIo::new(stream));
+            let outbox = Arc::new(Outbox::sharing(shell.backlog.clone()));
+            let error = tokio::select! {
+                biased;
+                Err(error) = outbox.write_to(sink) => error.into(),
+                Err(error) = read(&shell, &caller, source, &outbox) => error,
+            };
+            tracing::debug!("a batched connection ended: {error}");
+            outbox.close();
+            drop(permit);
+        }),
+    );
     (StatusCode::SWITCHING_PROTOCOLS, headers).into_response()
 }
 

@@ -33,6 +33,7 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit};
 use self::hangup::Socket;
 use crate::config::Config;
 use crate::listener::Listener;
+use crate::offload::Stage;
 use crate::overview::Survey;
 use crate::shell::Shell;
 
@@ -49,11 +50,15 @@ pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
     loop {
         let (stream, permit) = listener.accept().await;
         let (shell, router) = (shell.clone(), router.clone());
-        shell.offload.clone().spawn(Box::pin(async move {
-            if let Err(error) = converse(&shell.config, router, stream, Arc::new(permit)).await {
-                tracing::debug!("an HTTP connection ended: {error}");
-            }
-        }));
+        shell.offload.clone().spawn(
+            Stage::Intake,
+            Box::pin(async move {
+                if let Err(error) = converse(&shell.config, router, stream, Arc::new(permit)).await
+                {
+                    tracing::debug!("an HTTP connection ended: {error}");
+                }
+            }),
+        );
     }
 }
 

@@ -18,6 +18,7 @@ use prometheus_client::registry::Registry;
 
 use crate::inbox::Report;
 use crate::metrics::{Latencies, Metrics};
+use crate::offload::Stage;
 use crate::shell::Shell;
 
 /// Each is a series in Prometheus, and they come and go.
@@ -52,7 +53,11 @@ fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauge
     let live_workers = shell.standing.borrow().view.live().count();
     for (name, help, value) in [
         ("ready", "Whether it can serve", shell.reason_not_ready().is_none().into()),
-        ("offloaded", "Whether it has more work than one thread", shell.offload.is_on().into()),
+        (
+            "offloaded",
+            "Whether it has more work than one thread",
+            shell.offload.is_on(Stage::Engine).into(),
+        ),
         ("deployment", "The deployment that it serves", shell.deployment.borrow().id.0 as usize),
         ("live_workers", "Live tenures in its view", live_workers),
         ("admitted_bytes", "What admitted requests are charged", shell.memory.used_bytes()),

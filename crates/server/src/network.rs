@@ -1,0 +1,63 @@
+//! Making the engine's calls to the store, and sending its messages to other workers.
+//!
+//! This task stays on the thread that has the sockets, wherever the engine is. It encodes,
+//! compresses and decodes, which with the system calls is two fifths of what a commit would
+//! otherwise cost the engine's thread.
+//!
+//! - Calls are made in the order given, which is what lets appends be pipelined.
+//! - Each call's reply or failure goes back once, with all others that have come by then.
+
+use std::iter;
+use std::sync::Arc;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use leaseflow_engine::{Call, Envelope};
+use leaseflow_protocol::membership::View;
+use leaseflow_protocol::store::Request;
+use tokio::sync::mpsc;
+
+use crate::inbox::Input;
+use crate::peers::Peers;
+use crate::shell::Shell;
+
+/// What one poll of the engine gave out. The engine bounds its calls in flight, and so these.
+#[derive(Default)]
+pub(crate) struct Outgoing {
+    pub(crate) calls: Vec<(Call, Request)>,
+    pub(crate) envelopes: Vec<Envelope>,
+    /// If it has changed. It has every tenure that a message is sent to.
+    pub(crate) view: Option<Arc<View>>,
+}
+
+impl Outgoing {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.calls.is_empty() && self.envelopes.is_empty() && self.view.is_none()
+    }
+}
+
+/// Runs until the driver has stopped.
+pub(crate) async fn carry(shell: Arc<Shell>, mut outgoing: mpsc::UnboundedReceiver<Outgoing>) {
+    let (mut peers, mut view) = (Peers::new(shell.clone()), Arc::<View>::default());
+    let mut replies = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(first) = replies.next() => {
+                let others = iter::from_fn(|| replies.next().now_or_never().flatten());
+                shell.tell_engine(Input::Replies(iter::once(first).chain(others).collect()));
+            }
+            next = outgoing.recv() => {
+                let Some(Outgoing { calls, envelopes, view: changed }) = next else { return };
+                for (call, request) in calls {
+                    replies.push(shell.store.call(request).map(|reply| (call, reply)));
+                }
+                if let Some(changed) = changed {
+                    view = changed;
+                    peers.forget_retired(&view);
+                }
+                envelopes.into_iter().for_each(|envelope| peers.send(envelope, &view));
+            }
+        }
+    }
+}
