@@ -20,6 +20,7 @@ use crate::ids::Ticket;
 use crate::membership::{Membership, Renewing};
 use crate::message::Envelope;
 use crate::placement::HotKey;
+use crate::prefetch::prefetch;
 use crate::recovery::{Forgetting, Recoveries};
 use crate::stats::{Counter, Gauges, Stats};
 use crate::submission::Submission;
@@ -65,6 +66,15 @@ impl Engine {
         Some(current)
     }
 
+    /// These requests are about to be handled. Saying so makes that faster, and does nothing else.
+    pub fn prefetch<'a>(&self, submissions: impl Iterator<Item = &'a Submission> + Clone) {
+        submissions.clone().for_each(prefetch);
+        submissions.clone().for_each(Submission::prefetch);
+        if let Some(current) = &self.current {
+            current.prefetch(submissions.flat_map(|submission| &submission.keys));
+        }
+    }
+
     /// A client's request has arrived.
     pub fn handle_request(&mut self, now_ms: u64, ticket: Ticket, submission: Submission) {
         self.stats.count(Counter::Requests);
@@ -105,6 +115,7 @@ impl Engine {
     /// A part has run. Parts may come back in any order.
     pub fn handle_executed(&mut self, now_ms: u64, executed: Executed) {
         let Executed(part) = executed;
+        part.prefetch();
         if let Some(current) =
             self.current_at(now_ms).filter(|current| current.tenure() == part.tenure)
         {

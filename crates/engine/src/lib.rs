@@ -45,6 +45,7 @@ mod membership;
 mod message;
 mod peers;
 mod placement;
+mod prefetch;
 mod queues;
 mod recovery;
 mod scheduler;

@@ -9,14 +9,17 @@ use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Problem};
 use leaseflow_protocol::workflow::{Invocation, Runner};
 use leaseflow_protocol::{Fingerprint, Key, Value, check_json};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::decision::Decision;
 use crate::ids::Priority;
+use crate::prefetch::prefetch;
 use crate::queues::{self, Step};
 
 /// An id dated further ahead than this is surely a mistake, and would outstay the window.
 const FIRST_SENT_LEAD_MS_MAX: u64 = 24 * 3600 * 1000;
+/// Arguments with more members than this all have one shape.
+const MEMBERS_MAX: usize = 16;
 /// What the engine keeps for a job, and for each of its keys.
 const JOB_OVERHEAD_BYTES: usize = 512;
 const KEY_OVERHEAD_BYTES: usize = 192;
@@ -35,6 +38,8 @@ pub struct Submission {
     pub(crate) timeout_ms: u32,
     /// See [`workflow_hash`].
     pub(crate) workflow: u64,
+    /// See [`shape_hash`].
+    pub(crate) shape: u16,
     /// Roughly the memory that it takes as a job.
     pub(crate) bytes: u32,
 }
@@ -106,12 +111,33 @@ impl Submission {
             keys.iter().map(|key| key.encoded().len() + KEY_OVERHEAD_BYTES).sum();
         let bytes = (JOB_OVERHEAD_BYTES + size_bytes + key_bytes) as u32;
         let workflow = workflow_hash(&operation);
-        Ok(Self { operation, mode, fingerprint, keys, priority, timeout_ms, workflow, bytes })
+        let shape = shape_hash(workflow, &operation);
+        Ok(Self {
+            operation,
+            mode,
+            fingerprint,
+            keys,
+            priority,
+            timeout_ms,
+            workflow,
+            shape,
+            bytes,
+        })
     }
 
     /// What the client asked for.
     pub fn operation(&self) -> &Operation {
         &self.operation
+    }
+
+    /// Prefetches what it points to.
+    pub(crate) fn prefetch(&self) {
+        prefetch(&self.keys[..]);
+        if let Operation::Run { workflow, arguments, id } = &self.operation {
+            prefetch(workflow.as_str());
+            prefetch(&arguments[..]);
+            id.iter().for_each(|id| prefetch(id.name.as_str()));
+        }
     }
 
     /// For a cluster with an id window. Only a lookup may leave the time out.
@@ -146,6 +172,14 @@ pub(crate) fn workflow_hash(operation: &Operation) -> u64 {
         Operation::Import { .. } | Operation::Restore { .. } | Operation::RestoreQueues { .. } => 2,
         Operation::Queue(_) => 3,
     }
+}
+
+/// Tells a workflow's requests apart by about how many members their arguments have. An optional
+/// one may bring a key, and then the same place in `keys` is not the same kind of key.
+fn shape_hash(workflow: u64, operation: &Operation) -> u16 {
+    let Operation::Run { arguments, .. } = operation else { return workflow as u16 };
+    let members = arguments.windows(2).filter(|pair| pair == b"\":").take(MEMBERS_MAX).count();
+    xxh3_64_with_seed(&[members as u8], workflow) as u16
 }
 
 fn check_outcome(id: &str, stored: &[u8]) -> Result<(), Problem> {

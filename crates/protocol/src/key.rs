@@ -12,8 +12,8 @@ use crate::bytes::Bytes;
 /// Keys hash to this many slots for ever.
 pub const SLOT_COUNT: usize = 1024;
 
-/// What fits in four words.
-const IN_PLACE_BYTES_MAX: usize = 30;
+/// What fits in a cache line beside the hash. That is enough for a UUID with a prefix.
+const IN_PLACE_BYTES_MAX: usize = 54;
 /// A key up to this long is put together on the stack.
 const USUAL_BYTES_MAX: usize = 96;
 

@@ -171,6 +171,7 @@ impl Driver {
                 }
             }
             Input::Submissions(submissions) => {
+                engine.prefetch(submissions.iter().map(|(submission, _)| submission));
                 for (submission, responder) in submissions {
                     let slot = self.tally.slot_of(submission.operation());
                     let ticket = Ticket(self.requests.insert((responder, slot)) as u64);

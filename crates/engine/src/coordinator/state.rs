@@ -84,6 +84,10 @@ impl Coordinator {
         self.admission.renew(last)
     }
 
+    pub(crate) fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
+        self.leases.prefetch(keys);
+    }
+
     pub(crate) fn stats(&self) -> &Stats {
         &self.cx.stats
     }

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 
 use leaseflow_protocol::limits::{VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
-use leaseflow_protocol::request::{Code, Operation};
+use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure, Value};
 
@@ -17,6 +17,7 @@ use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
 use super::reconnaissance::{Chain, reconnoitre, sequence_among};
 use super::transaction::Transaction;
+use crate::prefetch::prefetch;
 
 /// An import has many more keys than a workflow, and may make no larger an entry with their
 /// before-images.
@@ -85,6 +86,25 @@ impl Part {
         self.executor
     }
 
+    /// Fetches it from whichever core had it last.
+    pub(crate) fn prefetch(&self) {
+        prefetch(&self.runs[..]);
+        prefetch(&self.cells[..]);
+        prefetch(&self.cell_indexes[..]);
+        self.runs.iter().for_each(|run| prefetch(&*run.submission));
+        self.cells.iter().filter_map(|cell| cell.value.as_deref()).for_each(prefetch);
+        for run in &self.runs {
+            run.submission.prefetch();
+            if let RunEnd::Answered(Answer::Decided {
+                outcome: Outcome::Committed { result },
+                ..
+            }) = &run.end
+            {
+                prefetch(&result[..]);
+            }
+        }
+    }
+
     /// Runs the workflows. This takes as long as they do.
     pub fn execute(self, runner: &mut dyn Runner) -> Executed {
         self.execute_while(runner, || true)
@@ -96,6 +116,7 @@ impl Part {
         runner: &mut dyn Runner,
         mut goes_on: impl FnMut() -> bool,
     ) -> Executed {
+        self.prefetch();
         let mut carry = self.carry.lock().expect("a panic stops the process");
         carry.pass_to(self.number, &mut self.cells);
         let (mut journaled_bytes, setting) = (0, (self.tenure, self.id_window));

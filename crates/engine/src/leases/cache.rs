@@ -3,18 +3,19 @@
 //! It finds entries, counts their bytes, and has the hand of the CLOCK algorithm. Deciding what
 //! may be evicted or forgotten is left to the caller.
 
-use std::ops::{Index, IndexMut};
+use std::ops;
 
-use hashbrown::HashTable;
 use leaseflow_protocol::store::Sequence;
 use leaseflow_protocol::{Key, Record, Tenure, Value};
 
 use super::entry::{Entry, Lease};
+use super::index::Index;
 use super::pages::Pages;
 use crate::ids::Slot;
+use crate::prefetch::prefetch;
 
 /// A key's entry, and its share of an index that has just grown and of the tables left behind.
-const ENTRY_BYTES: usize = size_of::<Entry>() + 20;
+const ENTRY_BYTES: usize = size_of::<Entry>() + 32;
 
 fn resident_bytes(entry: &Entry) -> usize {
     if entry.lease == Lease::None {
@@ -34,21 +35,17 @@ fn rounded_up(bytes: usize) -> usize {
     (bytes + step - 1) & !(step - 1)
 }
 
-/// The index is split so that growing it never stalls the engine for long.
-const INDEX_PARTS: usize = 256;
-
 pub(super) struct Cache {
     tenure: Tenure,
     entries: Pages<Entry>,
-    index: Vec<HashTable<Slot>>,
+    index: Index,
     resident_bytes: usize,
     hand: usize,
 }
 
 impl Cache {
     pub(super) fn new(tenure: Tenure) -> Self {
-        let index = vec![HashTable::new(); INDEX_PARTS];
-        Self { tenure, entries: Pages::new(), index, resident_bytes: 0, hand: 0 }
+        Self { tenure, entries: Pages::new(), index: Index::new(), resident_bytes: 0, hand: 0 }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -66,8 +63,24 @@ impl Cache {
     }
 
     pub(super) fn find(&self, key: &Key) -> Option<Slot> {
-        let table = &self.index[index_part(key)];
-        table.find(key.stable_hash(), |slot| self[*slot].key == *key).copied()
+        self.index.candidates(key.stable_hash()).find(|slot| self[*slot].key == *key)
+    }
+
+    /// Prefetches all that finding these keys will read.
+    pub(super) fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
+        keys.clone().for_each(|key| self.index.prefetch(key.stable_hash()));
+        let slots = keys.flat_map(|key| self.index.candidates(key.stable_hash()));
+        slots.filter_map(|slot| self.get(slot)).for_each(prefetch);
+    }
+
+    /// Prefetches all that removing these entries will touch.
+    pub(super) fn prefetch_removal(&self, slots: impl Iterator<Item = Slot> + Clone) {
+        let entries = slots.filter_map(|slot| self.get(slot));
+        entries.clone().for_each(prefetch);
+        for entry in entries {
+            self.index.prefetch(entry.key.stable_hash());
+            entry.record.value.as_deref().and_then(<[u8]>::first).into_iter().for_each(prefetch);
+        }
     }
 
     pub(super) fn find_or_insert(&mut self, key: &Key, now_ms: u64) -> Slot {
@@ -76,8 +89,7 @@ impl Cache {
         }
         let place = self.entries.insert(Entry::new(key.clone(), now_ms));
         let slot = Slot(u32::try_from(place).expect("memory runs out before slots do"));
-        let rehash = |slot: &Slot| self.entries[slot.0 as usize].key.stable_hash();
-        self.index[index_part(key)].insert_unique(key.stable_hash(), slot, rehash);
+        self.index.insert(key.stable_hash(), slot);
         slot
     }
 
@@ -86,9 +98,7 @@ impl Cache {
         assert_eq!(entry.lease, Lease::None, "a lease is given up before it is forgotten");
         assert!(entry.journaled_at <= written_back, "rule 8: its record is up to date");
         assert!(entry.is_idle(), "rule 9: no attempt or job refers to it");
-        let table = &mut self.index[index_part(&entry.key)];
-        let indexed = table.find_entry(entry.key.stable_hash(), |other| *other == slot);
-        indexed.expect("every entry is indexed").remove();
+        self.index.remove(entry.key.stable_hash(), slot);
     }
 
     /// Changes a record. The key is held afterwards if the record names us.
@@ -132,11 +142,7 @@ impl Cache {
     }
 }
 
-fn index_part(key: &Key) -> usize {
-    (key.stable_hash() >> 32) as usize % INDEX_PARTS
-}
-
-impl Index<Slot> for Cache {
+impl ops::Index<Slot> for Cache {
     type Output = Entry;
 
     fn index(&self, slot: Slot) -> &Entry {
@@ -144,7 +150,7 @@ impl Index<Slot> for Cache {
     }
 }
 
-impl IndexMut<Slot> for Cache {
+impl ops::IndexMut<Slot> for Cache {
     fn index_mut(&mut self, slot: Slot) -> &mut Entry {
         &mut self.entries[slot.0 as usize]
     }

@@ -133,7 +133,7 @@ impl Leases {
     pub(crate) fn record_uses(&mut self, cx: &mut Context, job: JobId, task: &Task) {
         let request = &self.jobs[job];
         for (need, role) in
-            request.needs.iter().zip(Role::all(task.submission.workflow, request.needs.len()))
+            request.needs.iter().zip(Role::all(task.submission.shape, request.needs.len()))
         {
             let entry = &mut self.cache[need.slot];
             if !entry.can_be_hot() {

@@ -6,15 +6,16 @@
 
 use leaseflow_protocol::Space;
 
-use super::entry::Lease;
+use super::entry::{Entry, Lease};
 use super::table::Leases;
 use crate::context::Context;
 use crate::ids::Slot;
 use crate::stats::Counter;
 
-/// How far the clock hand may move, and how many keys be forgotten, in one poll.
+const FORGOTTEN_PER_POLL_MAX: usize = 1024;
+/// How far the clock hand may move in one poll.
 const STEPS_PER_POLL_MAX: usize = 4096;
-/// How many keys may follow their hot key at each tick.
+/// How many keys a sweep may let go at each tick.
 const ORPHANS_PER_TICK_MAX: usize = 200;
 
 impl Leases {
@@ -44,7 +45,7 @@ impl Leases {
         }
     }
 
-    /// Lets go of the cold keys whose workflows have followed a hot key elsewhere.
+    /// Lets go of the cold keys that wander, or whose workflows have followed a hot key elsewhere.
     pub(super) fn evict_orphans(&mut self, cx: &mut Context) {
         let mut budget = ORPHANS_PER_TICK_MAX;
         for _ in 0..STEPS_PER_POLL_MAX {
@@ -52,8 +53,9 @@ impl Leases {
                 break;
             }
             if let Some(slot) = self.cache.advance_hand()
-                && cx.placement.retention.has_departed(self.cache[slot].used_with)
-                && !self.cache[slot].heat.is_hot(cx.now_ms)
+                && let Entry { key, role, used_with, heat, .. } = &self.cache[slot]
+                && !heat.is_hot(cx.now_ms)
+                && cx.placement.retention.sweeps(key, *role, *used_with, cx.now_ms)
             {
                 self.evict(cx, slot);
                 budget -= 1;
@@ -103,10 +105,11 @@ impl Leases {
 
     pub(crate) fn forget_departed(&mut self, cx: &Context) {
         let through = cx.commit.write_back.through();
-        for _ in 0..STEPS_PER_POLL_MAX {
-            let Some((_, slot)) = self.departed.pop_front_if(|(at, _)| *at <= through) else {
-                break;
-            };
+        let due =
+            self.departed.iter().take(FORGOTTEN_PER_POLL_MAX).take_while(|(at, _)| *at <= through);
+        self.cache.prefetch_removal(due.clone().map(|(_, slot)| *slot));
+        for _ in 0..due.count() {
+            let (_, slot) = self.departed.pop_front().expect("it was just counted");
             if self.cache.get(slot).is_some() {
                 self.forget_if_done(cx, slot);
             }

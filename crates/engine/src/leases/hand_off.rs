@@ -156,7 +156,7 @@ impl Leases {
         if disposition == Disposition::Move {
             cx.placement.retention.record_departure(&entry.key, self.cache.circumference());
         } else if Self::was_kept(cx, entry) && !request.terms.is_lender {
-            cx.placement.retention.record_loss(entry.role);
+            cx.placement.retention.record_loss(entry.role, self.cache.circumference());
         }
         self.pass(cx, slot, Some(request.from));
         let entry = &mut self.cache[slot];

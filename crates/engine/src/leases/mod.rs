@@ -36,6 +36,7 @@ mod entry;
 mod evict;
 mod gather;
 mod hand_off;
+mod index;
 mod outboxes;
 mod pages;
 mod read_lease;

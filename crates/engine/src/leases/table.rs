@@ -110,6 +110,10 @@ impl Leases {
         self.events.pop_front()
     }
 
+    pub(crate) fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
+        self.cache.prefetch_keys(keys);
+    }
+
     /// How many keys are in memory, and what the held and shared ones take.
     pub(crate) fn size(&self) -> (usize, usize) {
         (self.cache.len(), self.cache.resident_bytes())

@@ -17,6 +17,8 @@ const SAMPLED_ONE_IN: u64 = 64;
 const SAMPLES_PER_SECOND_MAX: f32 = 32.0;
 /// Keys are let go if more than this share of those kept are next used elsewhere.
 const LOST_SHARE_MAX: f32 = 1.0 / 16.0;
+/// And those that were kept already are let go too, if it rises past this.
+const SWEPT_SHARE_MIN: f32 = 2.0 * LOST_SHARE_MAX;
 /// That share is an average over about this many keys.
 const FATES_AVERAGED: f32 = 128.0;
 /// Roles beyond this many share their statistics.
@@ -27,9 +29,9 @@ const ROLES_MAX: usize = 4096;
 pub(crate) struct Role(u16);
 
 impl Role {
-    /// One for each of a workflow's keys, in order.
-    pub(crate) fn all(workflow_hash: u64, key_count: usize) -> impl Iterator<Item = Self> {
-        let first = workflow_hash as u32 as usize + key_count * (key_count + 1) / 2;
+    /// One for each of a request's keys, in order.
+    pub(crate) fn all(shape: u16, key_count: usize) -> impl Iterator<Item = Self> {
+        let first = usize::from(shape) + key_count * (key_count + 1) / 2;
         (first..).map(|place| Self((place % ROLES_MAX) as u16))
     }
 }
@@ -58,6 +60,10 @@ impl Experience {
             return true;
         }
         self.unwanted.add(1.0, now_ms);
+        self.samples(key, now_ms)
+    }
+
+    fn samples(&self, key: &Key, now_ms: u64) -> bool {
         let one_in = (self.unwanted.uses_per_second(now_ms) / SAMPLES_PER_SECOND_MAX) as u64;
         // A power of two, so that a smaller sample is a part of a larger one.
         (key.stable_hash() >> 24).is_multiple_of(one_in.max(SAMPLED_ONE_IN).next_power_of_two())
@@ -88,8 +94,17 @@ impl Retention {
         self.record_fate(role, 0.0);
     }
 
-    pub(crate) fn record_loss(&mut self, role: Role) {
+    /// Starts a sweep if the role has just shown itself, since each key kept so far may cost a handoff.
+    pub(crate) fn record_loss(&mut self, role: Role, circumference: usize) {
+        let was_swept = self.is_swept(role);
         self.record_fate(role, 1.0);
+        if self.is_swept(role) && !was_swept {
+            self.sweep_steps = circumference;
+        }
+    }
+
+    fn is_swept(&self, Role(role): Role) -> bool {
+        self.roles[usize::from(role)].lost_share > SWEPT_SHARE_MIN
     }
 
     fn record_fate(&mut self, Role(role): Role, lost: f32) {
@@ -128,7 +143,9 @@ impl Retention {
         true
     }
 
-    pub(crate) fn has_departed(&self, used_with: HotKeyTag) -> bool {
+    /// Whether a cold key that the sweep has come to will probably be used elsewhere next.
+    pub(crate) fn sweeps(&self, key: &Key, role: Role, used_with: HotKeyTag, now_ms: u64) -> bool {
         self.departed.contains(&used_with)
+            || self.is_swept(role) && !self.roles[usize::from(role.0)].samples(key, now_ms)
     }
 }

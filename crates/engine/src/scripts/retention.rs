@@ -62,3 +62,14 @@ fn keys_that_are_wanted_in_two_places_at_once_are_not_held_against_keeping() {
     world.wait(100);
     assert_eq!(world.holder("stayer"), Some(A));
 }
+
+#[test]
+fn keys_that_were_kept_before_their_role_was_known_to_wander_are_let_go() {
+    let mut world = World::new();
+    (0..3000).for_each(|number| drop(world.run(A, "add", &[&number.to_string()])));
+    world.wait(100);
+    (0..100).for_each(|number| drop(world.run(B, "add", &[&number.to_string()])));
+    world.wait(1000);
+    let kept = (100..3000).filter(|number| world.holder(&number.to_string()) == Some(A)).count();
+    assert!(kept < 100, "{kept} are still there to be handed off");
+}
