@@ -160,6 +160,21 @@ async fn a_timer_whose_workflow_is_removed_is_logged_and_runs_when_that_returns(
 }
 
 #[tokio::test]
+async fn scheduling_a_made_up_id_again_changes_nothing() {
+    let test = TestCluster::start().await;
+    let module = r#"import { workflow } from "leaseflow";
+        export const ring = workflow({ run: (tx, a) => tx.put("rung", a) });
+        export const set = workflow({ run(tx) {
+          const id = tx.schedule("ring", "first", { afterMs: 1000 });
+          tx.schedule("ring", "second", { afterMs: 0, id });
+        } });"#;
+    let worker = test.worker(0);
+    worker.command(&["deploy", &test.place.write("m.js", module), "--allow-removing"]).succeeds();
+    worker.run("set", json!(0)).await.result();
+    assert_eq!(eventually("the timer", async || worker.get("rung").await).await, json!("first"));
+}
+
+#[tokio::test]
 async fn a_dry_run_says_what_it_would_do_and_does_none_of_it() {
     let test = TestCluster::start().await;
     test.worker(1).put_and_hold("paid", json!(40)).await;

@@ -114,6 +114,10 @@ impl workflow::Transaction for Posting<'_, '_> {
         let Priority { unix_ms, seed } = self.submission.priority;
         let (at_ms, workflow) = (at_ms.max(unix_ms), workflow.to_owned());
         let made_up = || format!("{MADE_UP_ID_PREFIX}{at_ms}-{seed:016x}-{}", self.count);
+        if let Some(id) = id.filter(|id| is_made_up(id)) {
+            // Whoever has such an id was given it by a call that scheduled it.
+            return Ok(id.to_owned());
+        }
         let (has_marker, id) = (id.is_some(), id.map_or_else(made_up, str::to_owned));
         self.timers.push(Timer { id: id.clone(), has_marker, at_ms, workflow, arguments });
         Ok(id)
@@ -163,10 +167,19 @@ fn register(transaction: &mut Transaction<'_>, tenure: Tenure) -> Result<(), Sto
 
 /// Whether a timer with this id may be waiting.
 pub(crate) fn is_timer(transaction: &mut Transaction<'_>, id: &str) -> Result<bool, Stop> {
-    let is_made_up = id.strip_prefix(MADE_UP_ID_PREFIX).is_some_and(
-        |rest| matches!(rest.split('-').collect::<Vec<_>>()[..], [_, seed, _] if seed.len() == 16),
-    );
-    Ok(is_made_up || read::<u64>(transaction, &marker_key(id))?.is_some())
+    Ok(is_made_up(id) || read::<u64>(transaction, &marker_key(id))?.is_some())
+}
+
+/// Whether `id` has just the form of those that [`Posting`] makes up.
+fn is_made_up(id: &str) -> bool {
+    let is_number = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
+    let is_seed = |text: &str| {
+        text.len() == 16 && text.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'))
+    };
+    id.strip_prefix(MADE_UP_ID_PREFIX).is_some_and(|rest| {
+        matches!(rest.split('-').collect::<Vec<_>>()[..],
+            [at_ms, seed, count] if is_number(at_ms) && is_seed(seed) && is_number(count))
+    })
 }
 
 /// Whether a key from a backup is fit to [`restore`].
