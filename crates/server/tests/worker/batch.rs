@@ -107,9 +107,15 @@ async fn clients_that_retry_at_once_are_slowed_while_nothing_is_served() {
     let connection = Connection::open(node.worker.url()).await.unwrap();
     store.journals_stuck.store(true, SeqCst);
     let add = Operation::Run { workflow: "add".into(), arguments: r#"["x"]"#.into(), id: None };
-    let _flood: Vec<_> = (0..CALLS).map(|_| connection.call(add.clone(), PATIENCE)).collect();
-    let refused = async || node.metric(r#"leaseflow_answers_total{status="refused"}"#).await;
-    eventually(async || refused().await > 0.0).await;
+    // A worker may refuse some of a flood and then find room. It is full once it takes none.
+    let (mut floods, mut ran, mut ran_before) = (Vec::new(), 0.0, -1.0);
+    while ran > ran_before {
+        floods.extend((0..CALLS).map(|_| connection.call(add.clone(), PATIENCE)));
+        let finished = async || node.metric("leaseflow_finished_total").await;
+        let refused = async || node.metric("leaseflow_overloaded_total").await;
+        eventually(async || finished().await + refused().await >= floods.len() as f64).await;
+        (ran_before, ran) = (ran, finished().await);
+    }
 
     let until = Instant::now() + LENGTH;
     let retry = async |_| {
