@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use leaseflow_cluster::{Cluster, Node, Role, Spec};
+use leaseflow_cluster::{Cluster, Role, Spec};
 
 use crate::process::stop_requested;
 use crate::stores::{self, Access};
@@ -99,7 +99,9 @@ async fn up(args: UpArgs) -> Result<()> {
     }
     let dir = args.dir.display();
     eprintln!("The cluster is ready. Its logs are in {dir}/logs.");
-    let first @ Node { url, .. } = &cluster.nodes()[0];
+    // With more than one, a client carries on when a worker is down.
+    let urls = cluster.worker_urls();
+    let (first, url) = (&cluster.nodes()[0], urls[..urls.len().min(3)].join(","));
     if let Some(ca) = cluster.credentials().ca {
         eprintln!("Use it with: export LEASEFLOW_URL={url} LEASEFLOW_CA={} \\", ca.display());
         eprintln!("    LEASEFLOW_TOKEN=$(cat {})", cluster.token_file().display());
