@@ -1,15 +1,23 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 )
+
+// How far the nodes' clocks may be from ours. Only the id window and timers depend on it.
+const clockErrorMax = int64(250 * time.Millisecond)
 
 // Outcome is what the history proves of a job. If it read, it did so between Start and End.
 type Outcome struct {
 	*Job
 	Committed  bool
+	Failed     bool    // it threw, under an id
+	Body       string  // of its final answer, if one came
 	Saw        []Value // nil if it is not known to have run
 	Start, End int64
 }
@@ -29,7 +37,7 @@ func (c *Checker) report(anomaly, format string, args ...any) {
 }
 
 func (j *Job) String() string {
-	return fmt.Sprintf("job %d %v %+v", j.Number, j.Steps[:min(6, len(j.Steps))], j.Calls)
+	return fmt.Sprintf("job %d %v first sent %d %+v %+v", j.Number, j.Steps[:min(6, len(j.Steps))], j.FirstSent, j.Calls, j.TimerCancels)
 }
 
 func check(h *History) *Checker {
@@ -40,12 +48,22 @@ func check(h *History) *Checker {
 	c.checkOrder()
 	c.checkCounters()
 	c.checkBooks()
-	c.checkPosts()
+	c.checkEvents()
+	c.checkTimers()
+	c.checkDeadLetters()
+	c.checkDeploys()
+	for i := range h.Backups {
+		if h.Backups[i].Export != nil {
+			c.checkBackup(&h.Backups[i])
+		}
+	}
 	return c
 }
 
-func (c *Checker) exported(key string) (value Value) {
-	if text, ok := c.Export[key]; ok {
+func (c *Checker) exported(key string) Value { return valueIn(c.Export, key) }
+
+func valueIn(export map[string]string, key string) (value Value) {
+	if text, ok := export[key]; ok {
 		try(json.Unmarshal([]byte(text), &value))
 	}
 	return value
@@ -57,7 +75,8 @@ func (c *Checker) decide(job *Job) Outcome {
 	var first *Call
 	originals := 0
 	for i, call := range job.Calls {
-		if call.Kind == "run" || call.Kind == "get" {
+		mayRun := call.Kind == "run" || call.Kind == "dry-run" || call.Kind == "get"
+		if mayRun && (call.isFinal() || call.answer().Status != "refused") {
 			o.Start = min(o.Start, call.Start)
 		}
 		if !call.isFinal() {
@@ -76,31 +95,19 @@ func (c *Checker) decide(job *Job) Outcome {
 	if originals > 1 {
 		c.report("4: two originals", "%v", job)
 	}
-	wasRefused := false
-	for _, call := range job.Calls {
-		if call.isFinal() || call.Code == 0 {
-			continue
-		}
-		switch a := call.answer(); {
-		case a.Status == "unknown":
-		case call.Kind == "lookup" && call.Code == 404:
-			if call.Start > o.End {
-				c.report("4: forgotten outcome", "%v", job)
-			}
-		case call.Kind == "reuse" && a.Code == "id_reused":
-			if first == nil || string(a.Original) != first.Body {
-				c.report("4: changed outcome", "%v", job)
-			}
-		case a.Status == "refused" && call.Code == 503 && (job.ID == "" || call.Kind == "lookup"):
-			wasRefused = job.ID == ""
-		default:
-			c.report("5: wrongly refused", "%v", job)
-		}
-	}
+	hasExpired := c.checkRefusals(o, first)
 	if first != nil {
 		c.readAnswer(&o, *first)
-	} else if job.ID != "" {
+	} else if job.ID != "" && !hasExpired {
 		c.report("5: no final answer", "%v", job)
+	}
+	// No copy that could have run had been sent by the time of its outcome, if it has one.
+	wasRefused := o.Start >= o.End
+	if wasRefused && o.Saw != nil {
+		c.report("5: effects of an abort", "%v", job)
+	}
+	if job.IsBarred && (first != nil || c.Export[job.receipt().Key] != "") {
+		c.report("on tokens and the id window: barred job ran", "%v", job)
 	}
 
 	if last := job.Steps[len(job.Steps)-1]; last.Verb == "receipt" {
@@ -110,7 +117,7 @@ func (c *Checker) decide(job *Job) Outcome {
 		case receipt.By == 0:
 		case receipt.N != 1 || receipt.By != job.Number:
 			c.report("4: ran twice", "%v left %+v", job, receipt)
-		case wasRefused || first != nil && !o.Committed:
+		case wasRefused || job.IsDry || first != nil && !o.Committed:
 			c.report("5: effects of an abort", "%v left %+v", job, receipt)
 		case first == nil:
 			o.Committed, o.Saw = true, receipt.Saw
@@ -121,9 +128,57 @@ func (c *Checker) decide(job *Job) Outcome {
 	return o
 }
 
+// checkRefusals checks every answer that is not an outcome, and says whether the id has expired.
+func (c *Checker) checkRefusals(o Outcome, first *Call) (hasExpired bool) {
+	for _, call := range o.Calls {
+		if call.isFinal() || call.Code == 0 {
+			continue
+		}
+		switch a, wasDecided := call.answer(), call.Start > o.End; {
+		case a.Status == "unknown":
+		case call.Kind == "lookup" && call.Code == 404:
+			if wasDecided {
+				c.report("4: forgotten outcome", "%v", o.Job)
+			}
+		case call.isExpired():
+			if hasExpired = true; !c.mayExpire(o, call, wasDecided) {
+				c.report("4: expired too soon", "%v", o.Job)
+			}
+		case call.Kind == "reuse" && a.Code == "id_reused":
+			if first == nil || string(a.Original) != first.Body {
+				c.report("4: changed outcome", "%v", o.Job)
+			}
+		case a.Code == "invalid_arguments" && o.Picky:
+			if wasDecided {
+				c.report("4: checked again", "%v", o.Job)
+			}
+		case o.IsGuest && (call.Code == 401 || call.Code == 403):
+		case a.Status == "refused" && call.Code == 503 && (o.ID == "" || call.Kind == "lookup"):
+		default:
+			c.report("5: wrongly refused", "%v", o.Job)
+		}
+	}
+	return hasExpired
+}
+
+// mayExpire says whether a window has passed since the id was first sent, and since it was decided.
+func (c *Checker) mayExpire(o Outcome, call Call, wasDecided bool) bool {
+	since := o.FirstSent
+	if wasDecided {
+		since = slices.MinFunc(o.Calls, func(a, b Call) int { return cmp.Compare(a.Start, b.Start) }).Start
+	}
+	return call.isExpired() && c.Window != 0 && call.End > since+int64(c.Window)-clockErrorMax
+}
+
 func (c *Checker) readAnswer(o *Outcome, call Call) {
 	a := call.answer()
+	o.Body = call.Body
 	switch {
+	case o.IsDry && a.Would == "commit":
+		o.Saw = a.Result
+	case o.Fragile && a.Code == "exception" && strings.Contains(a.Message, "fragile"):
+		o.Failed = o.ID != ""
+		return
 	case call.Kind == "get":
 		o.Saw = []Value{a.Value}
 	case a.Status == "committed":
@@ -154,37 +209,17 @@ func (c *Checker) checkBooks() {
 	}
 }
 
-// checkPosts checks that the events and timers are just those of committed jobs.
-func (c *Checker) checkPosts() {
-	ids, acked, handled := map[int]string{}, map[int]int64{}, map[int]bool{}
-	for _, d := range c.Deliveries {
-		if d.Job < 1 || d.Job > len(c.Jobs) || !c.outcomes[d.Job].Posts || !c.outcomes[d.Job].Committed {
-			c.report("5: event of no commit", "%+v", d)
-		} else if id, ok := ids[d.Job]; ok && id != d.ID {
-			c.report("4: event with two ids", "%+v and %s", d, id)
-		}
-		ids[d.Job], handled[d.Job] = d.ID, handled[d.Job] || !d.Dropped
-		if d.Acked != 0 && (acked[d.Job] == 0 || d.Acked < acked[d.Job]) {
-			acked[d.Job] = d.Acked
-		}
-	}
-	for _, d := range c.Deliveries {
-		if at := acked[d.Job]; at != 0 && d.Asked > at {
-			c.report("1: event after its acknowledgement", "%+v, acknowledged at %d", d, at)
-		}
-	}
+// checkDeploys checks that what is sent after a deploy has returned is decided by its code. Where numbers
+// are missing, a try that timed out has come late, and nobody knows which code it brought, or when.
+func (c *Checker) checkDeploys() {
 	for _, o := range c.outcomes[1:] {
-		var due int64
-		if o.Posts && o.Committed {
-			due = 1
-			if !handled[o.Number] {
-				c.report("1: lost event", "%v", o.Job)
-			}
+		ranOnGood := (o.Picky || o.Fragile) && o.Committed
+		next, _ := slices.BinarySearchFunc(c.Deploys, o.Start, func(d Deploy, at int64) int { return cmp.Compare(d.End, at) })
+		if !ranOnGood && !o.Failed || next == 0 || next == len(c.Deploys) {
+			continue
 		}
-		if o.Posts {
-			if rung := c.exported(fmt.Sprint("rung/", o.Number)).N; rung != due {
-				c.report("4: timer lost, early or repeated", "%v rang %d", o.Job, rung)
-			}
+		if deploy := c.Deploys[next-1]; c.Deploys[next].Number == deploy.Number+1 && o.End < c.Deploys[next].Start && deploy.IsBad == ranOnGood {
+			c.report("on deploys: old code ran", "%v after %+v", o.Job, deploy)
 		}
 	}
 }

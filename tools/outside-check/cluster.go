@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,34 +26,41 @@ type Node struct {
 
 // Cluster is a set of real processes on loopback. Only one goroutine uses it.
 type Cluster struct {
-	binary, dir     string
-	isPostgres      bool
+	*Target
+	dir             string
 	workers, stores []*Node
 	problems        []string
 }
 
-func (c *Cluster) leaseflow(args ...string) ([]byte, error) {
-	var stderr bytes.Buffer
-	command := exec.Command(c.binary, args...)
-	command.Stderr = &stderr
-	out, err := command.Output()
-	if err != nil {
-		err = fmt.Errorf("leaseflow %v: %w: %s", args, err, &stderr)
+func startCluster(dir string, port, workers, stores int, isSecured bool) *Cluster {
+	flags := []string{"cluster", "up", "--dir", dir, "--base-port", fmt.Sprint(port), "--workers", fmt.Sprint(workers),
+		"--worker-flag=--threads=2", "--worker-flag=--cache-mib=" + *cacheMiB}
+	if *postgres {
+		flags = append(flags, "--postgres", "1")
+	} else {
+		flags = append(flags, "--stores", fmt.Sprint(stores), "--store-flag=--threads=2", "--store-flag=--cache-mib="+*cacheMiB)
 	}
-	return out, err
-}
-
-func (c *Cluster) up(flags ...string) {
-	must(c.leaseflow(append([]string{"cluster", "up", "--dir", c.dir}, flags...)...))
+	if isSecured {
+		flags = append(flags, "--tls")
+	}
+	must(leaseflow(nil, flags...))
+	c := &Cluster{dir: dir}
+	var urls []string
 	var file struct{ Nodes []*Node }
 	try(json.Unmarshal(must(os.ReadFile(filepath.Join(c.dir, "cluster.json"))), &file))
 	for _, node := range file.Nodes {
 		if node.Role == "worker" {
-			c.workers = append(c.workers, node)
+			c.workers, urls = append(c.workers, node), append(urls, node.URL)
 		} else {
 			c.stores = append(c.stores, node)
 		}
 	}
+	c.Target = newTarget(urls, "", "")
+	if isSecured {
+		token := bytes.TrimSpace(must(os.ReadFile(filepath.Join(dir, "admin.token"))))
+		c.Target = newTarget(urls, filepath.Join(dir, "certs", "ca.pem"), string(token))
+	}
+	return c
 }
 
 func (c *Cluster) nodes() []*Node { return slices.Concat(c.stores, c.workers) }
@@ -82,7 +87,7 @@ func (c *Cluster) signal(signal syscall.Signal, nodes ...*Node) {
 		if !node.isRunning() {
 			c.problems = append(c.problems, node.Name+" ended by itself")
 			node.isDown = true
-		} else if c.isPostgres && node.Role == "store" && signal == syscall.SIGKILL {
+		} else if *postgres && node.Role == "store" && signal == syscall.SIGKILL {
 			syscall.Kill(node.Pid, syscall.SIGQUIT) // its crash, which takes its children too
 		} else {
 			syscall.Kill(node.Pid, signal)
@@ -110,7 +115,7 @@ func (c *Cluster) start() {
 		log := must(os.OpenFile(node.Log, os.O_APPEND|os.O_WRONLY, 0))
 		command := exec.Command(node.Command[0], node.Command[1:]...)
 		command.Stdout, command.Stderr = log, log
-		if c.isPostgres && node.Role == "store" && os.Getuid() == 0 {
+		if *postgres && node.Role == "store" && os.Getuid() == 0 {
 			owner := must(os.Stat(node.Dir)).Sys().(*syscall.Stat_t)
 			command.Dir = node.Dir
 			command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: owner.Uid, Gid: owner.Gid}}
@@ -122,25 +127,15 @@ func (c *Cluster) start() {
 	}
 }
 
-func (n *Node) fetch(path string) (string, bool) {
-	response, err := (&http.Client{Timeout: 300 * time.Millisecond}).Get(n.URL + path)
-	if err != nil {
-		return "", false
-	}
-	defer response.Body.Close()
-	body, _ := io.ReadAll(response.Body)
-	return string(body), response.StatusCode == 200
-}
-
 // heal starts what is down, and waits until every node is ready and, under load, commits flow.
 func (c *Cluster) heal(commits *atomic.Int64) bool {
 	c.signal(0, c.nodes()...)
 	c.start()
 	for _, node := range c.nodes() {
-		if c.isPostgres && node.Role == "store" {
+		if *postgres && node.Role == "store" {
 			continue
 		}
-		if !await(time.Minute, func() bool { _, ok := node.fetch("/readyz"); return ok }) {
+		if !await(time.Minute, func() bool { _, ok := c.fetch(node.URL + "/readyz"); return ok }) {
 			c.problems = append(c.problems, node.Name+" was not ready a minute after the fault")
 			return false
 		}
@@ -161,22 +156,8 @@ var leadsRecords = regexp.MustCompile(`leaseflow_store_leader\{group="records-\d
 func (c *Cluster) leader() (found *Node) {
 	await(10*time.Second, func() bool {
 		found = pick(c.stores...)
-		metrics, _ := found.fetch("/metrics")
-		return c.isPostgres || leadsRecords.MatchString(metrics)
+		metrics, _ := c.fetch(found.URL + "/metrics")
+		return *postgres || leadsRecords.MatchString(metrics)
 	})
 	return found
-}
-
-func (c *Cluster) export() map[string]string {
-	values := map[string]string{}
-	lines := json.NewDecoder(bytes.NewReader(must(c.leaseflow("export", "--url", c.workers[0].URL))))
-	for lines.More() {
-		var line struct {
-			Key   string
-			Value json.RawMessage
-		}
-		try(lines.Decode(&line))
-		values[line.Key] = string(line.Value)
-	}
-	return values
 }

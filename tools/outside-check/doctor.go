@@ -24,7 +24,7 @@ func (o Outcome) got(prefix string) bool {
 	return o.Saw != nil && o.Calls[0].Kind == "get" && strings.HasPrefix(o.Steps[0].Key, prefix)
 }
 
-func (o Outcome) receipt() string { return fmt.Sprint("receipt/", o.Number) }
+func (o Outcome) key(prefix string) string { return fmt.Sprint(prefix, o.Number) }
 
 func (o Outcome) answers(code int, body any) bool {
 	for i := range o.Calls {
@@ -57,7 +57,7 @@ func (h *History) delivers(d Delivery) bool { h.Deliveries = append(h.Deliveries
 
 var forgeries = []forgery{
 	{"a commit vanishes", "1: lost commit", func(h *History, o Outcome, _ []Outcome) bool {
-		return o.did("write", "new/") && o.End != never && h.ends(o.receipt(), "")
+		return o.did("write", "new/") && o.End != never && h.ends(o.key("receipt/"), "")
 	}},
 	{"a key ends on an old version", "1: lost write", func(h *History, o Outcome, _ []Outcome) bool {
 		return o.did("write", "new/") && o.Saw[0].By != 0 && h.ends(o.Steps[0].Key, string(must(json.Marshal(o.Saw[0]))))
@@ -88,7 +88,7 @@ var forgeries = []forgery{
 		return o.did("write", "new/") && o.Saw[0].By != 0 && o.End != never && o.sees(Value{})
 	}},
 	{"an id runs twice", "4: ran twice", func(h *History, o Outcome, _ []Outcome) bool {
-		return o.did("write", "new/") && h.ends(o.receipt(), fmt.Sprintf(`{"by":%d,"n":2}`, o.Number))
+		return o.did("write", "new/") && h.ends(o.key("receipt/"), fmt.Sprintf(`{"by":%d,"n":2}`, o.Number))
 	}},
 	{"a commit is later cancelled", "4: changed outcome", func(_ *History, o Outcome, _ []Outcome) bool {
 		return o.Committed && o.ID != "" && o.later(Call{Kind: "cancel", Code: 409, Body: `{"code":"cancelled"}`})
@@ -102,9 +102,6 @@ var forgeries = []forgery{
 	{"an id is refused", "5: wrongly refused", func(_ *History, o Outcome, _ []Outcome) bool {
 		return o.ID != "" && o.later(Call{Kind: "run", Code: 503, Body: `{"status":"refused"}`})
 	}},
-}
-
-var forgeriesOfPosts = []forgery{
 	{"an abort emits", "5: event of no commit", func(h *History, o Outcome, _ []Outcome) bool {
 		return o.Posts && !o.Committed && h.delivers(Delivery{ID: "forged", Job: o.Number})
 	}},
@@ -119,26 +116,146 @@ var forgeriesOfPosts = []forgery{
 	{"a timer rings twice", "4: timer lost, early or repeated", func(h *History, o Outcome, _ []Outcome) bool {
 		return o.Posts && o.Committed && h.ends(fmt.Sprint("rung/", o.Number), `{"n":2}`)
 	}},
+	{"an event changes its id", "4: event with two ids", func(h *History, _ Outcome, _ []Outcome) bool {
+		return h.delivers(Delivery{ID: "forged", Job: h.Deliveries[0].Job})
+	}},
+	{"an abort's timer rings", "4: timer lost, early or repeated", func(h *History, o Outcome, _ []Outcome) bool {
+		return o.Posts && !o.Committed && h.ends(o.key("rung/"), `{"n":1}`)
+	}},
+	{"a cancelled timer rings", "4: timer lost, early or repeated", func(h *History, o Outcome, _ []Outcome) bool {
+		return o.TimerCancels != nil && o.TimerCancels[0].Code == 409 && h.ends(o.key("rung/"), `{"n":1}`)
+	}},
+	{"a timer rings at once", "4: timer early by our clock", func(_ *History, o Outcome, _ []Outcome) bool {
+		if !o.Posts || !o.Committed || o.Number%3000 < 1000 {
+			return false
+		}
+		o.TimerCancels = []Call{{Code: 200, End: o.Start}}
+		return true
+	}},
+	{"a dry run writes", "5: effects of an abort", func(h *History, o Outcome, _ []Outcome) bool {
+		return o.IsDry && h.ends(o.key("receipt/"), fmt.Sprintf(`{"by":%d,"n":1}`, o.Number))
+	}},
+	{"a dry run emits", "5: event of no commit", func(h *History, o Outcome, _ []Outcome) bool {
+		return o.IsDry && o.Posts && h.delivers(Delivery{ID: "forged", Job: o.Number})
+	}},
+	{"a schema refuses a repeat", "4: checked again", func(_ *History, o Outcome, _ []Outcome) bool {
+		return o.Picky && o.Committed && o.ID != "" && o.later(invalid)
+	}},
+	{"refused arguments commit", "5: effects of an abort", func(_ *History, o Outcome, _ []Outcome) bool {
+		if !o.Picky || !o.Committed || o.ID == "" {
+			return false
+		}
+		o.Calls = []Call{invalid}
+		return o.later(Call{Kind: "cancel", Code: 200, Body: o.Body})
+	}},
+	{"a deploy changes nothing", "on deploys: old code ran", func(h *History, _ Outcome, _ []Outcome) bool {
+		for i := range h.Deploys {
+			h.Deploys[i].IsBad = true
+		}
+		return true
+	}},
+	{"a failure is redone twice", "4: wrongly redone", func(h *History, o Outcome, _ []Outcome) bool {
+		return o.Failed && h.ends(o.key("redone/"), `{"n":2}`)
+	}},
+	{"a failure leaves no letter", "1: lost dead letter", func(h *History, o Outcome, _ []Outcome) bool {
+		h.DeadLetters = nil
+		return o.Failed && h.ends(o.key("redone/"), "")
+	}},
+	{"a commit leaves a letter", "5: wrong dead letter", func(h *History, o Outcome, _ []Outcome) bool {
+		return o.Committed && o.ID != "" && h.lists(o.ID)
+	}},
+	{"a failure leaves two letters", "5: wrong dead letter", func(h *History, o Outcome, _ []Outcome) bool {
+		return o.Failed && h.lists(o.ID, o.ID)
+	}},
+	{"a redone letter stays", "1: dead letter after its redo", func(h *History, o Outcome, _ []Outcome) bool {
+		h.Window = 0
+		return o.Failed && h.lists(o.ID)
+	}},
+	{"an id expires at once", "4: expired too soon", func(_ *History, o Outcome, _ []Outcome) bool {
+		return o.Committed && o.ID != "" && o.End-o.Start < 1e9 && o.later(Call{Kind: "run", Code: 410, Body: `{"status":"refused"}`})
+	}},
+	{"a revoked token or old id works", "on tokens and the id window: barred job ran", func(_ *History, o Outcome, _ []Outcome) bool {
+		o.IsBarred = o.Committed
+		return o.Committed
+	}},
+
+	{"a backup lacks a commit", "backup: lacks a commit", inBackup(func(b *Backup, o Outcome) bool {
+		return o.did("write", "new/") && o.End < b.Start && b.holds(o.key("receipt/"), "")
+	})},
+	{"a backup has an abort", "backup: has what was not committed", inBackup(func(b *Backup, o Outcome) bool {
+		return o.Aborts && b.holds(o.key("receipt/"), `{"n":1}`)
+	})},
+	{"a backup lacks a cause", "backup: lacks what a commit saw", inBackup(func(b *Backup, o Outcome) bool {
+		return o.did("write", "new/") && o.End < b.Start && o.Saw[0].By != 0 && b.holds(fmt.Sprint("receipt/", o.Saw[0].By), "")
+	})},
+	{"a backup has half a commit", "backup: wrong value", inBackup(func(b *Backup, o Outcome) bool {
+		return o.did("write", "new/") && o.End < b.Start && b.holds(o.Steps[0].Key, "")
+	})},
+	{"a backup has a deleted key", "backup: wrong value", inBackup(func(b *Backup, o Outcome) bool {
+		return o.did("delete", "") && o.End < b.Start && o.Saw[0].By != 0 && b.Export[o.Steps[0].Key] == "" &&
+			b.holds(o.Steps[0].Key, string(must(json.Marshal(o.Saw[0]))))
+	})},
+	{"a backup lacks an escrow", "backup: wrong count", inBackup(func(b *Backup, _ Outcome) bool {
+		return b.holds("counter/fees", "1")
+	})},
+	{"a backup lacks an id", "backup: wrong outcome", inBackup(func(b *Backup, o Outcome) bool {
+		b.Lookups[o.Number-1] = Call{Kind: "lookup", Code: 404}
+		return true
+	})},
+	{"a backup lacks an event", "backup: lost event", func(h *History, o Outcome, _ []Outcome) bool {
+		if !o.Posts || h.Backups[0].Export[o.key("receipt/")] == "" {
+			return false
+		}
+		h.Backups[0].Deliveries = nil
+		h.Deliveries = []Delivery{{Job: o.Number, Dropped: true}}
+		return true
+	}},
+	{"a backup has an old event", "backup: wrong event", inBackup(func(b *Backup, o Outcome) bool {
+		b.Deliveries = []Delivery{{ID: "forged", Job: o.Number}}
+		return o.Posts && o.Committed
+	})},
+	{"a backup lacks a timer", "backup: timer lost, early or repeated", inBackup(func(b *Backup, o Outcome) bool {
+		return o.Posts && o.Committed && o.TimerCancels == nil && b.holds(o.key("rung/"), "")
+	})},
+	{"a backup lacks a letter", "backup: lost dead letter", inBackup(func(b *Backup, o Outcome) bool {
+		b.DeadLetters, b.Start = nil, never
+		return o.Failed && b.holds(o.key("redone/"), "")
+	})},
 }
+
+var invalid = Call{Kind: "run", Code: 400, Body: `{"status":"refused","code":"invalid_arguments"}`}
+
+func inBackup(apply func(b *Backup, o Outcome) bool) func(*History, Outcome, []Outcome) bool {
+	return func(h *History, o Outcome, _ []Outcome) bool { return apply(&h.Backups[0], o) }
+}
+
+func (b *Backup) holds(key, value string) bool { return (&History{Export: b.Export}).ends(key, value) }
+
+func (h *History) lists(ids ...string) bool { h.DeadLetters = [][]string{ids}; return true }
 
 // doctor says whether every forgery is caught.
 func doctor(honest *Checker) bool {
-	caughtAll, all := true, forgeries
-	if len(honest.Deliveries) > 0 {
-		all = slices.Concat(all, forgeriesOfPosts)
-	}
-	for _, f := range all {
-		h := &History{slices.Clone(honest.Jobs), slices.Clone(honest.Deliveries), maps.Clone(honest.Export)}
-		for _, o := range honest.outcomes[len(h.Jobs)/2:] {
+	caughtAll := true
+	for _, f := range forgeries {
+		h, backup, outcomes := *honest.History, honest.Backups[0], honest.outcomes[1:]
+		h.Jobs, h.Deliveries, h.Deploys = slices.Clone(h.Jobs), slices.Clone(h.Deliveries), slices.Clone(h.Deploys)
+		h.Export, h.Backups = maps.Clone(h.Export), nil
+		if strings.HasPrefix(f.anomaly, "backup") {
+			backup.Export, backup.Lookups = maps.Clone(backup.Export), slices.Clone(backup.Lookups)
+			h.Backups = []Backup{backup}
+		} else {
+			outcomes = outcomes[len(outcomes)/4:] // by when counters have grown
+		}
+		for _, o := range outcomes {
 			job := *o.Job
 			job.Steps, job.Calls = slices.Clone(job.Steps), slices.Clone(job.Calls)
 			o.Job, h.Jobs[job.Number-1] = &job, &job
-			if f.apply(h, o, honest.outcomes) {
+			if f.apply(&h, o, honest.outcomes) {
 				break
 			}
 		}
-		caught := check(h).Counts[f.anomaly] > 0
-		fmt.Printf("%-30s %-36s caught: %v\n", f.name, f.anomaly, caught)
+		caught := check(&h).Counts[f.anomaly] > 0
+		fmt.Printf("%-32s %-44s caught: %v\n", f.name, f.anomaly, caught)
 		caughtAll = caughtAll && caught
 	}
 	return caughtAll

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -46,6 +47,12 @@ var faults = []Fault{
 	{"restart a worker", true, func(c *Cluster) { c.stop(planned, c.worker()) }},
 	{"kill a leader", true, func(c *Cluster) { c.stop(kill, c.leader()); aWhile() }},
 	{"kill a leader and a worker", true, func(c *Cluster) { c.stop(kill, c.leader(), c.worker()); aWhile() }},
+	{"kill the largest minority, and go on without it", false, func(c *Cluster) {
+		for range len(c.stores) / 2 {
+			c.stop(kill, c.leader())
+		}
+		beyondALease()
+	}},
 	{"kill everything", true, func(c *Cluster) { c.stop(kill, c.nodes()...) }},
 	{"kill the store, and no worker", true, func(c *Cluster) { c.stop(kill, c.stores...); aWhile() }},
 	{"kill a leader while a worker is paused", true, func(c *Cluster) {
@@ -109,7 +116,12 @@ var faults = []Fault{
 // split moves keys to new groups while a leader and a worker die. It can be done only once.
 var split = Fault{"add groups, and kill a leader and a worker", false, func(c *Cluster) {
 	spread := func() error {
-		_, err := c.leaseflow("stores", "spread", "--stores", c.stores[0].PeerAddress, "--record-groups", "9")
+		var settings []string
+		if *secured {
+			settings = []string{"LEASEFLOW_TLS_DIR=" + filepath.Join(c.dir, "certs", "nodes", c.stores[0].Name)}
+		}
+		groups := fmt.Sprint(2*len(c.stores) + 3)
+		_, err := leaseflow(settings, "stores", "spread", "--stores", c.stores[0].PeerAddress, "--record-groups", groups)
 		return err
 	}
 	var first sync.WaitGroup

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/gob"
 	"encoding/json"
+	"fmt"
 	"math"
 	"os"
 	"time"
@@ -15,6 +16,8 @@ var began = time.Now()
 const never = math.MaxInt64
 
 func now() int64 { return int64(time.Since(began)) }
+
+func unixMs(at int64) int64 { return began.UnixMilli() + at/1e6 }
 
 // Step is one access to a key. See workflows.js for the verbs.
 type Step struct {
@@ -36,18 +39,32 @@ type Value struct {
 
 // Job is one transaction, with every call that was made about it.
 type Job struct {
-	Number int    `json:"job"` // from 1
-	Steps  []Step `json:"steps"`
-	Aborts bool   `json:"aborts,omitempty"`
-	Posts  bool   `json:"posts,omitempty"` // emits an event and sets a timer
-	ID     string `json:"-"`
-	Calls  []Call `json:"-"`
+	Number  int    `json:"job"` // from 1
+	Steps   []Step `json:"steps"`
+	Aborts  bool   `json:"aborts,omitempty"`
+	Posts   bool   `json:"posts,omitempty"`   // emits an event and sets a timer
+	Picky   bool   `json:"picky,omitempty"`   // the bad deployment's schema refuses it
+	Fragile bool   `json:"fragile,omitempty"` // the bad deployment throws at it
+	Spins   int    `json:"spins,omitempty"`   // makes it slow
+
+	ID           string `json:"-"`
+	FirstSent    int64  `json:"-"`
+	IsDry        bool   `json:"-"`
+	IsGuest      bool   `json:"-"` // its token may be refused
+	IsBarred     bool   `json:"-"` // its token or its age must be
+	Calls        []Call `json:"-"`
+	TimerCancels []Call `json:"-"`
 }
 
-// Call is one HTTP request and its answer. Code is 0 if none came.
+func (j *Job) receipt() Step {
+	return Step{Key: fmt.Sprint("receipt/", j.Number), Verb: "receipt", Amount: 1}
+}
+
+// Call is one request and its answer. Code is the HTTP status, or 0 if no answer came.
 type Call struct {
-	Kind       string // run, get, cancel, lookup, or reuse (the id with other arguments)
+	Kind       string // run, dry-run, get, cancel, cancel-timer, lookup, or reuse (the id with other arguments)
 	Worker     int
+	Batched    bool
 	Start, End int64
 	Code       int
 	Replayed   bool
@@ -55,10 +72,10 @@ type Call struct {
 }
 
 type answer struct {
-	Status, Code, Message string
-	Result                []Value
-	Value                 Value
-	Original              json.RawMessage
+	Status, Would, Code, Message string
+	Result                       []Value
+	Value                        Value
+	Original                     json.RawMessage
 }
 
 func (c Call) answer() (a answer) {
@@ -70,6 +87,8 @@ func (c Call) isFinal() bool {
 	return c.Code == 200 || c.Code == 409 || c.Kind == "get" && c.Code == 404
 }
 
+func (c Call) isExpired() bool { return c.Code == 410 }
+
 // Delivery is one event as a consumer got it. Acked is 0 unless its acknowledgement was answered.
 type Delivery struct {
 	ID           string
@@ -78,11 +97,33 @@ type Delivery struct {
 	Dropped      bool // no acknowledgement was sent, so it must come again
 }
 
+// Deploy is a change of code, with all of its tries.
+type Deploy struct {
+	Number     int
+	IsBad      bool
+	Start, End int64
+}
+
+// Backup is one that succeeded. If it was restored, it has what the new cluster showed.
+type Backup struct {
+	File        string
+	Start, End  int64
+	Export      map[string]string
+	Lookups     []Call // of each job's id
+	Deliveries  []Delivery
+	DeadLetters []string
+}
+
 // History is all that the clients saw. Jobs[i] has number i+1.
 type History struct {
-	Jobs       []*Job
-	Deliveries []Delivery
-	Export     map[string]string // taken last, after a full restart
+	Window         time.Duration // of ids, or 0
+	Jobs           []*Job
+	Deliveries     []Delivery
+	Deploys        []Deploy
+	Backups        []Backup
+	DeadLetters    [][]string // the ids in each listing
+	ThreadSwitches int
+	Export         map[string]string // taken last
 }
 
 func (h *History) save(path string) {

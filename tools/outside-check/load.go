@@ -24,9 +24,10 @@ const (
 //	counter/  added to, taken from and counted
 //	receipt/  written once, by the job that it is named after
 type Load struct {
-	*Client
-	posts  bool
-	serial atomic.Int64
+	Client
+	jobs    sync.WaitGroup
+	running atomic.Int32
+	serial  atomic.Int64
 }
 
 func (l *Load) steps() (steps []Step, needsID bool) {
@@ -77,7 +78,7 @@ func (l *Load) steps() (steps []Step, needsID bool) {
 	return steps, needsID
 }
 
-func (l *Load) oneJob() {
+func (l *Load) oneJob(spins int) {
 	steps, needsID := l.steps()
 	readsOnly := !slices.ContainsFunc(steps, func(s Step) bool { return s.Verb != "read" && s.Verb != "count" })
 	if readsOnly {
@@ -85,17 +86,38 @@ func (l *Load) oneJob() {
 		if len(steps) == 1 && steps[0].Verb == "read" {
 			kind = "get"
 		}
-		l.call(l.record(&Job{Steps: steps}, false), kind, l.anyWorker())
+		l.call(l.record(&Job{Steps: steps, Spins: spins}, false), kind, l.anyWorker())
 		return
 	}
-	job := l.record(&Job{Aborts: oneIn(15), Posts: l.posts && oneIn(8)}, needsID || !oneIn(4))
-	job.Steps = append(steps, Step{Key: fmt.Sprint("receipt/", job.Number), Verb: "receipt", Amount: 1})
+	job := &Job{Aborts: oneIn(15), Posts: oneIn(8), Picky: oneIn(25), Fragile: oneIn(40), Spins: spins, IsDry: oneIn(30)}
+	job.Picky = job.Picky && !job.Fragile
+	l.record(job, !job.IsDry && (needsID || !oneIn(4)))
+	job.Steps = append(steps, job.receipt())
+	var last Call
+	switch {
+	case job.IsDry:
+		l.call(job, "dry-run", l.anyWorker())
+	case job.ID == "":
+		last = l.call(job, "run", l.anyWorker())
+	default:
+		last = l.runWithID(job)
+	}
+	if hasNamedTimer := job.Posts && job.Number%2 == 1; last.Code == 200 && hasNamedTimer && oneIn(2) {
+		// At once, or just as it is due.
+		time.Sleep(time.Duration(pick(0, job.Number%3000+rand.IntN(100)-50)) * time.Millisecond)
+		l.insist(job, "cancel-timer")
+	}
+}
+
+func (l *Load) runWithID(job *Job) Call {
+	if *window != 0 && oneIn(200) {
+		job.FirstSent, job.IsBarred = -int64(*window+time.Minute), true
+	} else if *window != 0 && oneIn(10) {
+		job.FirstSent -= int64(*window*3/4 + rand.N(*window/2)) // about to expire, or just expired
+	}
 	worker := l.anyWorker()
-	if job.ID == "" {
-		l.call(job, "run", worker)
-		return
-	}
 	var rival sync.WaitGroup
+	defer rival.Wait()
 	if oneIn(3) {
 		spawn(&rival, func() {
 			time.Sleep(time.Duration(rand.IntN(pick(1, 4000))) * time.Microsecond)
@@ -103,30 +125,38 @@ func (l *Load) oneJob() {
 			l.call(job, pick("run", "run", "cancel", "lookup"), other)
 		})
 	}
-	if l.call(job, "run", worker) || l.insist(job, pick("run", "run", "run", "cancel")) {
-		if oneIn(6) {
-			time.Sleep(time.Duration(rand.IntN(pick(1, 1500))) * time.Millisecond)
-			l.call(job, pick("run", "lookup", "cancel", "reuse"), l.anyWorker())
-		}
+	last := l.call(job, "run", worker)
+	if !last.isFinal() {
+		last = l.insist(job, pick("run", "run", "run", "cancel"))
 	}
-	rival.Wait()
+	if last.isFinal() && (oneIn(6) || job.Picky) {
+		time.Sleep(time.Duration(rand.IntN(pick(1, 1500))) * time.Millisecond)
+		l.call(job, pick("run", "run", "lookup", "cancel", "reuse"), l.anyWorker())
+	}
+	return last
 }
 
-// run starts jobs at a steady rate until told to stop, and waits for them.
-func (l *Load) run(rate int, stop *atomic.Bool) {
-	var jobs sync.WaitGroup
-	var running atomic.Int32
+// wave is a calm, and then a burst or some slow jobs. Either makes workers use more threads for a while.
+func (l *Load) wave() {
+	l.startJobs(*rate, 2*time.Second+rand.N(2*time.Second), 0)
+	if oneIn(2) {
+		l.startJobs(8**rate, 200*time.Millisecond, 0)
+	} else {
+		l.startJobs(*rate, 10*time.Millisecond, 200_000)
+	}
+}
+
+func (l *Load) startJobs(rate int, length time.Duration, spins int) {
 	ticker := time.NewTicker(2 * time.Millisecond)
 	defer ticker.Stop()
-	for due := 0; !stop.Load(); <-ticker.C {
+	for due, end := 0, time.Now().Add(length); time.Now().Before(end); <-ticker.C {
 		for due += rate; due >= 500; due -= 500 {
-			if running.Load() < maxJobsAtOnce {
-				running.Add(1)
-				spawn(&jobs, func() { l.oneJob(); running.Add(-1) })
+			if l.running.Load() < maxJobsAtOnce {
+				l.running.Add(1)
+				spawn(&l.jobs, func() { l.oneJob(spins); l.running.Add(-1) })
 			}
 		}
 	}
-	jobs.Wait()
 }
 
 func (l *Load) openAccounts() {

@@ -51,7 +51,7 @@ func (c *Checker) checkOrder() {
 		}
 	}
 	for key := range c.Export {
-		if keys[key] == nil && !strings.HasPrefix(key, "counter/") && !strings.HasPrefix(key, "rung/") {
+		if keys[key] == nil && !strings.HasPrefix(key, "counter/") && !isTally(key) {
 			c.report("2: impossible answer", "nobody wrote %s", key)
 		}
 	}

@@ -24,6 +24,20 @@ func spawn(group *sync.WaitGroup, work func()) {
 	go func() { defer group.Done(); work() }()
 }
 
+// repeat does each piece of work again and again, until it is told to stop. That waits for them.
+func repeat(works ...func()) (stop func()) {
+	var group sync.WaitGroup
+	var isStopped atomic.Bool
+	for _, work := range works {
+		spawn(&group, func() {
+			for !isStopped.Load() {
+				work()
+			}
+		})
+	}
+	return func() { isStopped.Store(true); group.Wait() }
+}
+
 func inParallel(count int, work func(i int)) {
 	var group sync.WaitGroup
 	var next atomic.Int64

@@ -1,9 +1,28 @@
 import { workflow, abort } from "leaseflow";
 
+// The check deploys this file again and again, with this line both ways. The bad deployment refuses
+// picky arguments, and throws at fragile ones.
+const isBad = false;
+
+const args = {
+  "~standard": {
+    version: 1,
+    vendor: "outside-check",
+    validate: (value) => (isBad && value?.picky ? { issues: [{ message: "picky" }] } : { value }),
+  },
+};
+
+function count(tx, key, job, by = 1) {
+  tx.put(key, { by: job, n: (tx.get(key)?.n ?? 0) + by });
+}
+
 // One general transaction. Every value names the job that wrote it, and the answer says what each step saw.
 export const job = workflow({
+  args,
   keys: (a) => a.steps.filter((step) => !step.hidden).map((step) => step.key),
   run(tx, a) {
+    if (tx.id?.startsWith("redo:") && !isBad) return count(tx, `redone/${a.job}`, a.job);
+    for (let i = 0; i < (a.spins ?? 0); i++);
     const saw = [];
     let isShort = false;
     for (const { key, verb, amount = 0 } of a.steps) {
@@ -24,20 +43,23 @@ export const job = workflow({
         saw.push(old ?? null);
       }
     }
-    if (a.posts) {
-      tx.emit("posts", a.job);
-      const timer = { job: a.job, dueMs: tx.now + (a.job % 3000) };
-      tx.schedule("ring", timer, { atMs: timer.dueMs, id: `timer-${a.job}` });
-    }
+    if (a.posts) post(tx, a.job);
+    if (isBad && a.fragile) throw new Error("fragile");
     if (isShort || a.aborts) abort("saw", JSON.stringify(saw));
     return saw;
   },
 });
 
+function post(tx, job) {
+  tx.emit("posts", job);
+  const timer = { job, dueMs: tx.now + (job % 3000), picky: !isBad && job % 7 === 0 };
+  const id = tx.schedule("ring", timer, { atMs: timer.dueMs, id: job % 2 ? `timer-${job}` : undefined });
+  // This must change nothing. If it ran, it would count as early.
+  if (job % 3 === 0) tx.schedule("ring", { job, dueMs: 2 * tx.now }, { afterMs: 0, id });
+}
+
 // Counts its runs. One that is early counts for a thousand.
 export const ring = workflow({
-  run(tx, a) {
-    const key = `rung/${a.job}`;
-    tx.put(key, { by: a.job, n: (tx.get(key)?.n ?? 0) + (tx.now < a.dueMs ? 1000 : 1) });
-  },
+  args,
+  run: (tx, a) => count(tx, `rung/${a.job}`, a.job, tx.now < a.dueMs ? 1000 : 1),
 });
