@@ -67,8 +67,7 @@ func main() {
 func run() (*History, []string) {
 	if *urls != "" {
 		target := newTarget(strings.Split(*urls, ","), os.Getenv("LEASEFLOW_CA"), os.Getenv("LEASEFLOW_TOKEN"))
-		wait := func(*atomic.Int64) { time.Sleep(time.Duration(*seconds) * time.Second) }
-		return exercise(target, wait, func() {}), nil
+		return exercise(target, watch, func() {}), nil
 	}
 	cluster := startCluster(filepath.Join(*dir, "cluster"), *basePort, 4, *stores, *secured)
 	defer cluster.down()
@@ -124,6 +123,22 @@ func restoreSome(h *History) {
 			h.Backups[i].restore(h.Jobs, *basePort+2000*i)
 		}
 	})
+}
+
+// watch prints each second's commits, ten to a line, which shows that somebody else's faults met a load.
+func watch(commits *atomic.Int64) {
+	var last int64
+	for second := range *seconds {
+		if second%10 == 0 {
+			fmt.Print(time.Now().Format(time.TimeOnly))
+		}
+		time.Sleep(time.Second)
+		total := commits.Load()
+		fmt.Printf(" %5d", total-last)
+		if last = total; second%10 == 9 || second == *seconds-1 {
+			fmt.Println()
+		}
+	}
 }
 
 // injectFaults goes through all the faults in a random order, again and again.

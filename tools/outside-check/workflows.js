@@ -54,9 +54,19 @@ function post(tx, job) {
   tx.emit("posts", job);
   const timer = { job, dueMs: tx.now + (job % 3000), picky: !isBad && job % 7 === 0 };
   const id = tx.schedule("ring", timer, { atMs: timer.dueMs, id: job % 2 ? `timer-${job}` : undefined });
-  // This must change nothing. If it ran, it would count as early.
-  if (job % 3 === 0) tx.schedule("ring", { job, dueMs: 2 * tx.now }, { afterMs: 0, id });
+  if (job % 3 === 0) scheduleAgain(tx, { job, id });
+  if (job % 6 === 2) tx.schedule("later", { job, id }, { afterMs: 0 });
 }
+
+// This must change nothing. If it ran, it would count as early.
+function scheduleAgain(tx, { job, id }) {
+  tx.schedule("ring", { job, dueMs: 2 * tx.now }, { afterMs: 0, id });
+}
+
+// The same from another transaction. Once the timer has rung, its id may have been forgotten.
+export const later = workflow({
+  run: (tx, a) => void (tx.get(`rung/${a.job}`) ?? scheduleAgain(tx, a)),
+});
 
 // Counts its runs. One that is early counts for a thousand.
 export const ring = workflow({
