@@ -163,6 +163,13 @@ impl Ledger {
         keys.filter_map(|key| Some((key.name(), self.value(key)?)))
     }
 
+    /// The first id that no window would ever forget.
+    pub(crate) fn pinned_id(&self) -> Option<&Key> {
+        let date_ms = |key| self.value(key).and_then(split_date).map(|(date_ms, _)| date_ms);
+        let ids = self.states.keys().filter(|key| key.space() == Space::Id);
+        ids.filter(|key| date_ms(key) == Some(PINNED_DATE_MS)).min()
+    }
+
     /// How many of the queues' keys that start with `prefix` have ever had a value.
     pub(crate) fn queue_keys_ever(&self, prefix: &str) -> u64 {
         let is_wanted = |key: &&Key| key.space() == Space::Queue && key.name().starts_with(prefix);

@@ -2,7 +2,7 @@
 //!
 //! A commit is on one standby at least, and nobody knows which. So both are cut off
 //! from the old primary first, which also keeps that from confirming anything more,
-//! and only then are tprimary logs compared.
+//! and only then are their logs compared.
 
 use std::time::{Duration, Instant};
 

@@ -82,7 +82,7 @@ fn a_key_stays_with_its_backlog_though_the_asker_has_a_slightly_hotter_one() {
 fn a_backlog_lends_its_key_to_a_much_hotter_one() {
     let mut world = world();
     let (holder, home) = settle_local(&mut world, 30);
-    let loans = world.count(Counter::Loans);
+    let (restarts, loans) = (world.count(Counter::Restarts), world.count(Counter::Loans));
     world.hold(home, Kind::ClaimReply);
     let add = |number| world.start(home, "add", &["local", &format!("cold/{number}")]);
     let backlog: Vec<_> = (0..2 * TURNS_MAX).map(add).collect();
@@ -94,6 +94,8 @@ fn a_backlog_lends_its_key_to_a_much_hotter_one() {
     world.release(holder, Kind::Results);
     assert_eq!((world.result(both)[1], world.result(backlog[0])[1]), (31, 1));
     assert_eq!(world.count(Counter::Loans), loans + 1);
+    assert!(backlog.iter().all(|job| world.result(*job)[1] == 1));
+    assert_eq!(world.count(Counter::Restarts), restarts + backlog.len() as u64, "once each");
 }
 
 #[test]

@@ -81,6 +81,8 @@ impl World {
             require!(!is_late, Durability, "{id} was delivered after it was acknowledged");
         }
         require!(log.early.is_none(), Invariant, "{:?} ran early by the store's clock", log.early);
+        let pinned = self.ledger.pinned_id();
+        require!(pinned.is_none(), Progress, "{pinned:?} is still pinned, with no timer queued");
         for post in &log.posts {
             let timers = posted(post.number);
             for place in (0..post.topics.len()).map(|event| (post.number, event)) {
