@@ -57,7 +57,7 @@ helped only the clients that obey it. In one pair of runs, refusals fell from 50
 second, and the generator's lateness from 88 to 25 ms. Goodput in that pair was the same, 29,300.
 
 An entry worker narrows a key's lane to what the holder accepted. Once a key is full, its requests
-are [told by their clue](../crates/engine/src/admission/room.rs) and refused before they are parsed. With 70,000
+are [told by their clue](../crates/engine/src/admission/quotas.rs) and refused before they are parsed. With 70,000
 hot rides offered a second, that gave 28,501, 27,753 and 25,541 against 27,992, 24,599 and 18,310.
 On a plain increment, whose `keys` is cheap, it made no clear difference.
 

@@ -62,7 +62,7 @@ async function expect(status, call, { body, headers } = {}) {
 
 /** A router cannot be asked for its routes, so they are read from the source. */
 function routes() {
-  const root = join(CLONE, "crates/server/src");
+  const root = join(CLONE, "crates/worker/src");
   const files = readdirSync(root, { recursive: true, encoding: "utf8" });
   const sources = files
     .filter((file) => file.endsWith(".rs"))

@@ -251,9 +251,9 @@ impl Engine {
     }
 
     /// Counts what the shell has turned away, and tells it how much room there is now.
-    pub fn renew(&mut self, room: &mut Quotas) {
-        self.stats.add(Counter::Overloaded, room.refused());
-        *room = self.current.as_mut().map(|current| current.renew(room)).unwrap_or_default();
+    pub fn renew(&mut self, quotas: &mut Quotas) {
+        self.stats.add(Counter::Overloaded, quotas.refused());
+        *quotas = self.current.as_mut().map(|current| current.renew(quotas)).unwrap_or_default();
     }
 
     /// What has happened since the engine was made.

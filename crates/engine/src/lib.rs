@@ -1,7 +1,7 @@
 //! A worker's logic, with no sockets, threads, clock or ambient randomness.
 //!
 //! An [`Engine`] takes events through its `handle_*` methods and gives out
-//! [`Action`]s through [`Engine::poll_actions`]. The server performs them on a
+//! [`Action`]s through [`Engine::poll_actions`]. A worker performs them on a
 //! real network, and the simulator on a hostile one. Either is called the *shell*.
 //!
 //! A workflow runs on one worker, once that worker holds the lease of every key

@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use leaseflow_client::Client;
-use leaseflow_server::{Config, Worker};
 use leaseflow_store::Embedded;
+use leaseflow_worker::{Config, Worker};
 
 use self::watch::Watch;
 use crate::deploy::{Note, deploy};

@@ -10,8 +10,8 @@ use std::pin::pin;
 
 use anyhow::Result;
 use leaseflow_cluster::ProcessLock;
-use leaseflow_server::{Config, Worker};
 use leaseflow_store::ClusterId;
+use leaseflow_worker::{Config, Worker};
 
 use crate::process::stop_requested;
 

@@ -14,7 +14,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use leaseflow_net::access::{Hosts, serve};
 use leaseflow_net::tls::Transport;
-use leaseflow_server::StartError;
+use leaseflow_worker::StartError;
 use serde_json::json;
 use tokio::net::TcpListener;
 

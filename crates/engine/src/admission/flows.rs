@@ -9,7 +9,7 @@ use leaseflow_protocol::membership::View;
 use slab::Slab;
 
 use super::codel::{Codel, INTERVAL_MS};
-use super::room::{
+use super::quotas::{
     Classifier, KEY_IS_FULL, MEMORY_IS_FULL, Quota, Quotas, TOO_SLOW, WORKER_IS_FULL,
 };
 use super::window::Window;
@@ -382,17 +382,18 @@ impl Admission {
 
     /// The room for requests that enter at this worker, in place of what is left of the last.
     pub(crate) fn renew(&mut self, last: &Quotas) -> Quotas {
-        let mut room = Quotas::default();
+        let mut quotas = Quotas::default();
         for index in &self.flooded {
             let flow = &mut self.flows[*index];
             let Some(classifier) = flow.classifier else { continue };
             if last.by_classifier.get(&classifier).is_some_and(|quota| quota.refused > 0) {
                 flow.codel.record_refusal();
             }
-            room.by_classifier
+            quotas
+                .by_classifier
                 .entry(classifier)
                 .or_insert(Quota { left: flow.room_for(None), refused: 0 });
         }
-        room
+        quotas
     }
 }

@@ -15,8 +15,8 @@
 
 mod codel;
 mod flows;
-mod room;
+mod quotas;
 mod window;
 
 pub(crate) use self::flows::{Admission, Arrival, Place};
-pub use self::room::Quotas;
+pub use self::quotas::Quotas;

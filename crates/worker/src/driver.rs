@@ -240,8 +240,8 @@ impl Driver {
             shell.queue_news.notify_waiters();
         }
         // The engine waits for no intake thread, and its next poll is never far off.
-        if let Some(mut room) = shell.room.try_lock() {
-            self.engine.renew(&mut room);
+        if let Some(mut quotas) = shell.quotas.try_lock() {
+            self.engine.renew(&mut quotas);
         }
         self.drop_abandoned(now_ms);
     }

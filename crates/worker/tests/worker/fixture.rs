@@ -11,7 +11,7 @@ use leaseflow_protocol::store::{
     JournalRequest, Layout, MetaRequest, PendingReply, RecordRequest, Request, Store, Unavailable,
 };
 use leaseflow_protocol::{Tenure, Value};
-use leaseflow_server::{Config, Worker};
+use leaseflow_worker::{Config, Worker};
 use parking_lot::Mutex;
 use reqwest::Method;
 use serde_json::Value as Json;

@@ -10,7 +10,7 @@ use leaseflow_client::{
     Answer, Code, Connection, DeployOptions, Error, Operation, Outcome, Pool, Problem, Value,
 };
 use leaseflow_protocol::store::{Layout, PendingReply, RecordRequest, Request, Store};
-use leaseflow_server::{Config, StartError, Worker};
+use leaseflow_worker::{Config, StartError, Worker};
 use serde_json::{Value as Json, json};
 
 use crate::fixture::{

@@ -114,7 +114,7 @@ impl Worker {
             tasks,
             memory: MemoryBudget::new(),
             limits: ConcurrencyLimits::new(),
-            room: Default::default(),
+            quotas: Default::default(),
             refusals: Default::default(),
             backlog: Backlog::default(),
             metrics: Metrics::new(),

@@ -37,7 +37,7 @@ pub(crate) struct Shell {
     pub(crate) memory: MemoryBudget,
     pub(crate) limits: ConcurrencyLimits,
     /// What the engine's admission control has room for, as of its last turn.
-    pub(crate) room: Mutex<Quotas>,
+    pub(crate) quotas: Mutex<Quotas>,
     pub(crate) refusals: Refusals,
     /// Of the answers that clients have not read.
     pub(crate) backlog: Backlog,

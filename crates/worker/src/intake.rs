@@ -38,7 +38,7 @@ impl<'a> Intake<'a> {
             let problem = Problem::new(Code::Forbidden, "the batched protocol does not offer this");
             return responder.send(Answer::Refused(problem), None, self.shell);
         }
-        let admitted = self.shell.room.lock().take(&operation);
+        let admitted = self.shell.quotas.lock().take(&operation);
         let submission = admitted.and_then(|()| {
             let (now_unix_ms, seed) = (self.now_unix_ms, rand::random());
             Submission::new(operation, responder.timeout_ms, now_unix_ms, seed, &mut *self.sandbox)
