@@ -33,6 +33,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [A path of their own for journals](journal-path.md): two logs, paced entries, and priorities
 - [Keeping its tables out of the way](pacing.md) of its log and its answers
 - [A row cache and a filter](row-cache.md), so that claims do not wait for RocksDB
+- [The store's share of a settle](store-cpu.md): where an append waits, warm successors, and memory
 - [Large tables](large-tables.md): cold lookups, room for merges, and exports
 - [Listing keys by prefix](listing-keys.md)
 - [PostgreSQL as the store](postgresql-store.md)

@@ -31,7 +31,7 @@ A leader has a [row cache and a Bloom filter](../crates/store/src/machine/cache/
 
 - **They stand for the table, not for the latest state.** Keeping them current as entries are applied would spare a claim
   the buffer, but would lengthen the lock that claims wait for. Instead a checkpoint updates them, once for each row, at a low priority.
-- **Only a leader has them.** On every replica they would take three times the memory and the scans. So a new leader reads
+- **Only a leader has them** ([since changed](store-cpu.md#a-warm-successor)). On every replica they would take three times the memory and the scans. So a new leader reads
   RocksDB on other threads, while it builds its filters a slot at a time, at about 0.5 µs a key.
 - **A full filter is built again** with room for eight times its keys, which also sheds those that were deleted. Its size is capped.
   By arithmetic, three nodes with 5 GiB each have about 1% of false positives at a billion keys, and 5% at two.
