@@ -41,6 +41,8 @@ write its log on its Raft thread and save two wake-ups, but a stalled disk would
 - **Lookups prefetch.** They used to read ahead with ordinary loads, which the next atomic instruction waits for. A miss costs 200 ns here.
 - **The cache starts warm**, as below. About 7 µs of the first column was RocksDB reads, since those runs began from a saved image.
 
+Prefetching where a checkpoint updates cached rows gained nothing that we could measure, and went.
+
 With 42 million accounts, at 140,000 a second and still catching up after a start, the store took 60 to 64 µs. Checkpoints are about 7 µs in the long run, by arithmetic from their profile, and a quarter of that is LZ4.
 The benchmark's table of threads shows less, since it misses threads that have ended. One claims thread for each node, not two, saved 3 µs and was half busy at 120,000.
 
