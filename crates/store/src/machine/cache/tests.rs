@@ -349,3 +349,26 @@ async fn rows_written_while_they_are_preloaded_are_not_cached_stale() {
     cache.warm().unwrap();
     check_claim(&world, keys).await;
 }
+
+#[test]
+fn rows_that_found_no_room_are_loaded_once_there_is_some() {
+    let world = World::new(64 << 20, 0);
+    world.lock().checkpoint();
+    let (cache, key) = {
+        let world = world.lock();
+        (
+            world.cache(),
+            row_key(world.keys[..6].iter().find(|key| key.space() == Space::User).unwrap()),
+        )
+    };
+    let is_warmed = || {
+        while cache.needs_warming() {
+            cache.warm().unwrap();
+        }
+        cache.peek(&key).is_some()
+    };
+    cache.budget.used_bytes.fetch_add(50 << 20, Ordering::Relaxed);
+    assert!(!is_warmed() && cache.is_warm());
+    cache.budget.used_bytes.fetch_sub(50 << 20, Ordering::Relaxed);
+    assert!(is_warmed());
+}

@@ -61,6 +61,7 @@ impl Cache {
                 Task::BuildFilter | Task::RebuildFilter => {
                     rows_read += self.build_filter(number, slot)?;
                 }
+                Task::PreloadRows if !self.budget.has_room_to_spare() => {}
                 Task::PreloadRows => rows_read += self.preload_rows(number, slot)?,
                 Task::DropRows => self.change(&mut slot.lock(), |slot| {
                     *slot = Slot { filter: slot.filter.take(), ..Slot::default() };
@@ -88,10 +89,12 @@ impl Cache {
 
     fn task_for(&self, slot: &Slot) -> Option<Task> {
         let has_rows = slot.is_preloaded || slot.young.len() + slot.old.len() > 0;
+        // Room may come later, as when a group that was led for a while is handed back.
+        let wants_rows = self.keeps_rows() && !slot.is_preloaded && self.budget.has_room_to_spare();
         match &slot.filter {
             None => Some(Task::BuildFilter),
             Some(_) if !self.keeps_rows() && has_rows => Some(Task::DropRows),
-            Some(_) if self.keeps_rows() && !slot.is_preloaded => Some(Task::PreloadRows),
+            Some(_) if wants_rows => Some(Task::PreloadRows),
             Some(filter) => filter.is_full().then_some(Task::RebuildFilter),
         }
     }
@@ -118,14 +121,12 @@ impl Cache {
         let (writes, mut rows) = (self.writes.load(Ordering::SeqCst), Bucket::default());
         let mut spaces = rows_of_slots(number..number + 1).into_iter();
         let users = spaces.find(|keys| keys.start[0] == Space::User as u8).expect("it is a space");
-        if self.budget.has_room_to_spare() {
-            for row in self.table.clone().cursor(&users.start) {
-                let (key, row) = row?;
-                if key >= users.end || rows.size_bytes() >= self.budget.preload_bytes_max {
-                    break;
-                }
-                rows.add(&key, &row);
+        for row in self.table.clone().cursor(&users.start) {
+            let (key, row) = row?;
+            if key >= users.end || rows.size_bytes() >= self.budget.preload_bytes_max {
+                break;
             }
+            rows.add(&key, &row);
         }
         let count = rows.len();
         self.change(&mut slot.lock(), |slot| {
