@@ -43,11 +43,23 @@ write its log on its Raft thread and save two wake-ups, but a stalled disk would
 
 Prefetching where a checkpoint updates cached rows gained nothing that we could measure, and went.
 
-With 42 million accounts, at 140,000 a second and still catching up after a start, the store took 60 to 64 µs. Checkpoints are about 7 µs in the long run, by arithmetic from their profile, and a quarter of that is LZ4.
+With 42 million accounts, at 140,000 a second and still catching up after a start, the store took 60 to 64 µs. At 100,000, in two noisy runs, it took 76 and 81. Checkpoints are about 7 µs in the long run, by arithmetic from their profile, and a quarter of that is LZ4.
 The benchmark's table of threads shows less, since it misses threads that have ended. One claims thread for each node, not two, saved 3 µs and was half busy at 120,000.
 
 **Shipping the leader's sorted runs was not built.** Followers would then apply nothing, for perhaps 12 µs. But a new leader would first have to apply up to 128 MiB
 of log for each group, which is about a second, and a failover has one second in all.
+
+## Lighter loads
+
+On 4.2 million accounts, with that day's changes to the worker too. The goals were a p99 of 4 ms, and half a core at 500 a second.
+
+| Settles a second | p50 ms | p99 ms | The store's cores |
+|---|---|---|---|
+| 500 | 1.3 | 2.1 | **0.68** |
+| 15,000 | 1.7 | 3.1 | 3.1 |
+| 60,000 | 2.4 | **4.8** | 4.5 |
+
+At 500, the journals take 0.40 of that, since each settle is an entry of its own.
 
 ## A warm successor
 
@@ -59,7 +71,10 @@ Only a leader had filters and rows, so its successor read RocksDB for every key,
 
 With 21 million accounts at 100,000 a second, we killed the node that led most. Appends resumed after 300 ms. Claims had a p99 under 4 ms
 from 450 ms on, and were as before by 750. The benchmark still said 1.2 s, for one stall of 25 ms, which led to the next section.
-After a start of the whole cluster, 42 million accounts take 15 to 20 s to warm, and it does not carry 140,000 a second meanwhile.
+A later run, on 4.2 million, said 0.3 s, but by a looser bar of 70 ms, which it takes from the run's own start. A planned restart there kept every second's p99 within 33 ms.
+
+After a start of the whole cluster, 42 million accounts take 15 to 20 s to warm under load, and it does not carry 140,000 a second meanwhile. At first some rows were never loaded:
+a node that won three elections at the start ran out of room, and did not try again once it had handed one group back.
 
 ## Stalls that were the allocator's
 
