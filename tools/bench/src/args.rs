@@ -60,7 +60,7 @@ pub(crate) struct LoadArgs {
     /// How long to measure [default: 60, or 120 for a storm]
     #[arg(long, value_parser = value_parser!(u32).range(1..=86_400))]
     pub(crate) seconds: Option<u32>,
-    /// Seconds of load before measuring
+    /// Seconds of load before measuring. It rises to the full rate over most of them
     #[arg(long, value_name = "SECONDS", default_value_t = 10)]
     #[arg(value_parser = value_parser!(u32).range(0..=3_600))]
     pub(crate) warm_up: u32,

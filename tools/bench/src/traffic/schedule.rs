@@ -13,6 +13,10 @@ use rand_distr::Exp1;
 
 use super::{Arrival, Source, Stream, Traffic};
 
+/// The cities' load rises from nothing over this much of the warm-up. A cold cluster that is met
+/// with its full load would still be working off that backlog when measuring began.
+const RAMP_SHARE: f64 = 0.75;
+
 /// One of `count` senders, which has every `count`th worker from `index`.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Share {
@@ -81,6 +85,10 @@ impl Iterator for Schedule {
             let flow = flowing.min_by(|one, other| one.due_s.total_cmp(&other.due_s))?;
             let (source, due_s) = (flow.stream.source, flow.due_s);
             flow.advance(random);
+            let ramp_s = RAMP_SHARE * f64::from(traffic.plan.warm_up_s);
+            if source == Source::Cities && due_s < ramp_s && !random.random_bool(due_s / ramp_s) {
+                continue;
+            }
             let origin = traffic.origin(source, due_s, random);
             if origin.entry % share.count == share.index && Traffic::is_flowing(source, due_s) {
                 let turn = &mut flow.turns[origin.entry];
