@@ -24,6 +24,8 @@ pub(crate) struct Context {
     /// For the changes that each record group has not yet frozen, if there are as many as at first.
     pub buffer_bytes_max: usize,
     pub cache_budget: Arc<CacheBudget>,
+    /// Its one permit is held by a replica that is making a checkpoint.
+    pub checkpoint_turn: tokio::sync::Semaphore,
     /// By tier, and dealt out to its groups. All that a group does stays on one.
     pub runtimes: [Vec<Handle>; 2],
     /// Dealt out to the connections for claims, which so never wait for an entry to be applied.

@@ -29,6 +29,10 @@ const RETAINED_ENTRIES_MAX: u64 = 1 << 18;
 /// that they then owe are spread over this.
 const OWED_SPREAD: Duration = Duration::from_secs(2);
 
+/// A node's replicas checkpoint one at a time, since together they would take the cores that claims
+/// need. One waits for its turn only until it is this much fuller, so that no entry has to wait.
+const TURN_LEEWAY: f64 = 0.25;
+
 const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// How many checks in a row the preferred leader must pass, so that one that
 /// keeps failing does not keep taking its group down with it.
@@ -78,6 +82,7 @@ impl Replica {
         let start = self.log.end();
         // Where the log ended at the last checkpoint since this start, and what that must cover.
         let mut checkpoint: Option<(u64, LogId)> = None;
+        let mut turn = None;
         // The first entry that a snapshot's receiver needs, and where the log ended when it had it.
         let mut needed = (u64::MAX, 0);
         loop {
@@ -95,9 +100,15 @@ impl Replica {
             let has_just_replayed = checkpoint.is_none()
                 && start
                     .is_some_and(|start| metrics.snapshot < Some(start.id) && applied >= start.id);
+            turn.take_if(|_| checkpoint.map(|(_, applied)| applied) <= metrics.snapshot);
+            let next_turn = self.context.checkpoint_turn.try_acquire().ok();
+            let fill = if next_turn.is_some() { fill } else { fill - TURN_LEEWAY };
             if cadence.is_due(fill, has_ids_to_drop || has_just_replayed) {
+                turn = next_turn.or(turn);
                 checkpoint = Some((end, applied));
                 self.log.index_end();
+            } else {
+                drop(next_turn);
             }
             // Raft ignores a request while it makes a checkpoint, or to drop what none covers.
             if checkpoint.map(|(_, applied)| applied) > metrics.snapshot {
