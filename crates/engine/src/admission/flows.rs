@@ -291,9 +291,10 @@ impl Admission {
         tag
     }
 
-    /// Whether work that runs here is being limited.
+    /// Whether work that runs here is being limited, or has to queue. A worker that waits for the
+    /// store runs little, and would otherwise seem to have room for others' hot keys.
     pub(crate) fn is_full(&self) -> bool {
-        self.flooded.iter().any(|index| self.flows[*index].started > 0)
+        !self.turns.is_empty() || self.flooded.iter().any(|index| self.flows[*index].started > 0)
     }
 
     /// Notes that a job is queued, or has been forwarded.
