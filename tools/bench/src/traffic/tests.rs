@@ -48,7 +48,10 @@ fn assert_near(found: f64, expected: f64) {
 #[test]
 fn the_senders_together_are_poisson_at_the_rate() {
     let arrivals = arrivals(Source::Cities, Shape::default(), WORKERS);
-    assert_near(arrivals.len() as f64, 6.0 * RATE);
+    let (warm_up, arrivals) =
+        arrivals.split_at(arrivals.partition_point(|it| it.due.as_secs() < 1));
+    assert_near(warm_up.len() as f64, 0.625 * RATE);
+    assert_near(arrivals.len() as f64, 5.0 * RATE);
     let gaps: Vec<f64> =
         arrivals.windows(2).map(|at| (at[1].due - at[0].due).as_secs_f64()).collect();
     for means in [0.5, 1.0, 3.0] {
