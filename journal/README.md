@@ -48,7 +48,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Overload](overload.md): admitting by how long work takes
 - [One admission controller](admission.md): fair queueing with CoDel, in place of lanes and lines
 - [The engine in parts](engine-shape.md): a pipelined hot chain, streamed write-backs, and what the thread costs
-- [Hundreds of workers](hundreds-of-workers.md): an overload that did not end, and what a thin worker costs
+- [Hundreds of workers](hundreds-of-workers.md): an overload that did not end, what a thin worker costs, and where its waits come from
 
 **What users hold**
 

@@ -107,9 +107,9 @@ A steady 50,000 a second had just given 45,609, so the machine was past its peak
 The backlog was gone in 2 to 3 s every time, but p99 then hovered about twice its calm value, which is the bound: 91 to 118 ms
 for five seconds in the last run, against 42 to 50 before. We did not find why. The run on 32 cores was not repeated.
 
-## What still collapses
+## What still collapsed
 
-On 32 machines, at `59b55cc`, 300 workers [collapsed again](../docs/results/many-machines.md) once far more was offered than the store could
+On 32 machines, at `59b55cc`, 300 workers [collapsed again](separate-machines.md#the-third-attempt) once far more was offered than the store could
 take. They now recovered about 30 s after the load ended, and the books balanced. Of 1,712 tenures that ended, 1,628 ended on a
 wrong [forecast](new-keys.md), though no leader had changed. Each such end makes a recovery, and so more load.
 
@@ -118,3 +118,74 @@ stays the same. Every claim that is queued then is dropped, though it was foreca
 Retries of one id at two workers then race for the key. The proposer should wait out such a silence instead, as it does for
 proposals already in flight. Some of the count may also be tenures that were sealed, and learned of it from a claim.
 We found this after the last hour of faults had begun, and did not change the commit path without the means to check it.
+
+## On 46 machines
+
+At `1e6b7fb`, with [soft claims](soft-claims.md), [one admission controller](admission.md) and [the cure for touring keys](contention.md).
+[The results](../docs/results/many-machines.md) have the figures. The collapse above is gone: at five times the peak, no tenure ended.
+But 300 workers held only 329,000 a second, where 28 on the same machines held 400,000 at a fifth of the p99.
+
+An earlier run, on 45 other machines at about `b63fe2c`, had held 402,723 for 60 s with balanced books, at p99 320 ms and 156 µs in the workers.
+We did not run both programs on one set of machines, so we cannot say whether the difference is theirs or the machines'.
+
+### Where the time goes
+
+That run had left its p99 unexplained. We expected a full machine, a journal's leader, or forwards. So this time each machine logged its
+threads' CPU and its nodes' counters, and sent 20 UDP probes a second. No machine was over 76% busy, no journal's thread took
+more than 28% of a core, and 1% of requests were forwarded. **It is the network, and our own calls that fill it.**
+
+| Workers | Settles a second | Store calls a second | Workers' cores | A store machine's tunnel, % of a core | Round trip under load, p50 and p99 ms | p50 ms | p99 ms |
+|---|---|---|---|---|---|---|---|
+| 300 | 200,682 | 432,000 | 57 | 73 | 10, 34 | 80 | 181 |
+| 300 | 329,035 | 446,000 | 63 | 73 | 10, 32 | 104 | 369 |
+| 100, on 19 machines | 299,064 | 317,000 | 36 | 63 | 6.9, 19 | 49 | 151 |
+| 28 | 200,193 | 205,000 | 19 | 56 | 3.1, 11 | 22 | 51 |
+| 28 | 399,575 | 200,000 | 32 | 54 | 3.4, 11 | 31 | 68 |
+
+The calls do not follow the load. A worker [sends a call](../crates/engine/src/calls.rs) to a shard whenever it has few in flight there, and keys wait for company only otherwise.
+With 300 workers and 12 shards, calls therefore grow until the round trip is long enough to limit them. Here that is when the tunnels are full:
+each has one thread, which was running or waiting for a core nine tenths of the time. Nine calls in ten were claims. In every row, p50 is 7 to 10 of those round trips.
+
+So a real network card should give far shorter waits, which we have not measured. But a thin worker's CPU also goes by its calls, and on a faster network it would make more.
+Pacing claims by time, in proportion to workers times shards, would trade a short wait for fewer packets. It has not been tried.
+
+### Overload leaves a standing queue
+
+After twice the peak, at half of it, the 300 workers had about 190,000 jobs open where 16,000 is usual. For 12 s, nearly half timed out, while almost none were refused.
+The jobs were spread evenly over the machines, whose tunnels were no fuller than at the peak. Clients were not retrying. Handoffs ran at five times their usual rate, and we do not know why.
+
+**We have a suspect, from reading alone.** A narrowed [window](../crates/engine/src/admission/window.rs) has 128 jobs at least, and excuses one that has gathered for 500 ms. So 300 workers
+go on admitting 77,000 jobs a second even if none finishes, and each asks for keys until it times out. We saw 70,000 to 90,000 timeouts a second. The floor is for each worker, so it suits four and not 300.
+
+All twelve store nodes were also merging tables throughout, on half a core each. They hardly were when the peak was measured, so the true peak was lower just then.
+
+### Relays feed congestion
+
+We began with 20 machines of 15 workers. At 400,000 a second, one machine, whose host took a fifth of its CPU, fell behind. Its slow links were taken for broken, and their messages went
+[through third workers](../crates/engine/src/peers/mod.rs), which doubles their packets. Then it spread. In the next run, at only 200,000, there were 128,000 relayed messages a second,
+workers' tunnels took 85% of a core, and three workers were fenced. Between those runs, with no load at all, that machine still sent 40,000 messages a second to other workers.
+It had not ended two minutes after it began, when we stopped the cluster. A relay is right for one broken link, but nothing bounds how many links are relayed at once.
+
+We dropped the two worst machines and added ten. It did not come back, even in overload.
+
+### Every run of `steady`
+
+In order, with counters. Those beside an export are on the page of results. One more at 400,000 on the sick cluster was stopped before it reported.
+
+| Workers | Their machines | Offered | Seconds | Settles a second | p99 ms | Unanswered | Also |
+|---|---|---|---|---|---|---|---|
+| 300 | 20 | 400,000 | 12 | 347,528 | ∞ | 208,159 | A new cluster |
+| 300 | 20 | 200,000 | 12 | 193,452 | 9,830 | 14,214 | |
+| 300 | 20 | 300,000 | 10 | 260,965 | ∞ | 221,371 | |
+| 100 | 19 | 400,000 | 20 | 289,246 | ∞ | 1,320,726 | A new cluster |
+| 100 | 19 | 300,000 | 10 | 299,064 | 151 | 0 | |
+| 300 | 28 | 200,000 | 8 | 200,682 | 181 | 0 | A new cluster |
+| 300 | 28 | 400,000 | 12 | 371,277 | 9,830 | 20,481 | |
+| 300 | 28 | 330,000 | 60 | 329,035 | 369 | 0 | Books balanced |
+| 300 | 28 | 165,000 | 30 | 164,608 | 950 | 0 | A store node was killed |
+| 300 | 28 | 60,000 | 58 | 59,987 | 389 | 0 | A new cluster, and network faults |
+| 28 | 28 | 200,000 | 4 | 200,193 | 51 | 0 | A new cluster |
+| 28 | 28 | 400,000 | 15 | 399,575 | 68 | 0 | |
+| 28 | 28 | 400,000 | 60 | About 400,000 | Not known | | A new cluster. The machines' time ran out while the books were read. |
+
+That last run showed a flaw in `bench`: it reports only after the books, so a run that is stopped while it reads them loses its figures.

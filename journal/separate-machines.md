@@ -1,8 +1,8 @@
 # Separate machines
 
 One machine cannot lose power under a single node, drop packets, or hold 300 workers. So we
-rented virtual machines, three times. [The results](../docs/results/many-machines.md) are those of
-[the third attempt](#the-third-attempt).
+rented virtual machines, three times, all before [soft claims](soft-claims.md). [The results](../docs/results/many-machines.md)
+are from [a later run](hundreds-of-workers.md#on-46-machines).
 
 The first had machines of 8 cores and 32 GiB unless we say otherwise. In short: **no wrong
 answer and no lost write, but the goals for scale are not met.** The best rate held was
@@ -341,6 +341,92 @@ over the whole run. The 16 workers had 6 machines and 4 of the store's. Up to 16
 | 300 | `steady` | 140,000 | 55 | 139,818 | 152 | 410 | 0 | 300 | 143 | 21% | kills, books balanced |
 | 300 | `steady` | 100,000 | 60 | 99,998 | 81 | 3,080 | 4,459 | 373 | 194 | 26% | plain |
 | 300 | `steady` | 140,000 | 60 | 135,589 | 138 | 6,947 | 31,342 | 321 | 156 | 14% | |
+
+### Power loss and partitions
+
+Measured at `59b55cc`. Three store machines, four workers on two more, and the checker on a sixth, all of 6 cores. The
+hosts took up to 17% of a machine's CPU. A loss of power kills the programs without closing their connections, and drops
+what was not synced. Each store node came back without its marker, as after a reboot.
+
+```sh
+leaseflow verify --url http://a:7400,http://a:7402,http://b:7400,http://b:7402 --seconds 245
+```
+
+This loss of power keeps direct writes, which the log uses, so by itself it could not show a missing sync of the log. So three
+clusters shared the machines, and met the same 17 faults. In two of them, a small library of ours was preloaded into the store nodes.
+
+| The log | Seed | Commits | Found |
+|---|---|---|---|
+| As it is | 373303922 | 169,476 | **All five promises kept** |
+| Through the page cache: the library clears `O_DIRECT` | 1310628308 | 169,923 | **All five promises kept** |
+| The same, and the library skips the log's `fdatasync` | 246252007 | 26,405 | Failed, as it should |
+
+The third shows that these faults do drop a log that is not synced. Once all three of its nodes had lost power together, they
+panicked inside openraft and never served again, and `verify` reported promise 5 broken. In the other two, every id reached a final outcome.
+
+| Fault | Lasted | Longest wait, s: as it is | Through the cache |
+|---|---|---|---|
+| One store machine loses power | 4 s | 0.52 | 0.53 |
+| Two do | 4 s | 5.01 | 4.84 |
+| All three do | 3 s | 4.23 | 4.30 |
+| A worker machine does | 4 s | 5.14 | 5.09 |
+| All five machines do | 4 s | 15.30 | 15.30 |
+| A store machine is cut off: fully, outwards, inwards | 6 s | 0.56, 0.56, 0.55 | 0.50, 0.55, 0.53 |
+| A worker machine is cut off: fully, outwards, with a store machine | 6 s | 7.19, 7.21, 7.39 | 7.23, 7.20, 7.39 |
+| With disks capped at 2,000 operations a second, one store machine loses power | 3 s | 0.87 | 0.85 |
+| With that cap, two do | 3 s | 6.23 | 6.36 |
+| With that cap all three do, three times | 3 s | 5.75, 5.55, 5.58 | 5.79, 5.96, 5.58 |
+| With that cap, a worker machine does | 3 s | 15.24 | 15.25 |
+
+The waits include requests sent to the faulted workers, so they do not time a takeover. The two of 15 s are
+[the checker's own](restarts.md#two-waits-of-15-s).
+
+### 1.49 billion keys
+
+Eight machines of 6 cores, each with a store node, a worker and about 31 GiB of disk. Caches were 1 GiB on
+each store node and 256 MiB on each worker. The keys were 42 million accounts, and 1,444 million such as
+`{"key":"receipt:1937167e168d9372","value":{"cents":4433}}`, in random order. Those are far smaller than real receipts.
+
+```sh
+make-lines | leaseflow import - --url http://localhost:7400 --parallel 32    # six to eight side by side, with 16 to 48
+leaseflow bench steady --url http://a:7400 --books main --scale 1 --rate 45000 --answers-only
+```
+
+| | |
+|---|---|
+| Import | 1,444 million keys in 1,538 s: **939,000 a second**, falling from about 1,120,000 to 820,000. None failed. |
+| Tables, once merged | 13.75 GiB on a node, which is 13 times its cache, and **26.5 bytes a key** in each replica |
+| Memory, at most | 2.2 to 2.7 GiB for a store node, and 268 MiB for a worker |
+| A store node's restart to `/readyz`, under load, with the page cache dropped | **1.7 and 1.2 s** after SIGTERM, **1.7 and 1.1 s** after SIGKILL |
+
+For `steady`, on plain `get` and `put`, another program held all but 3.5 GiB of each machine's spare memory, so that the page cache
+could not hold the tables. The generator ran on one of the eight. Each row is one run, in this order, and the second began
+about 20 s after the import. Every request was answered, and each answer was checked, but the books were not read.
+
+| Keys | Seconds | Settles a second | p50 ms | p99 ms | Store's µs | Most steal | Also |
+|---|---|---|---|---|---|---|---|
+| 42 million | 20 | 19,966 | 30 | 70 | 537 | 18% | Before the import, with all the memory |
+| 1,486 million | 60 | 19,997 | 60 | 176 | 866 | 50% | |
+| 1,486 million | 60 | 30,007 | 78 | 258 | 568 | 59% | |
+| 1,486 million | 60 | **44,944** | 52 | **135** | 413 | 13% | No higher rate was tried. |
+| 1,486 million | 140 | 9,981 | 48 | 160 | | 54% | With the four restarts, and six kills of a ninth worker. The longest wait was 516 ms. |
+
+**We stopped for lack of time, with about half of each disk free once it was merged.** But merges fall behind an import on a slow machine.
+Six nodes' tables peaked at 16 to 18.5 GiB, and those of the two slowest at 24.7 and 26.1, although we had stopped those two machines' own
+importers. One had 4.1 GiB left. So **during a long import, still allow twice the tables' size.**
+
+#### Recovering a worker
+
+We gave a worker its keys by importing them through it, sent it SIGKILL, and timed a read of one of them at another worker.
+
+| Cluster | ms, holding about 1,000 keys | Holding 1,000,000 |
+|---|---|---|
+| One idle 8-core machine, alternately, with 18 s of steal | 351, 127, 358 | 313, 261, 138 |
+| These eight machines, early in the import | 454 | 561 |
+| These eight, with 1,486 million keys, at 10,000 settles a second | 254 to 581, in nine kills | Not measured |
+
+**The time does not grow with the keys**, within this spread. Four of those nine kills were meant to have a million keys or two, but
+the worker had already let the new keys go. So on the one machine each key was imported twice. The worker's journal was short in every case, at 54 kB or less.
 
 ## A log that could not be opened
 
