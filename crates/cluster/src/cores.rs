@@ -2,8 +2,8 @@
 //!
 //! A busy worker has three threads that wake each other thousands of times a second. Left to the
 //! kernel they wander, find their caches cold, and queue behind other nodes' threads. So where a
-//! cluster fills a machine, each worker gets three cores, and everything else shares the rest.
-//! It is only for speed, and whatever the system refuses is done without.
+//! cluster fills a machine, each worker gets three cores, of which it shares one with a neighbour,
+//! and everything else has the rest. It is only for speed, and what the system refuses is done without.
 
 use std::fmt;
 use std::str::FromStr;
@@ -13,9 +13,10 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// For its network, its engine and an executor.
 const CORES_PER_WORKER: usize = 3;
+const CORES_PER_PAIR: usize = 5;
 const WORKERS_MIN: usize = 3;
 /// With less of the machine the cluster is not what it is for, and more would starve the store.
-const WORKERS_PERCENT: std::ops::RangeInclusive<usize> = 45..=60;
+const WORKERS_PERCENT: std::ops::RangeInclusive<usize> = 40..=57;
 
 /// Cores, as the kernel numbers them. With none, a thread runs wherever it could before.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -33,13 +34,13 @@ impl Cores {
     }
 
     fn among(mut cores: Vec<usize>, worker: Option<usize>, workers: usize, seed: usize) -> Self {
-        let (count, taken) = (cores.len().max(1), workers * CORES_PER_WORKER);
+        let (count, taken) = (cores.len().max(1), (workers * CORES_PER_PAIR).div_ceil(2));
         if workers < WORKERS_MIN || !WORKERS_PERCENT.contains(&(100 * taken / count)) {
             return Self::default();
         }
         cores.rotate_left(seed % count);
         Self(match worker {
-            Some(worker) => cores[worker * CORES_PER_WORKER..][..CORES_PER_WORKER].to_vec(),
+            Some(worker) => cores[worker * CORES_PER_PAIR / 2..][..CORES_PER_WORKER].to_vec(),
             None => cores.split_off(taken),
         })
     }
@@ -79,9 +80,10 @@ mod tests {
             Cores::among((100..100 + cores).collect(), worker, workers, 15).to_string()
         };
         assert_eq!(chosen(16, Some(0), 3), "115,100,101");
-        assert_eq!(chosen(16, Some(2), 3), "105,106,107");
-        assert_eq!(chosen(16, None, 3), "108,109,110,111,112,113,114");
-        assert_eq!([chosen(32, None, 4), chosen(32, None, 7), chosen(12, None, 2)], ["", "", ""]);
+        assert_eq!(chosen(16, Some(1), 3), "101,102,103");
+        assert_eq!(chosen(16, Some(2), 3), "104,105,106");
+        assert_eq!(chosen(16, None, 3), "107,108,109,110,111,112,113,114");
+        assert_eq!([chosen(32, None, 4), chosen(32, None, 8), chosen(12, None, 2)], ["", "", ""]);
     }
 
     #[test]
