@@ -283,7 +283,7 @@ impl Engine {
         self.current.as_mut().map_or(0, Coordinator::take_written_outboxes)
     }
 
-    /// The hottest keys whose home is here, hottest first.
+    /// The hottest of the users' keys whose home is here, hottest first.
     pub fn hot_keys(&self, count_max: usize) -> Vec<HotKey> {
         let mut keys: Vec<_> = self.current.iter().flat_map(Coordinator::hot_keys).collect();
         keys.sort_by(|one, other| other.uses_per_second.total_cmp(&one.uses_per_second));

@@ -1,11 +1,14 @@
 //! What operators are told of placement: which keys are hot here, and why.
+//!
+//! Only users' keys are reported. A queue's index has a home too, but its name would be taken for
+//! a user's, and may even be the same as one.
 
-use leaseflow_protocol::Key;
+use leaseflow_protocol::{Key, Space};
 
 use super::directory::Placement;
 use super::usage::Reason;
 
-/// A hot key that this worker holds, for operators.
+/// A user's hot key that this worker holds, for operators.
 #[derive(Clone, Debug)]
 pub struct HotKey {
     /// Which key.
@@ -34,7 +37,8 @@ impl Reason {
 
 impl Placement {
     pub(crate) fn hot_keys(&self, now_ms: u64) -> impl Iterator<Item = HotKey> {
-        self.residents.iter().map(move |(key, resident)| HotKey {
+        let users_keys = self.residents.iter().filter(|(key, _)| key.space() == Space::User);
+        users_keys.map(move |(key, resident)| HotKey {
             key: key.clone(),
             uses_per_second: resident.usage.uses_per_second(),
             workers: resident.usage.spread(),

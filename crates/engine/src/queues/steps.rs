@@ -88,6 +88,11 @@ pub(super) struct Removed {
 }
 
 impl Step {
+    #[cfg(test)]
+    pub(crate) fn encode(&self) -> Value {
+        encode(self)
+    }
+
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         try_decode(bytes)
     }

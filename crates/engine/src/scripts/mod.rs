@@ -7,6 +7,7 @@ mod counters;
 mod deploys;
 mod gathering;
 mod hints;
+mod hot_keys;
 mod id_window;
 mod links;
 mod overload;

@@ -181,6 +181,10 @@ impl World {
         self.engines[worker].broken_links()
     }
 
+    pub(super) fn hot_keys_reported_by(&self, worker: usize, count_max: usize) -> Vec<Key> {
+        self.engines[worker].hot_keys(count_max).into_iter().map(|hot| hot.key).collect()
+    }
+
     /// What the worker's shell would be told now.
     pub(super) fn room(&mut self, worker: usize) -> Quotas {
         let mut room = Quotas::default();
