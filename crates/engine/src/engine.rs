@@ -250,7 +250,8 @@ impl Engine {
             .is_some_and(|current| current.is_serving() && current.stall().is_none())
     }
 
-    /// Counts what the shell has turned away, and tells it how much room there is now.
+    /// Counts what the shell has turned away, and refills its admission quotas. This is not the
+    /// tenure's renewal, which [`Engine::poll_actions`] sends.
     pub fn renew(&mut self, quotas: &mut Quotas) {
         self.stats.add(Counter::Overloaded, quotas.refused());
         *quotas = self.current.as_mut().map(|current| current.renew(quotas)).unwrap_or_default();

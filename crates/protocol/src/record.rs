@@ -80,7 +80,7 @@ pub struct Record {
     pub value: Option<Value>,
     /// The only tenure that may change the key.
     pub holder: Option<Tenure>,
-    /// Counts changes of holder.
+    /// Rises with each change of holder, by one in a handoff and perhaps by more in a claim.
     pub token: FencingToken,
     /// Counts the holders' changes.
     pub version: Version,

@@ -26,7 +26,7 @@ use crate::message::Message;
 /// Answers and grants queue behind full entries, so new work stops when this many have no
 /// place in the pipeline.
 const QUEUED_ENTRIES_MAX: usize = 14;
-/// Releases wait for company until their entry has this much.
+/// Letting a key go closes no entry that is smaller than this.
 const RELEASE_BYTES_MIN: usize = 16 << 10;
 
 /// What one append holds. A new format is a new variant.
@@ -58,6 +58,7 @@ pub(crate) fn image_bytes(image: &AfterImage) -> usize {
 pub(crate) enum Waiter {
     Answer(JobId),
     Send(Tenure, Box<Message>),
+    /// A key to reconcile again, which is how a grant comes to be sent.
     Key(Slot),
     Snapshot(SnapshotEpoch),
 }
@@ -99,8 +100,10 @@ pub(crate) struct Journal {
     sent: usize,
     /// The last entry that the store is known to have.
     appended: Sequence,
+    /// The last whose waiters have been released. It catches up with `appended` in the same event.
     durable: Sequence,
     closed_bytes: usize,
+    /// How often sending has started over, so that one loss does not cause that twice.
     rewinds: u64,
     backoff: Backoff,
     /// Since when appends have been in flight without any becoming durable.

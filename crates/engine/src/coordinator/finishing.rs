@@ -32,6 +32,8 @@ impl Coordinator {
         }
     }
 
+    /// The answers join the open entry before their writes do. So nothing may close that entry in
+    /// between, or an answer could leave while its writes can still be lost.
     fn commit(&mut self, part: Part, run_ms: f32) {
         let mut unfinished = Vec::new();
         for run in part.runs {

@@ -103,8 +103,10 @@ impl Leases {
         is_current
     }
 
+    /// Takes an attempt's next step: asks a live holder, waits for an ended one to be retired, or
+    /// else claims.
     pub(super) fn reconcile_acquisition(&mut self, cx: &mut Context, slot: Slot) {
-        // A loan's return is reconciled once its grant has left, too.
+        // Nothing is sent until our own handoff of the key, if any, is durable (rule 5).
         let Some(acquisition) =
             self.cache[slot].acquisition().filter(|_| self.is_durable(cx, slot))
         else {
@@ -166,7 +168,8 @@ impl Leases {
         attempt: Attempt,
         mut reply: LeaseReply,
     ) {
-        // Even if the grant does not count, or their senders would wait until they timed out.
+        // A grant brings the other requests that were queued for the key. They are taken even if
+        // it is stale, or their senders would wait until they timed out.
         if let LeaseReply::Grant(grant) = &mut reply {
             grant
                 .requests

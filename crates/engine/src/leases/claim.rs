@@ -1,4 +1,7 @@
 //! Claiming keys from the store, and acting on what it says of each.
+//!
+//! A key is adopted, or its holder is asked for it, or it is claimed again after a pause. Whether
+//! the store gave it from memory is hidden by the store's client. `claims` batches the calls.
 
 use std::iter;
 
@@ -135,6 +138,8 @@ impl Leases {
             Some(Claimed::Hint { holder, token }) if holder != cx.tenure => {
                 self.acquisition(slot).hint = Some((holder, token));
             }
+            // The store is granting nothing just now, or shows us under a token that we have
+            // handed away (rule 7).
             _ => {
                 self.acquisition(slot).step = Step::ToClaim { at_ms: cx.now_ms + RETRY_PAUSE_MS };
                 return;

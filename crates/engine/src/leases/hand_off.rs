@@ -97,6 +97,7 @@ impl Leases {
         self.cache[slot].contention_mut().requests = waiting;
     }
 
+    /// Whether this is the request by which a key's home gets back what it lent us.
     fn is_owed(cx: &Context, request: &LeaseRequest) -> bool {
         request.terms.is_lender && !cx.view.has_ended(request.from)
     }

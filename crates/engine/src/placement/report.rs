@@ -36,6 +36,7 @@ impl Reason {
 }
 
 impl Placement {
+    /// The *residents* are the hot keys whose home is here. An id or an escrow is never one.
     pub(crate) fn hot_keys(&self, now_ms: u64) -> impl Iterator<Item = HotKey> {
         let users_keys = self.residents.iter().filter(|(key, _)| key.space() == Space::User);
         users_keys.map(move |(key, resident)| HotKey {

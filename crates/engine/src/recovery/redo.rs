@@ -31,6 +31,7 @@ enum Step {
     WritingBack {
         end: Sequence,
     },
+    /// Trimming the journal, and retiring the tenure in the membership service.
     Leaving,
 }
 
@@ -61,8 +62,8 @@ impl Redo {
     }
 
     fn starting_with(first: JournalRequest, step: Step, tenure: Tenure, layout: Layout) -> Self {
-        // One call at a time, so that a shard has the after-images before it is told to retire the
-        // tenure.
+        // One call at a time to each shard, so that it has its after-images before it is told to
+        // retire the tenure. Shards do not wait for each other.
         let mut calls = RetriedCalls::new(1);
         calls.push(Request::Journal(tenure, first));
         let retires = step == Step::Sealing;
@@ -129,8 +130,6 @@ impl Redo {
         self.step = Step::WritingBack { end };
         self.write_back();
         if self.retires {
-            // Each shard frees the tenure's keys only after it has their last after-images (rule
-            // 4).
             assert!(self.images.is_empty(), "rule 4: write-backs are queued ahead of retirements");
             for shard in self.layout.shards() {
                 self.calls.push(Request::Records(shard, RecordRequest::Retire(self.tenure)));

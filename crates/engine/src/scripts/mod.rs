@@ -1,5 +1,8 @@
 //! One short script for each rule and each race, on real engines and the
 //! store's real state machines. A script decides what is held up, and for how long.
+//!
+//! To add one, start from `world::World`. The workflows that it can run, such as "add", are in
+//! `workflows`.
 
 mod backlogs;
 mod contention;

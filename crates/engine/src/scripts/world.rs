@@ -17,7 +17,7 @@ use crate::config::TICK_MS;
 use crate::{Action, Config, Counter, Engine, Quotas, Submission, Ticket};
 
 pub(super) struct World {
-    /// Makes claims arrive without their leads, which are only a shortcut.
+    /// Makes claims arrive without their *leads*: the `known` records, which are only a shortcut.
     pub drops_leads: bool,
     /// Gives all requests one priority, as copies of one forwarded request have.
     pub ties_priorities: bool,

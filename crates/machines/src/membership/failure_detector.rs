@@ -7,6 +7,9 @@
 //! s, a punctual worker is expired after 2 s of silence, and one whose last renewal took 1 s after
 //! 4 s.
 //!
+//! A *lease* here is the tenure's timeout, and not a key's lease. Nor is this grace period the one
+//! in which a record group awaits replays.
+//!
 //! No decision here bears on safety.
 
 use std::mem;
@@ -58,7 +61,7 @@ impl MemberState {
 }
 
 impl Membership {
-    /// Passes the expiries that time and the standing accusations call for.
+    /// Expires the tenures that are silent, stalled, or out of most of their probers' reach.
     pub(crate) fn judge(&mut self) {
         let grace_ms = self.common_grace_ms();
         self.give_up_on_all(ExpiryReason::Expired, |membership, state| {

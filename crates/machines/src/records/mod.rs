@@ -79,7 +79,8 @@ pub struct Records {
 }
 
 impl Records {
-    /// Call it before each entry, with the epoch of the leader that logged that.
+    /// Call it before each entry, with the epoch of the leader that logged that. A new epoch
+    /// begins the grace period (S5).
     pub fn enter(&mut self, epoch: Epoch) {
         if epoch > self.epoch {
             self.epoch = epoch;

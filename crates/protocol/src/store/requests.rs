@@ -89,7 +89,8 @@ pub enum MetaRequest {
     Await {
         /// Which.
         tenures: Vec<Tenure>,
-        /// For how long. Zero if most of its clients are awaited, since the fault is then its own.
+        /// Since the last of the others replayed. Zero if most of the group's tenures are awaited,
+        /// since the fault is then probably the group's.
         waited_ms: u64,
     },
     /// → [`Reply::Clock`]

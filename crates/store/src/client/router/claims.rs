@@ -93,11 +93,13 @@ impl Router {
     }
 }
 
-/// Otherwise the caller is given what there is, since only part of its work may need the rest.
+/// Such a claim is tried again here. If only some of its keys are delayed, the caller is given the
+/// others, since only part of its work may need the rest.
 fn is_all_delayed(answers: &[SoftAnswer]) -> bool {
     !answers.is_empty() && answers.iter().all(|answer| *answer == SoftAnswer::NotYet)
 }
 
+/// `None` if the log must answer. A record with no holder tells the caller to try again.
 fn settled(answer: SoftAnswer) -> Option<Claimed> {
     match answer {
         SoftAnswer::Granted(record) => Some(Claimed::Record(record)),

@@ -129,8 +129,8 @@ impl Replica {
             else {
                 continue;
             };
-            // The membership service hears of a retirement last, so this is news only if writes
-            // were lost.
+            // These are awaited here, yet retired there. A recovery tells the membership service
+            // last, so that happens only if this group has lost writes.
             for retire in retired.into_iter().map(RecordRequest::Retire) {
                 self.log_own(raft, None, Some(Command::Serve(Request::Records(shard, retire))))
                     .await;
