@@ -114,7 +114,7 @@ impl Testbed {
             _ => "index.ts",
         };
         command
-            .arg("deploy")
+            .args(["deploy", "--allow-removing"])
             .arg(self.folder.path().join(entry))
             .envs(self.credentials.environment());
         let output = command.args(["--url", &self.worker_urls[0]]).kill_on_drop(true).output();
