@@ -114,7 +114,8 @@ impl StoreClient {
                 let is_held =
                     |one: &Claimed| !matches!(one, Claimed::Record(Record { holder: None, .. }));
                 claiming.fill(logged.into_iter().map(|one| Some(one).filter(is_held)));
-                self.go_on(claiming, false, 0)
+                let pause_us = if claiming.tries > 2 { RETRY_PAUSE_US } else { 0 };
+                self.go_on(claiming, false, pause_us)
             }
             (_, Ok(response)) => unreachable!("{response:?} answers another kind of call"),
         }

@@ -131,15 +131,16 @@ impl Leases {
             self.cache[slot].awaits_first_claim = false;
         }
         self.mark_dirty(slot);
+        let can_be_asked = |holder| holder != cx.tenure && !cx.view.is_retired(holder);
         match answer {
-            Some(Claimed::Record(record)) if record.holder.is_some_and(|it| it != cx.tenure) => {
+            Some(Claimed::Record(record)) if record.holder.is_some_and(can_be_asked) => {
                 self.follow(slot, record);
             }
-            Some(Claimed::Hint { holder, token }) if holder != cx.tenure => {
+            Some(Claimed::Hint { holder, token }) if can_be_asked(holder) => {
                 self.acquisition(slot).hint = Some((holder, token));
             }
-            // The store is granting nothing just now, or shows us under a token that we have
-            // handed away (rule 7).
+            // The store is granting nothing just now, or has not heard of a retirement, or shows
+            // us under a token that we have handed away (rule 7).
             _ => {
                 self.acquisition(slot).step = Step::ToClaim { at_ms: cx.now_ms + RETRY_PAUSE_MS };
                 return;

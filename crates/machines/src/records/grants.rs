@@ -178,6 +178,9 @@ impl Grants {
         }
         if refusal.is_none() {
             self.clients.insert(taker, Client { claimed_ms: now_ms, grants_end: self.next() });
+        } else if let Some(client) = self.clients.get_mut(&taker) {
+            // Were those who wait out a grace period unregistered, its straggler would not seem one.
+            client.claimed_ms = now_ms;
         }
         SoftReply { epoch: self.epoch, answers, oldest: self.oldest, next: self.next() }
     }

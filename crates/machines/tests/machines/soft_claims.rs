@@ -166,6 +166,23 @@ fn s02_grants_stop_once_unregistering_is_proposed() {
 }
 
 #[test]
+fn a_tenure_that_keeps_claiming_through_a_grace_period_stays_registered() {
+    let mut leader = Leader::first().successor();
+    leader.conclude(&[ANN]);
+    leader.log(&Directive {
+        epoch: leader.records.epoch(),
+        register: vec![ANN],
+        ..Directive::default()
+    });
+    leader.propose();
+    leader.grants.finish_upkeep();
+    leader.now_ms += A_WHILE_MS;
+    assert_eq!(leader.claim(ANN, &key(), &[]), SoftAnswer::NotYet);
+    let upkeep = leader.grants.poll_upkeep(&leader.records, leader.now_ms).unwrap_or_default();
+    assert_eq!(upkeep.unregister, []);
+}
+
+#[test]
 fn s03_a_grant_stays_until_an_image_with_its_token_is_applied() {
     let mut leader = Leader::first();
     let old = freed(leader.grant(BOB, &key(), &[]), Some("old"));

@@ -12,7 +12,7 @@ use leaseflow_protocol::store::{
     Claimed, PendingReply, RecordRequest, Reply, Request, Shard, Unavailable,
 };
 use leaseflow_protocol::{Key, Record};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{DETOURS_MAX, Router, misfit};
 use crate::client::CALL_TIMEOUT;
@@ -84,6 +84,10 @@ impl Router {
             fill(claimed, logged.into_iter().map(|one| Some(one).filter(is_held)));
         }
         if claimed.contains(&None) && detours < DETOURS_MAX {
+            // Being sent to the log twice is a sign of a leader that has been deposed.
+            if detours > 0 {
+                sleep(PAUSE_MAX).await;
+            }
             let request = Request::Records(shard, rest_of(claim, claimed));
             if let Reply::Claimed(granted) = self.send(request, detours + 1).await? {
                 fill(claimed, granted.into_iter().map(Some));
