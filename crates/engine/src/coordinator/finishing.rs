@@ -35,6 +35,7 @@ impl Coordinator {
     /// The answers join the open entry before their writes do. So nothing may close that entry in
     /// between, or an answer could leave while its writes can still be lost.
     fn commit(&mut self, part: Part, run_ms: f32) {
+        let entry = self.cx.commit.journal.open_sequence();
         let mut unfinished = Vec::new();
         for run in part.runs {
             match run.end {
@@ -42,6 +43,8 @@ impl Coordinator {
                 end => unfinished.push((run.job, end)),
             }
         }
+        let open = self.cx.commit.journal.open_sequence();
+        assert_eq!(open, entry, "rule 10: answers are in the entry that has their writes");
         self.leases.check_in(&mut self.cx, part.cells, part.snapshot);
         for (job, end) in unfinished {
             match end {
