@@ -60,6 +60,8 @@ Each is one run, against a p99 of 12.3 to 12.7 ms at 120,000 a second unless it 
 
 ## What we would try next
 
+This list was written at `7b71efe`. [What came of it](network-thread.md) is in a later entry.
+
 The goal was 200,000 within 10 ms, and we have under half of that. The profile is flat, and bound by memory: the engine's logic takes 6 µs a settle
 alone, and about 20 in a cluster, where each stage finds its data in another core's cache. A wake-up waits about 65 µs for a core even with ten idle.
 

@@ -1,5 +1,7 @@
 # A worker on one thread, until it needs more
 
+[Later](network-thread.md), it became the engine that moves, and clients' connections that stay.
+
 ## The problem
 
 Besides the engine's logic and JavaScript, a worker should spend about 10 µs on a settle. At 5,000 settles a second one

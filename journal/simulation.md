@@ -230,3 +230,11 @@ had entered the snapshot. The reader now decides what to scan once all have ente
 
 Raft, the start-up rule and disks: each shard is taken to be linearizable and durable. Also the
 server's shell, the encoding of messages, deployments, export, and the JavaScript runtime.
+
+## Another 100,000, at `ddd1481`
+
+Seeds 13,000,000 to 13,099,999 broke no promise, and two failed on progress. Both pass since the next change.
+
+- **13049691:** one worker replayed its grants very slowly, and was never given up on. The others had been told "not yet" for 2 s, so they counted as idle and were
+  unregistered. The straggler was then most of the group's clients, which is taken for the group's own fault. Any claim now counts as a sign of life.
+- **13090808:** workers that followed a deposed leader for a minute asked it again with no pause, about keys whose holder they knew to be retired, or between it and the log. Both loops now pause.
