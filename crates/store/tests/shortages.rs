@@ -29,6 +29,7 @@ const ROUND_PAUSE: Duration = Duration::from_millis(70);
 const LOG_RETAINED_BYTES: u64 = 2 << 10;
 const WHILE_SERVING: Duration = Duration::from_millis(1500);
 const WHILE_STARTING: Duration = Duration::from_millis(300);
+const STARTING_SPELLS_MAX: usize = 20;
 
 /// Whose files fail.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -72,7 +73,13 @@ async fn outlive(owner: Owner, failures: &[(Operation, &'static [i32])]) -> Vec<
             sleep(WHILE_SERVING).await;
             tokio::task::block_in_place(|| cluster.stop(0..3));
             cluster.start(0..3).await;
-            sleep(WHILE_STARTING).await;
+            // On a slow machine, a node may not have come to this operation yet.
+            for _ in 0..STARTING_SPELLS_MAX {
+                sleep(WHILE_STARTING).await;
+                if nodes.lock().unwrap().len() == 3 {
+                    break;
+                }
+            }
             drop(injection);
         };
         let load = timeout(Duration::from_secs(120), async {
