@@ -88,3 +88,5 @@ Next, we would try:
 1. **Claims that never wait for the records' threads.** Their p99 is 3 to 5 ms against a median of 0.7.
 2. **Step E**, and one encoding of each after-image for both the journal and the write-back. By the profile they are about 4 and 2 µs.
 3. **Cheaper checkpoints.** They take about 11 µs over three replicas, a fifth of it compression.
+
+Over a full minute the figures are worse than over 22 s: 150,000 a second gave a p99 of 10.4 ms, and 140,000 gave 10.7, 8.9 and 8.6, for about 130 µs.

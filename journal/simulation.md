@@ -238,3 +238,6 @@ Seeds 13,000,000 to 13,099,999 broke no promise, and two failed on progress. Bot
 - **13049691:** one worker replayed its grants very slowly, and was never given up on. The others had been told "not yet" for 2 s, so they counted as idle and were
   unregistered. The straggler was then most of the group's clients, which is taken for the group's own fault. Any claim now counts as a sign of life.
 - **13090808:** workers that followed a deposed leader for a minute asked it again with no pause, about keys whose holder they knew to be retired, or between it and the log. Both loops now pause.
+
+At `38399a7`, seeds 14,000,000 to 14,099,999 all pass. The planted bug `later-grant-ends-a-grant` then escaped the simulator's first 1,000 seeds, though not its script.
+Seeds 4829 and 5951 catch it. More seeds would only hide that the simulator seldom reaches that state, so we left the check failing.
