@@ -74,8 +74,13 @@ impl Meta {
                 self.membership.retire(tenure);
                 Reply::Done
             }
-            MetaRequest::Deploy { code, nonce, note } => {
-                Reply::Deployed(self.deploy(code, nonce, note, wall_ms))
+            MetaRequest::Deploy { code, nonce, note, replaces } => {
+                let current = self.deployments.front().map(|it| it.id).unwrap_or_default();
+                match self.deployments.iter().find(|known| known.nonce == nonce) {
+                    Some(repeated) => Reply::Deployed(repeated.id),
+                    None if replaces.is_some_and(|id| id != current) => Reply::Done,
+                    None => Reply::Deployed(self.deploy(code, nonce, note, wall_ms)),
+                }
             }
             MetaRequest::Code(id) => self.code(id),
             MetaRequest::Deployments => self.deployments(),
@@ -119,9 +124,6 @@ impl Meta {
     }
 
     fn deploy(&mut self, code: Value, nonce: u64, note: Note, wall_ms: u64) -> DeploymentId {
-        if let Some(repeated) = self.deployments.iter().find(|known| known.nonce == nonce) {
-            return repeated.id;
-        }
         let id = self.membership.next_deployment();
         let digest = xxh3_64(&code);
         self.deployments.push_front(Deployment {

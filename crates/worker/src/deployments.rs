@@ -75,11 +75,11 @@ pub(crate) async fn try_out(
     .await
 }
 
-/// Fails if the current deployment has a workflow that is not among these.
+/// Names the current deployment, unless that has a workflow which is not among these.
 pub(crate) async fn check_none_is_removed(
     shell: &Shell,
     workflows: &[String],
-) -> Result<(), Problem> {
+) -> Result<DeploymentId, Problem> {
     let (current, mut served) =
         (shell.current_view().await?.deployment, shell.deployment.subscribe());
     let served = served.wait_for(|it| it.id >= current).await.expect("the shell has the sender");
@@ -90,7 +90,7 @@ pub(crate) async fn check_none_is_removed(
         .map(|name| &**name)
         .collect();
     if removed.is_empty() {
-        return Ok(());
+        return Ok(served.id);
     }
     let message = format!(
         "this would remove {}, which clients and timers may still call, so nothing was deployed; \
@@ -101,18 +101,25 @@ pub(crate) async fn check_none_is_removed(
 }
 
 /// Makes `code` current, and waits until every worker serves it or something newer.
+/// `None` if it was to replace a deployment that is no longer current, and so did nothing.
 pub(crate) async fn publish(
     shell: &Shell,
     code: Value,
     note: Note,
-) -> Result<DeploymentId, Problem> {
-    let request = Request::Meta(MetaRequest::Deploy { code, nonce: rand::random(), note });
-    let Reply::Deployed(id) = shell.ask_store(request).await else { return Err(misfit()) };
+    replaces: Option<DeploymentId>,
+) -> Result<Option<DeploymentId>, Problem> {
+    let request =
+        Request::Meta(MetaRequest::Deploy { code, nonce: rand::random(), note, replaces });
+    let id = match shell.ask_store(request).await {
+        Reply::Deployed(id) => id,
+        Reply::Done => return Ok(None),
+        _ => return Err(misfit()),
+    };
     // One that has been given up on can still commit, on the old code, until it is sealed.
     while shell.current_view().await?.members.iter().any(|member| member.serving < id) {
         sleep(ROLLOUT_POLL_INTERVAL).await;
     }
-    Ok(id)
+    Ok(Some(id))
 }
 
 pub(crate) async fn list(shell: &Shell) -> Result<Deployments, Problem> {

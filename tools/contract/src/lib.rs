@@ -26,6 +26,7 @@ macro_rules! tests {
             meta::a_tenure_begins_once_and_ends_for_ever,
             meta::a_tenure_that_stops_renewing_expires,
             meta::a_deployment_happens_once,
+            meta::a_deployment_replaces_only_the_one_that_it_names,
             meta::deployments_are_listed_newest_first,
             meta::a_late_change_does_not_bring_a_revoked_token_back,
             records::one_of_many_claimants_wins,

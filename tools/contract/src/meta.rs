@@ -86,7 +86,10 @@ pub async fn a_tenure_that_stops_renewing_expires(store: &dyn Store) {
 /// A late repeat does not put old code back.
 pub async fn a_deployment_happens_once(store: &dyn Store) {
     let deploy = |code: &str, nonce| {
-        ask(store, MetaRequest::Deploy { code: code.into(), nonce, note: Note::default() })
+        ask(
+            store,
+            MetaRequest::Deploy { code: code.into(), nonce, note: Note::default(), replaces: None },
+        )
     };
     assert_eq!(deploy("old", 7).await, Reply::Deployed(DeploymentId(1)));
     assert_eq!(deploy("new", 8).await, Reply::Deployed(DeploymentId(2)));
@@ -97,11 +100,23 @@ pub async fn a_deployment_happens_once(store: &dyn Store) {
     assert_eq!(code(3).await, Reply::Code(None));
 }
 
+/// So two at once cannot each be checked against what the other replaces.
+pub async fn a_deployment_replaces_only_the_one_that_it_names(store: &dyn Store) {
+    let deploy = |nonce, replaces| {
+        let (note, replaces) = (Note::default(), Some(DeploymentId(replaces)));
+        ask(store, MetaRequest::Deploy { code: "code".into(), nonce, note, replaces })
+    };
+    assert_eq!(deploy(7, 0).await, Reply::Deployed(DeploymentId(1)));
+    assert_eq!(deploy(8, 0).await, Reply::Done);
+    assert_eq!(deploy(7, 0).await, Reply::Deployed(DeploymentId(1)));
+    assert_eq!(deploy(9, 1).await, Reply::Deployed(DeploymentId(2)));
+}
+
 /// Those of the same code have the same digest.
 pub async fn deployments_are_listed_newest_first(store: &dyn Store) {
     for (nonce, code) in (0..).zip(["one", "other", "one"]) {
         let note = Note { message: code.into(), ..Note::default() };
-        ask(store, MetaRequest::Deploy { code: code.into(), nonce, note }).await;
+        ask(store, MetaRequest::Deploy { code: code.into(), nonce, note, replaces: None }).await;
     }
     let Reply::Deployments(listed) = ask(store, MetaRequest::Deployments).await else {
         panic!("not a list of deployments")

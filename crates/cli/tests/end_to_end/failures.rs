@@ -175,6 +175,23 @@ async fn scheduling_a_made_up_id_again_changes_nothing() {
 }
 
 #[tokio::test]
+async fn a_timer_runs_though_its_own_id_looks_made_up() {
+    let test = TestCluster::start().await;
+    let module = r#"import { workflow } from "leaseflow";
+        export const ring = workflow({ run: (tx) => tx.add("rung", 1) });
+        export const set = workflow({ run(tx) {
+          const madeUp = tx.schedule("ring", null, { afterMs: 0 });
+          for (const id of ["timer-1-0123456789abcdef-1", madeUp.replace("timer-", "timer-1")]) {
+            tx.schedule("ring", null, { afterMs: 0, id });
+          }
+        } });"#;
+    let worker = test.worker(0);
+    worker.command(&["deploy", &test.place.write("m.js", module), "--allow-removing"]).succeeds();
+    worker.run("set", json!(0)).await.result();
+    eventually("three timers", async || worker.get("rung").await.filter(|count| count == 3)).await;
+}
+
+#[tokio::test]
 async fn a_dry_run_says_what_it_would_do_and_does_none_of_it() {
     let test = TestCluster::start().await;
     test.worker(1).put_and_hold("paid", json!(40)).await;

@@ -8,6 +8,7 @@ use leaseflow_protocol::limits::{
 };
 use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Stop, is_topic};
 use leaseflow_protocol::{Key, Space, Tenure, Value, check_json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{
     Message, Names, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up, links_key,
@@ -24,7 +25,6 @@ const OUTBOX_BYTES_MAX: usize = 256 << 10;
 /// Runs with no outbox ask for one of the first few. If they asked for any, their backlog would
 /// keep every one busy, and so all later runs would miss too.
 const MISSED_OUTBOXES: u32 = 4;
-const MADE_UP_ID_PREFIX: &str = "timer-";
 
 /// A workflow's transaction, with the events and timers that it has made so far.
 pub(crate) struct Posting<'a, 'b> {
@@ -106,14 +106,14 @@ impl workflow::Transaction for Posting<'_, '_> {
         Ok(())
     }
 
-    /// An id that is made up here is known by its form, and needs no marker.
+    /// An id that is made up here is known by its checksum, and needs no marker.
     fn schedule(&mut self, timer: Schedule<'_>) -> Result<String, Stop> {
         let Schedule { workflow, arguments, at_ms, id } = timer;
         assert!(id.is_none_or(is_id), "the runner checks an id");
         self.admit(&arguments)?;
         let Priority { unix_ms, seed } = self.submission.priority;
         let (at_ms, workflow) = (at_ms.max(unix_ms), workflow.to_owned());
-        let made_up = || format!("{MADE_UP_ID_PREFIX}{at_ms}-{seed:016x}-{}", self.count);
+        let made_up = || with_checksum(&format!("timer-{unix_ms}-{seed:016x}-{}", self.count));
         if let Some(id) = id.filter(|id| is_made_up(id)) {
             // Whoever has such an id was given it by a call that scheduled it.
             return Ok(id.to_owned());
@@ -170,16 +170,14 @@ pub(crate) fn is_timer(transaction: &mut Transaction<'_>, id: &str) -> Result<bo
     Ok(is_made_up(id) || read::<u64>(transaction, &marker_key(id))?.is_some())
 }
 
-/// Whether `id` has just the form of those that [`Posting`] makes up.
+/// Whether [`Posting`] made `id` up. No id of a user's own does by chance, however alike it looks.
 fn is_made_up(id: &str) -> bool {
-    let is_number = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
-    let is_seed = |text: &str| {
-        text.len() == 16 && text.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'))
-    };
-    id.strip_prefix(MADE_UP_ID_PREFIX).is_some_and(|rest| {
-        matches!(rest.split('-').collect::<Vec<_>>()[..],
-            [at_ms, seed, count] if is_number(at_ms) && is_seed(seed) && is_number(count))
-    })
+    id.rsplit_once('-')
+        .is_some_and(|(stem, _)| stem.starts_with("timer-") && with_checksum(stem) == id)
+}
+
+fn with_checksum(stem: &str) -> String {
+    format!("{stem}-{:016x}", xxh3_64(stem.as_bytes()))
 }
 
 /// Whether a key from a backup is fit to [`restore`].

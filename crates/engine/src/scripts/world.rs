@@ -202,6 +202,7 @@ impl World {
             code: "code".into(),
             nonce: self.now_ms,
             note: Default::default(),
+            replaces: None,
         };
         let Reply::Deployed(id) = self.ask(Request::Meta(deploy)) else { unreachable!() };
         let loaders = self.engines.iter_mut().enumerate().filter(|(it, _)| Some(*it) != laggard);

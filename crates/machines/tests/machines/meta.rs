@@ -227,6 +227,7 @@ fn a_late_repeat_of_a_deploy_rolls_nothing_back() {
         code: nonce.to_string().into(),
         nonce,
         note: Default::default(),
+        replaces: None,
     };
     for nonce in (1..=20).chain([1]) {
         assert_eq!(cluster.apply(deploy(nonce)), Reply::Deployed(DeploymentId(nonce)));

@@ -4,7 +4,7 @@
 
 use leaseflow_machines::Meta;
 use leaseflow_protocol::access::TokenList;
-use leaseflow_protocol::membership::{Note, Profile, Renewal, Stall};
+use leaseflow_protocol::membership::{DeploymentId, Note, Profile, Renewal, Stall};
 use leaseflow_protocol::store::MetaRequest;
 use leaseflow_protocol::{IdWindow, Tenure};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -24,7 +24,12 @@ fn any_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
         }
         3 => MetaRequest::Resign(tenure),
         4..10 => MetaRequest::Retire(tenure),
-        10 => MetaRequest::Deploy { code: "code".into(), nonce: draw(2000), note: Note::default() },
+        10 => MetaRequest::Deploy {
+            code: "code".into(),
+            nonce: draw(2000),
+            note: Note::default(),
+            replaces: (draw(2) == 0).then(|| DeploymentId(view.deployment.0 + draw(2))),
+        },
         11 => MetaRequest::HoldSnapshot { nonce: draw(2), is_stalled: draw(2) == 0 },
         12 => MetaRequest::EndSnapshot { nonce: draw(2) },
         13 => {
@@ -65,7 +70,7 @@ fn the_version_rises_whenever_the_tables_or_the_meta_shards_rules_change() {
     }
     assert_eq!(
         (SCHEMA_VERSION, format!("{:016x}", digest.digest()).as_str()),
-        (8, "835b0cd7f9e13f77"),
+        (9, "9428f98294e32637"),
         "raise SCHEMA_VERSION, and put it here with the new digest"
     );
 }

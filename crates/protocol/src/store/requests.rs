@@ -49,6 +49,8 @@ pub enum MetaRequest {
         nonce: u64,
         /// Who deployed it, and why.
         note: Note,
+        /// For a compare-and-set: if another is current, nothing changes. → [`Reply::Done`]
+        replaces: Option<DeploymentId>,
     },
     /// → [`Reply::Code`]
     Code(DeploymentId),

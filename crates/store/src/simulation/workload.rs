@@ -162,8 +162,12 @@ impl Workload {
     async fn deploy(&self) -> Option<()> {
         let nonce = self.random.borrow_mut().random();
         let known = self.knowledge.borrow().deployments.keys().last().copied();
-        let deploy =
-            MetaRequest::Deploy { code: Value::default(), nonce, note: Default::default() };
+        let deploy = MetaRequest::Deploy {
+            code: Value::default(),
+            nonce,
+            note: Default::default(),
+            replaces: None,
+        };
         let reply = self.call(Request::Meta(deploy)).await?;
         let Reply::Deployed(id) = reply else { panic!("{reply:?}") };
         assert!(Some(id) > known, "{id:?} was given out after {known:?}");

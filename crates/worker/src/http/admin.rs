@@ -76,16 +76,22 @@ async fn switch_to(
     deadline: Instant,
 ) -> Result<Json<Deployed>, Failure> {
     let workflows = deployments::try_out(code.clone(), permit).await?;
-    if !options.allow_removing {
-        by(deadline, STORE_IS_LATE, deployments::check_none_is_removed(shell, &workflows)).await?;
-    }
     let [author, message] = [options.author, options.message]
         .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
     let note = Note { author, message, token: caller.rights().token_name().map(str::to_owned) };
-    let publishing = deployments::publish(shell, code, note);
     let late = "the deployment has not reached every worker yet; see the status for who is behind";
-    let deployment = by(deadline, late, publishing).await.map_err(Failure::Unknown)?;
-    Ok(Json(Deployed { deployment, workflows }))
+    loop {
+        let replaces = if options.allow_removing {
+            None
+        } else {
+            let check = deployments::check_none_is_removed(shell, &workflows);
+            Some(by(deadline, STORE_IS_LATE, check).await?)
+        };
+        let publishing = deployments::publish(shell, code.clone(), note.clone(), replaces);
+        if let Some(deployment) = by(deadline, late, publishing).await.map_err(Failure::Unknown)? {
+            return Ok(Json(Deployed { deployment, workflows }));
+        }
+    }
 }
 
 pub(super) async fn deployments(

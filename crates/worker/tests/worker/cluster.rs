@@ -9,9 +9,10 @@ use futures::future::join_all;
 use leaseflow_client::{
     Answer, Code, Connection, DeployOptions, Error, Operation, Outcome, Pool, Problem, Value,
 };
-use leaseflow_protocol::store::{Layout, PendingReply, RecordRequest, Request, Store};
+use leaseflow_protocol::store::{Layout, MetaRequest, PendingReply, RecordRequest, Request, Store};
 use leaseflow_worker::{Config, StartError, Worker};
 use serde_json::{Value as Json, json};
+use tokio::sync::Barrier;
 
 use crate::fixture::{
     Node, PATIENCE, TestStore, bundle, cluster, config, deploy_workflows, eventually, join,
@@ -114,6 +115,42 @@ async fn a_deploy_returns_once_every_worker_serves_it() {
     for node in [&first, &second, &late] {
         assert_eq!(version(node).await.json()["result"], 3);
     }
+}
+
+/// Holds each deploy up until there is another.
+struct PairedDeploys(Arc<TestStore>, Arc<Barrier>);
+
+impl Store for PairedDeploys {
+    fn layout(&self) -> &Layout {
+        self.0.layout()
+    }
+
+    fn call(&self, request: Request) -> PendingReply {
+        let (store, pair) = (self.0.clone(), self.1.clone());
+        Box::pin(async move {
+            if matches!(request, Request::Meta(MetaRequest::Deploy { .. })) {
+                pair.wait().await;
+            }
+            store.call(request).await
+        })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_two_deploys_at_once_neither_removes_what_the_other_added() {
+    let store = Arc::new(PairedDeploys(TestStore::new(), Arc::new(Barrier::new(2))));
+    let deploy = async |name: &str| {
+        let node = Node::start(config(name), store.clone()).await;
+        let header = r#"import { workflow } from "leaseflow";"#;
+        let module = format!("{header} export const {name} = workflow({{ run() {{}} }});");
+        (node.client.deploy(bundle(&module)).await, node)
+    };
+    let deploys = join_all(["ann", "bob"].map(deploy)).await;
+    let refusals: Vec<_> = deploys.iter().filter_map(|(it, _)| it.as_ref().err()).collect();
+    assert!(
+        matches!(&refusals[..], [it] if it.to_string().contains("would remove")),
+        "{refusals:?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
