@@ -648,7 +648,7 @@ components:
                   message: { type: string }
     Status:
       type: object
-      required: [name, tenure, ready, serving, workflows, view, store_addresses, hot_keys]
+      required: [name, tenure, ready, serving, workflows, view, hot_keys]
       properties:
         name: { type: string }
         tenure: { type: [integer, "null"] }
@@ -656,7 +656,6 @@ components:
         serving: { type: integer, description: The deployment that it has loaded. }
         workflows: { $ref: "#/components/schemas/Names" }
         view: { $ref: "#/components/schemas/View" }
-        store_addresses: { $ref: "#/components/schemas/Names" }
         hot_keys: { type: array, items: { $ref: "#/components/schemas/HotKey" } }
     View:
       type: object

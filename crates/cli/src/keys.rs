@@ -46,8 +46,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
             let name = serde_json::to_string(key)?;
             match values.get(index) {
                 Some(value) => {
-                    // An imported value keeps its spacing. No line break is inside a string.
-                    let value = str::from_utf8(value)?.replace(['\n', '\r'], "");
+                    let value = String::from_utf8(leaseflow_protocol::on_one_line(value))?;
                     writeln!(out, r#"{{"key":{name},"value":{value}}}"#)?;
                 }
                 None => writeln!(out, "{}", if json { name } else { printable(key) })?,

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use leaseflow_cluster::Cores;
+use leaseflow_cluster::{Cores, ProcessLock};
 use leaseflow_net::access::Hosts;
 use leaseflow_net::tls::Transport;
 
@@ -24,6 +24,9 @@ pub(crate) struct Args {
     /// Run only on these cores, such as 0,1,2. Three that it has to itself suit a busy worker.
     #[arg(long, value_name = "LIST", default_value = "", hide_default_value = true)]
     pub(crate) cores: Cores,
+    /// A file to hold locked while running, by which this process can be found.
+    #[arg(long, value_name = "FILE")]
+    lock_file: Option<PathBuf>,
     /// What to log, such as `debug` or `info,leaseflow_store=debug`.
     #[arg(long, value_name = "FILTER")]
     pub(crate) log: Option<String>,
@@ -41,6 +44,10 @@ pub(crate) enum LogFormat {
 }
 
 impl Args {
+    pub(crate) fn lock(&self) -> Result<Option<ProcessLock>> {
+        self.lock_file.as_deref().map(ProcessLock::acquire).transpose()
+    }
+
     /// How a node that listens at `addresses` is to connect, and be called.
     pub(crate) fn protection(&self, addresses: &[SocketAddr]) -> Result<(Transport, Hosts)> {
         match &self.tls_dir {

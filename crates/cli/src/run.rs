@@ -81,15 +81,6 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
-/// As HTTP spells it. The result is JSON already, and not a byte of it is changed.
 fn to_json(outcome: &Outcome) -> Result<String> {
-    Ok(match outcome {
-        Outcome::Committed { result } => {
-            format!(r#"{{"status":"committed","result":{}}}"#, str::from_utf8(result)?)
-        }
-        Outcome::Aborted { code, message } => {
-            let (code, message) = (serde_json::to_string(code)?, serde_json::to_string(message)?);
-            format!(r#"{{"status":"aborted","code":{code},"message":{message}}}"#)
-        }
-    })
+    Ok(String::from_utf8(outcome.to_json())?)
 }

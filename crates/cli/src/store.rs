@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use leaseflow_cluster::ProcessLock;
 use leaseflow_store::{ClusterId, Node, NodeConfig, NodeIndex, Shape};
 
 use crate::process::stop_requested;
@@ -62,9 +61,6 @@ pub(crate) struct Args {
     /// A memory-backed folder, for proof that the disk is current. [default: /dev/shm]
     #[arg(long, value_name = "DIR")]
     marker_dir: Option<PathBuf>,
-    /// A file to hold locked while running, by which this process can be found.
-    #[arg(long, value_name = "FILE")]
-    lock_file: Option<PathBuf>,
     #[command(flatten)]
     pub(crate) node: crate::node::Args,
 }
@@ -89,7 +85,7 @@ impl Args {
 
 pub(crate) async fn run(args: Args) -> Result<()> {
     let stop = stop_requested()?;
-    let _lock = args.lock_file.as_deref().map(ProcessLock::acquire).transpose()?;
+    let _lock = args.node.lock()?;
     let create = args.create;
     let (transport, hosts) = args.node.protection(&[args.listen, args.peer_listen])?;
     let config = NodeConfig { transport, hosts, ..args.into_config() };

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use leaseflow_protocol::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, TIMEOUT_MS_DEFAULT};
+use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
+use leaseflow_protocol::request::import_batches;
 
 use crate::table::TIMEOUT_MAX;
 use crate::{
@@ -127,25 +128,10 @@ impl Client {
         &self,
         pairs: impl IntoIterator<Item = (String, Value)>,
     ) -> Result<(), Error> {
-        let mut batch = Vec::new();
-        let mut batch_bytes = 0;
-        for (key, value) in pairs {
-            let bytes = key.len() + value.len();
-            if batch.len() == IMPORT_KEYS_MAX || batch_bytes + bytes > IMPORT_BYTES_MAX {
-                self.import_batch(std::mem::take(&mut batch)).await?;
-                batch_bytes = 0;
-            }
-            batch_bytes += bytes;
-            batch.push((key, value));
+        for pairs in import_batches(pairs) {
+            self.load(Operation::Import { id: new_id(), pairs }).await?;
         }
-        self.import_batch(batch).await
-    }
-
-    async fn import_batch(&self, pairs: Vec<(String, Value)>) -> Result<(), Error> {
-        if pairs.is_empty() {
-            return Ok(());
-        }
-        self.load(Operation::Import { id: new_id(), pairs }).await
+        Ok(())
     }
 
     /// Commits one [`Operation::Import`] or [`Operation::Restore`].

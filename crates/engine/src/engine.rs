@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::Code;
 use leaseflow_protocol::store::{Layout, MetaRequest, Reply, Request, Unavailable};
@@ -19,7 +20,6 @@ use crate::execute::Executed;
 use crate::ids::Ticket;
 use crate::membership::{Membership, Renewing};
 use crate::message::Envelope;
-use crate::placement::HotKey;
 use crate::prefetch::prefetch;
 use crate::recovery::{Forgetting, Recoveries};
 use crate::stats::{Counter, Gauges, Stats};

@@ -64,7 +64,6 @@ pub use engine::Engine;
 pub use execute::{Executed, Part, Split};
 pub use ids::Ticket;
 pub use message::Envelope;
-pub use placement::HotKey;
 pub use queues::{Event, Host, Queues, Receive, Waiting, is_backed_up, messages_in};
 pub use recovery::Redo;
 pub use stats::{Counter, Gauges, Stats};

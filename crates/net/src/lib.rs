@@ -6,3 +6,27 @@
 pub mod access;
 pub mod tls;
 pub mod wire;
+
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpListener};
+
+/// After an election, every worker calls at once.
+const BACKLOG_CONNECTIONS_MAX: i32 = 4096;
+
+/// A listener that does not block, for any runtime to take. An error says what to do.
+pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let bound = TcpListener::bind(address).and_then(|listener| {
+        socket2::SockRef::from(&listener).listen(BACKLOG_CONNECTIONS_MAX)?;
+        listener.set_nonblocking(true).map(|()| listener)
+    });
+    bound.map_err(|error| {
+        let (port, ip) = (address.port(), address.ip());
+        let message = match error.kind() {
+            ErrorKind::AddrInUse => {
+                format!("port {port} is in use on {ip}; choose another, or stop what is using it")
+            }
+            _ => format!("cannot listen on {address}: {error}; check that it is this machine's"),
+        };
+        io::Error::new(error.kind(), message)
+    })
+}

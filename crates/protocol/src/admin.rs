@@ -99,8 +99,6 @@ pub struct Status {
     pub workflows: Vec<String>,
     /// Every worker, and the deployment that they should serve.
     pub view: View,
-    /// Where it reaches the store.
-    pub store_addresses: Vec<String>,
     /// The hottest keys that it holds, hottest first.
     pub hot_keys: Vec<HotKey>,
 }

@@ -72,6 +72,13 @@ pub fn item_texts(array: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || take(&mut rest).map(|(IgnoredAny, text)| text))
 }
 
+/// An imported value keeps its spacing. In JSON, a raw line break is never inside a string.
+pub fn on_one_line(json: &[u8]) -> Vec<u8> {
+    let mut line = json.to_vec();
+    line.retain(|byte| !matches!(byte, b'\n' | b'\r'));
+    line
+}
+
 /// Takes a name or a value with its text from well-formed JSON, and the mark that follows it.
 fn take<'a, T: DeserializeOwned>(rest: &mut &'a [u8]) -> Option<(T, &'a [u8])> {
     let mut items = serde_json::Deserializer::from_slice(rest).into_iter();

@@ -25,7 +25,7 @@ mod value;
 pub mod workflow;
 
 pub use id::{Id, IdWindow};
-pub use json::{Fingerprint, check_json, item_texts, member_text};
+pub use json::{Fingerprint, check_json, item_texts, member_text, on_one_line};
 pub use key::{Key, SLOT_COUNT, Space};
 pub use record::{
     AfterImage, BeforeImage, Extras, FencingToken, Record, SnapshotEpoch, Stamp, Tenure, Version,

@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX};
 use crate::{Id, Value};
 
 /// One strictly serializable transaction.
@@ -137,6 +138,25 @@ impl Operation {
     }
 }
 
+/// Cuts names and values into as few batches as the limits on an [`Operation::Import`] allow.
+pub fn import_batches(
+    pairs: impl IntoIterator<Item = (String, Value)>,
+) -> impl Iterator<Item = Vec<(String, Value)>> {
+    let (mut pairs, size) =
+        (pairs.into_iter().peekable(), |it: &(String, Value)| it.0.len() + it.1.len());
+    std::iter::from_fn(move || {
+        let mut batch = vec![pairs.next()?];
+        let mut bytes = size(&batch[0]);
+        while batch.len() < IMPORT_KEYS_MAX
+            && let Some(pair) = pairs.next_if(|pair| bytes + size(pair) <= IMPORT_BYTES_MAX)
+        {
+            bytes += size(&pair);
+            batch.push(pair);
+        }
+        Some(batch)
+    })
+}
+
 /// How a workflow ended, for good.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -152,6 +172,24 @@ pub enum Outcome {
         /// For people.
         message: String,
     },
+}
+
+impl Outcome {
+    /// As HTTP spells it. This depends on the outcome alone, so a replay is the same to the byte.
+    pub fn to_json(&self) -> Vec<u8> {
+        match self {
+            Self::Committed { result } => {
+                [br#"{"status":"committed","result":"#, &result[..], b"}"].concat()
+            }
+            Self::Aborted { code, message } => explained("aborted", code, message),
+        }
+    }
+}
+
+/// The JSON of any answer but a commit.
+pub fn explained(status: &str, code: impl Serialize, message: &str) -> Vec<u8> {
+    let (code, message) = (serde_json::json!(code), serde_json::json!(message));
+    format!(r#"{{"status":"{status}","code":{code},"message":{message}}}"#).into_bytes()
 }
 
 /// The reply to an [`Operation`].

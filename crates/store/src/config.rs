@@ -144,9 +144,9 @@ pub enum Error {
     /// The settings make no sense.
     #[error("{0}")]
     Config(String),
-    /// Something else listens there.
-    #[error("{0} is in use; choose another port, or stop the process that has it")]
-    PortInUse(SocketAddr),
+    /// One of its ports cannot be had.
+    #[error(transparent)]
+    Listen(io::Error),
     /// The data folder or the marker is held by another process.
     #[error("{} is locked by a store node that is running; stop that one first", .0.display())]
     Locked(PathBuf),

@@ -45,5 +45,5 @@ pub use net::detector::Suspicion;
 pub use node::Node;
 pub use node::embedded::Embedded;
 pub use shape::{ClusterId, NodeIndex, Shape};
-pub use status::{GroupStatus, Handover, NodeStatus, Phase, link_advice};
+pub use status::{GroupStatus, Handover, NodeStatus, Phase, health};
 pub use storage::folder::handles_panic;

@@ -1,7 +1,6 @@
 //! What a node counts, for Prometheus.
 
-use leaseflow_net::access::register_process;
-use prometheus_client::encoding::text::encode;
+use axum::response::Response;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -46,11 +45,10 @@ impl Metrics {
         self.log_sync_seconds.get_or_create(&[("log", tier.name())]).clone()
     }
 
-    pub(crate) fn render(&self, status: &NodeStatus, config: &NodeConfig) -> String {
+    pub(crate) fn render(&self, status: &NodeStatus, config: &NodeConfig) -> Response {
         let Self { requests, log_bytes, log_sync_seconds, snapshots_installed, faults } =
             self.clone();
         let mut root = Registry::default();
-        register_process(&mut root, &config.transport);
         let registry = root.sub_registry_with_prefix("leaseflow_store");
         registry.register("requests", "Requests taken as leader", requests);
         registry.register("log_bytes", "Bytes appended to the log", log_bytes);
@@ -59,16 +57,9 @@ impl Metrics {
         registry.register("faults", "Times that the node had to reopen its disk", faults);
         if let Ok(disk) = rustix::fs::statvfs(&config.directory) {
             let bytes = |blocks| ConstGauge::new((blocks * disk.f_frsize) as i64);
-            registry.register(
-                "disk_size_bytes",
-                "The volume that its folder is on",
-                bytes(disk.f_blocks),
-            );
-            registry.register(
-                "disk_free_bytes",
-                "What it may yet write there",
-                bytes(disk.f_bavail),
-            );
+            let (size, free) = (bytes(disk.f_blocks), bytes(disk.f_bavail));
+            registry.register("disk_size_bytes", "The volume that its folder is on", size);
+            registry.register("disk_free_bytes", "What it may yet write there", free);
         }
 
         let mut gauge = |name, help, read: &dyn Fn(&GroupStatus) -> u64| {
@@ -89,9 +80,6 @@ impl Metrics {
         gauge("unapplied_entries", "Entries in the log and not yet applied", &|group| {
             group.last_index.unwrap_or(0).saturating_sub(group.applied_index.unwrap_or(0))
         });
-
-        let mut text = String::new();
-        encode(&mut text, &root).expect("writing to a string cannot fail");
-        text
+        leaseflow_net::access::scrape(root, &config.transport)
     }
 }

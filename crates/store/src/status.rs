@@ -9,7 +9,6 @@ use leaseflow_protocol::store::Unavailable;
 use serde::{Deserialize, Serialize};
 
 use crate::net::detector::Suspicion;
-use crate::net::directory::Directory;
 use crate::rebalance::key_range::{KeyRange, Stage};
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 
@@ -122,8 +121,21 @@ impl NodeStatus {
         self.knows_its_groups && self.groups.iter().all(is_ready)
     }
 
-    /// For people, such as `ready, leads 3 of 9 groups`.
-    pub fn state(&self) -> String {
+    /// For people, such as `ready, leads 3 of 9 groups, in zone west`.
+    fn describe(&self) -> String {
+        let zone = self.zone.iter().map(|zone| format!("in zone {zone}"));
+        let changes = self.groups.iter().flat_map(|group| {
+            let is_joining = group.joining.contains(&self.index);
+            let is_leaving = group.leaving.contains(&self.index);
+            let handover = group.handover.as_ref().filter(|_| group.leader == Some(self.index));
+            (is_joining.then(|| format!("copying {}", group.name)).into_iter())
+                .chain(is_leaving.then(|| format!("leaving {}", group.name)))
+                .chain(handover.map(Handover::to_string))
+        });
+        [self.state()].into_iter().chain(zone).chain(changes).join(", ")
+    }
+
+    fn state(&self) -> String {
         let groups = self.groups.iter();
         let in_phase = |phase| groups.clone().filter(|group| group.phase == phase).count();
         let led_by = |leader| groups.clone().filter(|group| group.leader == leader).count();
@@ -147,9 +159,10 @@ impl NodeStatus {
     }
 }
 
-pub(crate) fn health(
-    directory: &Directory,
+/// What the nodes say of themselves and of each other, for people.
+pub fn health(
     statuses: &BTreeMap<NodeIndex, Result<NodeStatus, Unavailable>>,
+    address_of: impl Fn(NodeIndex) -> Option<String>,
 ) -> Vec<StoreHealth> {
     let awaited: BTreeSet<_> = statuses.values().flatten().flat_map(NodeStatus::awaiting).collect();
     let links = link_advice(statuses.values().flatten());
@@ -159,9 +172,9 @@ pub(crate) fn health(
         let advice = groups.filter_map(|group| group.advice.clone()).unique();
         StoreHealth {
             name: status.map_or_else(|| format!("store-{index}"), |status| status.name.clone()),
-            address: directory.address(index).unwrap_or_default(),
+            address: address_of(index).unwrap_or_default(),
             is_ready: status.is_some_and(NodeStatus::is_ready),
-            state: status.map(NodeStatus::state),
+            state: status.map(NodeStatus::describe),
             is_awaited: awaited.contains(&index),
             advice: advice.chain(links.get(&index).cloned()).collect(),
         }
@@ -170,7 +183,7 @@ pub(crate) fn health(
 }
 
 /// For people: each node that is slow or out of reach, and for whom.
-pub fn link_advice<'a>(
+pub(crate) fn link_advice<'a>(
     statuses: impl Iterator<Item = &'a NodeStatus>,
 ) -> BTreeMap<NodeIndex, String> {
     let evidence =

@@ -1,86 +1,86 @@
-//! What an operator decides about one worker.
+//! What an operator decides about one worker. These are the flags of `leaseflow worker`.
 
+use std::io;
 use std::net::SocketAddr;
 
+use clap::Parser;
+use clap::builder::RangedU64ValueParser;
 use leaseflow_net::access::Hosts;
 use leaseflow_net::tls::Transport;
 use leaseflow_protocol::membership::Profile;
 
-/// How to start a [`Worker`](crate::Worker).
-#[derive(Clone, Debug)]
+/// How to start a [`Worker`](crate::Worker). The defaults are small, since many may share a machine.
+#[derive(Clone, Debug, Parser)]
 pub struct Config {
-    /// For people, such as `worker-0`.
+    /// For people, such as worker-0.
+    #[arg(long)]
     pub name: String,
-    /// Workers turn away peers that give another.
-    pub cluster_id: String,
-    /// Where to serve HTTP. Port 0 takes any free port.
+    /// Where to serve clients.
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
     pub listen: SocketAddr,
-    /// Where to listen for other workers. Port 0 takes any free port.
+    /// Where clients reach it, if not at --listen.
+    #[arg(long, value_name = "URL")]
+    pub advertise: Option<String>,
+    /// Where to listen for other workers.
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7401")]
     pub peer_listen: SocketAddr,
+    /// Where other workers reach it, if not at --peer-listen.
+    #[arg(long, value_name = "HOST:PORT")]
+    pub peer_advertise: Option<String>,
+    /// Threads that run workflows.
+    #[arg(long = "threads", value_name = "N", default_value_t = 2, value_parser = threads())]
+    pub executors: usize,
+    /// Threads that serve clients' connections. [default: half of --threads]
+    #[arg(long, value_name = "N", value_parser = threads())]
+    pub intake_threads: Option<usize>,
+    /// Memory for caching keys.
+    #[arg(long, value_name = "MIB", default_value_t = 1024)]
+    pub cache_mib: usize,
+    /// How long it may go unheard before its keys are taken from it.
+    #[arg(long, value_name = "MS", default_value_t = 2000, value_parser = clap::value_parser!(u32).range(100..))]
+    pub lease_timeout_ms: u32,
+    /// Write what workflows pass to console.log in the log.
+    #[arg(long)]
+    pub log_console: bool,
+    /// Workers turn away peers that give another.
+    #[arg(skip)]
+    pub cluster_id: String,
     /// How it connects. With TLS, every client also needs a token.
+    #[arg(skip)]
     pub transport: Transport,
     /// The names by which clients may call it.
+    #[arg(skip)]
     pub hosts: Hosts,
-    /// Where clients reach this worker, if not at `listen`.
-    pub advertised_url: Option<String>,
-    /// Where other workers reach this one, if not at `peer_listen`.
-    pub advertised_peer_address: Option<String>,
-    /// Threads that serve clients' connections, and call workflows' `keys`.
-    pub intake_threads: usize,
-    /// Threads that run workflows.
-    pub executors: usize,
-    /// How long the worker may go without renewing before it loses its keys.
-    pub lease_timeout_ms: u32,
-    /// The most that cached keys may take up.
-    pub cache_bytes: usize,
-    /// Whether workflows' `console.log` goes to the log, under the target `workflow`.
-    pub log_console: bool,
-    /// Where the store is. Only reported in the status, for tools to follow.
-    pub store_addresses: Vec<String>,
+}
+
+fn threads() -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(1..)
 }
 
 impl Config {
-    /// The defaults, which are small because many workers may share a machine.
+    /// With no other flags. Port 0 takes any free port.
     pub fn new(name: &str, cluster_id: &str, listen: SocketAddr, peer_listen: SocketAddr) -> Self {
-        Self {
-            name: name.to_owned(),
-            cluster_id: cluster_id.to_owned(),
-            listen,
-            peer_listen,
-            transport: Transport::default(),
-            hosts: Hosts::Local,
-            advertised_url: None,
-            advertised_peer_address: None,
-            intake_threads: 1,
-            executors: 2,
-            lease_timeout_ms: 2000,
-            cache_bytes: 1 << 30,
-            log_console: false,
-            store_addresses: Vec::new(),
-        }
+        let defaults = Self::parse_from(["worker", "--name", name]);
+        Self { cluster_id: cluster_id.to_owned(), listen, peer_listen, ..defaults }
     }
 
-    pub(crate) fn check(&self) -> Result<(), &'static str> {
-        if self.intake_threads == 0 || self.executors == 0 {
-            return Err("a worker needs at least one intake thread and one executor");
-        }
-        // Workers that gave one address would replace each other's tenures for ever.
-        if self.peer_listen.ip().is_unspecified() && self.advertised_peer_address.is_none() {
-            return Err(
-                "other workers cannot dial a wildcard address; advertise one that they can",
-            );
-        }
-        Ok(())
+    pub(crate) fn intake_threads(&self) -> usize {
+        self.intake_threads.unwrap_or(self.executors.div_ceil(2))
     }
 
     /// How the worker introduces itself, given the addresses that it has bound.
-    pub(crate) fn profile(&self, http: SocketAddr, peer: SocketAddr) -> Profile {
-        let scheme = self.transport.scheme();
-        Profile {
-            name: self.name.clone(),
-            url: self.advertised_url.clone().unwrap_or_else(|| format!("{scheme}://{http}")),
-            peer_address: self.advertised_peer_address.clone().unwrap_or_else(|| peer.to_string()),
-            lease_timeout_ms: self.lease_timeout_ms,
+    pub(crate) fn profile(&self, http: SocketAddr, peer: SocketAddr) -> io::Result<Profile> {
+        // Workers that gave one address would replace each other's tenures for ever.
+        if peer.ip().is_unspecified() && self.peer_advertise.is_none() {
+            let message = "other workers cannot dial a wildcard address; pass --peer-advertise";
+            return Err(io::Error::other(message));
         }
+        let scheme = self.transport.scheme();
+        Ok(Profile {
+            name: self.name.clone(),
+            url: self.advertise.clone().unwrap_or_else(|| format!("{scheme}://{http}")),
+            peer_address: self.peer_advertise.clone().unwrap_or_else(|| peer.to_string()),
+            lease_timeout_ms: self.lease_timeout_ms,
+        })
     }
 }

@@ -16,7 +16,6 @@ use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
 use leaseflow_engine::{Action, Engine, Ticket};
-use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::membership::{DeploymentId, Profile, View};
 use leaseflow_protocol::request::{Answer, Code, Problem};
@@ -72,7 +71,7 @@ impl Driver {
     ) -> io::Result<Self> {
         let mut config = leaseflow_engine::Config {
             executors: shell.config.executors,
-            cache_bytes_max: shell.config.cache_bytes,
+            cache_bytes_max: shell.config.cache_mib.saturating_mul(1 << 20),
             ..leaseflow_engine::Config::new(profile)
         };
         // By Little's law, the same rate then needs more jobs gathering at once.
@@ -259,19 +258,12 @@ impl Driver {
     }
 
     fn report(&self) -> Report {
-        let hot_keys = self.engine.hot_keys(REPORTED_HOT_KEYS_MAX).into_iter().map(|hot| HotKey {
-            key: hot.key.name().to_owned(),
-            uses_per_second: hot.uses_per_second,
-            workers: hot.workers,
-            held_ms: hot.held_ms,
-            reason: hot.reason.to_owned(),
-        });
         let mut stats = self.engine.stats();
         stats.merge(&self.shell.queues.stats());
         Report {
             stats,
             gauges: self.engine.gauges(),
-            hot_keys: hot_keys.collect(),
+            hot_keys: self.engine.hot_keys(REPORTED_HOT_KEYS_MAX),
             broken_links: self.engine.broken_links(),
             workflows: self.tally.counts(),
             latest_aborts: self.tally.latest_aborts(),

@@ -46,4 +46,4 @@ mod tasks;
 mod worker;
 
 pub use config::Config;
-pub use worker::{StartError, Worker};
+pub use worker::Worker;

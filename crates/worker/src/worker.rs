@@ -1,6 +1,5 @@
 //! Starting a worker, and stopping it.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
@@ -8,7 +7,7 @@ use std::{io, mem};
 use leaseflow_engine::{Counter, Queues, Redo};
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::store::{MetaRequest, Request, Store};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{mpsc, watch};
 use tokio::task::coop::unconstrained;
@@ -26,38 +25,12 @@ use crate::shell::Shell;
 use crate::tasks::Tasks;
 use crate::{deployments, http, network, overview, peers, queues, records};
 
-const BACKLOG_CONNECTIONS_MAX: u32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Other workers may never stop sending work, as when they are all leaving too.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// With no work for this long, the others have taken the hot keys that they use.
 const QUIET_MIN: Duration = Duration::from_millis(50);
 const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Why a worker did not start.
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    /// Something else listens there.
-    #[error("port {} is in use on {}; choose another, or stop what is using it", .address.port(), .address.ip())]
-    PortInUse {
-        /// Where the worker was told to listen.
-        address: SocketAddr,
-    },
-    /// The system refused the address for another reason.
-    #[error("cannot listen on {address}: {cause}; check that the address is this machine's")]
-    Listen {
-        /// Where the worker was told to listen.
-        address: SocketAddr,
-        /// What the system said.
-        cause: io::Error,
-    },
-    /// The configuration cannot work.
-    #[error("{0}")]
-    Config(&'static str),
-    /// The system refused a thread.
-    #[error("cannot start a thread: {0}; raise the limit, or configure fewer")]
-    Thread(io::Error),
-}
 
 /// A running worker. Dropping it stops it as abruptly as a crash would.
 pub struct Worker {
@@ -70,10 +43,10 @@ pub struct Worker {
 struct Threads(Option<Runtime>);
 
 impl Threads {
-    fn start(name: &str, count: usize) -> Result<Self, StartError> {
+    fn start(name: &str, count: usize) -> io::Result<Self> {
         let mut builder = runtime::Builder::new_multi_thread();
         builder.worker_threads(count).thread_name(name).enable_all();
-        Ok(Self(Some(builder.build().map_err(StartError::Thread)?)))
+        Ok(Self(Some(builder.build()?)))
     }
 
     fn handle(&self) -> Handle {
@@ -94,18 +67,17 @@ impl Worker {
     /// Its connections, and all else while it has little to do, run on the caller's runtime. That is
     /// fastest with a single thread, which `store`'s own tasks share.
     /// Workflows may run there too, and a thread that has run one takes no more signals.
-    pub async fn start(config: Config, store: Arc<dyn Store>) -> Result<Self, StartError> {
-        config.check().map_err(StartError::Config)?;
+    pub async fn start(config: Config, store: Arc<dyn Store>) -> io::Result<Self> {
         let engine = Threads::start("engine", 1)?;
-        let intake = Threads::start("intake", config.intake_threads)?;
-        let (http_listener, http_address) = listen(config.listen)?;
-        let (peer_listener, peer_address) = listen(config.peer_listen)?;
-        let profile = config.profile(http_address, peer_address);
+        let intake = Threads::start("intake", config.intake_threads())?;
+        let http_listener = TcpListener::from_std(leaseflow_net::bind(config.listen)?)?;
+        let peer_listener = TcpListener::from_std(leaseflow_net::bind(config.peer_listen)?)?;
+        let profile = config.profile(http_listener.local_addr()?, peer_listener.local_addr()?)?;
         let (inputs, inbox) = mpsc::unbounded_channel();
         let tasks = Tasks::default();
         let shell = Arc::new(Shell {
             offload: Arc::new(Offload::new(engine.handle(), intake.handle(), tasks.clone())),
-            sandboxes: Arc::new(Sandboxes::new(config.intake_threads + 1, config.executors)),
+            sandboxes: Arc::new(Sandboxes::new(config.intake_threads() + 1, config.executors)),
             queues: Queues::new(store.layout().clone()),
             queued: Default::default(),
             queue_news: Default::default(),
@@ -124,8 +96,7 @@ impl Worker {
             inputs,
         });
         let (network, outgoing) = mpsc::unbounded_channel();
-        let driver =
-            Driver::new(shell.clone(), profile.clone(), network).map_err(StartError::Thread)?;
+        let driver = Driver::new(shell.clone(), profile.clone(), network)?;
         shell.offload.spawn(Stage::Engine, Box::pin(driver.run(inbox)));
         shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
         shell.tasks.spawn(deployments::follow(shell.clone()));
@@ -199,19 +170,4 @@ async fn fall_quiet(shell: &Shell) {
         }
         sleep(QUIET_MIN).await;
     }
-}
-
-/// Also gives the address that was bound, which differs if the port was 0.
-fn listen(address: SocketAddr) -> Result<(TcpListener, SocketAddr), StartError> {
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        let bound = socket.local_addr()?;
-        Ok((socket.listen(BACKLOG_CONNECTIONS_MAX)?, bound))
-    };
-    bind().map_err(|cause: io::Error| match cause.kind() {
-        io::ErrorKind::AddrInUse => StartError::PortInUse { address },
-        _ => StartError::Listen { address, cause },
-    })
 }

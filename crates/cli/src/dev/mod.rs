@@ -40,7 +40,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let cluster = store.client().cluster().to_string();
     let mut config = Config::new("dev", &cluster, args.listen, (Ipv4Addr::LOCALHOST, 0).into());
     // It has no peers. Giving one address in every run retires the last run's tenure at once.
-    config.advertised_peer_address = Some("dev".to_owned());
+    config.peer_advertise = Some("dev".to_owned());
     config.hosts = hosts;
     config.log_console = true;
     let worker = Worker::start(config, Arc::new(store)).await?;

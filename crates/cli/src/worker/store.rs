@@ -20,7 +20,7 @@ pub(super) type Opened = (Arc<dyn Store>, ClusterId);
 pub(super) struct Args {
     /// The store nodes' peer addresses, separated by commas, in the order of their indexes.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required_unless_present = "urls")]
-    pub stores: Vec<String>,
+    stores: Vec<String>,
     /// Use PostgreSQL instead: postgres://user@host,host,host/database. Give it once
     /// for each shard, always in the same order. PGPASSWORD gives a password, and
     /// PGSSLROOTCERT turns TLS on.

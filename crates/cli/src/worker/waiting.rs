@@ -3,8 +3,6 @@
 //! A worker learns the store's shape from the store, and cannot start without
 //! it. Meanwhile its port says that the process is up, and what it waits for.
 
-use std::io::ErrorKind;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -12,9 +10,9 @@ use axum::http::StatusCode;
 use axum::http::header::CONNECTION;
 use axum::routing::get;
 use axum::{Json, Router};
-use leaseflow_net::access::{Hosts, serve};
+use leaseflow_net::access::serve;
 use leaseflow_net::tls::Transport;
-use leaseflow_worker::StartError;
+use leaseflow_worker::Config;
 use serde_json::json;
 use tokio::net::TcpListener;
 
@@ -24,19 +22,12 @@ const PAUSE_FIRST: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 
 /// Tries for as long as it takes. `listen` is free again when this returns.
-pub(super) async fn connect(
-    store: &Args,
-    listen: SocketAddr,
-    transport: &Transport,
-    hosts: Hosts,
-) -> Result<Opened> {
+pub(super) async fn connect(store: &Args, config: &Config) -> Result<Opened> {
+    let &Config { listen, ref transport, hosts, .. } = config;
     if let Ok(opened) = store.open(transport).await? {
         return Ok(opened);
     }
-    let listener = TcpListener::bind(listen).await.map_err(|cause| match cause.kind() {
-        ErrorKind::AddrInUse => StartError::PortInUse { address: listen },
-        _ => StartError::Listen { address: listen, cause },
-    })?;
+    let listener = TcpListener::from_std(leaseflow_net::bind(listen)?)?;
     // No token can be checked yet, so whatever a secured worker says here is public.
     let discreet = || "waiting for the store; the worker's log says why".to_owned();
     let router = router(if transport.is_secured() { discreet() } else { store.awaited() });

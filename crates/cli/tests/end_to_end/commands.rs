@@ -75,7 +75,8 @@ async fn status_shows_every_node_and_the_deployment() {
 
     let report = parse(&test.worker(1).command(&["status", "--json"]).succeeds());
     assert_eq!((&report["worker"]["name"], &report["awaiting"]), (&json!("worker-1"), &json!([])));
-    assert_eq!(report["stores"][2]["status"], Value::Null);
+    let silent = &report["stores"][2];
+    assert_eq!((&silent["name"], silent.get("state")), (&json!("store-2"), Some(&Value::Null)));
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::Stall;
 use leaseflow_protocol::store::Layout;
 use leaseflow_protocol::{Key, Record, SnapshotEpoch, Tenure};
@@ -16,7 +17,7 @@ use crate::job::Jobs;
 use crate::leases::Leases;
 use crate::membership::Renewing;
 use crate::peers::Peers;
-use crate::placement::{HotKey, Placement};
+use crate::placement::Placement;
 use crate::scheduler::Scheduler;
 use crate::snapshots::Snapshots;
 use crate::stats::{Gauges, Stats};

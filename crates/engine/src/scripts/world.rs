@@ -182,7 +182,11 @@ impl World {
     }
 
     pub(super) fn hot_keys_reported_by(&self, worker: usize, count_max: usize) -> Vec<Key> {
-        self.engines[worker].hot_keys(count_max).into_iter().map(|hot| hot.key).collect()
+        self.engines[worker]
+            .hot_keys(count_max)
+            .into_iter()
+            .map(|hot| Key::user(&hot.key))
+            .collect()
     }
 
     /// What the worker's shell would be told now.

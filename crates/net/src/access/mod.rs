@@ -18,5 +18,5 @@ pub mod tokens;
 pub use browsers::Hosts;
 pub use guard::{Caller, guard};
 pub use keyring::{Keyring, Rights};
-pub use process::{Usage, register_process};
+pub use process::{Usage, scrape};
 pub use serve::{Entrance, bounded_http, serve};

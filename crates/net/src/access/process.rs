@@ -1,5 +1,8 @@
-//! What every node's `/metrics` says of its own process.
+//! What every node's `/metrics` has in common.
 
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
@@ -25,16 +28,21 @@ impl Usage {
     }
 }
 
-/// Adds its [`Usage`] under Prometheus's usual names, its version, and its certificate's expiry.
-pub fn register_process(registry: &mut Registry, transport: &Transport) {
+/// The answer to a scrape: `registry`, with the process's version, certificate and [`Usage`].
+pub fn scrape(mut registry: Registry, transport: &Transport) -> Response {
     let version = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
     registry.register("leaseflow_build", "The version that is running", version);
     if let Some(seconds) = transport.expiry_seconds() {
         let (name, help) = ("leaseflow_certificate_expiry_timestamp_seconds", "When it expires");
         registry.register(name, help, ConstGauge::new(seconds as i64));
     }
-    let Some(Usage { cpu_seconds, resident_bytes }) = Usage::read() else { return };
-    let resident = ConstGauge::new(resident_bytes as i64);
-    registry.register("process_cpu_seconds", "CPU time used", ConstCounter::new(cpu_seconds));
-    registry.register("process_resident_memory_bytes", "Resident memory", resident);
+    if let Some(Usage { cpu_seconds, resident_bytes }) = Usage::read() {
+        let resident = ConstGauge::new(resident_bytes as i64);
+        registry.register("process_cpu_seconds", "CPU time used", ConstCounter::new(cpu_seconds));
+        registry.register("process_resident_memory_bytes", "Resident memory", resident);
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("a string takes any text");
+    let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(CONTENT_TYPE, content_type)], text).into_response()
 }

@@ -166,7 +166,7 @@ impl Store for Client {
     }
 
     fn health(&self) -> PendingHealth<'_> {
-        Box::pin(async { health(&self.directory, &self.status().await) })
+        Box::pin(async { health(&self.status().await, |node| self.address(node)) })
     }
 }
 

@@ -6,8 +6,6 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use itertools::Itertools;
@@ -19,11 +17,17 @@ use crate::client::Client;
 use crate::config::NodeConfig;
 use crate::node::Watch;
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
 pub(crate) async fn serve(listener: TcpListener, config: &NodeConfig, watch: Arc<Watch>) {
     let is_secured = config.transport.is_secured();
-    let router = router(watch, Arc::new(config.clone()));
+    let own = config.clone();
+    let metrics =
+        |watch: State<Arc<Watch>>| async move { watch.metrics.render(&watch.status(), &own) };
+    let router = Router::new()
+        .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(async move |watch: State<Arc<Watch>>| ready(&watch, is_secured)))
+        .route("/metrics", get(metrics))
+        .route("/v1/status", get(async |watch: State<Arc<Watch>>| Json(watch.status())))
+        .with_state(watch);
     let serve = |router| {
         leaseflow_net::access::serve(listener, config.transport.clone(), config.hosts, router)
     };
@@ -37,17 +41,7 @@ pub(crate) async fn serve(listener: TcpListener, config: &NodeConfig, watch: Arc
     tokio::join!(serve(guarded), keyring.follow(&store));
 }
 
-fn router(watch: Arc<Watch>, config: Arc<NodeConfig>) -> Router {
-    let is_secured = config.transport.is_secured();
-    Router::new()
-        .route("/healthz", get(async || "ok\n"))
-        .route("/readyz", get(move |watch| ready(watch, is_secured)))
-        .route("/metrics", get(move |watch| metrics(watch, config)))
-        .route("/v1/status", get(async |State(watch): State<Arc<Watch>>| Json(watch.status())))
-        .with_state(watch)
-}
-
-async fn ready(State(watch): State<Arc<Watch>>, is_secured: bool) -> (StatusCode, String) {
+fn ready(watch: &Watch, is_secured: bool) -> (StatusCode, String) {
     let status = watch.status();
     if status.is_ready() {
         return (StatusCode::OK, "ready\n".into());
@@ -58,8 +52,4 @@ async fn ready(State(watch): State<Arc<Watch>>, is_secured: bool) -> (StatusCode
     let advice = status.groups.iter().filter_map(|group| group.advice.as_ref());
     let reasons = status.fault.iter().chain(advice).unique().map(|reason| format!("{reason}\n"));
     (StatusCode::SERVICE_UNAVAILABLE, format!("not ready\n{}", reasons.format("")))
-}
-
-async fn metrics(State(watch): State<Arc<Watch>>, config: Arc<NodeConfig>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, OPEN_METRICS)], watch.metrics.render(&watch.status(), &config))
 }

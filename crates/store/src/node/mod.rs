@@ -10,7 +10,7 @@ mod http;
 mod log_threads;
 
 use std::io;
-use std::net::{SocketAddr, TcpListener};
+use std::net::TcpListener;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
@@ -82,6 +82,7 @@ impl Node {
     pub async fn start(config: NodeConfig) -> Result<Self, Error> {
         config.check()?;
         let folder = Folder::lock(&config)?;
+        let bind = |address| leaseflow_net::bind(address).map_err(Error::Listen);
         let (peer_listener, http_listener) = (bind(config.peer_listen)?, bind(config.http_listen)?);
         let transport = config.transport.clone();
         let listen = Box::new(move || accept(&peer_listener, transport.clone()));
@@ -254,18 +255,6 @@ impl Supervisor {
 
 fn wall_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
-}
-
-fn bind(address: SocketAddr) -> Result<TcpListener, Error> {
-    let bound = TcpListener::bind(address).and_then(|listener| {
-        // After an election, every worker calls at once.
-        socket2::SockRef::from(&listener).listen(4096)?;
-        listener.set_nonblocking(true).map(|()| listener)
-    });
-    bound.map_err(|error| match error.kind() {
-        io::ErrorKind::AddrInUse => Error::PortInUse(address),
-        _ => Error::Io(address.to_string(), error),
-    })
 }
 
 fn accept(

@@ -1,5 +1,7 @@
 //! What an operator sees, and the mistakes that one can make.
 
+use std::io::ErrorKind::AddrInUse;
+
 use leaseflow_protocol::Key;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Request, Shard, Store};
 use leaseflow_store::{Client, ClusterId, Error, Node, NodeConfig, NodeStatus};
@@ -16,7 +18,7 @@ async fn a_node_refuses_what_is_not_its_own() {
     let twin = NodeConfig { directory, ..config.clone() };
     assert!(matches!(start(twin.clone()).await, Error::Locked(_)));
     let neighbour = NodeConfig { cluster: ClusterId(1), ..twin };
-    assert!(matches!(start(neighbour).await, Error::PortInUse(_)));
+    assert!(matches!(start(neighbour).await, Error::Listen(it) if it.kind() == AddrInUse));
 
     cluster.stop([0]);
     assert!(matches!(Node::create(&config), Err(Error::AlreadyCreated(_))));

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Query, Request, State};
-use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::body::Body;
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use leaseflow_net::access::Caller;
-use leaseflow_protocol::access::Need;
+use leaseflow_net::access::tokens;
+use leaseflow_protocol::access::{Need, NewToken, TokenSpecs};
 use leaseflow_protocol::admin::{DeployOptions, Deployed, Deployments, KeyQuery, Lease, Status};
 use leaseflow_protocol::limits::{
     DEPLOYMENT_BYTES_MAX, ID_WINDOW_MS_MIN, KEY_BYTES_MAX, LISTING_KEYS_MAX,
@@ -17,147 +17,118 @@ use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::{IdWindow, Key, Value};
 use tokio::sync::{Mutex, OwnedSemaphorePermit};
-use tokio::time::Instant;
 
-use super::deadlines::{STORE_IS_LATE, acquire, by, deadline};
+use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
-use super::{prometheus, reading};
 use crate::clock::unix_ms;
 use crate::overview::Survey;
-use crate::shell::Shell;
 use crate::{deployments, id_window, listing, records};
 
 /// The store keeps the notes of a thousand deployments in memory.
 const NOTE_BYTES_MAX: usize = 256;
-const SETTING_BYTES_MAX: usize = 1024;
+/// Every node keeps every token's name and scopes in memory.
+const SETTING_BYTES_MAX: usize = 4 << 10;
+const TOKENS_ARE_LATE: &str =
+    "the store did not answer in time; list the tokens to see what it did";
 
-pub(super) async fn deploy(
-    State(shell): State<Arc<Shell>>,
-    caller: Caller,
-    request: Request,
-) -> Result<Json<Deployed>, Failure> {
-    let (head, body) = request.into_parts();
-    let (code, _reservation) = reading::body(body, DEPLOYMENT_BYTES_MAX, &shell.memory).await?;
-    let (code, deadline) = (Value::from(code), deadline(&head.headers)?);
-    let options = deploy_options(&head.uri)?;
-    let permit = acquire(&shell.limits.trial_loads, deadline).await?;
-    switch_to(&shell, code, (options, caller), permit, deadline).await
+type Reply<T> = Result<Json<T>, Failure>;
+
+pub(super) async fn deploy(call: Call, body: Body) -> Reply<Deployed> {
+    let (code, _reservation) = call.read(body, DEPLOYMENT_BYTES_MAX).await?;
+    let (options, permit) = (call.query()?, call.acquire(&call.shell.limits.trial_loads).await?);
+    switch_to(&call, code.into(), options, permit).await
 }
 
 /// Deploys old code under a new number, so that the numbers that workers follow only rise.
 /// It may remove workflows, since undoing a deploy that added one must not be held up.
-pub(super) async fn roll_back(
-    State(shell): State<Arc<Shell>>,
-    caller: Caller,
-    uri: Uri,
-    headers: HeaderMap,
-) -> Result<Json<Deployed>, Failure> {
-    let number = reading::path_tail(&uri).trim_end_matches("/rollback").parse();
-    let number = number.map_err(|_| reading::malformed("a deployment is named by its number"))?;
-    let (options, deadline) = (deploy_options(&uri)?, deadline(&headers)?);
+pub(super) async fn roll_back(call: Call) -> Reply<Deployed> {
+    let (number, options) = (call.subject("/rollback")?.parse(), call.query::<DeployOptions>()?);
+    let number = number.map_err(|_| malformed("a deployment is named by its number"))?;
     let reason = if options.message.is_empty() { "" } else { ": " };
     let message = format!("rollback to {number}{reason}{}", options.message);
-    let options = DeployOptions { allow_removing: true, message, ..options };
-    let permit = acquire(&shell.limits.trial_loads, deadline).await?;
-    let code =
-        by(deadline, STORE_IS_LATE, deployments::code_of(&shell, DeploymentId(number))).await?;
-    switch_to(&shell, code, (options, caller), permit, deadline).await
-}
-
-fn deploy_options(uri: &Uri) -> Result<DeployOptions, Problem> {
-    Ok(Query::try_from_uri(uri).map_err(|error| reading::malformed(error.body_text()))?.0)
+    let permit = call.acquire(&call.shell.limits.trial_loads).await?;
+    let code = call.ask(deployments::code_of(&call.shell, DeploymentId(number))).await?;
+    switch_to(&call, code, DeployOptions { allow_removing: true, message, ..options }, permit).await
 }
 
 async fn switch_to(
-    shell: &Shell,
+    call: &Call,
     code: Value,
-    (options, caller): (DeployOptions, Caller),
+    options: DeployOptions,
     permit: OwnedSemaphorePermit,
-    deadline: Instant,
-) -> Result<Json<Deployed>, Failure> {
+) -> Reply<Deployed> {
     let workflows = deployments::try_out(code.clone(), permit).await?;
     let [author, message] = [options.author, options.message]
         .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
-    let note = Note { author, message, token: caller.rights().token_name().map(str::to_owned) };
+    let note = Note { author, message, token: call.caller.rights().token_name().map(String::from) };
     let late = "the deployment has not reached every worker yet; see the status for who is behind";
     loop {
-        let replaces = if options.allow_removing {
-            None
-        } else {
-            let check = deployments::check_none_is_removed(shell, &workflows);
-            Some(by(deadline, STORE_IS_LATE, check).await?)
-        };
-        let publishing = deployments::publish(shell, code.clone(), note.clone(), replaces);
-        if let Some(deployment) = by(deadline, late, publishing).await.map_err(Failure::Unknown)? {
+        let check = || call.ask(deployments::check_none_is_removed(&call.shell, &workflows));
+        let replaces = if options.allow_removing { None } else { Some(check().await?) };
+        let publishing = deployments::publish(&call.shell, code.clone(), note.clone(), replaces);
+        if let Some(deployment) = call.change(late, publishing).await? {
             return Ok(Json(Deployed { deployment, workflows }));
         }
     }
 }
 
-pub(super) async fn deployments(
-    State(shell): State<Arc<Shell>>,
-    headers: HeaderMap,
-) -> Result<Json<Deployments>, Failure> {
-    let deadline = deadline(&headers)?;
-    let _permit = acquire(&shell.limits.listings, deadline).await?;
-    Ok(Json(by(deadline, STORE_IS_LATE, deployments::list(&shell)).await?))
+pub(super) async fn deployments(call: Call) -> Reply<Deployments> {
+    let _permit = call.acquire(&call.shell.limits.listings).await?;
+    Ok(Json(call.ask(deployments::list(&call.shell)).await?))
 }
 
-pub(super) async fn keys(
-    State(shell): State<Arc<Shell>>,
-    uri: Uri,
-    headers: HeaderMap,
-) -> Result<Response, Failure> {
-    let query = Query::try_from_uri(&uri).map_err(|error| reading::malformed(error.body_text()))?;
-    let (Query::<KeyQuery>(query), deadline) = (query, deadline(&headers)?);
+pub(super) async fn keys(call: Call) -> Result<Response, Failure> {
+    let query @ KeyQuery { values: has_values, .. } = call.query()?;
     if query.limit.is_some_and(|limit| !(1..=LISTING_KEYS_MAX).contains(&limit)) {
-        return Err(reading::malformed(format!("limit is from 1 to {LISTING_KEYS_MAX}")).into());
+        return Err(malformed(format!("limit is from 1 to {LISTING_KEYS_MAX}")).into());
     }
     check_key(&query.prefix).and(check_key(query.start.as_deref().unwrap_or_default()))?;
-    let _permit = acquire(&shell.limits.listings, deadline).await?;
-    let has_values = query.values;
-    let mut page = by(deadline, STORE_IS_LATE, listing::page(&shell, query)).await?;
+    let _permit = call.acquire(&call.shell.limits.listings).await?;
+    let mut page = call.ask(listing::page(&call.shell, query)).await?;
     if !has_values {
         return Ok(Json(page).into_response());
     }
-    let values = by(deadline, STORE_IS_LATE, listing::values(&shell, &mut page)).await?;
+    let values = call.ask(listing::values(&call.shell, &mut page)).await?;
     Ok(spelling::page_with_values(&page, &values))
 }
 
-pub(super) async fn lease(
-    State(shell): State<Arc<Shell>>,
-    uri: Uri,
-    headers: HeaderMap,
-) -> Result<Json<Lease>, Failure> {
-    let (key, deadline) = (reading::decode(reading::path_tail(&uri))?, deadline(&headers)?);
+pub(super) async fn lease(call: Call) -> Reply<Lease> {
+    let key = call.subject("")?;
     check_key(&key)?;
-    let _permit = acquire(&shell.limits.lease_lookups, deadline).await?;
-    Ok(Json(by(deadline, STORE_IS_LATE, records::lease(&shell, Key::user(&key))).await?))
+    let _permit = call.acquire(&call.shell.limits.lease_lookups).await?;
+    Ok(Json(call.ask(records::lease(&call.shell, Key::user(&key))).await?))
 }
 
 /// The caller's clock gives the horizon and this worker's checks it, since it can never fall again.
-pub(super) async fn set_id_window(
-    State(shell): State<Arc<Shell>>,
-    request: Request,
-) -> Result<Json<IdWindow>, Failure> {
-    let (head, body) = request.into_parts();
-    let (body, _reservation) = reading::body(body, SETTING_BYTES_MAX, &shell.memory).await?;
-    let window: IdWindow = serde_json::from_slice(&body)
-        .map_err(|error| reading::malformed(format!("that is not an id window: {error}")))?;
+pub(super) async fn set_id_window(call: Call, body: Body) -> Reply<IdWindow> {
+    let window: IdWindow = call.json(body, SETTING_BYTES_MAX).await?;
     if window.length_ms.is_some_and(|length_ms| length_ms < ID_WINDOW_MS_MIN) {
         let message = format!("an id window is at least {ID_WINDOW_MS_MIN} ms long");
-        return Err(reading::malformed(message).into());
+        return Err(malformed(message).into());
     }
     if window.horizon_ms > unix_ms() {
         let message = "that horizon is in this worker's future; check both machines' clocks";
-        return Err(reading::malformed(message).into());
+        return Err(malformed(message).into());
     }
     let late = "the window has not reached every worker yet; check the status, and set it again";
-    let setting = by(deadline(&head.headers)?, late, id_window::set(&shell, window));
-    Ok(Json(setting.await.map_err(Failure::Unknown)?))
+    call.change(late, id_window::set(&call.shell, window)).await.map(Json)
 }
 
-pub(super) async fn status(State(shell): State<Arc<Shell>>, caller: Caller) -> Json<Status> {
+pub(super) async fn create_token(call: Call, body: Body) -> Reply<NewToken> {
+    let spec = call.json(body, SETTING_BYTES_MAX).await?;
+    call.change(TOKENS_ARE_LATE, tokens::create(&*call.shell.store, spec)).await.map(Json)
+}
+
+pub(super) async fn tokens(call: Call) -> Reply<TokenSpecs> {
+    Ok(Json(call.ask(async { Ok(tokens::list(&*call.shell.store).await) }).await?))
+}
+
+pub(super) async fn revoke_token(call: Call) -> Reply<TokenSpecs> {
+    let name = call.subject("")?;
+    call.change(TOKENS_ARE_LATE, tokens::revoke(&*call.shell.store, &name)).await.map(Json)
+}
+
+pub(super) async fn status(Call { shell, caller, .. }: Call) -> Json<Status> {
     let hot_keys = shell.report_for(&caller).await.hot_keys;
     let standing = shell.standing.borrow().clone();
     let deployment = shell.deployment.borrow().clone();
@@ -168,41 +139,35 @@ pub(super) async fn status(State(shell): State<Arc<Shell>>, caller: Caller) -> J
         serving: deployment.id,
         workflows: deployment.workflows,
         view: (*standing.view).clone(),
-        store_addresses: shell.config.store_addresses.clone(),
         hot_keys,
     })
 }
 
 /// It needs only the scope that still holds while the store is down, when it matters most.
 pub(super) async fn overview(
-    State(shell): State<Arc<Shell>>,
-    Extension(survey): Extension<Arc<Mutex<Survey>>>,
-    caller: Caller,
+    survey: Extension<Arc<Mutex<Survey>>>,
+    call: Call,
 ) -> Json<Arc<Overview>> {
-    let mut overview = crate::overview::gather(&shell, &survey).await;
-    if !caller.rights().allow(Need::Read) {
+    let mut overview = crate::overview::gather(&call.shell, &survey).await;
+    if !call.caller.rights().allow(Need::Read) {
         Arc::make_mut(&mut overview).withhold_data();
     }
     Json(overview)
 }
 
-pub(super) async fn readiness(State(shell): State<Arc<Shell>>) -> (StatusCode, String) {
-    match shell.reason_not_ready() {
+pub(super) async fn readiness(call: Call) -> (StatusCode, String) {
+    match call.shell.reason_not_ready() {
         None => (StatusCode::OK, "ok\n".to_owned()),
         Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
     }
 }
 
-pub(super) async fn metrics(State(shell): State<Arc<Shell>>, caller: Caller) -> impl IntoResponse {
-    let report = shell.report_for(&caller).await;
-    let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    ([(header::CONTENT_TYPE, content_type)], prometheus::render(&shell, &report))
-}
-
 fn check_key(key: &str) -> Result<(), Problem> {
     if key.len() > KEY_BYTES_MAX {
-        let message = format!("a key is at most {KEY_BYTES_MAX} bytes");
-        return Err(Problem::new(Code::TooLarge, message));
+        return Err(Problem::new(
+            Code::TooLarge,
+            format!("a key is at most {KEY_BYTES_MAX} bytes"),
+        ));
     }
     Ok(())
 }

@@ -7,26 +7,21 @@ use std::io;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Query, State};
-use axum::http::{HeaderMap, Uri, header};
+use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_engine::{Waiting, is_backed_up, messages_in};
-use leaseflow_protocol::Space;
 use leaseflow_protocol::backup::{Ending, Section, Writer};
 use leaseflow_protocol::failure::DEAD_LETTERS;
-use leaseflow_protocol::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX};
 use leaseflow_protocol::membership::DeploymentId;
-use leaseflow_protocol::request::Problem;
+use leaseflow_protocol::request::{Problem, import_batches};
+use leaseflow_protocol::{Space, Value, on_one_line};
 use serde::Deserialize;
-use tokio::time::Instant;
 
-use super::deadlines::{STORE_IS_LATE, acquire, by, deadline};
-use super::reading::malformed;
+use super::call::Call;
 use super::spelling::{self, Failure};
 use crate::clock::unix_ms;
 use crate::deployments;
-use crate::shell::Shell;
 use crate::snapshot::{Pairs, Snapshot};
 
 #[derive(Default, Deserialize)]
@@ -35,48 +30,49 @@ struct ExportQuery {
     prefix: String,
 }
 
-pub(super) async fn export(
-    State(shell): State<Arc<Shell>>,
-    uri: Uri,
-    headers: HeaderMap,
-) -> Result<Response, Failure> {
-    let query = Query::try_from_uri(&uri).map_err(|error| malformed(error.body_text()))?;
-    let Query(ExportQuery { prefix }) = query;
-    let snapshot = snapshot(&shell, deadline(&headers)?).await?;
-    let pages = snapshot.clone().scan(Space::User).map_ok(move |mut pairs| {
-        pairs.retain(|(name, _)| name.starts_with(&prefix));
-        lines(&pairs)
-    });
-    let end = stream::once(async move { snapshot.confirm().await.map(|_| Vec::new()) });
-    Ok(streamed("application/jsonl", pages.chain(end)))
+pub(super) async fn export(call: Call) -> Result<Response, Failure> {
+    let ExportQuery { prefix } = call.query()?;
+    json_lines(&call, Space::User, move |name, value, lines| {
+        if name.starts_with(&prefix) {
+            spelling::push_pair(lines, name, &on_one_line(value));
+            lines.push(b'\n');
+        }
+    })
+    .await
 }
 
 /// Unlike receiving them, this leases none, and gives each exactly once.
-pub(super) async fn dead_letters(
-    State(shell): State<Arc<Shell>>,
-    headers: HeaderMap,
+pub(super) async fn dead_letters(call: Call) -> Result<Response, Failure> {
+    json_lines(&call, Space::Queue, |name, value, lines| {
+        let messages = messages_in(name, value).into_iter().flatten();
+        for Waiting { id, body, .. } in messages.filter(|message| message.queue == DEAD_LETTERS) {
+            lines.extend([br#"{"id":""#, id.as_bytes(), br#"","value":"#, &body, b"}\n"].concat());
+        }
+    })
+    .await
+}
+
+/// Whatever `write` adds for each key in `space`.
+async fn json_lines(
+    call: &Call,
+    space: Space,
+    write: impl Fn(&str, &Value, &mut Vec<u8>) + Send + 'static,
 ) -> Result<Response, Failure> {
-    let snapshot = snapshot(&shell, deadline(&headers)?).await?;
-    let pages = snapshot.clone().scan(Space::Queue).map_ok(|pairs| {
-        let messages = pairs.iter().filter_map(|(name, value)| messages_in(name, value)).flatten();
-        let line = |Waiting { id, body, .. }| {
-            [br#"{"id":""#, id.as_bytes(), br#"","value":"#, &body, b"}\n"].concat()
-        };
-        messages.filter(|message| message.queue == DEAD_LETTERS).flat_map(line).collect()
+    let snapshot = snapshot(call).await?;
+    let pages = snapshot.clone().scan(space).map_ok(move |pairs| {
+        let mut lines = Vec::new();
+        pairs.iter().for_each(|(name, value)| write(name, value, &mut lines));
+        lines
     });
     let end = stream::once(async move { snapshot.confirm().await.map(|_| Vec::new()) });
     Ok(streamed("application/jsonl", pages.chain(end)))
 }
 
-pub(super) async fn backup(
-    State(shell): State<Arc<Shell>>,
-    headers: HeaderMap,
-) -> Result<Response, Failure> {
-    let deadline = deadline(&headers)?;
-    let (snapshot, taken_unix_ms) = (snapshot(&shell, deadline).await?, unix_ms());
-    let code = match by(deadline, STORE_IS_LATE, shell.current_view()).await?.deployment {
+pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
+    let (snapshot, taken_unix_ms) = (snapshot(&call).await?, unix_ms());
+    let code = match call.ask(call.shell.current_view()).await?.deployment {
         DeploymentId(0) => None,
-        current => Some(by(deadline, STORE_IS_LATE, deployments::code_of(&shell, current)).await?),
+        current => Some(call.ask(deployments::code_of(&call.shell, current)).await?),
     };
     let keys = snapshot.clone().scan(Space::User).map_ok(|page| sections(page, Section::Keys));
     let ids = snapshot.clone().scan(Space::Id).map_ok(|page| sections(page, Section::Ids));
@@ -98,11 +94,11 @@ pub(super) async fn backup(
     Ok(streamed("application/octet-stream", chunks))
 }
 
-async fn snapshot(shell: &Arc<Shell>, deadline: Instant) -> Result<Arc<Snapshot>, Problem> {
-    let permit = acquire(&shell.limits.exports, deadline).await?;
+async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
+    let permit = call.acquire(&call.shell.limits.exports).await?;
     let late = "no snapshot was taken in time; another backup or export may be running, \
                 or the store may be down";
-    by(deadline, late, Snapshot::take(shell.clone(), permit)).await
+    call.within(late, Snapshot::take(call.shell.clone(), permit)).await
 }
 
 fn streamed(
@@ -116,36 +112,7 @@ fn streamed(
     ([(header::CONTENT_TYPE, content_type)], Body::from_stream(chunks)).into_response()
 }
 
-fn lines(pairs: &Pairs) -> Vec<u8> {
-    let mut lines = Vec::new();
-    for (name, value) in pairs {
-        // An imported value keeps its spacing. In JSON, a raw line break is never inside a string.
-        if value.contains(&b'\n') || value.contains(&b'\r') {
-            let pieces: Vec<_> = value.split(|byte| matches!(byte, b'\n' | b'\r')).collect();
-            spelling::push_pair(&mut lines, name, &pieces.concat());
-        } else {
-            spelling::push_pair(&mut lines, name, value);
-        }
-        lines.push(b'\n');
-    }
-    lines
-}
-
 /// Cuts a page into batches that can each be restored in one transaction.
 fn sections(page: Pairs, section: fn(Pairs) -> Section) -> Vec<Section> {
-    let (mut batches, mut batch_bytes) = (Vec::<Pairs>::new(), 0);
-    for (name, value) in page {
-        let bytes = name.len() + value.len();
-        batch_bytes += bytes;
-        match batches.last_mut() {
-            Some(batch) if batch.len() < IMPORT_KEYS_MAX && batch_bytes <= IMPORT_BYTES_MAX => {
-                batch.push((name, value));
-            }
-            _ => {
-                batches.push(vec![(name, value)]);
-                batch_bytes = bytes;
-            }
-        }
-    }
-    batches.into_iter().map(section).collect()
+    import_batches(page).map(section).collect()
 }

@@ -4,16 +4,14 @@
 
 mod admin;
 mod batch;
+mod call;
 mod dashboard;
-mod deadlines;
 mod export;
 mod hangup;
 mod needs;
 mod operations;
 mod prometheus;
-mod reading;
 mod spelling;
-mod tokens;
 mod topics;
 
 use std::io;
@@ -106,15 +104,15 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/dead-letters", get(export::dead_letters))
         .route("/v1/backup", get(export::backup))
         .route("/v1/id-window", put(admin::set_id_window))
-        .route("/v1/tokens", get(tokens::list).post(tokens::create))
-        .route("/v1/tokens/{name}", delete(tokens::revoke))
+        .route("/v1/tokens", get(admin::tokens).post(admin::create_token))
+        .route("/v1/tokens/{name}", delete(admin::revoke_token))
         .route("/v1/status", get(admin::status))
         .route("/v1/overview", get(admin::overview).layer(Extension(survey)))
         .route("/", get(dashboard::file))
         .route("/dashboard/{*file}", get(dashboard::file))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(admin::readiness))
-        .route("/metrics", get(admin::metrics))
+        .route("/metrics", get(prometheus::metrics))
         .fallback(no_such_call)
         .method_not_allowed_fallback(wrong_method)
         .with_state(shell)

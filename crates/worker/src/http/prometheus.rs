@@ -2,12 +2,11 @@
 
 use std::fmt;
 
+use axum::response::Response;
 use leaseflow_engine::Counter as EngineCounter;
-use leaseflow_net::access::register_process;
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::failure::FAILURE_CODES;
 use leaseflow_protocol::overview::{Backlog, WorkflowCounts};
-use prometheus_client::encoding::text::encode;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -16,6 +15,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::exponential_buckets;
 use prometheus_client::registry::Registry;
 
+use super::call::Call;
 use crate::inbox::Report;
 use crate::metrics::{Latencies, Metrics};
 use crate::offload::Stage;
@@ -27,7 +27,8 @@ const HOT_KEYS_MAX: usize = 5;
 /// A metric with two labels.
 type Pairs<M> = Family<[(&'static str, String); 2], M>;
 
-pub(super) fn render(shell: &Shell, report: &Report) -> String {
+pub(super) async fn metrics(call: Call) -> Response {
+    let (shell, report) = (&call.shell, &call.shell.report_for(&call.caller).await);
     let mut registry = Registry::default();
     let ours = registry.sub_registry_with_prefix("leaseflow");
     register_worker(ours, shell, report);
@@ -35,10 +36,7 @@ pub(super) fn render(shell: &Shell, report: &Report) -> String {
     register_latencies(ours, report);
     register_hot_keys(ours, &report.hot_keys);
     shell.queued.lock().iter().for_each(|backlog| register_backlog(ours, backlog));
-    register_process(&mut registry, &shell.config.transport);
-    let mut text = String::new();
-    encode(&mut text, &registry).expect("a string takes any text");
-    text
+    leaseflow_net::access::scrape(registry, &shell.config.transport)
 }
 
 fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauges, .. }: &Report) {
@@ -50,14 +48,11 @@ fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauge
     registry.register("peer_bytes", "Bytes queued for other workers", peer_bytes.clone());
     let help = "Messages that did not fit in another worker's queue";
     registry.register("peer_messages_dropped", help, peer_messages_dropped.clone());
+    let is_offloaded = shell.offload.is_on(Stage::Engine);
     let live_workers = shell.standing.borrow().view.live().count();
     for (name, help, value) in [
         ("ready", "Whether it can serve", shell.reason_not_ready().is_none().into()),
-        (
-            "offloaded",
-            "Whether it has more work than one thread",
-            shell.offload.is_on(Stage::Engine).into(),
-        ),
+        ("offloaded", "Whether it has more work than one thread", is_offloaded.into()),
         ("deployment", "The deployment that it serves", shell.deployment.borrow().id.0 as usize),
         ("live_workers", "Live tenures in its view", live_workers),
         ("admitted_bytes", "What admitted requests are charged", shell.memory.used_bytes()),

@@ -1,14 +1,11 @@
 //! Answers, spelled as HTTP.
-//!
-//! An outcome's body depends on the outcome alone, so a replay is the same to
-//! the byte on every worker.
 
 use axum::body::Body;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::admin::KeyPage;
-use leaseflow_protocol::request::{Answer, Code, Outcome, Problem};
+use leaseflow_protocol::request::{Answer, Code, Outcome, Problem, explained};
 use serde::Serialize;
 
 /// A request that has no outcome, as a handler's error.
@@ -62,7 +59,7 @@ pub(super) fn answer(answer: Answer, subject: &str) -> Response {
                 Outcome::Committed { .. } => StatusCode::OK,
                 Outcome::Aborted { .. } => StatusCode::CONFLICT,
             };
-            let mut response = json(status, outcome_body(&outcome));
+            let mut response = json(status, outcome.to_json());
             if replayed {
                 let headers = response.headers_mut();
                 headers.insert("idempotent-replayed", HeaderValue::from_static("true"));
@@ -79,7 +76,7 @@ pub(super) fn answer(answer: Answer, subject: &str) -> Response {
         Answer::IdReused { original } => {
             let Problem { code, message } = Problem::id_reused();
             let refusal = explained("refused", code, &message);
-            let body = with_member(refusal, "original", &outcome_body(&original));
+            let body = with_member(refusal, "original", &original.to_json());
             json(StatusCode::UNPROCESSABLE_ENTITY, body)
         }
         Answer::Refused(problem) => Failure::Refused(problem).into_response(),
@@ -111,25 +108,6 @@ pub(super) fn page_with_values(page: &KeyPage, values: &[Value]) -> Response {
 fn absent(message: &str) -> Response {
     let body = serde_json::json!({ "code": "not_found", "message": message });
     json(StatusCode::NOT_FOUND, encode(&body))
-}
-
-fn outcome_body(outcome: &Outcome) -> Vec<u8> {
-    match outcome {
-        Outcome::Committed { result } => {
-            [br#"{"status":"committed","result":"#, &result[..], b"}"].concat()
-        }
-        Outcome::Aborted { code, message } => explained("aborted", code, message),
-    }
-}
-
-fn explained(status: &str, code: impl Serialize, message: &str) -> Vec<u8> {
-    #[derive(Serialize)]
-    struct Explained<'a, C> {
-        status: &'a str,
-        code: C,
-        message: &'a str,
-    }
-    encode(&Explained { status, code, message })
 }
 
 /// Adds to a JSON object, without parsing `value` or changing a byte of it.

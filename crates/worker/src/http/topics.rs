@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Extension;
-use axum::extract::{Request as HttpRequest, State};
+use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::Response;
 use leaseflow_engine::{Event, Receive};
@@ -14,13 +14,10 @@ use leaseflow_protocol::limits::{ARGUMENTS_BYTES_MAX, EVENTS_PER_CALL_MAX};
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::workflow::is_topic;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::hangup::Socket;
-use super::reading::{self, decode, malformed, path_tail};
+use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
-use crate::shell::Shell;
 
 const WAIT_MS_MAX: u64 = 60_000;
 const LEASE_MS_MAX: u64 = 12 * 3600 * 1000;
@@ -64,12 +61,12 @@ impl Waiting {
 }
 
 pub(super) async fn receive(
-    State(shell): State<Arc<Shell>>,
-    Extension(socket): Extension<Socket>,
-    Extension(waiting): Extension<Arc<Waiting>>,
-    request: HttpRequest,
+    waiting: Extension<Arc<Waiting>>,
+    call: Call,
+    body: Body,
 ) -> Result<Response, Failure> {
-    let (topic, Receiving { max, wait_ms, lease_ms }) = read(&shell, request).await?;
+    let Receiving { max, wait_ms, lease_ms } = call.json(body, ARGUMENTS_BYTES_MAX).await?;
+    let (topic, shell) = (topic(&call, "/receive")?, &*call.shell);
     check("max", max, 1..=EVENTS_PER_CALL_MAX as u64)?;
     check("waitMs", wait_ms, 0..=WAIT_MS_MAX)?;
     check("leaseMs", lease_ms, 1..=LEASE_MS_MAX)?;
@@ -78,7 +75,7 @@ pub(super) async fn receive(
     let mut turn = None;
     let events = loop {
         let (events, has_more) =
-            shell.queues.receive(&*shell, &topic, ask).await.map_err(Failure::Unknown)?;
+            shell.queues.receive(shell, &topic, ask).await.map_err(Failure::Unknown)?;
         if !events.is_empty() {
             break events;
         } else if has_more {
@@ -93,35 +90,23 @@ pub(super) async fn receive(
         };
         tokio::select! {
             paused = timeout_at(deadline, pause) => if paused.is_err() { break events },
-            () = socket.hung_up() => break events,
+            () = call.socket.hung_up() => break events,
         }
     };
     Ok(spelling::json(StatusCode::OK, spell(&events)))
 }
 
-pub(super) async fn acknowledge(
-    State(shell): State<Arc<Shell>>,
-    request: HttpRequest,
-) -> Result<Response, Failure> {
-    let (topic, Acknowledging { ids }) = read(&shell, request).await?;
+pub(super) async fn acknowledge(call: Call, body: Body) -> Result<Response, Failure> {
+    let Acknowledging { ids } = call.json(body, ARGUMENTS_BYTES_MAX).await?;
+    let (topic, shell) = (topic(&call, "/ack")?, &*call.shell);
     check("the number of ids", ids.len() as u64, 0..=EVENTS_PER_CALL_MAX as u64)?;
-    shell.queues.acknowledge(&*shell, &topic, &ids).await.map_err(Failure::Unknown)?;
+    shell.queues.acknowledge(shell, &topic, &ids).await.map_err(Failure::Unknown)?;
     Ok(spelling::json(StatusCode::OK, br#"{"status":"committed"}"#.to_vec()))
 }
 
-/// The topic, and the body. An empty one stands for `{}`.
-async fn read<T: DeserializeOwned>(
-    shell: &Shell,
-    request: HttpRequest,
-) -> Result<(String, T), Problem> {
-    let (head, body) = request.into_parts();
-    let (body, _reservation) = reading::body(body, ARGUMENTS_BYTES_MAX, &shell.memory).await?;
-    let topic = decode(path_tail(&head.uri).split('/').next().unwrap_or_default())?;
-    if !is_topic(&topic) {
-        return Err(malformed("a topic's name is 1 to 128 letters, digits and the marks - _ . :"));
-    }
-    let parsed = serde_json::from_slice(if body.is_empty() { b"{}" } else { &body });
-    Ok((topic, parsed.map_err(|error| malformed(format!("the body is refused: {error}")))?))
+fn topic(call: &Call, verb: &str) -> Result<String, Problem> {
+    let refusal = || malformed("a topic's name is 1 to 128 letters, digits and the marks - _ . :");
+    Some(call.subject(verb)?).filter(|topic| is_topic(topic)).ok_or_else(refusal)
 }
 
 fn check(what: &str, number: u64, range: RangeInclusive<u64>) -> Result<(), Problem> {

@@ -10,7 +10,7 @@ use leaseflow_client::{
     Answer, Code, Connection, DeployOptions, Error, Operation, Outcome, Pool, Problem, Value,
 };
 use leaseflow_protocol::store::{Layout, MetaRequest, PendingReply, RecordRequest, Request, Store};
-use leaseflow_worker::{Config, StartError, Worker};
+use leaseflow_worker::{Config, Worker};
 use serde_json::{Value as Json, json};
 use tokio::sync::Barrier;
 
@@ -244,9 +244,10 @@ async fn a_lease_shows_a_handoff_before_it_is_written_back() {
 async fn a_port_in_use_is_named_and_is_free_after_a_shutdown() {
     let store = TestStore::new();
     let first = Worker::start(config("first"), store.clone()).await.unwrap();
-    let listen = first.url()["http://".len()..].parse().unwrap();
+    let listen: std::net::SocketAddr = first.url()["http://".len()..].parse().unwrap();
     let start = || Worker::start(Config { listen, ..config("second") }, store.clone());
-    assert!(matches!(start().await, Err(StartError::PortInUse { address }) if address == listen));
+    let error = start().await.err().unwrap().to_string();
+    assert!(error.starts_with(&format!("port {} is in use", listen.port())), "{error}");
     first.shutdown().await;
     start().await.unwrap().ready().await;
 }

@@ -1,0 +1,155 @@
+//! `leaseflow status`: what each node says of itself.
+//!
+//! It needs no majority, since it matters most when there is none. A worker's overview asks
+//! every node directly, and a store node can be asked about itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::{self, Display, Formatter};
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use futures::future::{FutureExt, select_ok};
+use leaseflow_client::{Code, Problem, Status};
+use leaseflow_protocol::overview::{HeldKey, Overview, StoreHealth};
+use leaseflow_store::NodeStatus;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::remote::Remote;
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// `--json` has more.
+const HOT_KEYS_MAX: usize = 10;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Args {
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+/// The cluster, as far as it could be seen.
+#[derive(Default, Serialize)]
+struct Report {
+    /// The worker that was asked. There is none if the URL is a store node's.
+    worker: Option<Status>,
+    /// Of the whole cluster, hottest first.
+    hot_keys: Vec<HeldKey>,
+    /// Pairs of workers that reach each other only through a third.
+    broken_links: BTreeSet<[String; 2]>,
+    stores: Vec<StoreHealth>,
+    /// The store nodes that some replica cannot go on without.
+    awaiting: Vec<String>,
+}
+
+/// What any node answers to `GET /v1/status`.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Answer {
+    Worker(Status),
+    Store(NodeStatus),
+    Waiting(Problem),
+}
+
+pub(crate) async fn run(Args { json, remote }: Args) -> Result<()> {
+    let ask = async |url| get(&remote, url, "status").await.map(|answer| (url, answer));
+    let ((url, answer), _) =
+        select_ok(remote.urls.iter().map(|url| ask(url).boxed_local())).await?;
+    let report = match answer {
+        Answer::Worker(worker) => Report::of_cluster(worker, get(&remote, url, "overview").await?),
+        Answer::Store(status) => Report::of_store(url, status),
+        Answer::Waiting(Problem { code: Code::Unavailable, message }) => {
+            bail!("{url} is {message}")
+        }
+        Answer::Waiting(problem) => bail!(problem.message),
+    };
+    let printed = if json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
+    Ok(writeln!(io::stdout(), "{}", printed.trim_end())?)
+}
+
+async fn get<T: DeserializeOwned>(remote: &Remote, url: &str, what: &str) -> Result<T> {
+    let http = remote.credentials.http(url)?.timeout(ANSWER_TIMEOUT.min(remote.timeout()));
+    let response = http.build()?.get(format!("{}/v1/{what}", url.trim_end_matches('/'))).send();
+    let response = response.await.map_err(|error| {
+        let cause = anyhow::Error::new(error).root_cause().to_string();
+        anyhow!("cannot reach {url}: {cause}; check the address, and that the node runs")
+    })?;
+    let answer = response.json().await.ok();
+    answer.with_context(|| format!("{url} is not a Leaseflow node; check the address"))
+}
+
+impl Report {
+    fn of_cluster(worker: Status, Overview { workers, hot_keys, stores, .. }: Overview) -> Self {
+        // Each once, though both of its ends may report it.
+        let links = workers.iter().flat_map(|worker| {
+            let others = worker.vitals.iter().flat_map(|vitals| &vitals.broken_links);
+            others.map(|other| [other.min(&worker.name).clone(), other.max(&worker.name).clone()])
+        });
+        let awaited = stores.iter().filter(|store| store.is_awaited);
+        let awaiting = awaited.map(|store| store.name.clone()).collect();
+        Self { worker: Some(worker), hot_keys, broken_links: links.collect(), stores, awaiting }
+    }
+
+    fn of_store(url: &str, status: NodeStatus) -> Self {
+        let awaiting = status.awaiting().iter().map(|index| format!("store-{index}")).collect();
+        let statuses = BTreeMap::from([(status.index, Ok(status))]);
+        let stores = leaseflow_store::health(&statuses, |_| Some(url.to_owned()));
+        Self { stores, awaiting, ..Self::default() }
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        self.worker.iter().try_for_each(|worker| write_workers(out, worker))?;
+        for [one, other] in &self.broken_links {
+            writeln!(out, "The link between {one} and {other} is broken; work goes round it.\n")?;
+        }
+        if !self.hot_keys.is_empty() {
+            writeln!(out, "Hot keys")?;
+            for HeldKey { holder, hot } in self.hot_keys.iter().take(HOT_KEYS_MAX) {
+                let (key, held_s) = (hot.key.escape_debug().to_string(), hot.held_ms / 1000);
+                write!(out, "  {:>7.0}/s  {key:<24} ", hot.uses_per_second)?;
+                writeln!(out, "at {holder} for {held_s} s: {}", hot.reason)?;
+            }
+            writeln!(out)?;
+        }
+        if !self.stores.is_empty() {
+            writeln!(out, "Store nodes")?;
+        }
+        for StoreHealth { name, address, state, .. } in &self.stores {
+            let state = state.as_deref().unwrap_or("does not answer");
+            writeln!(out, "  {name:<12} {address:<24} {state}")?;
+        }
+        for advice in self.stores.iter().flat_map(|store| &store.advice).collect::<BTreeSet<_>>() {
+            writeln!(out, "\nThe store says: {advice}.")?;
+        }
+        if !self.awaiting.is_empty() {
+            writeln!(out, "\nThe store is waiting for {}.", self.awaiting.join(" and "))?;
+            writeln!(out, "To give up on a node's data, see: leaseflow go-on-without --help")?;
+        }
+        Ok(())
+    }
+}
+
+fn write_workers(out: &mut Formatter<'_>, status: &Status) -> fmt::Result {
+    match status.serving.0 {
+        0 => writeln!(out, "Nothing is deployed.\n")?,
+        number => writeln!(out, "Deployment {number}: {}\n", status.workflows.join(", "))?,
+    }
+    let readiness = if status.ready { "ready" } else { "not ready" };
+    writeln!(out, "Workers, as last seen by {}, which is {readiness}", status.name)?;
+    let mut members: Vec<_> = status.view.members.iter().collect();
+    // Shorter first, so that worker-2 comes before worker-10.
+    members.sort_by_key(|member| (member.profile.name.len(), &member.profile.name));
+    for member in members {
+        let state = match member.expiry_reason {
+            Some(reason) => format!("{reason:?}, being recovered").to_lowercase(),
+            None => "live".to_owned(),
+        };
+        writeln!(out, "  {:<12} {:<24} {state}", member.profile.name, member.profile.url)?;
+    }
+    writeln!(out)
+}

@@ -1,0 +1,177 @@
+//! One HTTP call as its handler sees it: what was sent, none of which can be trusted, and by whom.
+
+use std::convert::Infallible;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{FromRequestParts, Query};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Uri};
+use futures::StreamExt;
+use leaseflow_net::access::Caller;
+use leaseflow_protocol::Id;
+use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
+use leaseflow_protocol::request::{Code, Problem};
+use percent_encoding::percent_decode_str;
+use serde::de::DeserializeOwned;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::hangup::Socket;
+use super::spelling::Failure;
+use crate::limits::Reservation;
+use crate::shell::Shell;
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+/// How much of an unwanted body is read and dropped. Closing a socket on unread
+/// bytes resets it, and the client would see that instead of the reason.
+const DISCARDED_BYTES_MAX: usize = 256 << 20;
+
+pub(super) struct Call {
+    pub shell: Arc<Shell>,
+    pub caller: Caller,
+    pub socket: Socket,
+    uri: Uri,
+    headers: HeaderMap,
+    received: Instant,
+}
+
+impl FromRequestParts<Arc<Shell>> for Call {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(head: &mut Parts, shell: &Arc<Shell>) -> Result<Self, Infallible> {
+        let caller = Caller::from_request_parts(head, shell).await?;
+        let socket = *head.extensions.get().expect("its connection has added it");
+        let (uri, headers) = (mem::take(&mut head.uri), mem::take(&mut head.headers));
+        Ok(Self { shell: shell.clone(), caller, socket, uri, headers, received: Instant::now() })
+    }
+}
+
+impl Call {
+    /// What is between `/v1/COLLECTION/` and `suffix` in the path.
+    pub(super) fn subject(&self, suffix: &str) -> Result<String, Problem> {
+        let subject = self.uri.path().splitn(4, '/').nth(3).and_then(|it| it.strip_suffix(suffix));
+        let subject = subject.ok_or_else(|| malformed(format!("the path must end in {suffix}")))?;
+        let decoded = percent_decode_str(subject).decode_utf8();
+        decoded.map(String::from).map_err(|_| malformed("the path must be percent-encoded UTF-8"))
+    }
+
+    pub(super) fn query<T: DeserializeOwned>(&self) -> Result<T, Problem> {
+        Ok(Query::try_from_uri(&self.uri).map_err(|error| malformed(error.body_text()))?.0)
+    }
+
+    pub(super) fn header(&self, name: &'static str) -> Result<Option<&str>, Problem> {
+        let mut values = self.headers.get_all(name).into_iter();
+        match (values.next().map(|value| value.to_str()), values.next()) {
+            (None, _) => Ok(None),
+            (Some(Ok(text)), None) => Ok(Some(text)),
+            _ => Err(malformed(format!("the {name} header must be sent once, in visible ASCII"))),
+        }
+    }
+
+    fn milliseconds(&self, header: &'static str) -> Result<Option<u64>, Problem> {
+        let parsed = self.header(header)?.map(str::parse).transpose();
+        parsed.map_err(|_| malformed(format!("{header} must be a whole number of milliseconds")))
+    }
+
+    /// The id as it was sent. The engine checks its length and its characters.
+    pub(super) fn id(&self, name: String) -> Result<Id, Problem> {
+        Ok(Id { name, first_sent_ms: self.milliseconds("leaseflow-first-sent")? })
+    }
+
+    pub(super) fn timeout_ms(&self) -> Result<u32, Problem> {
+        let given = self.milliseconds("leaseflow-timeout-ms")?;
+        Ok(given.map_or(TIMEOUT_MS_DEFAULT, |timeout_ms| timeout_ms.try_into().unwrap_or(u32::MAX)))
+    }
+
+    /// Reads a body of at most `bytes_max`. Only bytes that have arrived are
+    /// charged to the worker's memory, so announcing a large body reserves nothing.
+    pub(super) async fn read(
+        &self,
+        body: Body,
+        bytes_max: usize,
+    ) -> Result<(Vec<u8>, Reservation), Problem> {
+        let reading = async {
+            let mut chunks = body.into_data_stream();
+            let mut kept =
+                self.shell.memory.reserve(0).map(|reservation| (Vec::new(), reservation));
+            let mut seen_bytes = 0;
+            while seen_bytes <= DISCARDED_BYTES_MAX
+                && let Some(chunk) = chunks.next().await
+            {
+                let chunk =
+                    chunk.map_err(|error| malformed(format!("the body broke off: {error}")))?;
+                seen_bytes += chunk.len();
+                if seen_bytes > bytes_max {
+                    let message = format!("the body is over the limit of {bytes_max} bytes");
+                    kept = Err(Problem::new(Code::TooLarge, message));
+                }
+                kept = kept.and_then(|(mut bytes, mut reservation)| {
+                    self.shell.memory.grow(&mut reservation, chunk.len())?;
+                    bytes.extend_from_slice(&chunk);
+                    Ok((bytes, reservation))
+                });
+            }
+            kept
+        };
+        let late = |_| Err(malformed(format!("the body did not arrive within {BODY_TIMEOUT:?}")));
+        timeout(BODY_TIMEOUT, reading).await.unwrap_or_else(late)
+    }
+
+    /// An empty body stands for `{}`.
+    pub(super) async fn json<T: DeserializeOwned>(
+        &self,
+        body: Body,
+        bytes_max: usize,
+    ) -> Result<T, Problem> {
+        let (body, _reservation) = self.read(body, bytes_max).await?;
+        let parsed = serde_json::from_slice(if body.is_empty() { b"{}" } else { &body });
+        parsed.map_err(|error| malformed(format!("the body is refused: {error}")))
+    }
+
+    /// Bounds work that does not pass through the engine, and has no effects, by the call's timeout.
+    pub(super) async fn within<T>(
+        &self,
+        if_late: &str,
+        work: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        let deadline = self.received + Duration::from_millis(self.timeout_ms()?.into());
+        timeout_at(deadline, work)
+            .await
+            .unwrap_or_else(|_| Err(Problem::new(Code::Timeout, if_late)))
+    }
+
+    /// The same for work that only waits for the store.
+    pub(super) async fn ask<T>(
+        &self,
+        work: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        self.within("the store did not answer in time; check its status", work).await
+    }
+
+    /// The same for work that has effects. Unless it is found malformed, it may have had them.
+    pub(super) async fn change<T>(
+        &self,
+        if_late: &str,
+        work: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Failure> {
+        self.within(if_late, work).await.map_err(|problem| match problem.code {
+            Code::BadRequest => Failure::Refused(problem),
+            _ => Failure::Unknown(problem),
+        })
+    }
+
+    pub(super) async fn acquire(
+        &self,
+        limit: &Arc<Semaphore>,
+    ) -> Result<OwnedSemaphorePermit, Problem> {
+        let permit = async { Ok(limit.clone().acquire_owned().await.expect("it is never closed")) };
+        self.within("too many calls of this kind are under way; try again later", permit).await
+    }
+}
+
+pub(super) fn malformed(message: impl Into<String>) -> Problem {
+    Problem::new(Code::BadRequest, message)
+}
