@@ -88,11 +88,12 @@ async fn up(args: UpArgs) -> Result<()> {
         cluster = Cluster::up(&spec) => cluster?,
         () = stop => bail!("interrupted; the nodes that this command started are stopped"),
     };
-    if args.stores.is_some() && !cluster.joined_stores().is_empty() {
-        let stores = cluster.with_role(Role::Store).map(|node| node.peer_address.to_string());
-        let tls_dir = cluster.is_secured().then(|| cluster.operator_dir());
-        let access = Access { stores: stores.collect(), tls_dir };
-        stores::rearrange(&access, &cluster.joined_stores(), &[]).await?;
+    let stores = cluster.with_role(Role::Store).map(|node| node.peer_address.to_string());
+    let tls_dir = cluster.spec.secured.then(|| cluster.operator_dir());
+    let access = Access { stores: stores.collect(), tls_dir };
+    let joined: Vec<_> = (cluster.spec.stores as u16..access.stores.len() as u16).collect();
+    if args.stores.is_some() && !joined.is_empty() {
+        stores::rearrange(&access, &joined, &[]).await?;
     }
     for node in cluster.nodes() {
         writeln!(io::stdout(), "{:<12} {}", node.name, node.url)?;
@@ -101,11 +102,11 @@ async fn up(args: UpArgs) -> Result<()> {
     eprintln!("The cluster is ready. Its logs are in {dir}/logs.");
     // With more than one, a client carries on when a worker is down.
     let urls = cluster.worker_urls();
-    let (first, url) = (&cluster.nodes()[0], urls[..urls.len().min(3)].join(","));
+    let url = urls[..urls.len().min(3)].join(",");
     if let Some(ca) = cluster.credentials().ca {
         eprintln!("Use it with: export LEASEFLOW_URL={url} LEASEFLOW_CA={} \\", ca.display());
         eprintln!("    LEASEFLOW_TOKEN=$(cat {})", cluster.token_file().display());
-    } else if first.role == Role::Worker && first.http_address.port() != BASE_PORT_DEFAULT {
+    } else if !urls.is_empty() && cluster.spec.base_port != BASE_PORT_DEFAULT {
         eprintln!("Use it with: export LEASEFLOW_URL={url}");
     }
     eprintln!("Stop it with: leaseflow cluster down --dir {dir}");
@@ -115,30 +116,22 @@ async fn up(args: UpArgs) -> Result<()> {
 /// Does to a cluster that exists as much as can be done of what the flags ask.
 async fn grow(args: &UpArgs) -> Result<()> {
     let (mut cluster, dir) = (Cluster::open(&args.dir)?, args.dir.display());
-    if args.tls && !cluster.is_secured() {
+    if args.tls && !cluster.spec.secured {
         bail!("the cluster in {dir} was made without --tls; pass a new --dir");
     }
     cluster.grow(Role::Worker, args.workers.unwrap_or(0)).await?;
     cluster.grow(Role::Store, args.stores.unwrap_or(0)).await?;
-    if !fits(args, &Cluster::open(&args.dir)?) {
+    let (spec, shards) = (&cluster.spec, cluster.postgres_shards().count());
+    let fits = args.workers.is_none_or(|count| count == cluster.with_role(Role::Worker).count())
+        && args.stores.is_none_or(|count| count == cluster.with_role(Role::Store).count())
+        && args.postgres.is_none_or(|count| shards == usize::from(count))
+        && args.base_port.is_none_or(|port| port == spec.base_port)
+        && spec.worker_flags.ends_with(&args.worker_flags)
+        && spec.store_flags.ends_with(&args.store_flags);
+    if !fits {
         eprintln!(
             "warning: the cluster in {dir} keeps its nodes, ports and flags; for others, pass a new --dir"
         );
     }
     Ok(())
-}
-
-/// Whether `cluster` is as every flag that was given asks.
-fn fits(args: &UpArgs, cluster: &Cluster) -> bool {
-    let has_count = |role, count| cluster.with_role(role).count() == count;
-    let has_flags = |role, flags| cluster.with_role(role).all(|node| node.command.ends_with(flags));
-    let base_port = cluster.nodes().first().map(|node| node.http_address.port());
-    args.workers.is_none_or(|count| has_count(Role::Worker, count))
-        && args.stores.is_none_or(|count| has_count(Role::Store, count))
-        && args
-            .postgres
-            .is_none_or(|shards| cluster.postgres_shards().count() == usize::from(shards))
-        && args.base_port.is_none_or(|port| base_port == Some(port))
-        && has_flags(Role::Worker, &args.worker_flags)
-        && has_flags(Role::Store, &args.store_flags)
 }

@@ -5,7 +5,6 @@
 //! takes effect at most once. A letter is removed only once its redo has an outcome, and a redo
 //! that fails leaves a letter of its own in the same commit.
 
-use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Seek, Write};
 
 use anyhow::{Context, Result, ensure};
@@ -68,7 +67,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     };
     warning.map_or(Ok(()), |warning| confirm(&warning, args.yes))?;
     let (mut batches, mut counts) =
-        (stream::iter(letters()?).try_chunks(BATCH_LETTERS_MAX), BTreeMap::new());
+        (stream::iter(letters()?).try_chunks(BATCH_LETTERS_MAX), [0; 4]);
     while let Some(batch) = batches.try_next().await.map_err(|error| error.1)? {
         let settle = async |letter: DeadLetter| {
             let fate = if args.redo { redo(&client, &letter).await? } else { Fate::Discarded };
@@ -76,14 +75,12 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         };
         let settling = stream::iter(batch).map(settle).buffer_unordered(REDOS_AT_ONCE_MAX);
         let fates: Vec<_> = settling.try_collect().await.context("run this again to go on")?;
-        fates.iter().for_each(|(_, fate)| *counts.entry(*fate).or_insert(0) += 1);
+        fates.iter().for_each(|(_, fate)| counts[*fate as usize] += 1);
         let done = fates.into_iter().filter(|(_, fate)| *fate != Fate::Kept).map(|(id, _)| id);
         let done: Vec<_> = done.collect();
         client.acknowledge(DEAD_LETTERS, &done).await.context("run this again to go on")?;
     }
-    let [committed, aborted, discarded, kept] =
-        [Fate::Committed, Fate::Aborted, Fate::Discarded, Fate::Kept]
-            .map(|fate| counts.get(&fate).copied().unwrap_or(0));
+    let [committed, aborted, discarded, kept] = counts;
     eprintln!("{committed} committed, {aborted} aborted, {discarded} discarded");
     (&file).rewind()?;
     let left = BufReader::new(&file).lines().count() - committed - aborted - discarded;
@@ -104,7 +101,7 @@ async fn tidy(client: &Client, left: usize) -> Result<()> {
     Ok(())
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Fate {
     Committed,
     Aborted,

@@ -1,13 +1,15 @@
-//! `leaseflow deploy`: compiles a module here, and has the cluster switch to it.
+//! `leaseflow deploy`, `deployments` and `rollback`: changing the code that a cluster serves.
+//! A module is compiled here, so a worker never reads a source file.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
-use leaseflow_client::{Client, DeployOptions, Deployed};
-use leaseflow_runtime::{Bundle, compile};
+use leaseflow_client::{DeployOptions, Deployed};
+use leaseflow_runtime::compile;
 
 use crate::remote::Remote;
+use crate::terminal::{printable, time};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -41,20 +43,47 @@ impl Note {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let bundle = compile(&args.file)?;
-    deploy(&args.remote.connect().await?, &bundle, &args.note.options(args.allow_removing)).await
-}
-
-/// Deploys `bundle`, and says what is served now.
-pub(crate) async fn deploy(
-    client: &Client,
-    bundle: &Bundle,
-    options: &DeployOptions,
-) -> Result<()> {
-    announce(&client.deploy_with(bundle.encode().to_vec(), options).await?)
+    let (bundle, options) = (compile(&args.file)?, args.note.options(args.allow_removing));
+    announce(&args.remote.connect().await?.deploy(bundle.encode().to_vec(), &options).await?)
 }
 
 pub(crate) fn announce(deployed: &Deployed) -> Result<()> {
     let (number, workflows) = (deployed.deployment.0, deployed.workflows.join(", "));
     Ok(writeln!(io::stdout(), "deployment {number} serves {workflows}")?)
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct RollbackArgs {
+    /// The deployment to go back to, as `leaseflow deployments` lists it.
+    number: u64,
+    #[command(flatten)]
+    note: Note,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub(crate) async fn list(remote: Remote) -> Result<()> {
+    let listed = remote.connect().await?.deployments().await?;
+    let mut out = io::stdout();
+    writeln!(out, "NUMBER  DEPLOYED              DIGEST            CODE     BY AND WHY")?;
+    for (index, deployment) in listed.deployments.iter().enumerate() {
+        let deployed = time(deployment.deployed_unix_ms);
+        let code = match (index, deployment.has_code) {
+            (0, _) => "current",
+            (_, true) => "kept",
+            (_, false) => "gone",
+        };
+        let (number, digest, note) = (deployment.id.0, &deployment.digest, &deployment.note);
+        let author = if note.author.is_empty() { "somebody" } else { &note.author };
+        let token =
+            note.token.as_ref().map_or(String::new(), |name| format!(", with token {name}"));
+        let colon = if note.message.is_empty() { "" } else { ": " };
+        let note = printable(&format!("{author}{token}{colon}{}", note.message));
+        writeln!(out, "{number:<6}  {deployed}  {digest}  {code:<7}  {note}")?;
+    }
+    Ok(())
+}
+
+pub(crate) async fn roll_back(args: RollbackArgs) -> Result<()> {
+    announce(&args.remote.connect().await?.roll_back(args.number, &args.note.options(true)).await?)
 }

@@ -9,19 +9,15 @@ mod certs;
 mod cluster;
 mod dead_letters;
 mod deploy;
-mod deployments;
 mod dev;
 mod each;
-mod export;
 mod failures;
-mod get;
-mod go_on_without;
 mod id_window;
 mod import;
 mod init;
-mod keys;
 mod node;
 mod process;
+mod read;
 mod remote;
 mod restore;
 mod run;
@@ -62,13 +58,13 @@ enum Command {
     /// List the latest deployments.
     Deployments(remote::Remote),
     /// Deploy the code of an earlier deployment again.
-    Rollback(deployments::RollbackArgs),
+    Rollback(deploy::RollbackArgs),
     /// Run a workflow, and print its outcome.
     Run(run::Args),
     /// Print a key's value.
-    Get(get::Args),
+    Get(read::GetArgs),
     /// List the keys that begin with a prefix, in order.
-    Keys(keys::Args),
+    Keys(read::KeysArgs),
     /// Run a workflow once for each key that begins with a prefix.
     Each(each::Args),
     /// Show the nodes, the deployment, and what the store is waiting for.
@@ -80,7 +76,7 @@ enum Command {
     /// Write keys from JSON lines.
     Import(import::Args),
     /// Print every key as JSON lines.
-    Export(export::Args),
+    Export(read::ExportArgs),
     /// Save every key and id, and the deployment, at one consistent snapshot.
     Backup(backup::Args),
     /// Load a backup into an empty cluster of any size.
@@ -91,7 +87,7 @@ enum Command {
     #[command(subcommand)]
     Stores(stores::Command),
     /// Give up on the data of a store node that is awaited and will never return.
-    GoOnWithout(go_on_without::Args),
+    GoOnWithout(stores::GoOnArgs),
     /// Make and revoke the certificates that secure a cluster.
     Certs(certs::Args),
     /// Make, list and revoke access tokens.
@@ -188,21 +184,21 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Store(args) => store::run(args).await?,
             Command::Worker(args) => worker::run(args).await?,
             Command::Deploy(args) => deploy::run(args).await?,
-            Command::Deployments(remote) => deployments::list(remote).await?,
-            Command::Rollback(args) => deployments::roll_back(args).await?,
+            Command::Deployments(remote) => deploy::list(remote).await?,
+            Command::Rollback(args) => deploy::roll_back(args).await?,
             Command::Status(args) => status::run(args).await?,
             Command::Failures(args) => failures::run(args).await?,
             Command::DeadLetters(args) => dead_letters::run(args).await?,
             Command::Stores(command) => stores::run(command).await?,
-            Command::GoOnWithout(args) => go_on_without::run(args).await?,
+            Command::GoOnWithout(args) => stores::go_on_without(args).await?,
             Command::Cluster(command) => cluster::run(command).await?,
             Command::Certs(args) => certs::run(args)?,
             Command::Tokens(command) => tokens::run(command).await?,
             Command::Completions { shell } => print_completions(shell)?,
-            Command::Get(args) => get::run(args).await?,
-            Command::Keys(args) => keys::run(args).await?,
+            Command::Get(args) => read::get(args).await?,
+            Command::Keys(args) => read::keys(args).await?,
             Command::Import(args) => import::run(args).await?,
-            Command::Export(args) => export::run(args).await?,
+            Command::Export(args) => read::export(args).await?,
             Command::Backup(args) => backup::run(args).await?,
             Command::Restore(args) => restore::run(args).await?,
             Command::IdWindow(args) => id_window::run(args).await?,

@@ -83,7 +83,7 @@ async fn restore(
     }
     if let Some(code) = &ending.code {
         let message = Some(format!("restored from a backup of {}", time(ending.taken_unix_ms)));
-        client.deploy_with(code.to_vec(), &Note { message, author: None }.options(true)).await?;
+        client.deploy(code.to_vec(), &Note { message, author: None }.options(true)).await?;
     }
     // And a timer that is due runs at once.
     load(args, client, ending, &ProgressBar::hidden(), is_queues).await?;

@@ -1,4 +1,4 @@
-//! `leaseflow stores`: changing the store's nodes and groups, while it serves.
+//! `leaseflow stores` and `go-on-without`: changing the store's nodes and groups, while it serves.
 
 use std::path::PathBuf;
 
@@ -127,11 +127,35 @@ pub(crate) async fn rearrange(
 }
 
 fn print(progress: Progress) {
-    match progress {
-        Progress::Moving { number, count, group, from, to } => {
-            eprintln!("[{number}/{count}] moving {group} from node {from} to node {to}");
+    eprintln!("{progress}");
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct GoOnArgs {
+    /// The index of the store node that `status` says is awaited.
+    index: NodeIndex,
+    #[command(flatten)]
+    access: Access,
+    /// Confirm that acknowledged writes which only that node has will be lost.
+    #[arg(long, required = true)]
+    accept_data_loss: bool,
+}
+
+pub(crate) async fn go_on_without(GoOnArgs { index, access, .. }: GoOnArgs) -> Result<()> {
+    let store = access.connect().await?;
+    let is_awaited = |status: leaseflow_store::NodeStatus| status.awaiting().contains(&index);
+    ensure!(
+        store.status().await.into_values().flatten().any(is_awaited),
+        "no replica is waiting for store node {index}, so nothing was changed"
+    );
+    for (told, reply) in store.go_on_without(index).await {
+        if let Err(error) = reply
+            && told != index
+            && store.is_in_use(told)
+        {
+            eprintln!("warning: store node {told} was not told: {error}");
         }
-        Progress::Spreading(handover) => eprintln!("{handover}"),
-        Progress::Waiting(reason) => eprintln!("    waiting for {reason}"),
     }
+    eprintln!("going on without store node {index}; empty its folder before it starts again");
+    Ok(())
 }

@@ -3,6 +3,8 @@
 //! Each tries every worker at most once. A deploy that may have been stored is
 //! not tried again, since a repeat could undo somebody else's newer one.
 
+use std::fmt::Display;
+
 use bytes::Bytes;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use leaseflow_protocol::access::{NewToken, TokenSpec, TokenSpecs};
@@ -11,8 +13,8 @@ use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::{item_texts, member_text};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response};
-use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::client::{is_passing, unix_ms};
@@ -21,6 +23,9 @@ use crate::{
     Client, Code, DeployOptions, Deployed, Deployments, Error, IdWindow, KeyPage, KeyQuery, Lease,
     Problem, Status, Value,
 };
+
+/// Chunks that may end in the middle of a line. It is complete only if it ends without an error.
+pub type Download = BoxStream<'static, Result<Bytes, Error>>;
 
 #[derive(Deserialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
@@ -31,30 +36,25 @@ enum Failure {
 
 impl Client {
     /// Deploys an encoded bundle, and returns once every live worker serves it.
-    /// It is refused if it lacks a workflow that is served now.
-    pub async fn deploy(&self, bundle: Vec<u8>) -> Result<Deployed, Error> {
-        self.deploy_with(bundle, &DeployOptions::default()).await
-    }
-
-    /// The same, unless `options` allow that.
-    pub async fn deploy_with(
+    /// It is refused if it lacks a workflow that is served now, unless `options` allow that.
+    pub async fn deploy(
         &self,
         bundle: Vec<u8>,
         options: &DeployOptions,
     ) -> Result<Deployed, Error> {
-        let path = format!("/v1/deployments?{}", deploy_query(options));
-        parse(self.request(Method::POST, &path, bundle.into()).await?).await
+        let path = format!("/v1/deployments?{}", query_of(options));
+        self.call(Method::POST, &path, bundle).await
     }
 
     /// The latest deployments.
     pub async fn deployments(&self) -> Result<Deployments, Error> {
-        parse(self.request(Method::GET, "/v1/deployments", Bytes::new()).await?).await
+        self.call(Method::GET, "/v1/deployments", "").await
     }
 
     /// Deploys the code of an earlier deployment again, under a new number.
     pub async fn roll_back(&self, number: u64, options: &DeployOptions) -> Result<Deployed, Error> {
-        let path = format!("/v1/deployments/{number}/rollback?{}", deploy_query(options));
-        parse(self.request(Method::POST, &path, Bytes::new()).await?).await
+        let path = format!("/v1/deployments/{number}/rollback?{}", query_of(options));
+        self.call(Method::POST, &path, "").await
     }
 
     /// A page of the keys that begin with `prefix`, in order. `start` is empty for
@@ -68,9 +68,8 @@ impl Client {
     /// values, there is one for each key.
     pub async fn list(&self, query: &KeyQuery) -> Result<(KeyPage, Vec<Value>), Error> {
         let query = KeyQuery { limit: query.limit.or(Some(LISTING_KEYS_MAX)), ..query.clone() };
-        let query = serde_urlencoded::to_string(query).expect("a query is plain data");
-        let path = format!("/v1/keys?{query}");
-        let response = self.request(Method::GET, &path, Bytes::new()).await?;
+        let response =
+            self.request(Method::GET, &format!("/v1/keys?{}", query_of(query)), "").await?;
         let body = response.bytes().await.map_err(unreadable)?;
         let page = serde_json::from_slice(&body).map_err(unreadable)?;
         let values = item_texts(member_text(&body, "values").unwrap_or_default());
@@ -79,7 +78,7 @@ impl Client {
 
     /// One worker's state, and its view of the others.
     pub async fn status(&self) -> Result<Status, Error> {
-        parse(self.request(Method::GET, "/v1/status", Bytes::new()).await?).await
+        self.call(Method::GET, "/v1/status", "").await
     }
 
     /// Who holds the lease of `key`. Asking moves nothing.
@@ -90,33 +89,23 @@ impl Client {
                 format!("the key {key:?} cannot be put in a URL; use `curl --path-as-is`");
             return Err(Error::Refused(Problem::new(Code::BadRequest, message)));
         }
-        let path = format!("/v1/leases/{}", utf8_percent_encode(key, NON_ALPHANUMERIC));
-        parse(self.request(Method::GET, &path, Bytes::new()).await?).await
+        let path = format!("/v1/leases/{}", encode(key));
+        self.call(Method::GET, &path, "").await
     }
 
-    /// Every user key, as JSON lines of `{"key", "value"}`, at one consistent snapshot
-    /// that has every write acknowledged before the call. Chunks may end in the middle
-    /// of a line. The export is complete only if the stream ends without an error.
-    pub async fn export(&self) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
-        self.export_prefix("").await
-    }
-
-    /// The same, for the keys that begin with `prefix`.
-    pub async fn export_prefix(
-        &self,
-        prefix: &str,
-    ) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
-        let prefix = utf8_percent_encode(prefix, NON_ALPHANUMERIC);
-        self.download("export", &format!("?prefix={prefix}")).await
+    /// Every user key that begins with `prefix`, as JSON lines of `{"key", "value"}`, at one
+    /// consistent snapshot that has every write acknowledged before the call.
+    pub async fn export(&self, prefix: &str) -> Result<Download, Error> {
+        self.download("export", &format!("?prefix={}", encode(prefix))).await
     }
 
     /// The bytes of a [backup](leaseflow_protocol::backup).
-    pub async fn backup(&self) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
+    pub async fn backup(&self) -> Result<Download, Error> {
         self.download("backup", "").await
     }
 
     /// JSON lines, each a [`DeadLetter`](leaseflow_protocol::failure::DeadLetter), as an export's.
-    pub async fn dead_letters(&self) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
+    pub async fn dead_letters(&self) -> Result<Download, Error> {
         self.download("dead-letters", "").await
     }
 
@@ -127,30 +116,28 @@ impl Client {
         struct Received {
             events: Vec<IgnoredAny>,
         }
-        let path = format!("/v1/topics/{}/receive", utf8_percent_encode(topic, NON_ALPHANUMERIC));
+        let path = format!("/v1/topics/{}/receive", encode(topic));
         let body = serde_json::json!({ "max": EVENTS_PER_CALL_MAX, "leaseMs": 1 }).to_string();
-        let received: Received =
-            parse(self.request(Method::POST, &path, body.into()).await?).await?;
+        let received: Received = self.call(Method::POST, &path, body).await?;
         Ok(received.events.len())
     }
 
     /// Removes a topic's events for good.
     pub async fn acknowledge(&self, topic: &str, ids: &[String]) -> Result<(), Error> {
-        let path = format!("/v1/topics/{}/ack", utf8_percent_encode(topic, NON_ALPHANUMERIC));
+        let path = format!("/v1/topics/{}/ack", encode(topic));
         let body = serde_json::json!({ "ids": ids }).to_string();
-        self.request(Method::POST, &path, body.into()).await.map(drop)
+        self.request(Method::POST, &path, body).await.map(drop)
     }
 
     /// Runs a workflow with no effects, and gives JSON that says what it would have done.
     pub async fn dry_run(&self, workflow: &str, arguments: String) -> Result<String, Error> {
-        let path = format!("/v1/dry-runs/{}", utf8_percent_encode(workflow, NON_ALPHANUMERIC));
-        let response = self.request(Method::POST, &path, arguments.into()).await?;
-        Ok(parse::<Box<RawValue>>(response).await?.to_string())
+        let path = format!("/v1/dry-runs/{}", encode(workflow));
+        Ok(self.call::<Box<RawValue>>(Method::POST, &path, arguments).await?.to_string())
     }
 
     /// The whole cluster, as it was about a second ago.
     pub async fn overview(&self) -> Result<Overview, Error> {
-        parse(self.request(Method::GET, "/v1/overview", Bytes::new()).await?).await
+        self.call(Method::GET, "/v1/overview", "").await
     }
 
     /// Keeps ids for `length_ms` from now on, or for ever, and refuses those first sent before
@@ -163,16 +150,11 @@ impl Client {
         let trailing_ms = length_ms.map_or(0, |length_ms| unix_ms().saturating_sub(length_ms));
         let window = IdWindow { length_ms, horizon_ms: horizon_ms.max(trailing_ms) };
         let body = serde_json::to_vec(&window).expect("a window is plain data");
-        parse(self.request(Method::PUT, "/v1/id-window", body.into()).await?).await
+        self.call(Method::PUT, "/v1/id-window", body).await
     }
 
-    async fn download(
-        &self,
-        what: &'static str,
-        query: &str,
-    ) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
-        let response =
-            self.request(Method::GET, &format!("/v1/{what}{query}"), Bytes::new()).await?;
+    async fn download(&self, what: &'static str, query: &str) -> Result<Download, Error> {
+        let response = self.request(Method::GET, &format!("/v1/{what}{query}"), "").await?;
         let cut_short = move |_| unknown(format!("the {what} was cut short; run it again"));
         Ok(response.bytes_stream().map_err(cut_short).boxed())
     }
@@ -180,24 +162,36 @@ impl Client {
     /// Makes an access token, and gives its secret. Nothing can show that again.
     pub async fn create_token(&self, spec: &TokenSpec) -> Result<String, Error> {
         let body = serde_json::to_vec(spec).expect("a name and scopes can be encoded");
-        let response = self.request(Method::POST, "/v1/tokens", body.into()).await?;
-        Ok(parse::<NewToken>(response).await?.token)
+        Ok(self.call::<NewToken>(Method::POST, "/v1/tokens", body).await?.token)
     }
 
     /// The name and the scopes of every token that is good.
     pub async fn tokens(&self) -> Result<Vec<TokenSpec>, Error> {
-        let response = self.request(Method::GET, "/v1/tokens", Bytes::new()).await?;
-        Ok(parse::<TokenSpecs>(response).await?.tokens)
+        Ok(self.call::<TokenSpecs>(Method::GET, "/v1/tokens", "").await?.tokens)
     }
 
     /// Revokes the token called `name`. Nodes normally hear of it within half a second.
     pub async fn revoke_token(&self, name: &str) -> Result<(), Error> {
-        let path = format!("/v1/tokens/{}", utf8_percent_encode(name, NON_ALPHANUMERIC));
-        self.request(Method::DELETE, &path, Bytes::new()).await.map(drop)
+        let path = format!("/v1/tokens/{}", encode(name));
+        self.request(Method::DELETE, &path, "").await.map(drop)
     }
 
-    async fn request(&self, method: Method, path: &str, body: Bytes) -> Result<Response, Error> {
-        let mut last = None;
+    async fn call<T: DeserializeOwned>(
+        &self,
+        verb: Method,
+        path: &str,
+        body: impl Into<Bytes>,
+    ) -> Result<T, Error> {
+        self.request(verb, path, body).await?.json().await.map_err(unreadable)
+    }
+
+    async fn request(
+        &self,
+        method: Method,
+        path: &str,
+        body: impl Into<Bytes>,
+    ) -> Result<Response, Error> {
+        let (body, mut last) = (body.into(), None);
         for connection in self.connections() {
             let endpoint = connection.endpoint();
             let request = endpoint.request(method.clone(), path).body(body.clone());
@@ -241,16 +235,15 @@ impl Client {
     }
 }
 
-fn deploy_query(DeployOptions { allow_removing, author, message }: &DeployOptions) -> String {
-    let [author, message] = [author, message].map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
-    format!("allow_removing={allow_removing}&author={author}&message={message}")
+fn encode(text: &str) -> impl Display {
+    utf8_percent_encode(text, NON_ALPHANUMERIC)
 }
 
-async fn parse<T: DeserializeOwned>(response: Response) -> Result<T, Error> {
-    response.json().await.map_err(unreadable)
+fn query_of(query: impl Serialize) -> String {
+    serde_urlencoded::to_string(query).expect("a query is plain data")
 }
 
-fn unreadable(error: impl std::fmt::Display) -> Error {
+fn unreadable(error: impl Display) -> Error {
     unknown(format!("the answer is unreadable: {error}"))
 }
 

@@ -21,6 +21,7 @@ mod endpoint;
 mod pool;
 mod table;
 
+pub use admin::Download;
 pub use client::{Client, new_id, unix_ms};
 pub use connection::Connection;
 pub use credentials::Credentials;

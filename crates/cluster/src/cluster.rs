@@ -6,8 +6,9 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Deref;
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::process::Child;
 
 use crate::node::POLL_INTERVAL;
-use crate::{Node, Role, Shard, Spec, ports, postgres};
+use crate::{Node, Role, Spec, postgres};
 
 const MANIFEST: &str = "cluster.json";
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -26,9 +27,11 @@ const PORT_TIMEOUT: Duration = Duration::from_secs(1);
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The nodes in one folder. Dropping this leaves them running.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Cluster {
-    pub(crate) nodes: Vec<Node>,
+    nodes: Vec<Node>,
+    /// What it was created from. It may have grown since.
+    pub spec: Spec,
     #[serde(skip)]
     pub(crate) dir: PathBuf,
 }
@@ -52,7 +55,7 @@ impl Cluster {
                 Err(error) => return Err(error),
             }
         }
-        if cluster.is_secured() && !cluster.token_file().exists() {
+        if cluster.spec.secured && !cluster.token_file().exists() {
             cluster.make_first_token().await?;
         }
         started.0.clear();
@@ -75,6 +78,25 @@ impl Cluster {
         Ok(Self { dir: dir.to_owned(), ..cluster })
     }
 
+    /// Adds nodes to the manifest until there are `count` of `role`. The next `up` starts them.
+    /// A new store node is never created, and has no replicas until the store is told to move some.
+    pub async fn grow(&mut self, role: Role, count: usize) -> Result<()> {
+        for index in self.with_role(role).count()..count {
+            let last = self.nodes.iter().flat_map(Node::ports).max().unwrap_or_default();
+            ensure!(last < u16::MAX - 1, "there are no ports after {last}; pass a new --dir");
+            let stores = self.with_role(Role::Store).map(|store| store.peer_address.port());
+            let stores: Vec<_> = stores.chain((role == Role::Store).then_some(last + 2)).collect();
+            let node = self.spec.plan_node(role, index, [last + 1, last + 2], &stores)?;
+            ensure!(!node.is_postgres(), "PostgreSQL cannot grow; pass a new --dir");
+            wait_for_ports(&node).await?;
+            if self.spec.secured {
+                self.issue_certificate(&node)?;
+            }
+            self.nodes.insert(if role == Role::Worker { index } else { self.nodes.len() }, node);
+        }
+        self.save()
+    }
+
     /// Workers first, then store nodes.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
@@ -91,10 +113,10 @@ impl Cluster {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
-    /// The shards of a store that is PostgreSQL. Any other store has none.
-    pub fn postgres_shards(&self) -> impl Iterator<Item = Shard<'_>> {
+    /// The servers of each shard, if the store is PostgreSQL.
+    pub fn postgres_shards(&self) -> impl Iterator<Item = &[Node]> {
         let first = self.nodes.iter().position(Node::is_postgres).unwrap_or(self.nodes.len());
-        self.nodes[first..].chunks(postgres::SERVERS_PER_SHARD).map(|servers| Shard { servers })
+        self.nodes[first..].chunks(postgres::SERVERS_PER_SHARD)
     }
 
     /// Where clients reach each worker.
@@ -164,29 +186,30 @@ impl Cluster {
     }
 
     async fn create(spec: &Spec) -> Result<Self> {
-        let cluster = Self { nodes: spec.plan()?, dir: spec.dir.clone() };
+        let (binary, dir) = (path::absolute(&spec.binary)?, path::absolute(&spec.dir)?);
+        let absolute = Spec { binary, dir, ..spec.clone() };
+        let cluster = Self { nodes: absolute.plan()?, spec: absolute, dir: spec.dir.clone() };
         for node in &cluster.nodes {
             wait_for_ports(node).await?;
         }
-        if cluster.is_secured() {
+        if cluster.spec.secured {
             cluster.issue_certificates()?;
         }
         let founders = &cluster.nodes[..cluster.nodes.len() - spec.spare_stores];
         for node in founders.iter().filter(|node| !node.is_postgres()) {
-            match &spec.image {
-                Some(image) if node.role == Role::Store => crate::image::restore(image, node)?,
-                _ => node.create().await?,
+            if node.role == Role::Worker || spec.existing_store.is_none() {
+                node.create().await?;
             }
         }
-        for shard in cluster.postgres_shards() {
-            shard.create().await?;
+        for servers in cluster.postgres_shards() {
+            postgres::create(servers).await?;
         }
         cluster.save()?;
         Ok(cluster)
     }
 
     /// Replaces the manifest whole, so that neither a reader nor a crash finds half of it.
-    pub(crate) fn save(&self) -> Result<()> {
+    fn save(&self) -> Result<()> {
         let path = self.dir.join(MANIFEST);
         let draft = path.with_extension(format!("{}.draft", std::process::id()));
         let text = serde_json::to_string_pretty(self)?;
@@ -202,9 +225,13 @@ impl Cluster {
 }
 
 /// Without this, another cluster's node could answer in `node`'s place that it is ready.
-pub(crate) async fn wait_for_ports(node: &Node) -> Result<()> {
+async fn wait_for_ports(node: &Node) -> Result<()> {
     let deadline = Instant::now() + PORT_TIMEOUT;
-    while let Some(port) = node.ports().into_iter().find(|port| !ports::is_free(*port)) {
+    while let Some(port) = node
+        .ports()
+        .into_iter()
+        .find(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_err())
+    {
         ensure!(
             Instant::now() < deadline,
             "port {port} is in use; stop what has it, or pass --base-port with a new --dir"
@@ -247,7 +274,6 @@ impl Drop for Started {
 }
 
 /// A cluster that is killed when this is dropped. Its folder stays.
-#[derive(Debug)]
 pub struct Guard(Cluster);
 
 impl Deref for Guard {

@@ -21,22 +21,25 @@ pub struct ProcessLock {
 impl ProcessLock {
     /// Takes the lock at `path`, or names the process that has it.
     pub fn acquire(path: &Path) -> Result<Self> {
-        let context = || format!("cannot lock {}", path.display());
-        if let Some(folder) = path.parent() {
-            fs::create_dir_all(folder).with_context(context)?;
-        }
-        let file = File::options().create(true).append(true).open(path).with_context(context)?;
+        let file = open_to_append(path)?;
         if let Err(error) = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
             match holder(path)? {
                 Some(pid) => bail!(
                     "{} is locked: this node is already running as process {pid}; stop that first",
                     path.display()
                 ),
-                None => return Err(error).with_context(context),
+                None => return Err(error).context(format!("cannot lock {}", path.display())),
             }
         }
         Ok(Self { _file: file })
     }
+}
+
+/// Makes the file and its folder if need be.
+pub(crate) fn open_to_append(path: &Path) -> Result<File> {
+    let folder = path.parent().map_or(Ok(()), fs::create_dir_all);
+    let file = folder.and_then(|()| File::options().create(true).append(true).open(path));
+    file.with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// The other process that holds the lock at `path`, if any does.

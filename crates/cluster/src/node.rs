@@ -8,8 +8,8 @@ use std::io::{ErrorKind, Read, Seek, SeekFrom};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Stdio;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -18,7 +18,7 @@ use rustix::process::{PidfdFlags, Signal, kill_process, pidfd_open, setsid};
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 
-use crate::{lock, postgres_programs};
+use crate::{lock, postgres};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A killed process may first have to finish a write to a busy disk.
@@ -26,22 +26,14 @@ const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_TAIL_BYTES: u64 = 2000;
 
 /// What a node does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
 #[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
 pub enum Role {
     /// Holds leases and runs workflows.
     Worker,
     /// Keeps journals and records on its disk.
     Store,
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(match self {
-            Self::Worker => "worker",
-            Self::Store => "store",
-        })
-    }
 }
 
 /// What a cluster's store nodes are.
@@ -215,7 +207,7 @@ impl Node {
     pub(crate) fn spawn(&self, detached: bool) -> Result<Child> {
         let mut process = self.process()?;
         if self.is_postgres() {
-            postgres_programs::prepare_server(&self.lock, &self.dir, &mut process)?;
+            postgres::prepare_server(&self.lock, &self.dir, &mut process)?;
         }
         if detached {
             // SAFETY: `setsid` is one system call, which is safe between fork and exec.
@@ -239,12 +231,7 @@ impl Node {
     fn process(&self) -> Result<Command> {
         let (program, arguments) =
             self.command.split_first().with_context(|| format!("{} has no command", self.name))?;
-        let context = || format!("cannot write {}", self.log.display());
-        if let Some(folder) = self.log.parent() {
-            fs::create_dir_all(folder).with_context(context)?;
-        }
-        let log =
-            File::options().create(true).append(true).open(&self.log).with_context(context)?;
+        let log = lock::open_to_append(&self.log)?;
         let mut process = Command::new(program);
         // These are the caller's, as a client of some cluster.
         process.env_remove("LEASEFLOW_TLS_DIR").env_remove("LEASEFLOW_TOKEN");

@@ -24,11 +24,6 @@ pub(crate) fn authority(dir: &Path) -> Authority {
 }
 
 impl Cluster {
-    /// Whether it uses TLS and tokens.
-    pub fn is_secured(&self) -> bool {
-        self.nodes().iter().any(|node| node.url.starts_with("https:"))
-    }
-
     /// Where a secured cluster's first token is, whose scope is `admin`.
     pub fn token_file(&self) -> PathBuf {
         self.dir.join("admin.token")
@@ -37,7 +32,7 @@ impl Cluster {
     /// That token and the authority to trust, or nothing if the cluster is open.
     pub fn credentials(&self) -> Credentials {
         let token = fs::read_to_string(self.token_file()).ok().map(|text| text.trim().to_owned());
-        let ca = self.is_secured().then(|| authority(&self.dir).ca_file());
+        let ca = self.spec.secured.then(|| authority(&self.dir).ca_file());
         Credentials { token, ca, tls_dir: None }
     }
 

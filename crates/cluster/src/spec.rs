@@ -1,20 +1,24 @@
 //! From a wish for a cluster to the command line of each node.
 //!
 //! Nodes are numbered workers first. With `n` nodes, node `i` serves HTTP on
-//! `base_port + i` and hears from its peers on `base_port + n + i`. A command
-//! has only absolute paths, and never asks for a new store to be created.
+//! `base_port + i` and hears from its peers on `base_port + n + i`. One that is added later takes
+//! the next two ports. A command has only absolute paths, and never asks for a new store to be created.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{self, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::available_parallelism;
 
 use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use sysinfo::System;
 
-use crate::sizing::Machine;
 use crate::{Cores, Node, Role, StoreKind, postgres};
 
 /// No cluster uses more ports than this.
 const PORTS_MAX: usize = 2000;
+const CACHE_MIB_MIN: u64 = 16;
+const THREADS_MAX: usize = 16;
 const SHARED_MEMORY: &str = "/dev/shm";
 
 /// A path over which one node connects to another.
@@ -32,7 +36,7 @@ pub struct Link<'a> {
 pub type Router = Arc<dyn Fn(Link<'_>) -> SocketAddr + Send + Sync>;
 
 /// The cluster to start. Where `dir` already has one, only `detached` counts.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Spec {
     /// The `leaseflow` program.
     pub binary: PathBuf,
@@ -55,21 +59,18 @@ pub struct Spec {
     /// Whether nodes use TLS, and clients need tokens. PostgreSQL stays in the clear.
     pub secured: bool,
     /// Asked once for each link, before any node starts.
+    #[serde(skip, default = "direct")]
     pub router: Router,
     /// Whether nodes outlive the caller's terminal, and ignore its Ctrl-C.
     pub detached: bool,
-    /// The data to start with, from [`Cluster::save_image`](crate::Cluster::save_image).
-    pub image: Option<PathBuf>,
+    /// The id of a store whose folders are in `dir` already, if one is not to be created.
+    pub existing_store: Option<String>,
+    /// Tells it from any other cluster, even one whose store has the same id.
+    pub nonce: String,
 }
 
-/// What all of a cluster's commands have in common.
-struct Site {
-    binary: PathBuf,
-    root: PathBuf,
-    machine: Machine,
-    cluster_id: String,
-    /// Its own, though clusters from one image share an id.
-    nonce: String,
+fn direct() -> Router {
+    Arc::new(|link| link.address)
 }
 
 impl Spec {
@@ -92,9 +93,10 @@ impl Spec {
             worker_flags: Vec::new(),
             store_flags: Vec::new(),
             secured: false,
-            router: Arc::new(|link| link.address),
+            router: direct(),
             detached: false,
-            image: None,
+            existing_store: None,
+            nonce: format!("{:016x}", rand::random::<u64>()),
         }
     }
 
@@ -113,8 +115,10 @@ impl Spec {
     /// The cores for one of its workers, or with `None` for the store and for load on this machine.
     pub fn cores(&self, worker: Option<usize>) -> Cores {
         match self.store_kind {
-            StoreKind::BuiltIn => Cores::choose(worker, self.workers, self.base_port.into()),
-            StoreKind::Postgres => Cores::default(),
+            StoreKind::BuiltIn if worker < Some(self.workers) => {
+                Cores::choose(worker, self.workers, self.base_port.into())
+            }
+            _ => Cores::default(),
         }
     }
 
@@ -133,58 +137,60 @@ impl Spec {
             "{port_count} ports do not fit from port {}; pass another --base-port",
             self.base_port
         );
-        let nonce = format!("{:016x}", rand::random::<u64>());
-        let site = Site {
-            binary: path::absolute(&self.binary)?,
-            root: path::absolute(&self.dir)?,
-            machine: Machine::detect(),
-            cluster_id: self
-                .image
-                .as_deref()
-                .map_or(Ok(nonce.clone()), crate::image::cluster_id)?,
-            nonce,
+        let count = self.workers + self.stores;
+        let port = |number: usize| self.base_port + number as u16;
+        let stores: Vec<u16> = (self.workers..count).map(|number| port(count + number)).collect();
+        let plan_node = |number: usize| {
+            let ports = [port(number), port(count + number)];
+            match number.checked_sub(self.workers) {
+                None => self.plan_node(Role::Worker, number, ports, &stores),
+                Some(index) => self.plan_node(Role::Store, index, ports, &stores),
+            }
         };
-        let workers = (0..self.workers).map(|index| (Role::Worker, index));
-        let stores = (0..self.stores).map(|index| (Role::Store, index));
-        let plan_node = |(role, index)| self.plan_node(role, index, &site);
-        workers.chain(stores).map(plan_node).collect()
+        (0..count).map(plan_node).collect()
     }
 
-    fn plan_node(&self, role: Role, index: usize, site: &Site) -> Result<Node> {
-        let name = format!("{role}-{index}");
-        let (http_address, peer_address) = self.addresses(role, index);
+    /// `ports` are for HTTP and for peers. `stores` has each store node's port for peers.
+    pub(crate) fn plan_node(
+        &self,
+        role: Role,
+        index: usize,
+        ports: [u16; 2],
+        stores: &[u16],
+    ) -> Result<Node> {
+        let (name, [http_address, peer_address]) = (format!("{role}-{index}"), ports.map(loopback));
         let scheme = if self.secured { "https" } else { "http" };
         let mut node = Node {
             role,
             store_kind: self.store_kind,
             pid: 0,
             url: format!("{scheme}://{http_address}"),
-            dir: site.root.join(&name),
+            dir: self.dir.join(&name),
             command: Vec::new(),
             http_address,
             peer_address,
-            log: site.root.join("logs").join(format!("{name}.log")),
-            lock: site.root.join("locks").join(format!("{name}.lock")),
+            log: self.dir.join("logs").join(format!("{name}.log")),
+            lock: self.dir.join("locks").join(format!("{name}.lock")),
             marker_dir: None,
             name,
         };
         if node.is_postgres() {
             node.url = postgres::url([peer_address]);
-            node.command = self.postgres_command(&node, site)?;
+            node.command = self.postgres_command(&node)?;
         } else {
-            let marker_dir = format!("leaseflow-{}-{}", site.nonce, node.name);
+            let marker_dir = format!("leaseflow-{}-{}", self.nonce, node.name);
             node.marker_dir = (role == Role::Store && Path::new(SHARED_MEMORY).is_dir())
                 .then(|| Path::new(SHARED_MEMORY).join(marker_dir));
-            node.command = self.leaseflow_command(&node, index, site);
+            node.command = self.leaseflow_command(&node, index, stores);
         }
         let extra_flags = if role == Role::Worker { &self.worker_flags } else { &self.store_flags };
         node.command.extend_from_slice(extra_flags);
         Ok(node)
     }
 
-    fn leaseflow_command(&self, node: &Node, index: usize, site: &Site) -> Vec<String> {
+    fn leaseflow_command(&self, node: &Node, index: usize, stores: &[u16]) -> Vec<String> {
         let Node { name, role, peer_address, .. } = node;
-        let mut command = vec![site.binary.display().to_string(), role.to_string()];
+        let mut command = vec![self.binary.display().to_string(), role.to_string()];
         let mut flag = |name: &str, value: &dyn ToString| {
             command.extend([name.to_owned(), value.to_string()]);
         };
@@ -192,13 +198,13 @@ impl Spec {
         flag("--listen", &node.http_address);
         flag("--peer-listen", peer_address);
         if self.secured {
-            flag("--tls-dir", &crate::secrets::authority(&site.root).node_dir(name).display());
+            flag("--tls-dir", &crate::secrets::authority(&self.dir).node_dir(name).display());
         }
-        let stores = self.store_addresses(name);
+        let stores = self.store_addresses(name, stores);
         match self.store_kind {
             StoreKind::BuiltIn => {
                 let stores: Vec<_> = stores.iter().map(SocketAddr::to_string).collect();
-                flag("--cluster-id", &site.cluster_id);
+                flag("--cluster-id", self.existing_store.as_ref().unwrap_or(&self.nonce));
                 flag("--stores", &stores.join(","));
             }
             StoreKind::Postgres => {
@@ -207,11 +213,10 @@ impl Spec {
                 }
             }
         }
-        let share = match role {
+        match role {
             Role::Worker => {
                 let link = Link { from: None, to: name, address: *peer_address };
                 flag("--peer-advertise", &(self.router)(link));
-                site.machine.worker_share(self.workers)
             }
             Role::Store => {
                 let founders = self.stores - self.spare_stores;
@@ -225,11 +230,11 @@ impl Spec {
                 if let Some(marker_dir) = &node.marker_dir {
                     flag("--marker-dir", &marker_dir.display());
                 }
-                site.machine.store_share(self.stores)
             }
-        };
-        flag("--threads", &share.threads);
-        flag("--cache-mib", &share.cache_mib);
+        }
+        let (threads, cache_mib) = self.share(*role);
+        flag("--threads", &threads);
+        flag("--cache-mib", &cache_mib);
         let cores = self.cores((*role == Role::Worker).then_some(index));
         if cores != Cores::default() {
             flag("--cores", &cores);
@@ -238,35 +243,46 @@ impl Spec {
         command
     }
 
-    fn postgres_command(&self, node: &Node, site: &Site) -> Result<Vec<String>> {
+    fn postgres_command(&self, node: &Node) -> Result<Vec<String>> {
         Ok(vec![
-            crate::find_postgres_program("postgres")?.display().to_string(),
+            postgres::find_program("postgres")?.display().to_string(),
             format!("-D{}", node.dir.display()),
             format!("--port={}", node.peer_address.port()),
             format!("--cluster_name={}", node.name),
-            format!("--shared_buffers={}MB", site.machine.store_share(self.stores).cache_mib),
+            format!("--shared_buffers={}MB", self.share(Role::Store).1),
             // After a crash it would sync each of its files in turn: a minute, on a busy disk.
             "--recovery_init_sync_method=syncfs".to_owned(),
         ])
     }
 
-    /// Where a node listens for HTTP, and for its peers.
-    fn addresses(&self, role: Role, index: usize) -> (SocketAddr, SocketAddr) {
-        let number = if role == Role::Worker { index } else { self.workers + index };
-        let address = |offset: usize| (Ipv4Addr::LOCALHOST, self.base_port + offset as u16).into();
-        (address(number), address(self.workers + self.stores + number))
+    /// One node's threads, and the MiB for its cache, out of what this process's container allows.
+    /// Caches together take less than half of memory. The rest is for the page cache, the nodes'
+    /// other needs, and whatever puts load on the cluster.
+    fn share(&self, role: Role) -> (usize, u64) {
+        let mut system = System::new();
+        system.refresh_memory();
+        let bytes = system.cgroup_limits().map_or(system.total_memory(), |it| it.total_memory);
+        let (nodes, bytes) = match role {
+            Role::Worker => (self.workers, bytes / 4),
+            Role::Store => (self.stores, bytes / 8),
+        };
+        let threads = available_parallelism().map_or(1, usize::from) / 2 / nodes;
+        (threads.clamp(1, THREADS_MAX), ((bytes >> 20) / nodes as u64).max(CACHE_MIB_MIN))
     }
 
     /// The store nodes as the node `from` dials them.
-    fn store_addresses(&self, from: &str) -> Vec<SocketAddr> {
-        let dial = |index| {
-            let to = format!("{}-{index}", Role::Store);
-            let (_, address) = self.addresses(Role::Store, index);
+    fn store_addresses(&self, from: &str, ports: &[u16]) -> Vec<SocketAddr> {
+        let dial = |(index, port): (usize, &u16)| {
+            let (to, address) = (format!("{}-{index}", Role::Store), loopback(*port));
             let link = Link { from: Some(from), to: &to, address };
             if from == to { address } else { (self.router)(link) }
         };
-        (0..self.stores).map(dial).collect()
+        ports.iter().enumerate().map(dial).collect()
     }
+}
+
+fn loopback(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
 }
 
 #[cfg(test)]

@@ -13,7 +13,8 @@ use crate::workflow::is_topic;
 
 /// One thing that a token allows. In text: `monitor`, `read`, `run:NAME`, `run`,
 /// `consume:TOPIC`, `consume`, `deploy`, `admin`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+#[display(rename_all = "snake_case")]
 #[serde(try_from = "String", into = "String")]
 pub enum Scope {
     /// Metrics, the state of the nodes, and the list of deployments. No key, value or outcome.
@@ -21,16 +22,20 @@ pub enum Scope {
     /// That, and every key and outcome.
     Read,
     /// Running one workflow.
+    #[display("run:{_0}")]
     Run(String),
     /// Running any workflow.
+    #[display("run")]
     RunAny,
     /// Deploying and rolling back, and what [`Scope::Monitor`] allows.
     Deploy,
     /// Everything.
     Admin,
     /// Receiving and acknowledging one topic's events.
+    #[display("consume:{_0}")]
     Consume(String),
     /// The same for any topic.
+    #[display("consume")]
     ConsumeAny,
 }
 
@@ -145,16 +150,7 @@ impl TryFrom<String> for Scope {
 
 impl From<Scope> for String {
     fn from(scope: Scope) -> Self {
-        match scope {
-            Scope::Monitor => "monitor".into(),
-            Scope::Read => "read".into(),
-            Scope::Run(workflow) => format!("run:{workflow}"),
-            Scope::RunAny => "run".into(),
-            Scope::Consume(topic) => format!("consume:{topic}"),
-            Scope::ConsumeAny => "consume".into(),
-            Scope::Deploy => "deploy".into(),
-            Scope::Admin => "admin".into(),
-        }
+        scope.to_string()
     }
 }
 

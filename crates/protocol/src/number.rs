@@ -5,31 +5,20 @@
 //! Integers beyond 2^53 are refused even if they happen to be doubles, or one large id in
 //! two would work. Only from 10^21, and with an exponent, is a number taken for a float again.
 
-use std::fmt;
-
 /// Every integer up to this has its own double.
 pub const EXACT_INTEGER_MAX: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 /// From here JavaScript writes a number with an exponent, and so not as an integer.
 const FLOAT_MIN: f64 = 1e21;
 /// No number is rounded that is this short and has no exponent.
 const SHORT_BYTES_MAX: usize = f64::DIGITS as usize;
-/// An error shows no more of a number than this.
-const SHOWN_BYTES_MAX: usize = 48;
 
-/// A number that a workflow would round, as it was spelled.
-#[derive(Debug, PartialEq, Eq)]
+/// A number that a workflow would round, as it was spelled. An error shows only its start.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the number {0:.48} may be rounded in a workflow, where integers are exact up to 2^53 and \
+     fractions to 15 digits; use a string"
+)]
 pub struct InexactNumber<'a>(&'a str);
-
-impl fmt::Display for InexactNumber<'_> {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "the number {:.SHOWN_BYTES_MAX$} may be rounded in a workflow, where integers \
-             are exact up to 2^53 and fractions to 15 digits; use a string",
-            self.0
-        )
-    }
-}
 
 /// Whether JavaScript would write `number` as an integer, though its last digits may be lost.
 pub fn is_inexact_integer(number: f64) -> bool {

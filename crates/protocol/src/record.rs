@@ -13,22 +13,18 @@
 //!
 //! If A's write arrives last, (1, 1) loses to (2, 2).
 
-use std::fmt;
-
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 use crate::{Key, Value};
 
 /// One incarnation of a worker, like a ZooKeeper session. Its leases and its journal last only as
 /// long. Ids rise from 1, and are never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Display,
+)]
+#[display("tenure {_0}")]
 pub struct Tenure(pub u32);
-
-impl fmt::Display for Tenure {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "tenure {}", self.0)
-    }
-}
 
 /// Rises each time a key's holder changes. Zero until the key is first claimed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -3,10 +3,10 @@
 //! Nodes are known by index, never by address: two processes may well reach
 //! the same node at different addresses.
 
-use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
 
+use derive_more::Display;
 use leaseflow_protocol::store::{Layout, Request, Shard};
 use leaseflow_protocol::{Key, SLOT_COUNT};
 use serde::{Deserialize, Serialize};
@@ -15,20 +15,15 @@ use serde::{Deserialize, Serialize};
 pub type NodeIndex = u16;
 
 /// Tells one cluster's disks and connections from another's. Written in hexadecimal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display)]
 #[serde(into = "String", try_from = "String")]
+#[display("{_0:016x}")]
 pub struct ClusterId(pub u64);
 
 impl ClusterId {
     /// An id for a new cluster.
     pub fn random() -> Self {
         Self(rand::random())
-    }
-}
-
-impl fmt::Display for ClusterId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:016x}", self.0)
     }
 }
 
@@ -55,7 +50,10 @@ impl TryFrom<String> for ClusterId {
 }
 
 /// How a store was first divided. It never changes, and is the same on every node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display)]
+#[display(
+    "{nodes} founders, {replicas} replicas, {journal_groups} journal groups, {record_groups} record groups"
+)]
 pub struct Shape {
     /// How many store nodes founded it. More may join later.
     pub nodes: u16,
@@ -164,19 +162,16 @@ impl Shape {
     }
 }
 
-impl fmt::Display for Shape {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { nodes, replicas, journal_groups, record_groups } = self;
-        write!(formatter, "{nodes} founders, {replicas} replicas, ")?;
-        write!(formatter, "{journal_groups} journal groups, {record_groups} record groups")
-    }
-}
-
 /// A Raft group, which replicates a shard or a part of one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Display,
+)]
 pub(crate) enum Group {
+    #[display("meta")]
     Meta,
+    #[display("journals-{_0}")]
     Journals(u16),
+    #[display("records-{}", _0.0)]
     Records(Shard),
 }
 
@@ -210,28 +205,13 @@ impl Tier {
     }
 }
 
-impl fmt::Display for Group {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Meta => formatter.write_str("meta"),
-            Self::Journals(number) => write!(formatter, "journals-{number}"),
-            Self::Records(Shard(number)) => write!(formatter, "records-{number}"),
-        }
-    }
-}
-
 /// Names one node of one cluster. Disks and connections are checked against it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display)]
+#[display("store node {index} of cluster {cluster} ({shape})")]
 pub(crate) struct Identity {
     pub cluster: ClusterId,
     pub shape: Shape,
     pub index: NodeIndex,
-}
-
-impl fmt::Display for Identity {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "store node {} of cluster {} ({})", self.index, self.cluster, self.shape)
-    }
 }
 
 #[cfg(test)]

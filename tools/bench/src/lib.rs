@@ -29,6 +29,7 @@ mod testbed;
 mod tests;
 mod threads;
 mod traffic;
+mod usage;
 mod workload;
 
 use anyhow::{Result, bail, ensure};

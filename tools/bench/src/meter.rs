@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
-use leaseflow_cluster::{Role, UsageWatch};
+use leaseflow_cluster::Role;
 use rustix::time::{ClockId, clock_gettime};
+
+use crate::usage::UsageWatch;
 
 /// Short enough for a reading each second while a node is paused.
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(700);

@@ -15,7 +15,7 @@ use leaseflow_store::Embedded;
 use leaseflow_worker::{Config, Worker};
 
 use self::watch::Watch;
-use crate::deploy::{Note, deploy};
+use crate::deploy::{Note, announce};
 use crate::process::stop_requested;
 
 #[derive(Debug, clap::Args)]
@@ -63,10 +63,12 @@ async fn serve(worker: &Worker, args: Args) -> Result<()> {
     let mut watch = Watch::new(file);
     loop {
         let deployed = match watch.next().await {
-            Ok(bundle) => deploy(&client, bundle, &options).await,
-            Err(error) => Err(error.clone().into()),
+            Ok(bundle) => {
+                client.deploy(bundle.encode().to_vec(), &options).await.map_err(Into::into)
+            }
+            Err(error) => Err(anyhow::Error::from(error.clone())),
         };
-        if let Err(error) = deployed {
+        if let Err(error) = deployed.and_then(|deployed| announce(&deployed)) {
             eprintln!("error: {error:#}");
         }
     }

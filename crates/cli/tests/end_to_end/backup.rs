@@ -6,7 +6,8 @@ use std::fs;
 use std::process::Command;
 
 use futures::future::join_all;
-use leaseflow_cluster::{Cluster, Guard, Ports, Spec};
+use leaseflow_cluster::{Cluster, Guard, Spec};
+use leaseflow_harness::Ports;
 use leaseflow_protocol::backup::{Reader, Section};
 use reqwest::Method;
 use serde_json::{Value, json};

@@ -9,7 +9,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use leaseflow_client::Credentials;
-use leaseflow_cluster::{Cluster, Guard, Ports, Spec};
+use leaseflow_cluster::{Cluster, Guard, Spec};
+use leaseflow_harness::Ports;
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use tempfile::TempDir;

@@ -4,8 +4,9 @@ use std::sync::LazyLock;
 use std::thread::available_parallelism;
 use std::time::Duration;
 
-use leaseflow_cluster::{Cluster, Guard, Node, Ports, Shard, Spec};
+use leaseflow_cluster::{Cluster, Guard, Node, Spec};
 use leaseflow_contract::insist;
+use leaseflow_harness::{Ports, Shard};
 use leaseflow_postgres::{Config, Error, PostgresStore};
 use leaseflow_protocol::store::{
     self, Claimed, JournalRequest, RecordRequest, Reply, Request, Sequence,
@@ -39,7 +40,7 @@ impl Servers {
     }
 
     pub(crate) fn shard(&self) -> Shard<'_> {
-        self.cluster.postgres_shards().next().unwrap()
+        Shard::all(&self.cluster).next().unwrap()
     }
 
     pub(crate) fn primary(&self) -> &Node {

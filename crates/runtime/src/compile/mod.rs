@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::{fmt, io, iter};
+use std::{io, iter};
 
 use leaseflow_protocol::limits::DEPLOYMENT_BYTES_MAX;
 
@@ -26,6 +26,7 @@ const ARGUMENTS_PER_CALL_MAX: usize = 1000;
 
 /// Why a module does not compile.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}{}: {message}", file.display(), line.map(|line| format!(":{line}")).unwrap_or_default())]
 pub struct CompileError {
     /// The file at fault.
     pub file: PathBuf,
@@ -35,13 +36,6 @@ pub struct CompileError {
     pub message: String,
     /// The files found so far. A change to any of them may fix the error.
     pub sources: Vec<PathBuf>,
-}
-
-impl fmt::Display for CompileError {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let line = self.line.map(|line| format!(":{line}")).unwrap_or_default();
-        write!(formatter, "{}{line}: {}", self.file.display(), self.message)
-    }
 }
 
 /// What is wrong with one file.

@@ -10,7 +10,7 @@ use leaseflow_protocol::store::Unavailable;
 use tokio::time::sleep;
 
 use super::Client;
-use super::plan::{self, Placement, Zones};
+use super::plan::{self, Move, Placement, Zones};
 use crate::command::Stepped;
 use crate::membership::Nodes;
 use crate::net::{Purpose, Service};
@@ -21,24 +21,14 @@ use crate::status::Handover;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// How far [`Client::rearrange`] or [`Client::spread`] has got.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]
 pub enum Progress {
-    /// A replica begins to move.
-    Moving {
-        /// Which move this is, from 1.
-        number: usize,
-        /// How many there are.
-        count: usize,
-        /// Such as `records-3`.
-        group: String,
-        /// The node that has it.
-        from: NodeIndex,
-        /// The node that gets it.
-        to: NodeIndex,
-    },
+    /// A replica begins to move: which of how many, and between which nodes.
+    Moving(String),
     /// A new group is being given its share.
     Spreading(Handover),
     /// Why a group is waiting. Given again only when that changes.
+    #[display("    waiting for {_0}")]
     Waiting(String),
 }
 
@@ -66,8 +56,10 @@ impl Client {
             let mut placement = self.placement();
             let moves = plan::moves(placement.clone(), &zones);
             for (number, next) in (1..).zip(&moves) {
-                let (count, group) = (moves.len(), next.group.to_string());
-                report(Progress::Moving { number, count, group, from: next.from, to: next.to });
+                let (count, Move { group, from, to }) = (moves.len(), next);
+                let news =
+                    format!("[{number}/{count}] moving {group} from node {from} to node {to}");
+                report(Progress::Moving(news));
                 let target = next.applied_to(&placement[&next.group]);
                 self.with_membership(next.group, &target, &mut report).await;
                 placement.insert(next.group, target);

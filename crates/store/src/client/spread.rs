@@ -28,15 +28,6 @@ pub struct GroupCounts {
     pub records: u16,
 }
 
-/// For how long pages had no group, at most.
-#[derive(Default)]
-struct Holds {
-    keys: usize,
-    pages: u32,
-    total: Duration,
-    longest: Duration,
-}
-
 impl Client {
     /// As far as this client has heard. Those that are still being filled count too.
     pub fn group_counts(&self) -> GroupCounts {
@@ -108,7 +99,8 @@ impl Client {
     pub(crate) async fn hand_down(&self, parent: Group, child: Group) -> Result<(), Unavailable> {
         // Nothing is released until the child has shown that it serves.
         let mut held = self.show_after(child, Step::Show).await?.places.end;
-        let mut holds = Holds::default();
+        // A page has no group while it is held.
+        let (mut keys, mut longest_hold) = (0, Duration::ZERO);
         let measure = async |start: Place| match self.take(parent, Step::Measure(start)).await? {
             Outcome::Measured(end) => Ok(end),
             _ => Err(misfit(parent)),
@@ -123,20 +115,16 @@ impl Client {
             let Outcome::Chunk(chunk) = self.take(parent, Step::Release(held..end)).await? else {
                 return Err(misfit(parent));
             };
-            holds.keys += chunk.images.len();
+            keys += chunk.images.len();
             // The next page is measured meanwhile, which saves one round of Raft in three.
             let next = chunk.places.end.clone();
             let adopting = self.show_after(child, Step::Adopt(chunk));
             let (adopted, next_end) = futures::join!(adopting, measure(next.clone()));
             (held, measured) = (adopted?.places.end, Some((next, next_end)));
-            let hold = released_at.elapsed();
-            (holds.pages, holds.total) = (holds.pages + 1, holds.total + hold);
-            holds.longest = holds.longest.max(hold);
+            longest_hold = longest_hold.max(released_at.elapsed());
         }
         self.show_after(parent, Step::Settle(child)).await?;
-        let Holds { keys, pages, total, longest } = holds;
-        let (mean_hold, longest_hold) = (total / pages.max(1), longest);
-        tracing::info!(%child, keys, pages, ?mean_hold, ?longest_hold, "a new group has its share");
+        tracing::info!(%child, keys, ?longest_hold, "a new group has its share");
         Ok(())
     }
 

@@ -102,14 +102,14 @@ async fn a_deploy_returns_once_every_worker_serves_it() {
     let original = first.run("echo", "kept", "1").await;
     let options = DeployOptions { allow_removing: true, ..DeployOptions::default() };
     for number in 1..=3 {
-        let deployed =
-            first.client.deploy_with(module(&number.to_string()), &options).await.unwrap();
+        let deployed = first.client.deploy(module(&number.to_string()), &options).await.unwrap();
         assert_eq!(deployed.workflows, ["version"]);
         assert_eq!(version(&second).await.json()["result"], number);
     }
     assert_eq!(second.run("echo", "kept", "1").await.text, original.text);
 
-    let broken = first.client.deploy(bundle("throw new Error('broken');")).await;
+    let broken =
+        first.client.deploy(bundle("throw new Error('broken');"), &Default::default()).await;
     assert!(matches!(broken, Err(Error::Refused(Problem { code: Code::BadRequest, .. }))));
     let late = join(&store, config("late")).await;
     for node in [&first, &second, &late] {
@@ -143,7 +143,7 @@ async fn of_two_deploys_at_once_neither_removes_what_the_other_added() {
         let node = Node::start(config(name), store.clone()).await;
         let header = r#"import { workflow } from "leaseflow";"#;
         let module = format!("{header} export const {name} = workflow({{ run() {{}} }});");
-        (node.client.deploy(bundle(&module)).await, node)
+        (node.client.deploy(bundle(&module), &Default::default()).await, node)
     };
     let deploys = join_all(["ann", "bob"].map(deploy)).await;
     let refusals: Vec<_> = deploys.iter().filter_map(|(it, _)| it.as_ref().err()).collect();
@@ -196,7 +196,7 @@ async fn an_export_has_writes_that_are_only_in_a_journal() {
     assert!(matches!(writer.client.run("add", r#"["a"]"#).await, Ok(Outcome::Committed { .. })));
     expected.insert("a".into(), json!(1));
 
-    let chunks: Vec<_> = exporter.client.export().await.unwrap().try_collect().await.unwrap();
+    let chunks: Vec<_> = exporter.client.export("").await.unwrap().try_collect().await.unwrap();
     let mut exported = BTreeMap::new();
     for line in String::from_utf8(chunks.concat()).unwrap().lines() {
         let pair: Json = serde_json::from_str(line).unwrap();

@@ -222,7 +222,7 @@ pub(crate) async fn join(store: &Arc<TestStore>, config: Config) -> Node {
 }
 
 pub(crate) async fn deploy_workflows(node: &Node) {
-    node.client.deploy(bundle(WORKFLOWS)).await.unwrap();
+    node.client.deploy(bundle(WORKFLOWS), &Default::default()).await.unwrap();
 }
 
 pub(crate) async fn eventually(condition: impl AsyncFn() -> bool) {

@@ -117,7 +117,7 @@ impl Testbed {
         audit: &mut Audit<'_>,
         progress: &ProgressBar,
     ) -> Result<()> {
-        let export = self.clients[0].export().await.context("cannot export the books")?;
+        let export = self.clients[0].export("").await.context("cannot export the books")?;
         let export = StreamReader::new(export.map_err(io::Error::other));
         let population = Arc::new(audit.population.clone());
         let parse = async |text: String| {

@@ -8,6 +8,7 @@ mod clients;
 mod consumers;
 mod history;
 mod http;
+mod image;
 mod parts;
 mod subject;
 
@@ -17,7 +18,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use leaseflow_client::{Client, Credentials, Lease};
-use leaseflow_cluster::{Cluster, Cores, Guard, Node, Ports, Role, Spec};
+use leaseflow_cluster::{Cluster, Cores, Guard, Node, Role, Spec};
+use leaseflow_harness::Ports;
 use tempfile::TempDir;
 use tokio::process::Command;
 
@@ -173,6 +175,7 @@ async fn start(
     let spec @ Spec { workers, stores, .. } = spec.on_postgres(args.postgres);
     eprintln!("starting {workers} workers and {stores} store nodes in {}", folder.display());
     let ports = Ports::reserve(Spec::port_count(workers, stores))?;
+    let image = image.filter(|image| image::exists(image));
     let spec = Spec {
         worker_flags: args.worker_flags.clone(),
         store_flags: match args.postgres {
@@ -181,10 +184,10 @@ async fn start(
         },
         base_port: ports.base(),
         secured: args.tls,
-        image: image.filter(|image| Cluster::has_image(image)).map(Path::to_owned),
+        existing_store: image.map(|image| image::restore(image, &spec)).transpose()?,
         ..spec
     };
-    let cluster = Cluster::up(&spec).await.map_err(|error| match &spec.image {
+    let cluster = Cluster::up(&spec).await.map_err(|error| match image {
         Some(image) => {
             error.context(format!("if the store has changed, remove {}", image.display()))
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use leaseflow_cluster::{Cluster, Node, Role, UsageWatch};
+use leaseflow_cluster::{Node, Role};
 
 use super::{Clients, Testbed};
 use crate::args::{LoadArgs, core_count};
@@ -16,6 +16,7 @@ use crate::meter::Meter;
 use crate::postgres_tuning;
 use crate::system::Setting;
 use crate::system::Subject;
+use crate::usage::UsageWatch;
 
 const BATCHED_SENDER_PER_SECOND: f64 = 60_000.0;
 const HTTP_SENDER_PER_SECOND: f64 = 25_000.0;
@@ -80,8 +81,8 @@ impl Subject for Testbed {
         if self.part.index == 0 {
             self.deploy(args).await?;
             self.open_accounts(names, population, progress).await?;
-            if let Some(image) = self.image.as_ref().filter(|image| !Cluster::has_image(image)) {
-                self.cluster()?.save_image(image).await?;
+            if let Some(image) = self.image.as_ref().filter(|image| !super::image::exists(image)) {
+                super::image::save(self.cluster()?, image).await?;
             }
             if let Some(seconds) = args.id_window {
                 self.set_id_window(u64::from(seconds) * 1000).await?;

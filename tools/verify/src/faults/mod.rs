@@ -20,7 +20,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use leaseflow_cluster::{Node, Role, Shard};
+use leaseflow_cluster::{Node, Role};
+use leaseflow_harness::Shard;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};

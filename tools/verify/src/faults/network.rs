@@ -266,7 +266,7 @@ async fn read_hello(caller: &mut TcpStream) -> io::Result<(String, Vec<u8>)> {
 #[cfg(test)]
 mod tests {
     use futures::stream::{FuturesUnordered, StreamExt};
-    use leaseflow_cluster::Ports;
+    use leaseflow_harness::Ports;
     use tokio::time::timeout;
 
     use super::*;

@@ -5,7 +5,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use leaseflow_cluster::{Node, Shard};
+use leaseflow_cluster::Node;
+use leaseflow_harness::Shard;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep};
 
@@ -63,7 +64,7 @@ impl<'a> Nemesis<'a> {
     }
 
     fn any_shard(&mut self) -> Result<Shard<'a>> {
-        let shards = self.testbed.cluster.postgres_shards();
+        let shards = Shard::all(&self.testbed.cluster);
         shards.choose(&mut self.random).context("this fault needs --postgres")
     }
 }

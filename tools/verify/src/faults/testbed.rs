@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use leaseflow_client::Lease;
-use leaseflow_cluster::{Cluster, Guard, Node, Ports, Role, Spec};
+use leaseflow_cluster::{Cluster, Guard, Node, Role, Spec};
+use leaseflow_harness::Ports;
 
 use super::network::Network;
 

@@ -8,7 +8,9 @@ use std::env;
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use leaseflow_cluster::{Cluster, Guard, Node, Ports, Spec, find_postgres_program};
+use leaseflow_cluster::postgres::find_program;
+use leaseflow_cluster::{Cluster, Guard, Node, Spec};
+use leaseflow_harness::Ports;
 use tempfile::TempDir;
 use tokio_postgres::{Client, Config, NoTls};
 
@@ -43,7 +45,7 @@ pub(crate) struct Postgres {
 }
 
 pub(super) fn check_installed() -> Result<()> {
-    find_postgres_program("initdb").map(drop)
+    find_program("initdb").map(drop)
 }
 
 impl Postgres {

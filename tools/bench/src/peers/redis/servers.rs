@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use leaseflow_cluster::Ports;
+use leaseflow_harness::Ports;
 use redis::io::tcp::TcpSettings;
 use redis::{Client, IntoConnectionInfo};
 

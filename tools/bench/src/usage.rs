@@ -6,7 +6,7 @@ use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// What some servers have used.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Usage {
+pub(crate) struct Usage {
     /// By all their processes. One that has ended counts as it was last seen.
     pub cpu_seconds: f64,
     /// By the largest process of each, since a server's processes share most of their memory.
@@ -15,7 +15,7 @@ pub struct Usage {
 
 /// Follows the processes of some servers.
 #[derive(Debug)]
-pub struct UsageWatch {
+pub(crate) struct UsageWatch {
     servers: Vec<Pid>,
     system: System,
     cpu_ms: HashMap<Pid, u64>,
@@ -23,13 +23,13 @@ pub struct UsageWatch {
 
 impl UsageWatch {
     /// Takes the id of each server's first process, and reads nothing yet.
-    pub fn new(servers: impl IntoIterator<Item = u32>) -> Self {
+    pub(crate) fn new(servers: impl IntoIterator<Item = u32>) -> Self {
         let servers = servers.into_iter().map(Pid::from_u32).collect();
         Self { servers, system: System::new(), cpu_ms: HashMap::new() }
     }
 
     /// The totals so far.
-    pub fn read(&mut self) -> Usage {
+    pub(crate) fn read(&mut self) -> Usage {
         let wanted = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
         self.system.refresh_processes_specifics(ProcessesToUpdate::All, true, wanted);
         let mut resident_bytes = 0;

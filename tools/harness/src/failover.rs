@@ -7,11 +7,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use leaseflow_cluster::postgres::{self, STANDBY_MARK, make_standby, source_setting};
+use leaseflow_cluster::{Cluster, Node};
 
-use super::{STANDBY_MARK, Shard, make_standby, remove_folder, source_setting};
-use crate::node::POLL_INTERVAL;
-use crate::{Node, postgres_programs as programs};
-
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// True once a standby receives nothing, and has replayed all that it has.
@@ -19,10 +18,21 @@ const IS_DETACHED: &str = "select 1 from pg_stat_activity \
     where backend_type = 'startup' and wait_event = 'RecoveryRetrieveRetryInterval' \
     and current_setting('primary_conninfo') = '' and not exists (select from pg_stat_wal_receiver)";
 
+/// The PostgreSQL servers of one shard.
+#[derive(Clone, Copy, Debug)]
+pub struct Shard<'a> {
+    servers: &'a [Node],
+}
+
 impl<'a> Shard<'a> {
+    /// Every shard of `cluster`, if its store is PostgreSQL.
+    pub fn all(cluster: &'a Cluster) -> impl Iterator<Item = Self> {
+        cluster.postgres_shards().map(|servers| Self { servers })
+    }
+
     /// Names every server, so it reaches whichever is the primary.
     pub fn url(&self) -> String {
-        super::url(self.servers.iter().map(|server| server.peer_address))
+        postgres::url(self.servers.iter().map(|server| server.peer_address))
     }
 
     /// The primary, running or not. Fails while a deposed one has not been rebuilt.
@@ -72,10 +82,10 @@ impl<'a> Shard<'a> {
     /// Kills a deposed primary, whose log has diverged, and leaves it a new standby of `primary`.
     pub async fn rebuild(deposed: &Node, primary: &Node) -> Result<()> {
         deposed.kill()?;
-        remove_folder(&deposed.dir)?;
-        programs::make_folder(&deposed.dir)?;
+        let dir = &deposed.dir;
+        std::fs::remove_dir_all(dir).with_context(|| format!("cannot remove {}", dir.display()))?;
         let flags = ["--no-sync", "--checkpoint=fast", "--dbname", &primary.url, "--pgdata"];
-        programs::run(programs::find_program("pg_basebackup")?, &flags, &deposed.dir).await?;
+        postgres::fill(dir, postgres::find_program("pg_basebackup")?, &flags).await?;
         make_standby(deposed, primary).await
     }
 }

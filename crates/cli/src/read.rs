@@ -1,8 +1,9 @@
-//! `leaseflow keys`: the keys that begin with a prefix.
+//! `leaseflow get`, `keys` and `export`: one key, a listing, and a snapshot that `import` can read.
 
 use std::io::{self, BufWriter, Write};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use futures::TryStreamExt;
 use leaseflow_client::KeyQuery;
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 
@@ -10,7 +11,21 @@ use crate::remote::Remote;
 use crate::terminal::printable;
 
 #[derive(Debug, clap::Args)]
-pub(crate) struct Args {
+pub(crate) struct GetArgs {
+    /// The key's name.
+    key: String,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub(crate) async fn get(args: GetArgs) -> Result<()> {
+    let value = args.remote.connect().await?.get(&args.key).await?;
+    let value = value.with_context(|| format!("the key {:?} has no value", args.key))?;
+    Ok(writeln!(io::stdout(), "{}", String::from_utf8_lossy(&value))?)
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct KeysArgs {
     /// What the names begin with. Without it, every key is listed.
     prefix: Option<String>,
     /// Stop after this many.
@@ -32,8 +47,8 @@ pub(crate) struct Args {
     remote: Remote,
 }
 
-pub(crate) async fn run(args: Args) -> Result<()> {
-    let Args { prefix, limit, start, reverse, values, json, remote } = args;
+pub(crate) async fn keys(args: KeysArgs) -> Result<()> {
+    let KeysArgs { prefix, limit, start, reverse, values, json, remote } = args;
     let client = remote.connect().await?;
     let mut query =
         KeyQuery { prefix: prefix.unwrap_or_default(), start, limit: None, reverse, values };
@@ -57,4 +72,22 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         query.start = page.next;
     }
     Ok(())
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct ExportArgs {
+    /// Only the keys that begin with this. It takes as long as an export of them all.
+    #[arg(long)]
+    prefix: Option<String>,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub(crate) async fn export(args: ExportArgs) -> Result<()> {
+    const INCOMPLETE: &str = "the export is incomplete";
+    let mut chunks = args.remote.connect().await?.export(&args.prefix.unwrap_or_default()).await?;
+    while let Some(chunk) = chunks.try_next().await? {
+        io::stdout().write_all(&chunk).context(INCOMPLETE)?;
+    }
+    io::stdout().flush().context(INCOMPLETE)
 }

@@ -65,7 +65,7 @@ fn ephemeral_port_min() -> Option<u16> {
     fs::read_to_string(EPHEMERAL_RANGE_PATH).ok()?.split_whitespace().next()?.parse().ok()
 }
 
-pub(crate) fn is_free(port: u16) -> bool {
+fn is_free(port: u16) -> bool {
     TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
 }
 
