@@ -18,8 +18,8 @@ pub struct Config {
     pub job_bytes_max: usize,
     /// How many jobs gather and run at once. The rest wait their turn.
     pub window_jobs: usize,
-    /// Fewer do while most of them take longer than this to gather their keys,
-    pub gather_target_ms: u64,
+    /// Fewer do while they take longer than this from their start to their commit,
+    pub latency_target_ms: u64,
     /// but no fewer than this worker's share of this many.
     pub cluster_jobs_min: usize,
     /// A key or a workflow whose jobs all wait longer than this has its excess refused,
@@ -67,8 +67,8 @@ impl Config {
             idle_timeout_ms: 600_000,
             job_bytes_max: 256 << 20,
             window_jobs: 1024,
-            gather_target_ms: 125,
-            cluster_jobs_min: 1 << 15,
+            latency_target_ms: 200,
+            cluster_jobs_min: 1 << 11,
             delay_target_ms: 30,
             flow_jobs_min: 64,
             journal_bytes_max: 32 << 20,

@@ -6,9 +6,13 @@
 //!
 //! - Delay is taken from jobs that end. A stall ends none, so its backlog is taken in.
 //! - A queue that is shrinking by itself is left alone, however long it is.
-//! - The limit is lifted after an interval in which it was not reached.
+//! - The limit falls only while the queue stands. If that empties between bursts, what was finished
+//!   says nothing of what could be, so the limit rises.
+//! - It is lifted by degrees. Otherwise one lull would let in a burst, only for that to be dropped.
 
 pub(super) const INTERVAL_MS: u64 = 100;
+/// A stall may pile up this many in one flow, however small they are. More would take long to drain.
+pub(super) const BACKLOG_JOBS_MAX: usize = 1 << 14;
 /// The interval in which a stall ends looks like an overload. The next does not.
 const BAD_INTERVALS_MIN: u32 = 2;
 
@@ -21,7 +25,6 @@ struct Interval {
     service_ms: f32,
     delay_min_ms: Option<f32>,
     was_limit_reached: bool,
-    has_backed_off: bool,
 }
 
 #[derive(Default)]
@@ -73,7 +76,7 @@ impl Codel {
     /// So the excess is refused where it enters, and the holder spends its time on work.
     pub(super) fn back_off(&mut self, jobs: usize) {
         self.limit = Some(self.limit.unwrap_or(usize::MAX).min(jobs.max(1)));
-        self.interval.has_backed_off = true;
+        self.record_refusal();
     }
 
     /// Ends the interval, unless no job has ended in it.
@@ -84,18 +87,20 @@ impl Codel {
         let is_standing = delay_ms > target_ms;
         let is_bad = is_standing && jobs >= interval.jobs_at_start;
         self.bad_intervals = if is_bad { self.bad_intervals.saturating_add(1) } else { 0 };
-        let is_limited = self.bad_intervals >= BAD_INTERVALS_MIN
-            || self.limit.is_some() && interval.was_limit_reached;
+        let is_reached = self.limit.is_some() && interval.was_limit_reached;
+        let is_cut = self.bad_intervals >= BAD_INTERVALS_MIN || is_standing && is_reached;
 
         let (elapsed_ms, finished) =
             ((now_ms - interval.began_ms).max(1) as f32, interval.finished as f32);
         let sustainable = (interval.service_ms + finished * target_ms) / elapsed_ms;
         self.limit = match self.limit {
-            // The holder's word is better than our estimate, so more is only probed for.
-            Some(limit) if interval.has_backed_off => Some(limit + limit.div_ceil(4)),
-            _ => is_limited.then(|| limit_min.max(sustainable.ceil() as usize)),
+            _ if is_cut => Some(limit_min.max(sustainable.ceil() as usize)),
+            Some(limit) if is_reached => Some(limit + limit.div_ceil(4)),
+            Some(limit) => Some(limit_min.max(2 * limit)),
+            None => None,
         };
-        self.pace_ms = if is_limited && is_standing { elapsed_ms / finished } else { 0.0 };
+        self.limit.take_if(|limit| *limit >= BACKLOG_JOBS_MAX);
+        self.pace_ms = if is_cut { elapsed_ms / finished } else { 0.0 };
         self.interval = Interval { began_ms: now_ms, jobs_at_start: jobs, ..Interval::default() };
     }
 }

@@ -5,10 +5,9 @@ use std::mem;
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::advice::ArgumentHash;
-use leaseflow_protocol::membership::View;
 use slab::Slab;
 
-use super::codel::{Codel, INTERVAL_MS};
+use super::codel::{BACKLOG_JOBS_MAX, Codel, INTERVAL_MS};
 use super::quotas::{
     Classifier, KEY_IS_FULL, MEMORY_IS_FULL, Quota, Quotas, TOO_SLOW, WORKER_IS_FULL,
 };
@@ -18,13 +17,8 @@ use crate::ids::{JobId, Map};
 
 /// Beyond this many, a key's jobs join their workflow's flow, and workflows share one.
 const FLOWS_MAX: usize = 256;
-/// A stall may pile up this many in one flow, however small they are. More would take long to drain.
-const BACKLOG_JOBS_MAX: usize = 1 << 14;
 /// A flow may always have this part of the window, though a backlog of others' has overfilled it.
 const SPARSE_SHARE: usize = 64;
-/// Flows beyond this many that are limited at once share their floors, or the floors alone would
-/// make a long queue.
-const FULL_FLOORS_MAX: usize = 4;
 
 /// Each is a hash of the name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -61,7 +55,9 @@ enum State {
     Started,
     /// It waits for a slow shard or worker, so only its bytes count, and it shuts nobody out.
     Excused,
-    /// It has run, and waits for the journal. It is no part of any queue.
+    /// It has run, and waits for the journal. It counts against the window alone.
+    Committing,
+    /// Its answer is known.
     Finished,
 }
 
@@ -76,7 +72,7 @@ struct Flow {
     jobs: usize,
     forwarded_by: Map<Tenure, usize>,
     started: usize,
-    finished: usize,
+    committing: usize,
     bytes: usize,
     is_idle: bool,
     /// The least start tag that its next job may have.
@@ -105,7 +101,7 @@ impl Flow {
 
 pub(crate) struct Admission {
     tenure: Tenure,
-    window: Window,
+    pub window: Window,
     bytes_max: usize,
     delay_target_ms: f32,
     limit_min: usize,
@@ -116,6 +112,7 @@ pub(crate) struct Admission {
     /// The flows that have a classifier.
     flooded: Vec<usize>,
     started: usize,
+    committing: usize,
     bytes: usize,
     reviewed_ms: u64,
 }
@@ -133,6 +130,7 @@ impl Admission {
             turns: VecDeque::new(),
             flooded: Vec::new(),
             started: 0,
+            committing: 0,
             bytes: 0,
             reviewed_ms: 0,
         }
@@ -153,7 +151,7 @@ impl Admission {
         let flow = &mut self.flows[index];
         flow.is_idle = false;
         if flow.bytes >= self.bytes_max.saturating_sub(self.bytes)
-            || flow.jobs + flow.finished >= BACKLOG_JOBS_MAX
+            || flow.jobs + flow.committing >= BACKLOG_JOBS_MAX
         {
             return Err(MEMORY_IS_FULL);
         }
@@ -204,7 +202,7 @@ impl Admission {
                     jobs: 0,
                     forwarded_by: Map::default(),
                     started: 0,
-                    finished: 0,
+                    committing: 0,
                     bytes: 0,
                     is_idle: false,
                     next_tag: 0,
@@ -228,14 +226,16 @@ impl Admission {
         if old == state {
             return;
         }
-        assert_ne!(old, State::Finished, "a job that has run is not counted again");
+        assert_ne!(old, State::Finished, "a job that is over is not counted again");
         let flow = &mut self.flows[place.flow];
         let started = |state| usize::from(state == State::Started);
         flow.started = flow.started + started(state) - started(old);
         self.started = self.started + started(state) - started(old);
         let counted = |state| usize::from(matches!(state, State::Waiting | State::Started));
         flow.jobs = flow.jobs + counted(state) - counted(old);
-        flow.finished += usize::from(state == State::Finished);
+        let committing = |state| usize::from(state == State::Committing);
+        flow.committing = flow.committing + committing(state) - committing(old);
+        self.committing = self.committing + committing(state) - committing(old);
         flow.codel.record_length(flow.jobs);
         if place.entry != self.tenure && counted(state) != counted(old) {
             let jobs = flow.forwarded_by.entry(place.entry).or_default();
@@ -244,7 +244,7 @@ impl Admission {
     }
 
     fn has_room_in_window(&self, flow: &Flow) -> bool {
-        let window = self.window.jobs();
+        let window = self.window.jobs(self.committing);
         flow.started < window.saturating_sub(self.started).max(window.div_ceil(SPARSE_SHARE))
     }
 
@@ -302,16 +302,6 @@ impl Admission {
         self.set_state(place, State::Waiting);
     }
 
-    /// How long a job may gather before it is excused.
-    pub(crate) fn excuse_after_ms(&self) -> u64 {
-        self.window.excuse_after_ms()
-    }
-
-    /// Notes how long a job that has run here took to gather its keys.
-    pub(crate) fn record_round(&mut self, round_ms: u64) {
-        self.window.record_round(round_ms);
-    }
-
     /// Notes that a job's keys are slow to come.
     pub(crate) fn excuse(&mut self, place: &mut Place) {
         self.set_state(place, State::Excused);
@@ -328,7 +318,7 @@ impl Admission {
             service_ms
         };
         self.flows[place.flow].codel.record_finish(latency_ms - service_ms, counted_ms);
-        self.set_state(place, State::Finished);
+        self.set_state(place, State::Committing);
     }
 
     /// Notes that the worker that a job was forwarded to had no room for it.
@@ -341,8 +331,7 @@ impl Admission {
     /// Notes that a job has been answered.
     pub(crate) fn remove(&mut self, place: &mut Place) {
         self.set_state(place, State::Finished);
-        let flow = &mut self.flows[place.flow];
-        (flow.finished, flow.bytes) = (flow.finished - 1, flow.bytes - place.bytes);
+        self.flows[place.flow].bytes -= place.bytes;
         self.bytes -= place.bytes;
     }
 
@@ -350,7 +339,6 @@ impl Admission {
     pub(crate) fn tick(
         &mut self,
         is_queued: impl Fn(JobId) -> bool,
-        view: &View,
         now_ms: u64,
     ) -> Vec<(JobId, &'static str)> {
         let mut dropped = Vec::new();
@@ -358,9 +346,9 @@ impl Admission {
             return dropped;
         }
         self.reviewed_ms = now_ms;
-        self.window.review(self.started > 0, view.live().count());
         let limited = self.flows.iter().filter(|(_, flow)| flow.codel.limit().is_some()).count();
-        let limit_min = (self.limit_min * FULL_FLOORS_MAX).div_ceil(limited.max(FULL_FLOORS_MAX));
+        // They share the floor, or their floors alone would make a long queue.
+        let limit_min = self.limit_min.div_ceil(limited.max(1));
         self.flows.retain(|_, flow| {
             while flow.queue.pop_front_if(|id| !is_queued(*id)).is_some() {}
             flow.forwarded_by.retain(|_, jobs| *jobs > 0);

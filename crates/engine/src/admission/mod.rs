@@ -5,7 +5,7 @@
 //! - Each request belongs to a *flow*: that of its hottest key, or else that of its workflow.
 //! - Only a window of jobs gather and run at once, and none starts while the store is behind. The
 //!   others wait in their flows' queues, which take turns. There they hold no keys, and cost nothing.
-//! - The [`window`] narrows while most keys are slow to come, as when the network is congested.
+//! - The [`window`] narrows while jobs are slow to commit, as when the store or the network is full.
 //! - A flow whose delay stands above the target is given a limit by [`codel`], and its excess is
 //!   refused. So a flood on one key costs only that key's work.
 //! - The window and the bound in bytes are shared by dynamic thresholds (Choudhury and Hahne): a

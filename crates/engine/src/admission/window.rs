@@ -1,77 +1,89 @@
-//! How many jobs may gather and run at once: a congestion window.
+//! How many jobs may be under way at once: a congestion window, after FAST TCP (Wei, Jin and Low).
 //!
 //! A worker's own queues show nothing of a backlog in the network, at the store or at other
-//! workers. That shows only as keys that are slow to come. Left alone, it grows until peers time out
-//! and clients try again elsewhere, which adds to it. So the window narrows while *most* jobs are
-//! slow to gather. The excess then waits in its flow's queue, where [`super::codel`] deals with it.
+//! workers. Left alone, that grows until every job times out with its keys claimed. So the window
+//! is *what this worker has committed in the last target time*, plus a small floor.
 //!
-//! - Only jobs that have run count, so a lost worker or a stalled shard narrows nothing.
-//! - A slow link looks the same, and sending less does not mend it. So each worker keeps its share
-//!   of what a whole cluster can bear, and the windows of a few workers never narrow.
-//! - Jobs that are slow to gather are excused from a window that is wide open, but from a narrowed
-//!   one only when they are far slower than the rest. Otherwise it would hold nobody back.
-
-use std::mem;
+//! - While jobs take less than the target, it is wider than they need, and doubles with each round
+//!   trip of a burst. While they take longer, it narrows. So by Little's law a full store answers in
+//!   about the target, and the excess waits in its flow's queue, where [`super::codel`] deals with it.
+//! - The floor is this worker's share of one for the whole cluster. So hundreds of workers cannot
+//!   swamp a store between them, and a few are never held back by a link that is only slow.
+//! - A job that waits for a lost worker or a stalled shard must not hold the others back. As in TCP's
+//!   RACK, it is told by being overtaken. When all jobs are slow, none is.
 
 use crate::config::Config;
 
-const JOBS_MIN: usize = 128;
-/// The interval in which a stall ends looks like congestion. The next does not.
-const SLOW_INTERVALS_MIN: u32 = 2;
-/// A job is excused from a narrowed window after this many times the target.
-const EXCUSE_TARGETS: u64 = 4;
+/// A straggler has gathered for this many times as long as is usual.
+const STRAGGLER_ROUNDS: f32 = 4.0;
+/// What is usual is an average over about this many jobs, which fades in about this time.
+const ROUNDS_AVERAGED: f32 = 16.0;
+const ROUND_MEMORY_MS: f32 = 1000.0;
 
-pub(super) struct Window {
-    jobs: usize,
+pub(crate) struct Window {
     jobs_max: usize,
-    cluster_jobs: usize,
-    target_ms: u64,
+    cluster_jobs_min: usize,
+    jobs_min: usize,
+    target_ms: f32,
     patience_ms: u64,
-    /// Of the jobs that have run since the last review.
-    quick: u32,
-    slow: u32,
-    slow_intervals: u32,
+    /// Each commit counts for less as it ages.
+    commits: f32,
+    round_ms: f32,
+    /// When the youngest of the jobs that have run began to gather.
+    overtaken_before_ms: u64,
 }
 
 impl Window {
     pub(super) fn new(config: &Config) -> Self {
-        let jobs = config.window_jobs.max(1);
         Self {
-            jobs,
-            jobs_max: jobs,
-            cluster_jobs: config.cluster_jobs_min,
-            target_ms: config.gather_target_ms,
+            jobs_max: config.window_jobs.max(1),
+            cluster_jobs_min: config.cluster_jobs_min,
+            jobs_min: 1,
+            target_ms: config.latency_target_ms as f32,
             patience_ms: config.patience_ms,
-            quick: 0,
-            slow: 0,
-            slow_intervals: 0,
+            commits: 0.0,
+            round_ms: 0.0,
+            overtaken_before_ms: 0,
         }
     }
 
-    pub(super) fn jobs(&self) -> usize {
-        self.jobs
+    /// How many jobs may gather and run, beside so many that wait for the journal.
+    pub(super) fn jobs(&self, committing: usize) -> usize {
+        (self.jobs_min + self.commits as usize).saturating_sub(committing).min(self.jobs_max)
     }
 
-    /// How long a job that is still gathering counts against the window.
-    pub(super) fn excuse_after_ms(&self) -> u64 {
-        if self.jobs == self.jobs_max { self.patience_ms } else { EXCUSE_TARGETS * self.target_ms }
+    pub(crate) fn is_straggler(&self, began_ms: u64, now_ms: u64) -> bool {
+        let is_overtaken = began_ms <= self.overtaken_before_ms;
+        // Stragglers may have filled the window, so that none can overtake them.
+        let patience_ms = if is_overtaken { self.patience_ms } else { self.target_ms as u64 };
+        now_ms >= began_ms + self.overdue_ms().max(patience_ms)
     }
 
-    pub(super) fn record_round(&mut self, round_ms: u64) {
-        *(if round_ms > self.target_ms { &mut self.slow } else { &mut self.quick }) += 1;
+    /// After how long a wait for a key is out of the ordinary, as things now are.
+    pub(crate) fn overdue_ms(&self) -> u64 {
+        (STRAGGLER_ROUNDS * self.round_ms.min(self.target_ms)) as u64
     }
 
-    pub(super) fn review(&mut self, is_in_use: bool, workers: usize) {
-        let (quick, slow) = (mem::take(&mut self.quick), mem::take(&mut self.slow));
-        if slow > quick {
-            self.slow_intervals = self.slow_intervals.saturating_add(1);
-            if self.slow_intervals >= SLOW_INTERVALS_MIN {
-                let jobs_min = JOBS_MIN.max(self.cluster_jobs / workers.max(1));
-                self.jobs = (self.jobs - self.jobs / 4).max(jobs_min).min(self.jobs_max);
-            }
-        } else if quick > 0 || !is_in_use {
-            self.slow_intervals = 0;
-            self.jobs = (self.jobs + self.jobs.div_ceil(16)).min(self.jobs_max);
+    /// Notes when a job that has run began to gather, and how long that took.
+    pub(crate) fn record_round(&mut self, began_ms: u64, round_ms: u64) {
+        self.overtaken_before_ms = self.overtaken_before_ms.max(began_ms);
+        // One that had all its keys says nothing of how long keys take to come.
+        if round_ms > 0 {
+            self.round_ms += (round_ms as f32 - self.round_ms) / ROUNDS_AVERAGED;
         }
+    }
+
+    pub(crate) fn record_commit(&mut self) {
+        self.commits += 1.0;
+    }
+
+    pub(crate) fn tick(&mut self, elapsed_ms: u64) {
+        self.commits *= (-(elapsed_ms as f32) / self.target_ms).exp();
+        // Or it would stay high for as long as no job ends.
+        self.round_ms -= self.round_ms * (elapsed_ms as f32 / ROUND_MEMORY_MS).min(1.0);
+    }
+
+    pub(crate) fn share_among(&mut self, workers: usize) {
+        self.jobs_min = (self.cluster_jobs_min / workers.max(1)).max(1);
     }
 }

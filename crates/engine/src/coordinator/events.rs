@@ -49,6 +49,7 @@ impl Coordinator {
         }
         cx.snapshots.enter(view.snapshot, &mut cx.commit);
         cx.peers.handle_view(&view, cx.now_ms);
+        self.admission.window.share_among(view.live().count());
         self.leases.handle_view();
     }
 
@@ -181,7 +182,7 @@ impl Coordinator {
         self.review_jobs();
         self.review_admission();
         self.review_placement();
-        self.cx.peers.tick(&self.cx.view, now_ms);
+        self.cx.peers.tick(&self.cx.view, self.admission.window.overdue_ms(), now_ms);
         self.scheduler.tick(now_ms);
         self.ticked_ms = now_ms;
     }

@@ -57,8 +57,8 @@ impl Coordinator {
 
     fn hold_answer(&mut self, id: JobId, answer: Answer, run_ms: f32) {
         let (job, cx) = (&mut self.jobs[id], &mut self.cx);
-        let (_, round_ms) = self.leases.round(id);
-        self.admission.record_round(round_ms);
+        let (began_ms, round_ms) = self.leases.round(id);
+        self.admission.window.record_round(began_ms, round_ms);
         self.admission.finish(&mut job.place, round_ms as f32 + run_ms, cx.now_ms);
         self.leases.record_uses(cx, id, &job.task);
         job.crossed_workers |= self.leases.let_go(id);
@@ -74,6 +74,7 @@ impl Coordinator {
         let Phase::Committing(mut answer) = mem::replace(&mut job.phase, Phase::Queued) else {
             unreachable!("a job that waits for the journal has run");
         };
+        self.admission.window.record_commit();
         // Another copy may be at a worker whose older code takes these arguments.
         if let Answer::Refused(Problem { code: Code::InvalidArguments | Code::TooLarge, message }) =
             &answer
@@ -146,7 +147,7 @@ impl Coordinator {
                 }
                 // Otherwise a slow shard or a lost worker would leave the executors idle behind it.
                 (_, Some(Stage::Gathering { .. }))
-                    if now_ms >= self.leases.round(id).0 + self.admission.excuse_after_ms() =>
+                    if self.admission.window.is_straggler(self.leases.round(id).0, now_ms) =>
                 {
                     // One that has missed before may be taking turns with others, which is a queue.
                     if job.task.discovered.is_empty() {

@@ -213,8 +213,8 @@ impl Coordinator {
     pub(super) fn review_admission(&mut self) {
         let is_queued =
             |jobs: &Jobs, id| jobs.get(id).is_some_and(|job| matches!(job.phase, Phase::Queued));
-        let (view, now_ms) = (&self.cx.view, self.cx.now_ms);
-        for (id, reason) in self.admission.tick(|id| is_queued(&self.jobs, id), view, now_ms) {
+        self.admission.window.tick(self.cx.now_ms - self.ticked_ms);
+        for (id, reason) in self.admission.tick(|id| is_queued(&self.jobs, id), self.cx.now_ms) {
             if is_queued(&self.jobs, id) {
                 self.cx.stats.count(Counter::Overloaded);
                 self.give_up(id, Code::Overloaded, reason);

@@ -196,11 +196,12 @@ impl Peers {
         }
     }
 
-    pub(crate) fn tick(&mut self, view: &View, now_ms: u64) {
+    /// Just now, an answer that takes less than `overdue_ms` is nothing unusual.
+    pub(crate) fn tick(&mut self, view: &View, overdue_ms: u64, now_ms: u64) {
         for suspect in &self.probed {
             self.reach.expect(*suspect, now_ms);
         }
-        let Some((to, pings_ignored)) = self.reach.poll_ping(now_ms) else { return };
+        let Some((to, pings_ignored)) = self.reach.poll_ping(overdue_ms, now_ms) else { return };
         self.send_by(None, to, Message::Ping, view);
         if pings_ignored > 0
             && let Some(relay) =

@@ -4,15 +4,15 @@
 //! itself paused accuses nobody when it wakes. What to do about silence is the
 //! membership service's decision.
 //!
-//! Only one ping leaves at each tick. So a congested network gets no more of them than a calm
-//! one, and the more workers seem slow at once, the longer it takes to accuse any.
+//! Pings are further apart while keys are slow to come, and only one leaves at each tick. So they do
+//! not feed congestion, and the more workers seem slow at once, the longer it takes to accuse any.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::View;
 
-const PING_INTERVAL_MS: u64 = 100;
+const PING_INTERVAL_MS_MIN: u64 = 100;
 /// A worker that has ignored this many pings is reported as silent.
 const PINGS_IGNORED_MAX: u32 = 5;
 
@@ -20,7 +20,8 @@ const PINGS_IGNORED_MAX: u32 = 5;
 const RELAYED_PINGS_IGNORED_MAX: u32 = 5;
 
 struct Probe {
-    next_ping_ms: u64,
+    /// When it was last pinged, or else first asked.
+    asked_ms: u64,
     pings: u32,
     refused: bool,
     /// The worker through which it answers, and how many pings it had been sent when it last did.
@@ -38,9 +39,8 @@ pub(super) struct Reach {
 impl Reach {
     /// Starts pinging `tenure`, unless it responds soon.
     pub(super) fn expect(&mut self, tenure: Tenure, now_ms: u64) {
-        let next_ping_ms = now_ms + PING_INTERVAL_MS;
         self.probes.entry(tenure).or_insert(Probe {
-            next_ping_ms,
+            asked_ms: now_ms,
             pings: 0,
             refused: false,
             relay: None,
@@ -86,10 +86,11 @@ impl Reach {
     }
 
     /// The tenure to ping at this tick, and how many pings it has ignored.
-    pub(super) fn poll_ping(&mut self, now_ms: u64) -> Option<(Tenure, u32)> {
-        let due = self.probes.iter_mut().filter(|(_, probe)| probe.next_ping_ms <= now_ms);
-        let (tenure, probe) = due.min_by_key(|(_, probe)| probe.next_ping_ms)?;
-        probe.next_ping_ms = now_ms + PING_INTERVAL_MS;
+    pub(super) fn poll_ping(&mut self, overdue_ms: u64, now_ms: u64) -> Option<(Tenure, u32)> {
+        let interval_ms = overdue_ms.max(PING_INTERVAL_MS_MIN);
+        let due = self.probes.iter_mut().filter(|(_, it)| it.asked_ms + interval_ms <= now_ms);
+        let (tenure, probe) = due.min_by_key(|(_, probe)| probe.asked_ms)?;
+        probe.asked_ms = now_ms;
         let ignored = probe.pings;
         probe.pings = ignored.saturating_add(1);
         probe.relay.take_if(|(_, answered)| ignored - *answered >= RELAYED_PINGS_IGNORED_MAX);
