@@ -17,8 +17,6 @@ use crate::ids::{JobId, Map};
 
 /// Beyond this many, a key's jobs join their workflow's flow, and workflows share one.
 const FLOWS_MAX: usize = 256;
-/// A flow may always have this part of the window, though a backlog of others' has overfilled it.
-const SPARSE_SHARE: usize = 64;
 
 /// Each is a hash of the name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -244,8 +242,7 @@ impl Admission {
     }
 
     fn has_room_in_window(&self, flow: &Flow) -> bool {
-        let window = self.window.jobs(self.committing);
-        flow.started < window.saturating_sub(self.started).max(window.div_ceil(SPARSE_SHARE))
+        flow.started < self.window.flow_jobs_max(self.started, self.committing)
     }
 
     /// Whether a new job may start at once. If not, it is queued until [`Self::poll`] gives it.

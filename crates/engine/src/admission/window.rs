@@ -14,6 +14,10 @@
 
 use crate::config::Config;
 
+/// A flow may have this many times what is still free, so alone it has four fifths.
+const FREE_MULTIPLE: usize = 4;
+/// It may always have this part, though a backlog of others' has overfilled the window.
+const SPARSE_SHARE: usize = 64;
 /// A straggler has gathered for this many times as long as is usual.
 const STRAGGLER_ROUNDS: f32 = 4.0;
 /// What is usual is an average over about this many jobs, which fades in about this time.
@@ -47,9 +51,13 @@ impl Window {
         }
     }
 
-    /// How many jobs may gather and run, beside so many that wait for the journal.
-    pub(super) fn jobs(&self, committing: usize) -> usize {
-        (self.jobs_min + self.commits as usize).saturating_sub(committing).min(self.jobs_max)
+    /// How many jobs one flow may have gathering and running, when all together have so many, and
+    /// so many more wait for the journal.
+    pub(super) fn flow_jobs_max(&self, started: usize, committing: usize) -> usize {
+        let jobs = (self.jobs_min + self.commits as usize).saturating_sub(committing);
+        let by_free = (FREE_MULTIPLE * jobs.saturating_sub(started))
+            .min(self.jobs_max.saturating_sub(started));
+        by_free.max(jobs.min(self.jobs_max).div_ceil(SPARSE_SHARE))
     }
 
     pub(crate) fn is_straggler(&self, began_ms: u64, now_ms: u64) -> bool {

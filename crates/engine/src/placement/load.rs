@@ -39,7 +39,8 @@ pub(crate) struct Loads {
 impl Loads {
     pub(crate) fn own(&self, now_ms: u64) -> Load {
         let is_busy = self.is_leaving || self.busy_reviews > 0 || now_ms < self.busy_until_ms;
-        Load { runs_per_second: self.runs_per_second as u32, is_busy }
+        let runs = if self.is_leaving { f32::INFINITY } else { self.runs_per_second };
+        Load { runs_per_second: runs as u32, is_busy }
     }
 
     pub(crate) fn record_run(&mut self, waited_ms: u64) {
@@ -73,6 +74,13 @@ impl Loads {
         self.others.get(&worker).is_some_and(|(load, _)| load.is_busy)
     }
 
+    /// Whether a key should go to `worker`, where its work enters. That saves a hop, so it is right
+    /// even if both are busy. Or hops could keep them all busy, and every key where it is.
+    pub(super) fn welcomes(&self, worker: Tenure) -> bool {
+        let has_less = |load: &Load| (load.runs_per_second as f32) < self.runs_per_second;
+        self.others.get(&worker).is_none_or(|(load, _)| !load.is_busy || has_less(load))
+    }
+
     /// If this worker needs relief, the workers that could take a key with so many runs a second.
     pub(super) fn takers(&self, rate: f32, now_ms: u64) -> Vec<Tenure> {
         let can_take = |(load, heard_ms): &(Load, u64)| {
@@ -85,8 +93,10 @@ impl Loads {
     }
 
     /// Counts on a move, until both workers have measured again.
-    pub(super) fn record_shed(&mut self, taker: Tenure, rate: f32) {
+    pub(super) fn record_move(&mut self, taker: Tenure, rate: f32) {
         self.runs_per_second -= rate;
-        self.others.entry(taker).and_modify(|(load, _)| load.runs_per_second += rate as u32);
+        self.others.entry(taker).and_modify(|(load, _)| {
+            load.runs_per_second = load.runs_per_second.saturating_add(rate as u32)
+        });
     }
 }

@@ -78,9 +78,8 @@ impl Placement {
             if was_sent && now_ms < resident.since_ms + config.least_stay_ms {
                 continue;
             }
-            let has_room =
-                |worker: &Tenure| !view.has_ended(*worker) && !self.loads.is_busy(*worker);
-            resident.invited = resident.usage.favourite(self.tenure).filter(has_room);
+            let welcomes = |it: &Tenure| !view.has_ended(*it) && self.loads.welcomes(*it);
+            resident.invited = resident.usage.favourite(self.tenure).filter(welcomes);
             // The hottest key would only overload somebody else. It is the others that make way.
             if resident.invited.is_none() && rank > 0 && self.loads.seeks_relief() {
                 let takers = self.loads.takers(rate, now_ms);
@@ -88,9 +87,11 @@ impl Placement {
                     takers.get(key.stable_hash() as usize % takers.len().max(1)).copied();
                 if let Some(taker) = resident.usage.busiest_of(&takers).or(stranger) {
                     (resident.invited, resident.is_shed) = (Some(taker), true);
-                    self.loads.record_shed(taker, rate);
                     self.loads.busy_until_ms = now_ms + SHED_MEMORY_MS;
                 }
+            }
+            if let Some(taker) = resident.invited {
+                self.loads.record_move(taker, rate);
             }
         }
     }
