@@ -40,3 +40,20 @@ impl RetryBudget {
         self.tokens.lock().0 += TOKENS_PER_OUTCOME + f32::from(took_token);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retries_that_fail_run_out_and_those_that_succeed_do_not() {
+        let budget = RetryBudget::default();
+        for _ in 0..1000 {
+            assert!(budget.take());
+            budget.record_outcome(true);
+        }
+        assert!((100..200).contains(&(0..1000).filter(|_| budget.take()).count()));
+        (0..500).for_each(|_| budget.record_outcome(false));
+        assert!((49..100).contains(&(0..1000).filter(|_| budget.take()).count()));
+    }
+}

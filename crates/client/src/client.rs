@@ -15,7 +15,8 @@ use leaseflow_protocol::request::import_batches;
 
 use crate::table::TIMEOUT_MAX;
 use crate::{
-    Answer, Code, Connection, Credentials, Error, Id, Operation, Outcome, Pool, Problem, Value,
+    Answer, Code, Connection, Credentials, Error, Id, Operation, Outcome, Pool, Problem,
+    RetryBudget, Value,
 };
 
 /// How long the first worker gets. It doubles, so that slow work still finishes.
@@ -44,6 +45,7 @@ pub fn unix_ms() -> u64 {
 pub struct Client {
     pool: Arc<Pool>,
     preferred: Arc<AtomicUsize>,
+    budget: Arc<RetryBudget>,
     pub(crate) timeout: Duration,
 }
 
@@ -66,6 +68,7 @@ impl Client {
         Ok(Self {
             pool: Arc::new(Pool::new(connections)),
             preferred: Arc::new(AtomicUsize::new(index)),
+            budget: Arc::default(),
             timeout: Duration::from_millis(TIMEOUT_MS_DEFAULT.into()),
         })
     }
@@ -170,7 +173,10 @@ impl Client {
                 Answer::Refused(problem) if may_have_run && problem.code != Code::IdReused => {
                     return Answer::Unknown(problem.clone());
                 }
-                _ => return answer,
+                _ => {
+                    self.budget.record_outcome(overloads > 0);
+                    return answer;
+                }
             };
             if code == Code::Overloaded {
                 overloads += 1;
@@ -179,11 +185,17 @@ impl Client {
                 self.move_on_from(index);
                 (overloads, pause) = (0, pause.min(PAUSE_MAX));
             }
-            let jittered = pause.mul_f64(rand::random_range(0.5..1.0));
-            if Instant::now() + jittered >= deadline {
-                return answer;
+            loop {
+                let jittered = pause.mul_f64(rand::random_range(0.5..1.0));
+                if Instant::now() + jittered >= deadline {
+                    return answer;
+                }
+                tokio::time::sleep(jittered).await;
+                if overloads == 0 || self.budget.take() {
+                    break;
+                }
+                pause = OVERLOAD_PAUSE_MAX.min(pause * 2);
             }
-            tokio::time::sleep(jittered).await;
             pause *= 2;
             if code == Code::Timeout {
                 patience = self.timeout.min(patience * 2);

@@ -14,6 +14,7 @@
 //! ```
 
 mod admin;
+mod budget;
 mod client;
 mod connection;
 mod credentials;
@@ -22,6 +23,7 @@ mod pool;
 mod table;
 
 pub use admin::Download;
+pub use budget::RetryBudget;
 pub use client::{Client, new_id, unix_ms};
 pub use connection::Connection;
 pub use credentials::Credentials;

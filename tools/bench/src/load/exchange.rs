@@ -2,9 +2,13 @@
 
 use std::time::{Duration, Instant};
 
+use leaseflow_client::RetryBudget;
+
 use crate::job::{Call, Reply};
 
 const BACKOFF_FIRST: Duration = Duration::from_millis(10);
+/// After a refusal that the budget had no retry for.
+const BACKOFF_SPENT_MIN: Duration = Duration::from_millis(200);
 const BACKOFF_MAX: Duration = Duration::from_secs(1);
 
 /// One sender's connections to the system under test, whose entries are numbered.
@@ -48,22 +52,31 @@ impl Exchange {
     }
 
     /// After an attempt at `entry`, makes more until one is final, or the next would start
-    /// after `deadline`.
+    /// after `deadline`. As in the client library, those after a refusal are within a `budget`.
     pub(super) async fn persist(
         mut self,
         mut entry: usize,
         entry_count: usize,
         deadline: Instant,
+        budget: &RetryBudget,
         attempt_at: impl AsyncFn(usize) -> Attempt,
     ) -> Self {
         let mut backoff = BACKOFF_FIRST;
-        while self.is_open() && self.ended + backoff <= deadline {
+        while self.is_open() && Instant::now() + backoff <= deadline {
             if self.attempt == Attempt::Lost {
                 entry = (entry + rand::random_range(1..entry_count.max(2))) % entry_count;
             }
             tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
             backoff = BACKOFF_MAX.min(2 * backoff);
+            let needs_token = self.attempt == Attempt::Busy;
+            if needs_token && !budget.take() {
+                backoff = backoff.max(BACKOFF_SPENT_MIN);
+                continue;
+            }
             self = Self { resent: self.resent + 1, ..Self::new(attempt_at(entry).await) };
+            if !self.is_open() {
+                budget.record_outcome(needs_token);
+            }
         }
         self
     }

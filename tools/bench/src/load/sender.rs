@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use futures::future::join;
 use futures::stream::{self, FuturesUnordered, StreamExt};
+use leaseflow_client::RetryBudget;
 use tokio::task::unconstrained;
 
 use super::exchange::Exchange;
@@ -52,6 +53,7 @@ impl<'a> Sender<'a> {
         gateway: &impl Gateway,
         mut pacer: Pacer,
     ) -> Result<(Page, Timeline)> {
+        let budget = &RetryBudget::default();
         let (mut waiting, mut has_arrivals) = (FuturesUnordered::new(), true);
         loop {
             // Answers come first, so that a sender that falls behind only sends late. Under
@@ -69,7 +71,7 @@ impl<'a> Sender<'a> {
                         self.timeline.send_lags.record(Some(now.saturating_sub(due)));
                         if waiting.len() < WAITING_MAX {
                             let sent = self.prepare(arrival);
-                            waiting.push(send(self.load, gateway, sent, copy_entry));
+                            waiting.push(send(self.load, gateway, budget, sent, copy_entry));
                         } else {
                             self.timeline.unsent += 1;
                             self.timeline.record(Ending { class, due, answered: None, resent: 0 });
@@ -131,9 +133,10 @@ impl<'a> Sender<'a> {
             let attempt_at = async |entry| gateway.cancel(entry, &sent.call).await;
             let deadline = Instant::now() + CANCEL_PATIENCE;
             let first = Exchange::new(attempt_at(sent.entry).await);
-            let attempt =
-                first.persist(sent.entry, entry_count, deadline, attempt_at).await.attempt;
-            (sent, attempt)
+            // So few are out at once that they need no common budget.
+            let budget = RetryBudget::default();
+            let last = first.persist(sent.entry, entry_count, deadline, &budget, attempt_at).await;
+            (sent, last.attempt)
         };
         let given_up = stream::iter(std::mem::take(&mut self.given_up));
         let mut cancels = given_up.map(cancel).buffer_unordered(CANCELS_AT_ONCE);
@@ -171,29 +174,37 @@ impl<'a> Sender<'a> {
 fn send(
     load: &Load,
     gateway: &impl Gateway,
+    budget: &RetryBudget,
     sent: Sent,
     copy_entry: Option<usize>,
 ) -> impl Future<Output = (Sent, Exchange, Option<Box<Exchange>>)> {
     async move {
         if let Some(copy_entry) = copy_entry {
-            let to = |entry| exchange(load, gateway, &sent, entry);
+            let to = |entry| exchange(load, gateway, budget, &sent, entry);
             let (original, copy) = Box::pin(join(to(sent.entry), to(copy_entry))).await;
             return (sent, original, Some(Box::new(copy)));
         }
-        let original = exchange(load, gateway, &sent, sent.entry).await;
+        let original = exchange(load, gateway, budget, &sent, sent.entry).await;
         (sent, original, None)
     }
 }
 
-async fn exchange(load: &Load, gateway: &impl Gateway, sent: &Sent, entry: usize) -> Exchange {
+async fn exchange(
+    load: &Load,
+    gateway: &impl Gateway,
+    budget: &RetryBudget,
+    sent: &Sent,
+    entry: usize,
+) -> Exchange {
     let persist = {
         let first = Exchange::new(gateway.send(entry, &sent.call).await);
         if !first.is_open() {
+            budget.record_outcome(false);
             return first;
         }
         let deadline = load.start + sent.due + load.traffic.plan.patience;
         let attempt_at = async move |entry| gateway.send(entry, &sent.call).await;
-        Box::pin(first.persist(entry, load.traffic.worker_count, deadline, attempt_at))
+        Box::pin(first.persist(entry, load.traffic.worker_count, deadline, budget, attempt_at))
     };
     persist.await
 }
