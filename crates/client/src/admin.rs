@@ -17,11 +17,11 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use crate::client::{is_passing, unix_ms};
+use crate::client::is_passing;
 use crate::endpoint::Endpoint;
 use crate::{
     Client, Code, DeployOptions, Deployed, Deployments, Error, IdWindow, KeyPage, KeyQuery, Lease,
-    Problem, Status, Value,
+    Problem, Status, Value, unix_ms,
 };
 
 /// Chunks that may end in the middle of a line. It is complete only if it ends without an error.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -16,7 +16,7 @@ use leaseflow_protocol::request::import_batches;
 use crate::table::TIMEOUT_MAX;
 use crate::{
     Answer, Code, Connection, Credentials, Error, Id, Operation, Outcome, Pool, Problem,
-    RetryBudget, Value,
+    RetryBudget, Value, unix_ms,
 };
 
 /// How long the first worker gets. It doubles, so that slow work still finishes.
@@ -33,11 +33,6 @@ const OVERLOAD_TRIES: usize = 3;
 /// A new id that no other client will make, first sent now. Keep all of it for retries.
 pub fn new_id() -> Id {
     Id { name: format!("{:032x}", rand::random::<u128>()), first_sent_ms: Some(unix_ms()) }
-}
-
-/// The time, as [`Id::first_sent_ms`] counts it.
-pub fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
 
 /// A client that makes ids, and retries under them on other workers. Cheap to clone.

@@ -5,6 +5,7 @@
 //! [`Client`](crate::Client)'s job.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -182,10 +183,7 @@ impl Shared {
         self.fail_if(|waiting| waiting.sent, Problem::new(Code::Unavailable, message));
     }
 
-    async fn read(
-        &self,
-        source: ReadHalf<Upgraded>,
-    ) -> Result<Infallible, leaseflow_net::wire::Error> {
+    async fn read(&self, source: ReadHalf<Upgraded>) -> io::Result<Infallible> {
         let mut reader = Reader::new(source, FRAME_BYTES_MAX);
         loop {
             let mut next = Some(reader.next().await?);
@@ -203,10 +201,7 @@ impl Shared {
         }
     }
 
-    async fn write(
-        &self,
-        sink: WriteHalf<Upgraded>,
-    ) -> Result<Infallible, leaseflow_net::wire::Error> {
+    async fn write(&self, sink: WriteHalf<Upgraded>) -> io::Result<Infallible> {
         let mut writer = Writer::new(sink);
         let mut calls = Vec::new();
         loop {

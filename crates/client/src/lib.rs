@@ -24,9 +24,10 @@ mod table;
 
 pub use admin::Download;
 pub use budget::RetryBudget;
-pub use client::{Client, new_id, unix_ms};
+pub use client::{Client, new_id};
 pub use connection::Connection;
 pub use credentials::Credentials;
+pub use leaseflow_net::unix_ms;
 pub use leaseflow_protocol::access::{Scope, TokenSpec};
 pub use leaseflow_protocol::admin::{
     DeployOptions, Deployed, Deployments, KeyPage, KeyQuery, Lease, Status,

@@ -9,6 +9,7 @@ pub mod wire;
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener};
+use std::time::SystemTime;
 
 /// After an election, every worker calls at once.
 const BACKLOG_CONNECTIONS_MAX: i32 = 4096;
@@ -29,4 +30,9 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
         };
         io::Error::new(error.kind(), message)
     })
+}
+
+/// The wall clock, as processes tell it to each other. Nothing relies on it to be right.
+pub fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

@@ -4,7 +4,7 @@
 //! Writers gather many frames into one system call. What the messages mean,
 //! and what to do when a connection breaks, is left to the caller.
 
-use std::io;
+use std::io::{self, ErrorKind};
 
 use bytes::{Buf, BytesMut};
 use serde::Serialize;
@@ -13,28 +13,6 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const HEADER_BYTES: usize = 4;
 const READ_BYTES: usize = 64 << 10;
-
-/// Why a connection can no longer be used.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The other side hung up.
-    #[error("the connection was closed")]
-    Closed,
-    /// The network failed.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    /// The other side announced a frame that is not allowed.
-    #[error("a frame of {bytes} bytes is over the limit of {bytes_max}")]
-    TooLarge {
-        /// What was announced.
-        bytes: usize,
-        /// What is allowed.
-        bytes_max: usize,
-    },
-    /// A frame did not hold the expected message.
-    #[error("a frame is malformed: {0}")]
-    Malformed(#[from] postcard::Error),
-}
 
 /// The receiving half of a connection.
 pub struct Reader<R> {
@@ -50,7 +28,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     }
 
     /// Waits for the next message. Cancelling the wait loses nothing.
-    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
+    pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {
             if let Some(message) = self.buffered()? {
                 return Ok(message);
@@ -58,7 +36,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
             // Memory follows the bytes that arrive, not the length announced.
             self.buffer.reserve(READ_BYTES);
             if self.source.read_buf(&mut self.buffer).await? == 0 {
-                return Err(Error::Closed);
+                return Err(io::Error::new(ErrorKind::UnexpectedEof, "the connection was closed"));
             }
         }
     }
@@ -69,19 +47,23 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     }
 
     /// The next message, if it has already arrived.
-    pub fn buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Error> {
+    pub fn buffered<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
         let Some((header, rest)) = self.buffer.split_first_chunk::<HEADER_BYTES>() else {
             return Ok(None);
         };
         let bytes = u32::from_le_bytes(*header) as usize;
         if bytes > self.frame_bytes_max {
-            return Err(Error::TooLarge { bytes, bytes_max: self.frame_bytes_max });
+            return Err(malformed(format!("its {bytes} bytes are over the limit")));
         }
         let Some(frame) = rest.get(..bytes) else { return Ok(None) };
-        let message = postcard::from_bytes(frame)?;
+        let message = postcard::from_bytes(frame).map_err(malformed)?;
         self.buffer.advance(HEADER_BYTES + bytes);
         Ok(Some(message))
     }
+}
+
+fn malformed(why: impl std::fmt::Display) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, format!("a frame is malformed: {why}"))
 }
 
 /// Adds `message` to `buffer` as one frame.
@@ -122,10 +104,10 @@ impl<W: AsyncWrite + Unpin> Writer<W> {
     }
 
     /// Sends all that is queued. After a failure or a cancellation, drop the writer.
-    pub async fn flush(&mut self) -> Result<(), Error> {
+    pub async fn flush(&mut self) -> io::Result<()> {
         self.sink.write_all(&self.buffer).await?;
         self.buffer.clear();
-        Ok(self.sink.flush().await?)
+        self.sink.flush().await
     }
 }
 
@@ -143,14 +125,14 @@ mod tests {
         let mut reader = Reader::new(far, 16);
         assert_eq!(reader.next::<String>().await.unwrap(), "first");
         assert_eq!(reader.next::<String>().await.unwrap(), "second");
-        assert!(matches!(reader.next::<String>().await, Err(Error::Closed)));
+        assert_eq!(reader.next::<String>().await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
     }
 
     #[tokio::test]
     async fn bad_frames_are_errors() {
         let oversized = Reader::new(&[0xff; 4][..], 16).next::<String>().await;
-        assert!(matches!(oversized, Err(Error::TooLarge { .. })));
+        assert!(oversized.unwrap_err().to_string().contains("over the limit"));
         let malformed = Reader::new(&[1, 0, 0, 0, 9][..], 16).next::<String>().await;
-        assert!(matches!(malformed, Err(Error::Malformed(_))));
+        assert_eq!(malformed.unwrap_err().kind(), ErrorKind::InvalidData);
     }
 }

@@ -9,10 +9,10 @@ use std::net::IpAddr;
 use axum::http::header::{HOST, ORIGIN};
 use axum::http::uri::Authority;
 use axum::http::{Method, Request};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use leaseflow_protocol::request::{Code, Problem};
 
-use crate::access::guard::refusal;
+use crate::access::Failure;
 
 /// The names by which a node may be called.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,7 +49,7 @@ pub(crate) fn turn_away_other_origins<B>(request: &Request<B>, hosts: Hosts) -> 
     } else {
         return None;
     };
-    Some(refusal(Problem::new(Code::Forbidden, message), false))
+    Some(Failure::Refused(Problem::new(Code::Forbidden, message)).into_response())
 }
 
 fn is_local(host: &[u8]) -> bool {

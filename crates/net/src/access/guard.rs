@@ -6,20 +6,18 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
 use axum::extract::{FromRequestParts, Request};
-use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::{Next, from_fn};
-use axum::response::{IntoResponse, Response};
-use axum::{Json, Router};
+use axum::response::IntoResponse;
 use futures::StreamExt;
 use leaseflow_protocol::access::{Need, TokenHash};
 use leaseflow_protocol::request::{Code, Problem};
-use serde_json::json;
 
 use crate::access::keyring::Basis;
-use crate::access::{Keyring, Rights, tokens};
+use crate::access::{Failure, Keyring, Rights, tokens};
 
 /// How long a refused call's body is read for. Closing a socket on unread bytes
 /// resets it, and the client would see that instead of the reason.
@@ -94,7 +92,11 @@ pub fn guard(
                     let discarding = body.into_data_stream().all(|chunk| ready(chunk.is_ok()));
                     _ = tokio::time::timeout(DISCARD_TIMEOUT, discarding).await;
                     let has_id = head.headers.contains_key("idempotency-key");
-                    refusal(problem, has_id || need == Need::Cancel)
+                    // Another copy of it may have got past a node that could check.
+                    if problem.code == Code::Unavailable && (has_id || need == Need::Cancel) {
+                        return Failure::Unknown(problem).into_response();
+                    }
+                    Failure::Refused(problem).into_response()
                 }
             }
         }
@@ -104,18 +106,4 @@ pub fn guard(
 fn bearer(head: &Parts) -> Option<&str> {
     let (scheme, token) = head.headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
-}
-
-pub(crate) fn refusal(Problem { code, message }: Problem, has_id: bool) -> Response {
-    let (status, word) = match code {
-        Code::Unauthenticated => (StatusCode::UNAUTHORIZED, "refused"),
-        Code::Forbidden => (StatusCode::FORBIDDEN, "refused"),
-        _ => (StatusCode::SERVICE_UNAVAILABLE, if has_id { "unknown" } else { "refused" }),
-    };
-    let body = Json(json!({ "status": word, "code": code, "message": message }));
-    let mut response = (status, body).into_response();
-    if code == Code::Unauthenticated {
-        response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-    }
-    response
 }

@@ -9,6 +9,7 @@
 //! The metrics that workers and store nodes have in common are here too.
 
 mod browsers;
+mod failure;
 mod guard;
 mod keyring;
 mod process;
@@ -16,6 +17,7 @@ mod serve;
 pub mod tokens;
 
 pub use browsers::Hosts;
+pub use failure::{Failure, json};
 pub use guard::{Caller, guard};
 pub use keyring::{Keyring, Rights};
 pub use process::{Usage, scrape};

@@ -9,6 +9,7 @@
 //! its own first copy, and a queue that was once too long would stay so for ever.
 
 use std::collections::VecDeque;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -210,7 +211,7 @@ impl Driver {
 async fn transmit(
     mut writer: Writer,
     mut unsent: mpsc::UnboundedReceiver<Arc<Queued>>,
-) -> Result<(), leaseflow_net::wire::Error> {
+) -> io::Result<()> {
     while let Some(request) = unsent.recv().await {
         writer.push(&request.call);
         while writer.queued_bytes() < FLUSH_BYTES

@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -48,13 +49,11 @@ impl Directory {
     }
 
     pub(crate) fn placement(&self) -> Arc<PlacementMap> {
-        self.placement.lock().expect("nothing panics while it holds the placement map").clone()
+        self.placement.lock().clone()
     }
 
     pub(crate) fn learn(&self, news: PlacementMap) {
-        let mut placement =
-            self.placement.lock().expect("nothing panics while it holds the placement map");
-        Arc::make_mut(&mut placement).merge(news);
+        Arc::make_mut(&mut self.placement.lock()).merge(news);
     }
 
     pub(crate) fn membership(&self, group: Group) -> Membership {
@@ -87,8 +86,7 @@ impl Directory {
     }
 
     pub(crate) fn pace(&self, node: NodeIndex) -> Arc<Pace> {
-        let mut paces = self.paces.lock().expect("nothing panics while it holds the paces");
-        paces.entry(node).or_default().clone()
+        self.paces.lock().entry(node).or_default().clone()
     }
 
     pub(crate) async fn dial(&self, index: NodeIndex, purpose: Purpose) -> io::Result<Connection> {

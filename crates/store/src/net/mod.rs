@@ -236,11 +236,11 @@ impl Connection {
 
     pub(crate) async fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
         self.writer.push(message);
-        self.writer.flush().await.map_err(io::Error::other)
+        self.writer.flush().await
     }
 
     pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        self.reader.next().await.map_err(io::Error::other)
+        self.reader.next().await
     }
 }
 

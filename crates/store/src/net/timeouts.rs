@@ -5,9 +5,10 @@
 //! One that is silent earns none, or all who wait for it would wait longer for nothing.
 
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::net::{PATIENCE_MAX, within};
@@ -28,24 +29,20 @@ pub(crate) struct Pace {
 
 impl Pace {
     pub(crate) fn patience(&self, usual: Duration) -> Duration {
-        let shown = (*self.last_dial() * SLACK).max(2 * self.recent_silence());
+        let shown = (*self.last_dial.lock() * SLACK).max(2 * self.recent_silence());
         shown.min(PATIENCE_MAX).max(usual)
     }
 
     /// Notes that the node spoke after all, when it was thought lost.
     pub(crate) fn record_silence(&self, length: Duration) {
         if length > self.recent_silence() {
-            *self.silence() = Some((length, Instant::now()));
+            *self.silence.lock() = Some((length, Instant::now()));
         }
     }
 
     fn recent_silence(&self) -> Duration {
-        let recent = self.silence().filter(|(_, ended)| ended.elapsed() < SILENCE_MEMORY);
+        let recent = self.silence.lock().filter(|(_, ended)| ended.elapsed() < SILENCE_MEMORY);
         recent.map_or(Duration::ZERO, |(length, _)| length)
-    }
-
-    fn silence(&self) -> MutexGuard<'_, Option<(Duration, Instant)>> {
-        self.silence.lock().expect("nothing panics while it is held")
     }
 
     /// Makes a dial, and notes how long it took if it succeeds within `limit`.
@@ -56,7 +53,7 @@ impl Pace {
     ) -> io::Result<T> {
         let began = Instant::now();
         let dialed = within(limit, dial).await?;
-        *self.last_dial() = began.elapsed();
+        *self.last_dial.lock() = began.elapsed();
         Ok(dialed)
     }
 
@@ -71,13 +68,9 @@ impl Pace {
             // The first is not timed, since it may only have waited out a pause or a cut.
             let is_heard = within(PATIENCE_MAX, dial()).await.is_ok();
             if !is_heard || self.time(PATIENCE_MAX, dial()).await.is_err() {
-                *self.last_dial() = Duration::ZERO;
+                *self.last_dial.lock() = Duration::ZERO;
             }
         });
-    }
-
-    fn last_dial(&self) -> MutexGuard<'_, Duration> {
-        self.last_dial.lock().expect("nothing panics while it is held")
     }
 }
 

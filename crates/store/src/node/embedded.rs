@@ -3,12 +3,13 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, Store};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::client::Client;
@@ -49,10 +50,7 @@ impl Embedded {
         let backlog = Arc::new(Mutex::new(backlog));
         let listen = move || {
             let backlog = backlog.clone();
-            let next = move |context: &mut std::task::Context<'_>| {
-                backlog.lock().expect("nothing panics while it is held").poll_recv(context)
-            };
-            Ok(stream::poll_fn(next).boxed())
+            Ok(stream::poll_fn(move |context| backlog.lock().poll_recv(context)).boxed())
         };
         let node = Node::run(config, folder, Box::new(listen))?;
         await_ready(&node).await?;

@@ -12,13 +12,14 @@ mod log_threads;
 use std::io;
 use std::net::TcpListener;
 use std::pin::pin;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use leaseflow_net::tls::{Port, Transport};
+use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
 
@@ -59,12 +60,12 @@ pub(crate) struct Watch {
 
 impl Watch {
     pub(crate) fn status(&self) -> NodeStatus {
-        let (host, stopped) = &*self.current.lock().expect("nothing panics while it is held");
+        let (host, stopped) = &*self.current.lock();
         host.upgrade().map_or_else(|| stopped.clone(), |host| host.status())
     }
 
     fn show(&self, host: Weak<Host>, fault: Option<String>) {
-        let mut current = self.current.lock().expect("nothing panics while it is held");
+        let mut current = self.current.lock();
         (current.0, current.1.fault) = (host, fault);
     }
 }
@@ -95,7 +96,7 @@ impl Node {
     /// Hands every group that it leads to another node, so that nobody waits for an
     /// election, and then stops. Takes a few seconds at most.
     pub async fn shutdown(self) {
-        let host = self.watch.current.lock().expect("nothing panics while it is held").0.upgrade();
+        let host = self.watch.current.lock().0.upgrade();
         if let Some(host) = host
             && tokio::time::timeout(HAND_OVER_TIMEOUT, host.hand_over()).await.is_err()
         {
@@ -210,7 +211,7 @@ impl Supervisor {
             claim_runtimes: handles(&claim_runtimes),
             epochs: Default::default(),
             started: tokio::time::Instant::now(),
-            wall_ms,
+            wall_ms: leaseflow_net::unix_ms,
             metrics: self.watch.metrics.clone(),
             saving_placement: Arc::default(),
             has_gossiped: false.into(),
@@ -251,10 +252,6 @@ impl Supervisor {
         // If the log failed, that is the cause of whatever else did.
         logs.join().and(outcome)
     }
-}
-
-fn wall_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
 
 fn accept(

@@ -5,6 +5,7 @@
 //! the connection is checked again for each operation, so revoking it reaches here.
 
 use std::convert::Infallible;
+use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -53,7 +54,7 @@ pub(super) async fn upgrade(
             let outbox = Arc::new(Outbox::sharing(shell.backlog.clone()));
             let error = tokio::select! {
                 biased;
-                Err(error) = outbox.write_to(sink) => error.into(),
+                Err(error) = outbox.write_to(sink) => error,
                 Err(error) = read(&shell, &caller, source, &outbox) => error,
             };
             tracing::debug!("a batched connection ended: {error}");
@@ -69,7 +70,7 @@ async fn read(
     caller: &Caller,
     source: impl AsyncRead + Unpin,
     outbox: &Arc<Outbox>,
-) -> Result<Infallible, leaseflow_net::wire::Error> {
+) -> io::Result<Infallible> {
     let mut reader = Reader::new(source, FRAME_BYTES_MAX);
     loop {
         outbox.wait_for_room().await;
@@ -88,7 +89,7 @@ fn submit_group(
     outbox: &Arc<Outbox>,
     mut call: Call,
     reader: &mut Reader<impl AsyncRead + Unpin>,
-) -> Result<ControlFlow<()>, leaseflow_net::wire::Error> {
+) -> io::Result<ControlFlow<()>> {
     let (received, rights, mut intake) = (Instant::now(), caller.rights(), Intake::new(shell));
     let may_read = rights.allow(Need::Read);
     loop {

@@ -1,55 +1,12 @@
 //! Answers, spelled as HTTP.
 
-use axum::body::Body;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
+pub(super) use leaseflow_net::access::{Failure, json};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::admin::KeyPage;
-use leaseflow_protocol::request::{Answer, Code, Outcome, Problem, explained};
+use leaseflow_protocol::request::{Answer, Outcome, Problem, explained};
 use serde::Serialize;
-
-/// A request that has no outcome, as a handler's error.
-pub(super) enum Failure {
-    Refused(Problem),
-    Unknown(Problem),
-}
-
-impl From<Problem> for Failure {
-    fn from(problem: Problem) -> Self {
-        Self::Refused(problem)
-    }
-}
-
-impl IntoResponse for Failure {
-    fn into_response(self) -> Response {
-        let (status, word, problem) = match self {
-            Self::Refused(problem) => (refused_status(problem.code), "refused", problem),
-            Self::Unknown(problem) => (unknown_status(problem.code), "unknown", problem),
-        };
-        json(status, explained(word, problem.code, &problem.message))
-    }
-}
-
-fn refused_status(code: Code) -> StatusCode {
-    match code {
-        Code::BadRequest | Code::InvalidArguments => StatusCode::BAD_REQUEST,
-        Code::Unauthenticated => StatusCode::UNAUTHORIZED,
-        Code::Forbidden => StatusCode::FORBIDDEN,
-        Code::IdReused => StatusCode::UNPROCESSABLE_ENTITY,
-        Code::IdExpired => StatusCode::GONE,
-        Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-        Code::UnknownWorkflow => StatusCode::NOT_FOUND,
-        Code::Overloaded | Code::Unavailable | Code::Timeout => StatusCode::SERVICE_UNAVAILABLE,
-    }
-}
-
-fn unknown_status(code: Code) -> StatusCode {
-    match code {
-        Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-        Code::Timeout => StatusCode::GATEWAY_TIMEOUT,
-        _ => StatusCode::SERVICE_UNAVAILABLE,
-    }
-}
 
 /// `subject` is the key or the id that was asked about.
 pub(super) fn answer(answer: Answer, subject: &str) -> Response {
@@ -118,12 +75,4 @@ fn with_member(mut object: Vec<u8>, name: &str, value: &[u8]) -> Vec<u8> {
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("strings and objects of them can be encoded")
-}
-
-pub(super) fn json(status: StatusCode, body: Vec<u8>) -> Response {
-    let mut response = Response::new(Body::from(body));
-    *response.status_mut() = status;
-    let headers = response.headers_mut();
-    headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
-    response
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leaseflow_net::tls::Port;
-use leaseflow_net::wire::{Error, Reader, Writer};
+use leaseflow_net::wire::{Reader, Writer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -38,11 +38,11 @@ pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
     }
 }
 
-async fn receive(shell: &Shell, stream: TcpStream) -> Result<Infallible, Error> {
+async fn receive(shell: &Shell, stream: TcpStream) -> io::Result<Infallible> {
     let stream = shell.config.transport.accept(Port::Peer, stream).await?;
     let (source, sink) = tokio::io::split(stream);
     let (mut reader, mut writer) = (Reader::new(source, FRAME_BYTES_MAX), Writer::new(sink));
-    let hello = timeout(GREETING_PATIENCE, reader.next()).await.map_err(io::Error::from)??;
+    let hello = timeout(GREETING_PATIENCE, reader.next()).await??;
     let welcome = check_hello(shell, &hello);
     writer.push(&welcome);
     writer.flush().await?;
@@ -50,7 +50,7 @@ async fn receive(shell: &Shell, stream: TcpStream) -> Result<Infallible, Error> 
 
     let unseen_reads = Arc::new(Semaphore::new(UNSEEN_READS_MAX));
     loop {
-        let mut next = Some(timeout(SILENCE_MAX, reader.next()).await.map_err(io::Error::from)??);
+        let mut next = Some(timeout(SILENCE_MAX, reader.next()).await??);
         let (mut envelopes, mut is_surveyed) = (Vec::new(), false);
         while let Some(frame) = next {
             match frame {
@@ -67,7 +67,7 @@ async fn receive(shell: &Shell, stream: TcpStream) -> Result<Infallible, Error> 
             let permit = unseen_reads.clone().acquire_owned().await.expect("it is never closed");
             shell.tell_engine(Input::Envelopes(envelopes, permit));
         }
-        timeout(PATIENCE, writer.flush()).await.map_err(io::Error::from)??;
+        timeout(PATIENCE, writer.flush()).await??;
     }
 }
 

@@ -17,7 +17,7 @@ use foldhash::HashMap;
 use futures::FutureExt;
 use leaseflow_engine::Envelope;
 use leaseflow_net::tls::Stream;
-use leaseflow_net::wire::{Error, Reader, Writer};
+use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::View;
 use tokio::io::{ReadHalf, WriteHalf};
@@ -95,7 +95,7 @@ impl Link {
         loop {
             let dialed = timeout(GREETING_PATIENCE, dial(shell, address, REPLY_BYTES_MAX)).await;
             drop(redial_permit.take());
-            let error = match dialed.unwrap_or_else(|elapsed| Err(Error::Io(elapsed.into()))) {
+            let error = match dialed.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(dialed) => {
                     pause = REDIAL_PAUSE_FIRST;
                     let Err(error) = self.carry(dialed).await else {
@@ -103,14 +103,14 @@ impl Link {
                         continue;
                     };
                     tracing::info!("lost the connection to {tenure} at {address}: {error}");
-                    if !is_timeout(&error) {
+                    if error.kind() != io::ErrorKind::TimedOut {
                         continue;
                     }
                     error
                 }
                 Err(error) => error,
             };
-            if matches!(&error, Error::Io(io) if io.kind() == io::ErrorKind::ConnectionRefused) {
+            if error.kind() == io::ErrorKind::ConnectionRefused {
                 shell.tell_engine(Input::PeerGone(*tenure));
             }
             if pause == REDIAL_PAUSE_FIRST {
@@ -120,7 +120,7 @@ impl Link {
             self.outbox.clear();
             sleep(pause).await;
             self.used.notified().await;
-            if is_timeout(&error) {
+            if error.kind() == io::ErrorKind::TimedOut {
                 redial_permit = shell.limits.redials.acquire().await.ok();
             }
             pause = REDIAL_PAUSE_MAX.min(pause * 2);
@@ -128,9 +128,9 @@ impl Link {
     }
 
     /// Until the connection fails, or has gone unused for a long while.
-    async fn carry(&self, (reader, sink): Dialed) -> Result<(), Error> {
+    async fn carry(&self, (reader, sink): Dialed) -> io::Result<()> {
         tokio::select! {
-            Err(error) = self.outbox.write_to(sink) => Err(error.into()),
+            Err(error) = self.outbox.write_to(sink) => Err(error),
             Err(error) = self.probe(reader) => Err(error),
             () = self.fall_idle() => Ok(()),
         }
@@ -145,7 +145,7 @@ impl Link {
         }
     }
 
-    async fn probe(&self, mut reader: Reader<ReadHalf<Stream>>) -> Result<Infallible, Error> {
+    async fn probe(&self, mut reader: Reader<ReadHalf<Stream>>) -> io::Result<Infallible> {
         loop {
             // Nothing is due yet, but reading is how a closed connection shows.
             let is_due = async {
@@ -157,13 +157,9 @@ impl Link {
                 () = is_due => {}
             }
             self.outbox.push(&Frame::Probe);
-            timeout(PATIENCE, reader.next::<Echo>()).await.map_err(io::Error::from)??;
+            timeout(PATIENCE, reader.next::<Echo>()).await??;
         }
     }
-}
-
-fn is_timeout(error: &Error) -> bool {
-    matches!(error, Error::Io(io) if io.kind() == io::ErrorKind::TimedOut)
 }
 
 /// A connection on which this worker has been welcomed.
@@ -173,10 +169,9 @@ pub(super) async fn dial(
     shell: &Shell,
     address: &str,
     reply_bytes_max: usize,
-) -> Result<Dialed, Error> {
+) -> io::Result<Dialed> {
     let _permit = shell.limits.dials.acquire().await;
-    let stream =
-        timeout(PATIENCE, TcpStream::connect(address)).await.map_err(io::Error::from)??;
+    let stream = timeout(PATIENCE, TcpStream::connect(address)).await??;
     stream.set_nodelay(true)?;
     let (source, mut sink) = tokio::io::split(shell.config.transport.connect(stream).await?);
     let mut writer = Writer::new(&mut sink);

@@ -3,10 +3,11 @@
 //! This has a connection of its own, so that a sample never waits behind leases,
 //! nor they behind it. The other side closes one that is no longer used.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leaseflow_net::wire::{Error, Writer};
+use leaseflow_net::wire::Writer;
 use tokio::time::timeout;
 
 use super::frames::Frame;
@@ -38,7 +39,7 @@ impl SampleClient {
     }
 }
 
-async fn exchange((mut reader, mut sink): Dialed) -> Result<(Dialed, Option<Arc<Sample>>), Error> {
+async fn exchange((mut reader, mut sink): Dialed) -> io::Result<(Dialed, Option<Arc<Sample>>)> {
     let mut writer = Writer::new(&mut sink);
     writer.push(&Frame::Survey);
     writer.flush().await?;

@@ -4,11 +4,12 @@
 //! So the marker is never ahead of the disk, and never behind a promise.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 
 use openraft::LogIdOptionExt;
 use openraft::storage::IOFlushed;
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::{mpsc, oneshot};
@@ -115,7 +116,7 @@ impl Committer {
             durable_end.store(write.header.last.next_index(), Ordering::Release);
         }
         let Some(marking) = &self.marking else { return Ok(()) };
-        let (marker, marks) = &mut *marking.lock().expect("nothing panics while it is held");
+        let (marker, marks) = &mut *marking.lock();
         for Change { write, trusted, .. } in &changes {
             if *trusted {
                 marks.insert(write.group, write.header.hard_state());

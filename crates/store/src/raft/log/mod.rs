@@ -11,13 +11,14 @@ use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds, RangeInclusive};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures::{Stream, TryStreamExt, stream};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -102,28 +103,31 @@ impl Log {
 
     /// The log as it is in memory. Some of it may not be durable yet.
     pub(crate) fn header(&self) -> Header {
-        self.lock().header
+        self.state.lock().header
     }
 
     pub(crate) fn end(&self) -> Option<Landmark> {
-        self.lock().end()
+        self.state.lock().end()
     }
 
     /// Makes the last entry a landmark. It is saved with the next write.
     pub(crate) fn index_end(&self) {
-        self.lock().index_end();
+        self.state.lock().index_end();
     }
 
     /// The last of the leading landmarks that are `is_old`.
     pub(crate) fn last_landmark(&self, is_old: impl Fn(&Landmark) -> bool) -> Option<Landmark> {
-        self.lock().index.landmarks().iter().copied().take_while(is_old).last()
+        self.state.lock().index.landmarks().iter().copied().take_while(is_old).last()
     }
 
     /// Whether the election behind the latest vote may still be waiting on disks, or on dials
     /// that take up to `slack`.
     /// Timeouts are fixed, so on slow disks each election would cut the last one short.
     pub(crate) fn is_vote_settling(&self, slack: Duration) -> bool {
-        self.lock().vote_settles_at.is_some_and(|settles_at| Instant::now() < settles_at + slack)
+        self.state
+            .lock()
+            .vote_settles_at
+            .is_some_and(|settles_at| Instant::now() < settles_at + slack)
     }
 
     /// How the log stands now, once all of that is durable and marked.
@@ -152,10 +156,6 @@ impl Log {
         self.change_durably(|state| state.trusted = true).await
     }
 
-    fn lock(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("nothing panics while it holds the log")
-    }
-
     async fn change(
         &self,
         entries: Vec<Entry>,
@@ -164,7 +164,7 @@ impl Log {
     ) -> io::Result<()> {
         let room = self.queue.reserve().await.map_err(stopped)?;
         // Queued under the lock, so that the disk sees headers in the order they were made.
-        let mut state = self.lock();
+        let mut state = self.state.lock();
         change(&mut state, &entries);
         let index = std::mem::take(&mut state.has_index_changed).then(|| state.index.clone());
         let write = LogWrite { group: self.group, entries, header: state.header, index };
@@ -183,7 +183,7 @@ impl Log {
     /// The first entries of `indexes`. Empty only if the log has none of them.
     async fn page(&self, indexes: Range<u64>) -> io::Result<Vec<Entry>> {
         let on_disk = {
-            let state = self.lock();
+            let state = self.state.lock();
             let start = indexes.start.max(state.header.purged.next_index());
             let end = indexes.end.min(state.header.last.next_index());
             if start >= end {
@@ -250,7 +250,7 @@ impl RaftLogReader<Types> for Log {
     }
 
     async fn get_key_log_ids(&mut self, log: RangeInclusive<LogId>) -> io::Result<Vec<LogId>> {
-        Ok(self.lock().index.leaders_ends(*log.end()))
+        Ok(self.state.lock().index.leaders_ends(*log.end()))
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
@@ -272,7 +272,7 @@ impl RaftLogStorage<Types> for Log {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let started = Instant::now();
-        self.lock().vote_settles_at = Some(started + SETTLING_MAX);
+        self.state.lock().vote_settles_at = Some(started + SETTLING_MAX);
         self.change_durably(|state| {
             assert!(
                 state.header.vote.is_none_or(|old| old.leader_id <= vote.leader_id),
@@ -282,7 +282,7 @@ impl RaftLogStorage<Types> for Log {
         })
         .await?;
         let settling = (started.elapsed() * SETTLING_SYNCS).min(SETTLING_MAX);
-        self.lock().vote_settles_at = Some(Instant::now() + settling);
+        self.state.lock().vote_settles_at = Some(Instant::now() + settling);
         Ok(())
     }
 

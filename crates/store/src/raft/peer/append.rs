@@ -174,7 +174,7 @@ pub(crate) async fn serve(
         for result in results {
             writer.push(&Response::from(result.map_err(io::Error::other)?));
         }
-        writer.flush().await.map_err(io::Error::other)?;
+        writer.flush().await?;
     }
     Ok(())
 }

@@ -4,11 +4,12 @@
 //! than a chunk in memory, and a transfer that breaks off changes nothing.
 
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use leaseflow_protocol::Value;
 use openraft::LogIdOptionExt;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::validator::Validator;
 use crate::consensus::Vote;
@@ -45,7 +46,7 @@ impl Transfers {
     }
 
     fn under_way(&self) -> MutexGuard<'_, Vec<Weak<u64>>> {
-        let mut transfers = self.0.lock().expect("nothing panics while it is held");
+        let mut transfers = self.0.lock();
         transfers.retain(|transfer| transfer.strong_count() > 0);
         transfers
     }

@@ -9,10 +9,11 @@
 use std::collections::BTreeMap;
 use std::f64::consts::GOLDEN_RATIO;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::raft::{VoteRequest, VoteResponse};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken as Latch;
 
@@ -58,17 +59,17 @@ impl Ballots {
         // Raft's random timeouts keep candidates apart only if dials are quicker than they are.
         let period =
             slack.mul_f64(1.0 + (f64::from(vote.leader_id.node_id) * GOLDEN_RATIO).fract());
-        if let Some(last) = lock(&self.canvasses).get(&voter)
+        if let Some(last) = self.canvasses.lock().get(&voter)
             && last.began.elapsed() < period
         {
             let granted = last.granted.clone().filter(|(granted, _)| *granted == vote);
             let (_, response) = granted.ok_or_else(|| io::Error::other("it was asked lately"))?;
             return Ok(response);
         }
-        lock(&self.canvasses).insert(voter, Canvass { began: Instant::now(), granted: None });
+        self.canvasses.lock().insert(voter, Canvass { began: Instant::now(), granted: None });
         let response = asking.await?;
         let granted = response.vote_granted.then(|| (vote, response.clone()));
-        lock(&self.canvasses).entry(voter).and_modify(|last| last.granted = granted);
+        self.canvasses.lock().entry(voter).and_modify(|last| last.granted = granted);
         Ok(response)
     }
 
@@ -86,7 +87,7 @@ impl Ballots {
         ballot.grant(node)?;
         ballot.all_granted.cancelled().await;
         // A single vote and the candidate's own are held together as soon as it is granted.
-        if lock(&ballot.granted).len() == 2 {
+        if ballot.granted.lock().len() == 2 {
             return Ok(response);
         }
         let response = ask(&mut voter, request).await?;
@@ -98,7 +99,7 @@ impl Ballots {
     }
 
     fn ballot_for(&self, vote: Vote, membership: Membership) -> Arc<Ballot> {
-        let mut latest = lock(&self.latest);
+        let mut latest = self.latest.lock();
         let ballot = latest.take().filter(|ballot| ballot.vote == vote).unwrap_or_else(|| {
             let candidate = || Mutex::new([vote.leader_id.node_id].into());
             let (granted, confirmed) = (candidate(), candidate());
@@ -111,7 +112,7 @@ impl Ballots {
 
 impl Ballot {
     fn grant(&self, node: NodeIndex) -> io::Result<()> {
-        let mut granted = lock(&self.granted);
+        let mut granted = self.granted.lock();
         if self.membership.is_quorum(&granted) {
             return Err(io::Error::other("the election has votes enough"));
         }
@@ -123,16 +124,12 @@ impl Ballot {
     }
 
     fn confirm(&self, node: NodeIndex) {
-        let mut confirmed = lock(&self.confirmed);
+        let mut confirmed = self.confirmed.lock();
         confirmed.insert(node);
-        if *confirmed == *lock(&self.granted) {
+        if *confirmed == *self.granted.lock() {
             self.all_confirmed.cancel();
         }
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("nothing panics while it holds a ballot")
 }
 
 pub(super) async fn ask(

@@ -16,12 +16,13 @@ mod upkeep;
 use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use leaseflow_machines::{Claim, SoftAnswer};
 use openraft::StorageHelper;
 use openraft::raft::VoteRequest;
+use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, watch};
 
 use self::proposer::{Queue, Submitted};
@@ -192,7 +193,7 @@ impl Replica {
     pub(crate) fn go_on_without(&self, node: NodeIndex) {
         if self.startup() != Startup::Voting && (self.is_awaiting(node) || self.is_member(node)) {
             tracing::warn!(group = %self.group, node, "an operator gave up on a node's data");
-            self.excused.lock().expect("nothing panics while it is held").insert(node);
+            self.excused.lock().insert(node);
         }
     }
 
@@ -212,7 +213,7 @@ impl Replica {
     }
 
     fn startup(&self) -> Startup {
-        self.startup.lock().expect("nothing panics while it holds the startup check").clone()
+        self.startup.lock().clone()
     }
 
     fn is_awaiting(&self, node: NodeIndex) -> bool {

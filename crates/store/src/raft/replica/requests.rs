@@ -53,7 +53,7 @@ impl Replica {
     async fn submit(&self, mut reader: Reader, pending: mpsc::Sender<Pending>) -> io::Result<()> {
         let counter = self.context.metrics.requests_of(self.group);
         loop {
-            let (calls, bytes) = gather(&mut reader).await.map_err(io::Error::other)?;
+            let (calls, bytes) = gather(&mut reader).await?;
             if calls.iter().any(|call| call.command.len() > MESSAGE_BYTES_MAX) {
                 return Err(io::Error::other("a request is too large to replicate"));
             }
@@ -70,7 +70,7 @@ impl Replica {
     }
 }
 
-async fn gather(reader: &mut Reader) -> Result<(Vec<Call>, usize), leaseflow_net::wire::Error> {
+async fn gather(reader: &mut Reader) -> io::Result<(Vec<Call>, usize)> {
     let first: Call = reader.next().await?;
     let mut bytes = request_bytes(&first.command);
     let mut calls = vec![first];
@@ -105,7 +105,7 @@ async fn answer(
         };
         // Those that shared an entry share a write too.
         if next.as_ref().is_none_or(Pending::is_empty) {
-            within(WRITE_TIMEOUT, async { writer.flush().await.map_err(io::Error::other) }).await?;
+            within(WRITE_TIMEOUT, writer.flush()).await?;
         }
         if next.is_none() {
             next = answerable.recv().await;

@@ -108,7 +108,7 @@ impl Replica {
             reports.extend(self.ask_for_reports(&unasked).await);
             asked.extend(unasked);
         }
-        let excused = self.excused.lock().expect("nothing panics while it is held").clone();
+        let excused = self.excused.lock().clone();
         if startup::floor(&reports, &excused).is_ok_and(|floor| floor.unanimous) {
             // With no leader to vouch for them, these may all be nodes that the group has left.
             let silent = &self.context.consult_everyone().await? - &excused;
@@ -122,8 +122,7 @@ impl Replica {
     }
 
     fn set_startup(&self, startup: Startup) {
-        let mut current =
-            self.startup.lock().expect("nothing panics while it holds the startup check");
+        let mut current = self.startup.lock();
         if *current != startup {
             tracing::debug!(group = %self.group, ?startup, "startup moved on");
             *current = startup;

@@ -7,7 +7,6 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use super::sync_directory;
 
@@ -21,8 +20,7 @@ pub(super) fn add(directory: &Path, data: &Path) -> io::Result<PathBuf> {
             fs::remove_dir_all(copy)?;
         }
     }
-    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-    let copy = directory.join(format!("{PREFIX}{now_ms}"));
+    let copy = directory.join(format!("{PREFIX}{}", leaseflow_net::unix_ms()));
     fs::rename(data, &copy)?;
     sync_directory(directory).map(|()| copy)
 }

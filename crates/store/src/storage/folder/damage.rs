@@ -10,9 +10,10 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use crate::shape::{Group, Tier};
@@ -88,24 +89,20 @@ impl Suspects {
     /// Returns the error to stop with.
     pub(super) fn report(&self, place: Place, fault: Fault) -> io::Error {
         if !matches!(fault, Fault::Passing(_)) {
-            self.lock().entry(place).or_insert_with(|| fault.clone());
+            self.0.lock().entry(place).or_insert_with(|| fault.clone());
         }
         fault.into()
     }
 
     pub(super) fn first(&self) -> Option<(Place, Fault)> {
-        self.lock().first_key_value().map(|(place, fault)| (*place, fault.clone()))
+        self.0.lock().first_key_value().map(|(place, fault)| (*place, fault.clone()))
     }
 
     pub(super) fn clear(&self, place: Place) {
-        self.lock().remove(&place);
+        self.0.lock().remove(&place);
     }
 
     pub(super) fn clear_all(&self) {
-        self.lock().clear();
-    }
-
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<Place, Fault>> {
-        self.0.lock().expect("nothing panics while it holds the suspects")
+        self.0.lock().clear();
     }
 }

@@ -10,8 +10,9 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use raft_engine::env::{self, FileSystem, Permission, WriteExt};
 use rustix::fs::{Advice, fadvise};
 
@@ -57,7 +58,7 @@ impl FailStop {
                 && number.len() == 16
                 && number.parse::<u64>().is_ok()
             {
-                system.unopened().insert(path);
+                system.unopened.lock().insert(path);
             }
         }
         Ok(system)
@@ -72,10 +73,6 @@ impl FailStop {
         self.fault.get_or_init(|| fault).clone()
     }
 
-    fn unopened(&self) -> MutexGuard<'_, BTreeSet<PathBuf>> {
-        self.unopened.lock().expect("nothing panics while it is held")
-    }
-
     /// Does `work` on `path`, unless something has failed.
     fn attempt<T>(&self, path: &Path, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         if let Some(fault) = self.fault() {
@@ -88,7 +85,7 @@ impl FailStop {
 
     /// raft-engine opens every file that it has seen before it reads or makes any.
     fn check_none_was_missed(&self) -> io::Result<()> {
-        let missed = self.unopened().first().cloned();
+        let missed = self.unopened.lock().first().cloned();
         missed.map_or(Ok(()), |path| self.attempt(&path, || Err(io::Error::other("stat failed"))))
     }
 
@@ -112,7 +109,7 @@ impl FileSystem for FailStop {
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<Handle> {
         let handle = self.handle(path.as_ref(), permission, false)?;
-        if self.unopened().remove(path.as_ref()) && permission == Permission::ReadWrite {
+        if self.unopened.lock().remove(path.as_ref()) && permission == Permission::ReadWrite {
             // After a sync has failed, the cache may show what the disk never took.
             handle.attempt(|file| Ok(fadvise(file, 0, None, Advice::DontNeed)?))?;
         }

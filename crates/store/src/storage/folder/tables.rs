@@ -3,7 +3,9 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 
 use super::damage::Suspects;
 use super::generation::{Generation, generations, latest_adopted};
@@ -65,7 +67,7 @@ impl Tables {
     }
 
     pub(super) fn reclaim(&self) {
-        self.paced_deletion.lock().expect("no holder panics").work();
+        self.paced_deletion.lock().work();
     }
 
     fn open_generation(&self, group: Group, number: u64, new: bool) -> io::Result<Arc<RocksTable>> {
