@@ -92,10 +92,12 @@ impl Codel {
 
         let (elapsed_ms, finished) =
             ((now_ms - interval.began_ms).max(1) as f32, interval.finished as f32);
-        let sustainable = (interval.service_ms + finished * target_ms) / elapsed_ms;
+        let queue = finished * target_ms / elapsed_ms;
+        let sustainable = interval.service_ms / elapsed_ms + queue;
         self.limit = match self.limit {
             _ if is_cut => Some(limit_min.max(sustainable.ceil() as usize)),
-            Some(limit) if is_reached => Some(limit + limit.div_ceil(4)),
+            // Delay shows only when jobs end, so larger steps would overshoot.
+            Some(limit) if is_reached => Some(limit + 1 + (limit / 4).min(queue as usize / 2)),
             Some(limit) => Some(limit_min.max(2 * limit)),
             None => None,
         };

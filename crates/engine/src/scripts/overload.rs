@@ -249,7 +249,8 @@ fn offer_through_a_bottleneck(world: &mut World, ticks: usize, count: usize) -> 
 #[test]
 fn a_congested_network_is_kept_busy_and_is_given_no_backlog() {
     // As if it were one of hundreds.
-    let mut world = World::with(|config| config.cluster_jobs_min = 0);
+    let mut world =
+        World::with(|config| (config.cluster_jobs_min, config.latency_target_ms) = (0, 125));
     offer_through_a_bottleneck(&mut world, 500, 20);
     let waits_ms = offer_through_a_bottleneck(&mut world, 200, 20);
     let (served, longest_ms) = (waits_ms.len(), waits_ms.into_iter().max().unwrap_or(u64::MAX));
