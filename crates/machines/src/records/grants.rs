@@ -16,6 +16,7 @@
 //! the grant, or the taker has heard of the later epoch, and ignores it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hint::black_box;
 
 use hashbrown::HashTable;
 use leaseflow_protocol::store::{Claimed, RecordRequest};
@@ -252,6 +253,13 @@ impl Grants {
     /// Every entry of this epoch must be applied through this, so that grants can leave.
     pub fn watch<'a>(grants: Option<&'a mut Self>, sink: &'a mut impl Sink) -> impl Sink + 'a {
         Watched { grants, sink }
+    }
+
+    /// Reads the grants of all `keys` at once, so that the waits for memory overlap.
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        let numbers = keys.filter_map(|key| self.by_key.iter_hash(key.stable_hash()).next());
+        let images = numbers.map(|number| numbered(&self.queue, self.oldest, *number));
+        black_box(images.fold(0, |all, image| all ^ image.key.stable_hash() ^ image.record.token.0));
     }
 
     /// Drops the grants that an applied after-image covers. [`Self::watch`] calls it.

@@ -2,12 +2,9 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use leaseflow_machines::{Directive, Epoch, Grants, Records};
-use parking_lot::Mutex;
 
-use super::buffer::Buffer;
 use super::cache::{Cache, CacheBudget};
 use super::records::Rows;
 use super::saved::{self, Applied, Saved};
@@ -25,18 +22,17 @@ const PAGE_BYTES_MAX: usize = 512 << 10;
 const ROWS_PER_TOMBSTONE_MIN: u64 = 16;
 
 pub(super) struct Applier {
-    /// And the table behind it.
-    pub cache: Arc<Cache>,
-    pub buffer: Buffer,
+    /// And the buffer and the table behind it.
+    pub cache: Cache,
     pub applied: Applied,
     pub state: State,
     /// Set while this replica leads a record group in the epoch of `state`. Never saved.
-    pub leader: Mutex<Option<Leader>>,
+    pub leader: Option<Leader>,
     pub group: Group,
     pub shape: Shape,
     page_bytes: usize,
     /// About how many the table had at the last checkpoint.
-    pub table_rows: AtomicU64,
+    pub table_rows: u64,
     /// What it last had the table give back the room of.
     reclaimed: Obsolete,
 }
@@ -59,7 +55,7 @@ pub(super) struct Obsolete {
 
 /// All that a table lacks of one entry's state.
 pub(super) struct Frozen {
-    cache: Arc<Cache>,
+    table: Arc<dyn Table>,
     applied: Applied,
     state: State,
     changes: Arc<Changes>,
@@ -78,12 +74,11 @@ impl Applier {
         let root = shape.root_of(group);
         let slots = shape.slots_of(group).filter(|slot| shape.group_of_slot(*slot) == root);
         Ok(Self {
-            table_rows: table.row_count_estimate().into(),
-            cache: Arc::new(Cache::new(table, slots.collect(), budget)),
-            buffer: Buffer::new(buffer_bytes_max),
+            table_rows: table.row_count_estimate(),
+            cache: Cache::new(table, slots.collect(), budget),
             applied,
             state,
-            leader: Mutex::default(),
+            leader: None,
             group,
             shape,
             page_bytes: PAGE_BYTES_MAX.min(buffer_bytes_max / 2),
@@ -100,7 +95,7 @@ impl Applier {
         let Some(records) = self.records() else { return Obsolete::default() };
         let slots_before = self.state.key_range.first_slot_kept(self.shape);
         let (ids_before_ms, tombstones) = (records.ids_forgotten_before_ms(), records.tombstones());
-        let rows = self.table_rows.load(Ordering::Relaxed) + self.buffer.fresh_rows() as u64;
+        let rows = self.table_rows + self.cache.buffer.fresh_rows() as u64;
         let Obsolete { merges, .. } = self.reclaimed;
         if ids_before_ms > self.reclaimed.ids_before_ms
             || tombstones.saturating_sub(self.reclaimed.tombstones) > rows / ROWS_PER_TOMBSTONE_MIN
@@ -126,7 +121,7 @@ impl Applier {
     pub(super) fn enter(&mut self, epoch: Epoch) {
         if let Shard::Records(records) = &mut self.state.shard {
             records.enter(epoch);
-            self.leader.get_mut().take_if(|leader| leader.grants.epoch() != epoch);
+            self.leader.take_if(|leader| leader.grants.epoch() != epoch);
         }
     }
 
@@ -138,43 +133,43 @@ impl Applier {
         if key_range.unsettled_child().is_some() {
             directive.floor = records.floor();
         }
-        let grants = self.leader.get_mut().as_mut().map(|leader| &mut leader.grants);
-        records.apply_directive(&mut Grants::watch(grants, &mut self.buffer), &directive)
+        let grants = self.leader.as_mut().map(|leader| &mut leader.grants);
+        records.apply_directive(&mut Grants::watch(grants, &mut self.cache), &directive)
     }
 
     pub(super) fn apply(&mut self, command: &Command, wall_ms: u64, is_prepared: bool) -> Effect {
         let setting = Setting { shape: self.shape, group: self.group, wall_ms, is_prepared };
-        let grants = self.leader.get_mut().as_mut().map(|leader| &mut leader.grants);
-        self.state.apply(&mut Grants::watch(grants, &mut self.buffer), command, setting)
+        let grants = self.leader.as_mut().map(|leader| &mut leader.grants);
+        self.state.apply(&mut Grants::watch(grants, &mut self.cache), command, setting)
     }
 
-    /// May wait for the disk.
-    pub(super) fn read(&self, query: Query) -> io::Result<Outcome> {
-        let places = self.state.key_range.places.clone();
-        let rows = Rows { table: &self.cache.table, buffer: &self.buffer, places };
-        self.state.read(rows, query, self.page_bytes)
+    /// What it returns may wait for the disk, and needs no lock. No entry may be applied meanwhile.
+    pub(super) fn reader(&self, query: Query) -> impl FnOnce() -> io::Result<Outcome> + use<> {
+        let (table, buffer) = (self.cache.table.clone(), self.cache.buffer.clone());
+        let (state, page_bytes) = (self.state.clone(), self.page_bytes);
+        move || {
+            let places = state.key_range.places.clone();
+            state.read(Rows { table: &table, buffer: &buffer, places }, query, page_bytes)
+        }
     }
 
     /// What it returns must be written before this is called again.
-    pub(super) fn freeze(&mut self, spare: Changes) -> Frozen {
-        Frozen {
-            cache: self.cache.clone(),
+    pub(super) fn freeze(&mut self) -> io::Result<Frozen> {
+        Ok(Frozen {
+            table: self.cache.table.clone(),
             applied: self.applied.clone(),
             state: self.state.clone(),
-            changes: self.buffer.freeze(spare),
-        }
+            changes: self.cache.buffer.freeze()?,
+        })
     }
 }
 
 impl Frozen {
     /// Returns the table.
     pub(super) fn write(self) -> io::Result<Arc<dyn Table>> {
-        let table = self.cache.table.clone();
-        let saved = saved::rows(table.as_ref(), &self.applied, &encode(&self.state))?;
+        let saved = saved::rows(self.table.as_ref(), &self.applied, &encode(&self.state))?;
         let saved = saved.iter().map(|(key, row)| (&**key, Change::Put(row)));
-        let records = self.changes.sorted_from(Vec::new());
-        table.write(&mut saved.chain(records.map(|(key, row)| (key, Change::Merge(row)))))?;
-        self.cache.absorb(&self.changes);
-        Ok(table)
+        self.table.write(&mut saved.chain(self.changes.sorted_from(Vec::new())))?;
+        Ok(self.table)
     }
 }

@@ -4,65 +4,48 @@
 //! The rules are those of [`Grants`]. This finds it the rows, with no lock held while the table
 //! is read, and keeps it to the group's key range.
 
-use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
 
-use itertools::Itertools;
+use futures::future::try_join_all;
 use leaseflow_machines::{Claim, Directive, Epoch, GrantLimits, Grants, Records};
-use leaseflow_protocol::Value;
+use leaseflow_protocol::{Record, Value};
 
 use super::Machine;
 use super::applier::{Applier, Leader};
-use super::cache::Row;
+use super::state::Shard;
 use crate::codec::decode;
 use crate::command::{ClaimOutcome, Command, Step};
 use crate::rebalance::key_range::spot_of;
+use crate::storage::Table;
 use crate::storage::rows::{RowKey, record_of, row_key};
-use crate::threads::background;
+use crate::threads::blocking;
 
-const CACHE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A thread takes at least this many rows, which may be a wait for the disk each.
+const READER_KEYS_MIN: usize = 8;
+const READERS_MAX: usize = 8;
+/// Waking a reader costs more than reading so few rows, if they are in the page cache.
+const IN_PLACE_KEYS_MAX: usize = 3;
+/// Slower reads than this are waiting for the disk.
+const IN_PLACE_READ_NS_MAX: u64 = 75_000;
 
 impl Machine {
     /// Starts a table of soft grants, if the last entry applied is of `epoch`. Says whether it is.
     /// Call it only as that epoch's leader, and never again once it has succeeded (S1).
     pub(crate) fn begin_leading(&self, epoch: Epoch, limits: GrantLimits) -> bool {
-        let applier = self.applier.read();
+        let mut applier = self.applier.lock();
         let Some(records) = applier.records().filter(|records| records.epoch() == epoch) else {
             return false;
         };
         let leader = Leader { grants: Grants::new(records, limits), granting: None };
-        assert!(applier.leader.lock().replace(leader).is_none(), "an epoch has one table");
+        assert!(applier.leader.replace(leader).is_none(), "an epoch has one table");
         true
     }
 
     pub(crate) fn end_leading(&self) {
-        self.applier.read().leader.lock().take();
-    }
-
-    /// Keeps the cache ready for claims, for as long as it is polled.
-    pub(crate) async fn keep_cache_warm(
-        &self,
-        keeps_rows: impl Fn() -> bool,
-    ) -> io::Result<Infallible> {
-        loop {
-            let cache = self.applier.read().cache.clone();
-            cache.set_keeps_rows(keeps_rows());
-            if !cache.needs_warming() {
-                drop(cache);
-                tokio::time::sleep(CACHE_CHECK_INTERVAL).await;
-                continue;
-            }
-            let is_urgent = cache.keeps_rows() && !cache.is_warm();
-            let _turn = if is_urgent { None } else { Some(self.budget.scan_turn.lock().await) };
-            background(move || cache.warm()).await?;
-        }
-    }
-
-    pub(crate) fn is_cache_warm(&self) -> bool {
-        let applier = self.applier.read();
-        applier.records().is_none() || applier.cache.is_warm()
+        let _grants = self.applier.lock().leader.take();
     }
 
     /// `None` unless this replica leads a record group.
@@ -70,8 +53,9 @@ impl Machine {
         &self,
         work: impl FnOnce(&mut Grants, &Records) -> T,
     ) -> Option<T> {
-        let applier = self.applier.read();
-        Some(work(&mut applier.leader.lock().as_mut()?.grants, applier.records()?))
+        let Applier { leader, state, .. } = &mut *self.applier.lock();
+        let Shard::Records(records) = &state.shard else { return None };
+        Some(work(&mut leader.as_mut()?.grants, records))
     }
 
     /// What must be applied just before `commands`, which the leader is about to propose.
@@ -79,8 +63,7 @@ impl Machine {
         &self,
         commands: impl Iterator<Item = &'a Value>,
     ) -> Option<Directive> {
-        let applier = self.applier.read();
-        let mut leader = applier.leader.lock();
+        let Applier { leader, state, .. } = &mut *self.applier.lock();
         let Leader { grants, granting } = leader.as_mut()?;
         let mut directive = Directive { epoch: grants.epoch(), ..Directive::default() };
         for command in commands.filter_map(|bytes| decode::<Command>(bytes).ok()) {
@@ -88,7 +71,7 @@ impl Machine {
                 grants.prepare(request, &mut directive);
             } else if let Command::Step(Step::Release(places)) = &command {
                 // A page leaves with all its grants in its rows, and gets no more (S10).
-                let mut key_range = applier.state.key_range.clone();
+                let mut key_range = state.key_range.clone();
                 key_range.release(self.shape, places);
                 let leaving =
                     grants.iter().filter(|image| !key_range.contains(spot_of(&image.key)));
@@ -102,53 +85,98 @@ impl Machine {
     }
 
     pub(crate) async fn claim(&self, claim: &Claim, now_ms: u64) -> io::Result<ClaimOutcome> {
-        let keys: Vec<_> = claim.keys.iter().map(row_key).collect();
+        // What the table had for the keys that were missed, and which table that was, and when.
+        let (mut stored, mut source) = (Vec::new(), None::<(Arc<dyn Table>, u64)>);
         loop {
-            let (cache, generation) = {
-                let applier = self.applier.read();
-                applier.buffer.warm(&keys);
-                (applier.cache.clone(), applier.buffer.generation())
+            let (table, missed) = {
+                let applier = &mut *self.applier.lock();
+                let (table, generation) = (&applier.cache.table, applier.cache.buffer.generation());
+                if !source.take().is_some_and(|it| Arc::ptr_eq(&it.0, table) && it.1 == generation) {
+                    stored.clear();
+                }
+                match applier.claim(claim, &stored, now_ms)? {
+                    Ok(outcome) => return Ok(outcome),
+                    Err(missed) => (source.insert((applier.cache.table.clone(), generation)), missed),
+                }
             };
-            let stored = cache.read(&keys).await?;
-            let applier = self.applier.read();
-            if Arc::ptr_eq(&cache, &applier.cache) && generation == applier.buffer.generation() {
-                return applier.claim(claim, &keys, &stored, now_ms);
+            let keys = missed.iter().map(|place| row_key(&claim.keys[*place])).collect();
+            stored.resize(claim.keys.len(), None);
+            for (place, row) in missed.into_iter().zip(self.read(&table.0, keys).await?) {
+                stored[place] = Some(row.unwrap_or_default());
             }
         }
+    }
+
+    /// Reads that may be slow are on other threads.
+    async fn read(
+        &self,
+        table: &Arc<dyn Table>,
+        keys: Vec<RowKey>,
+    ) -> io::Result<Vec<Option<Vec<u8>>>> {
+        let is_quick = keys.len() <= IN_PLACE_KEYS_MAX
+            && self.read_ns.load(Ordering::Relaxed) <= IN_PLACE_READ_NS_MAX;
+        let readers = keys.chunks(keys.len().div_ceil(READERS_MAX).max(READER_KEYS_MIN)).map(|keys| {
+            let (table, keys, average_ns) = (table.clone(), keys.to_vec(), self.read_ns.clone());
+            let read = move || {
+                let began = Instant::now();
+                let rows = table.get_many(&Vec::from_iter(keys.iter().map(|key| &**key)));
+                let read_ns = began.elapsed().as_nanos() as u64 / keys.len() as u64;
+                let before_ns = average_ns.load(Ordering::Relaxed);
+                average_ns.store((before_ns * 31 + read_ns) / 32, Ordering::Relaxed);
+                rows
+            };
+            async move { if is_quick { read() } else { blocking(read).await } }
+        });
+        Ok(try_join_all(readers).await?.concat())
     }
 }
 
 impl Applier {
+    /// Answers `claim`, or says which of its keys must first be read from the table.
+    /// `stored` has those that have been.
     fn claim(
-        &self,
+        &mut self,
         claim: &Claim,
-        keys: &[RowKey],
-        stored: &[Row],
+        stored: &[Option<Vec<u8>>],
         now_ms: u64,
-    ) -> io::Result<ClaimOutcome> {
+    ) -> io::Result<Result<ClaimOutcome, Vec<usize>>> {
         let (key_range, root) = (&self.state.key_range, self.shape.root_of(self.group));
         if !claim.keys.iter().all(|key| self.shape.group_of_key(key) == root) {
-            return Ok(ClaimOutcome::Misrouted);
+            return Ok(Ok(ClaimOutcome::Misrouted));
         }
-        let rows = keys.iter().zip(stored).map(|(key, stored)| self.buffer.row_over(key, stored));
-        let rows = rows.map(|row| (!row.is_empty()).then(|| record_of(row)).transpose());
-        let rows = rows.try_collect()?;
-
-        let mut leader = self.leader.lock();
-        let (Some(Leader { grants, granting }), Some(records)) = (&mut *leader, self.records())
+        let (Some(Leader { grants, granting }), Shard::Records(records)) =
+            (&mut self.leader, &self.state.shard)
         else {
-            return Ok(ClaimOutcome::NotNow);
+            return Ok(Ok(ClaimOutcome::NotNow));
         };
         let spots = || claim.keys.iter().map(spot_of);
-        Ok(if !spots().all(|spot| key_range.contains(spot)) {
-            ClaimOutcome::KeyRange(Box::new(key_range.clone()))
-        } else if granting
-            .as_ref()
-            .is_some_and(|t| spots().any(|spot| spot < t.places.start.spot()))
-        {
-            ClaimOutcome::NotNow
+        if !spots().all(|spot| key_range.contains(spot)) {
+            return Ok(Ok(ClaimOutcome::KeyRange(Box::new(key_range.clone()))));
+        }
+        if granting.as_ref().is_some_and(|it| spots().any(|spot| spot < it.places.start.spot())) {
+            return Ok(Ok(ClaimOutcome::NotNow));
+        }
+        self.cache.prefetch(claim.keys.iter());
+        let (mut rows, mut missed) = (Vec::with_capacity(claim.keys.len()), Vec::new());
+        for (place, key) in claim.keys.iter().enumerate() {
+            if let Some(row) = self.cache.peek(key) {
+                rows.push(record_in(row)?);
+            } else if let Some(Some(stored)) = stored.get(place) {
+                let row = self.cache.buffer.row_over(key, stored).to_vec();
+                self.cache.keep(key, &row);
+                rows.push(record_in(&row)?);
+            } else {
+                missed.push(place);
+            }
+        }
+        Ok(if missed.is_empty() {
+            Ok(ClaimOutcome::Answered(grants.claim(records, claim, rows, now_ms)))
         } else {
-            ClaimOutcome::Answered(grants.claim(records, claim, rows, now_ms))
+            Err(missed)
         })
     }
+}
+
+fn record_in(row: &[u8]) -> io::Result<Option<Record>> {
+    (!row.is_empty()).then(|| record_of(row)).transpose()
 }

@@ -1,49 +1,24 @@
-//! A readers-writer lock for a writer that comes back many times in a row, briefly each time.
+//! A mutex that is held for microseconds, and so is worth spinning for.
 //!
-//! Applying an entry takes milliseconds, in slices of about 20 µs. With an ordinary lock a claim
-//! that met one slice would sleep, and by the time that it woke the writer would be in the next.
-//! So here both sides spin for about a slice before they sleep, and the writer lets waiting
-//! readers go first.
+//! A thread that slept for it would take longer to wake than the holder takes to finish.
 
 use std::hint::spin_loop;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::{Mutex, MutexGuard};
 
 /// Some 50 to 100 µs. After that, whoever has the lock has probably lost its core.
 const SPINS_MAX: usize = 3000;
 
-pub(super) struct ReadersFirst<T> {
-    lock: RwLock<T>,
-    waiting_readers: AtomicUsize,
-}
+pub(super) struct Spinning<T>(pub Mutex<T>);
 
-impl<T> ReadersFirst<T> {
-    pub(super) fn new(value: T) -> Self {
-        Self { lock: RwLock::new(value), waiting_readers: AtomicUsize::new(0) }
+impl<T> Spinning<T> {
+    pub(super) fn lock(&self) -> MutexGuard<'_, T> {
+        for _ in 0..SPINS_MAX {
+            match self.0.try_lock() {
+                Some(guard) => return guard,
+                None => spin_loop(),
+            }
+        }
+        self.0.lock()
     }
-
-    pub(super) fn read(&self) -> RwLockReadGuard<'_, T> {
-        self.lock.try_read().unwrap_or_else(|| {
-            self.waiting_readers.fetch_add(1, Relaxed);
-            let guard = spin(|| self.lock.try_read()).unwrap_or_else(|| self.lock.read());
-            self.waiting_readers.fetch_sub(1, Relaxed);
-            guard
-        })
-    }
-
-    pub(super) fn write(&self) -> RwLockWriteGuard<'_, T> {
-        let is_free = || self.waiting_readers.load(Relaxed) == 0 && !self.lock.is_locked();
-        spin(|| is_free().then(|| self.lock.try_write())?).unwrap_or_else(|| self.lock.write())
-    }
-}
-
-fn spin<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
-    (0..SPINS_MAX).find_map(|_| {
-        attempt().or_else(|| {
-            spin_loop();
-            None
-        })
-    })
 }

@@ -19,7 +19,7 @@ mod write_back;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::AtomicU64;
 
 use futures::{Stream, TryStreamExt};
 use leaseflow_protocol::Value;
@@ -30,7 +30,7 @@ use tokio::sync::Mutex;
 
 use self::applier::Applier;
 pub(crate) use self::cache::CacheBudget;
-use self::lock::ReadersFirst;
+use self::lock::Spinning;
 pub(crate) use self::saved::{Applied, Saved};
 use self::state::Effect;
 use crate::codec::MESSAGE_BYTES_MAX;
@@ -39,7 +39,6 @@ use crate::command::{Answer, Command};
 use crate::consensus::{Entry, LogId, Proposal, Types, epoch_of};
 use crate::rebalance::key_range::KeyRange;
 use crate::shape::{Group, Shape};
-use crate::storage::changes::Changes;
 use crate::storage::{Cursor, Table};
 use crate::threads::{background, blocking};
 
@@ -64,12 +63,14 @@ pub(crate) struct Machine {
     write_back_prefix: Option<Vec<u8>>,
     buffer_bytes_max: usize,
     budget: Arc<CacheBudget>,
-    /// Claims read it from other threads. So it is written to only briefly, and in memory.
-    applier: Arc<ReadersFirst<Applier>>,
+    /// Claims take it on other threads. So it is held only briefly, and never for the disk.
+    applier: Arc<Spinning<Applier>>,
+    /// A moving average of how long a row takes to read from the table.
+    read_ns: Arc<AtomicU64>,
     /// Held while an entry is applied, so that no checkpoint has part of one.
     entry_turn: Arc<Mutex<()>>,
-    /// The buffer's idle half. Held from a freeze until the table has that, and lost if it fails to.
-    spare_half: Arc<Mutex<Option<Changes>>>,
+    /// Held from a freeze until the table has that, and by a scan that needs it to stand still.
+    table_turn: Arc<Mutex<()>>,
 }
 
 impl Machine {
@@ -83,16 +84,16 @@ impl Machine {
     ) -> io::Result<(Self, Option<LogId>)> {
         let applier = Applier::load(group, shape, table, buffer_bytes_max, budget.clone())?;
         let applied = applier.applied.last_log_id;
-        let spare_half = Changes::with_capacity(buffer_bytes_max);
         let machine = Self {
             group,
             shape,
             write_back_prefix: write_back::prefix(shape, group),
             buffer_bytes_max,
             budget,
-            applier: Arc::new(ReadersFirst::new(applier)),
+            applier: Arc::new(Spinning(applier.into())),
+read_ns: Arc::default(),
             entry_turn: Arc::default(),
-            spare_half: Arc::new(Mutex::new(Some(spare_half))),
+            table_turn: Arc::default(),
         };
         Ok((machine, applied))
     }
@@ -100,19 +101,19 @@ impl Machine {
     /// How full the buffer is, where at 1 a checkpoint should begin so that entries need not
     /// wait for one. And whether a checkpoint would let obsolete rows be dropped.
     pub(crate) async fn reasons_to_checkpoint(&self) -> (f64, bool) {
-        let applier = self.applier.read();
-        let fill = applier.buffer.fresh_bytes() as f64 / self.buffer_bytes_max as f64;
+        let applier = self.applier.lock();
+        let fill = applier.cache.buffer.fresh_bytes() as f64 / self.buffer_bytes_max as f64;
         (fill / CHECKPOINT_FILL, applier.has_room_to_give_back())
     }
 
     pub(crate) async fn key_range(&self) -> KeyRange {
-        self.applier.read().state.key_range.clone()
+        self.applier.lock().state.key_range.clone()
     }
 
     /// Gives an answer for each command, if anyone waits for them.
     async fn apply_entry(&self, entry: Entry, is_awaited: bool) -> io::Result<Vec<Answer>> {
         let turn = self.entry_turn.lock().await;
-        self.applier.write().enter(epoch_of(entry.log_id.leader_id));
+        self.applier.lock().enter(epoch_of(entry.log_id.leader_id));
         let mut answers = Vec::new();
         match entry.payload {
             EntryPayload::Normal(packed) => {
@@ -120,7 +121,7 @@ impl Machine {
                 let Proposal { wall_ms, ref directive, ref commands } = *proposal;
                 let is_prepared = directive
                     .clone()
-                    .is_some_and(|directive| self.applier.write().apply_directive(directive));
+                    .is_some_and(|directive| self.applier.lock().apply_directive(directive));
                 for command in commands {
                     let effect = self.apply_command(command, wall_ms, is_prepared);
                     if is_awaited {
@@ -130,15 +131,15 @@ impl Machine {
             }
             EntryPayload::Blank => {}
             EntryPayload::Membership(membership) => {
-                self.applier.write().applied.last_membership =
+                self.applier.lock().applied.last_membership =
                     alias::StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
             }
         }
         let is_full = {
-            let mut applier = self.applier.write();
+            let mut applier = self.applier.lock();
             let before = applier.applied.last_log_id.replace(entry.log_id);
             assert!(before < Some(entry.log_id), "entries are applied once, and in order");
-            applier.buffer.fresh_bytes() >= self.buffer_bytes_max
+            applier.cache.buffer.fresh_bytes() >= self.buffer_bytes_max
         };
         drop(turn);
         if is_full {
@@ -153,7 +154,7 @@ impl Machine {
             Some(images) => self.apply_write_back(images).map(Effect::Answer),
             None => decode::<Command>(command)
                 .ok()
-                .map(|command| self.applier.write().apply(&command, wall_ms, is_prepared)),
+                .map(|command| self.applier.lock().apply(&command, wall_ms, is_prepared)),
         };
         effect.unwrap_or_else(|| Effect::Answer(Err("this is not a request".into())))
     }
@@ -162,32 +163,24 @@ impl Machine {
         match effect {
             Effect::Answer(answer) => Ok(answer),
             Effect::Unread(query) => {
-                let applier = self.applier.clone();
-                blocking(move || applier.read().read(query).map(Ok)).await
+                let reader = self.applier.lock().reader(query);
+                blocking(reader).await.map(Ok)
             }
         }
     }
 
     /// Brings the table up to date, and returns it. Entries can be applied meanwhile.
     async fn write_buffer(&self) -> io::Result<Arc<dyn Table>> {
-        let mut spare_half = self.spare_half.lock().await;
-        let failed = || io::Error::other("an earlier write to the table has failed");
-        let spare = spare_half.take().ok_or_else(failed)?;
-        let frozen = self.between_entries(|applier| applier.freeze(spare)).await;
+        let _turn = self.table_turn.lock().await;
+        let frozen = self.between_entries(Applier::freeze).await?;
         let table = background(move || frozen.write()).await?;
-        let mut written = self.between_entries(|applier| applier.buffer.take_frozen()).await;
-        // Emptying a large half takes milliseconds, which entries should not wait for.
-        let emptied = blocking(move || {
-            written.clear();
-            Ok(written)
-        });
-        *spare_half = Some(emptied.await?);
+        self.between_entries(|applier| applier.cache.buffer.take_frozen()).await;
         Ok(table)
     }
 
     async fn between_entries<T>(&self, work: impl FnOnce(&mut Applier) -> T) -> T {
         let _turn = self.entry_turn.lock().await;
-        work(&mut self.applier.write())
+        work(&mut self.applier.lock())
     }
 }
 
@@ -219,7 +212,8 @@ impl RaftSnapshotBuilder<Types> for Machine {
                 records::drop_slots(table.as_ref(), obsolete.slots_before)?;
                 table.drop_obsolete(records, obsolete.merges);
             }
-            applier.read().table_rows.store(table.row_count_estimate(), Ordering::Relaxed);
+            let rows = table.row_count_estimate();
+applier.lock().table_rows = rows;
             Ok(snapshot)
         })
         .await
@@ -233,7 +227,7 @@ impl RaftStateMachine<Types> for Machine {
     async fn applied_state(
         &mut self,
     ) -> io::Result<(Option<LogId>, alias::StoredMembershipOf<Types>)> {
-        let applied = self.applier.read().applied.clone();
+        let applied = self.applier.lock().applied.clone();
         Ok((applied.last_log_id, applied.last_membership))
     }
 
@@ -265,14 +259,14 @@ impl RaftStateMachine<Types> for Machine {
         blocking(move || {
             let installed = Applier::load(group, shape, table, buffer_bytes_max, budget)?;
             installed.cache.table.adopt()?;
-            let _old = std::mem::replace(&mut *applier.write(), installed);
+            let _old = std::mem::replace(&mut *applier.lock(), installed);
             Ok(())
         })
         .await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let table = self.applier.read().cache.table.clone();
+        let table = self.applier.lock().cache.table.clone();
         let snapshot = blocking(move || snapshot_of(table)).await?;
         Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
     }

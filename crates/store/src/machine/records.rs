@@ -61,9 +61,8 @@ impl leaseflow_machines::Table for Rows<'_> {
     type Error = io::Error;
 
     fn get(&self, key: &Key) -> io::Result<Option<Record>> {
-        let row_key = row_key(key);
-        let stored = self.table.get(&row_key)?.unwrap_or_default();
-        let row = self.buffer.row_over(&row_key, &stored);
+        let stored = self.table.get(&row_key(key))?.unwrap_or_default();
+        let row = self.buffer.row_over(key, &stored);
         (!row.is_empty()).then(|| record_of(row)).transpose()
     }
 

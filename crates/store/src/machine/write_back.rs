@@ -21,10 +21,9 @@ use crate::codec::{encode, encode_after};
 use crate::command::{Answer, Command, Outcome};
 use crate::rebalance::key_range::spot_of;
 use crate::shape::{Group, Shape};
-use crate::storage::rows::push_row_key;
 
 /// The most that a claim waits to see applied.
-const SLICE_IMAGES: usize = 32;
+const SLICE_IMAGES: usize = 16;
 
 /// A [`Record`](leaseflow_protocol::Record) that leaves its value where it is.
 #[derive(Deserialize)]
@@ -36,7 +35,7 @@ struct BorrowedRecord<'a> {
     _extras: Extras,
 }
 
-/// Some after-images, as rows.
+/// Some after-images, as operands.
 #[derive(Default)]
 struct Slice {
     images: Vec<Image>,
@@ -48,7 +47,6 @@ struct Image {
     token: FencingToken,
     has_value: bool,
     /// In the slice's bytes.
-    row_key: Range<usize>,
     operand: Range<usize>,
 }
 
@@ -69,7 +67,7 @@ impl Machine {
         for remaining in (0..count).rev() {
             rest = slice.push(rest)?;
             if remaining == 0 || slice.images.len() == SLICE_IMAGES {
-                if let Some(refusal) = self.applier.write().apply_slice(&mut slice) {
+                if let Some(refusal) = self.applier.lock().apply_slice(&mut slice) {
                     return Some(refusal);
                 }
                 slice.images.clear();
@@ -87,12 +85,10 @@ impl Slice {
         let (BorrowedRecord { value, token, version, .. }, rest) =
             take_from_bytes(after_key).ok()?;
         let start = self.bytes.len();
-        push_row_key(&key, &mut self.bytes);
-        let row_key = start..self.bytes.len();
         self.bytes = encode_after(std::mem::take(&mut self.bytes), &(false, Stamp(token, version)));
         self.bytes.extend_from_slice(&after_key[..after_key.len() - rest.len()]);
-        let operand = row_key.end..self.bytes.len();
-        self.images.push(Image { key, token, has_value: value.is_some(), row_key, operand });
+        let operand = start..self.bytes.len();
+        self.images.push(Image { key, token, has_value: value.is_some(), operand });
         Some(rest)
     }
 }
@@ -103,7 +99,7 @@ impl Applier {
         let State { key_range, shard: Shard::Records(records) } = &mut self.state else {
             unreachable!("only a record group takes write-backs");
         };
-        self.buffer.warm_fresh(images.iter().map(|image| &bytes[image.row_key.clone()]));
+        self.cache.prefetch(images.iter().map(|image| &image.key));
         let root = self.shape.root_of(self.group);
         if !images.iter().all(|image| self.shape.group_of_key(&image.key) == root) {
             return Some(Err(format!("this is not a request for {}", self.group)));
@@ -111,11 +107,14 @@ impl Applier {
         if !images.iter().all(|image| key_range.contains(spot_of(&image.key))) {
             return Some(Ok(Outcome::KeyRange(Box::new(key_range.clone()))));
         }
-        for Image { key, token, has_value, row_key, operand } in &*images {
+        if let Some(leader) = &self.leader {
+            leader.grants.prefetch(images.iter().map(|image| &image.key));
+        }
+        for Image { key, token, has_value, operand } in &*images {
             let may_create = records.admit(key, *token, *has_value);
             bytes[operand.start] = may_create.into();
-            self.buffer.add(&bytes[row_key.clone()], &bytes[operand.clone()]);
-            if let Some(leader) = self.leader.get_mut() {
+            self.cache.merge(key, &bytes[operand.clone()]);
+            if let Some(leader) = &mut self.leader {
                 leader.grants.handle_merged(key, *token, may_create);
             }
         }

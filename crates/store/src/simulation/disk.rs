@@ -17,7 +17,7 @@ use crate::raft::log::index::Index;
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::Group;
 use crate::storage::rows::is_obsolete_row;
-use crate::storage::{Cursor, Disk, Header, LogWrite, Marker, Marks, Sorted, Table};
+use crate::storage::{Cursor, Disk, Header, LogWrite, Marker, Marks, Sorted, Table, Visit};
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -205,8 +205,8 @@ impl Table for SimulatedTable {
         keys.iter().map(|key| self.get(key)).collect()
     }
 
-    fn for_each_key(&self, keys: Range<Vec<u8>>, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
-        self.rows.lock().unwrap().range(keys).for_each(|(key, _)| visit(key));
+    fn for_each(&self, keys: Range<Vec<u8>>, visit: Visit<'_>) -> io::Result<()> {
+        self.rows.lock().unwrap().range(keys).for_each(|(key, row)| visit(key, row));
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 //! `folder` implements them for real, and the simulation with faults. Any error
 //! from them stops the node, which then opens its disk afresh.
 
+pub(crate) mod arena;
 pub(crate) mod changes;
 pub(crate) mod folder;
 pub(crate) mod rows;
@@ -111,6 +112,9 @@ impl LogWrite {
 /// Keys and their values in order, as they were when the cursor was made.
 pub(crate) type Cursor = Box<dyn Iterator<Item = io::Result<(Vec<u8>, Vec<u8>)>> + Send>;
 
+/// Is given a key and its row.
+pub(crate) type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]);
+
 /// Changes, in the order of their keys.
 pub(crate) type Sorted<'a, 'rows> = &'a mut dyn Iterator<Item = (&'rows [u8], Change<'rows>)>;
 
@@ -122,8 +126,8 @@ pub(crate) trait Table: Send + Sync + 'static {
     /// What [`Self::get`] would give for each, at less cost.
     fn get_many(&self, keys: &[&[u8]]) -> io::Result<Vec<Option<Vec<u8>>>>;
 
-    /// Visits every key in `keys` that has a row, and perhaps some that had one.
-    fn for_each_key(&self, keys: Range<Vec<u8>>, visit: &mut dyn FnMut(&[u8])) -> io::Result<()>;
+    /// Visits the rows of `keys`, at less cost than a cursor would.
+    fn for_each(&self, keys: Range<Vec<u8>>, visit: Visit<'_>) -> io::Result<()>;
 
     fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor;
 

@@ -14,7 +14,9 @@ use smallvec::SmallVec;
 use crate::codec::decode;
 use crate::rebalance::key_range::Place;
 
-/// Made several times for each after-image, so a usual one needs no allocation.
+/// How a row's key begins: its space and its slot.
+pub(crate) type Stem = [u8; 3];
+/// A usual one needs no allocation.
 pub(crate) type RowKey = SmallVec<[u8; 64]>;
 
 /// Whether a row says nothing, now that `records` is saved. A damaged one is kept.
@@ -34,18 +36,13 @@ pub(crate) fn row_key(key: &Key) -> RowKey {
     row_key_in(key.slot(), key)
 }
 
-pub(crate) fn push_row_key(key: &Key, bytes: &mut Vec<u8>) {
-    bytes.extend_from_slice(&stem(key.slot(), key));
-    bytes.extend_from_slice(&key.encoded()[1..]);
+pub(crate) fn stem_of(key: &Key) -> Stem {
+    stem(key.space(), key.slot())
 }
 
-fn stem(slot: usize, key: &Key) -> [u8; 3] {
+pub(crate) fn stem(space: Space, slot: usize) -> Stem {
     let [high, low] = (slot as u16).to_be_bytes();
-    [key.encoded()[0], high, low]
-}
-
-pub(crate) fn slot_of(row_key: &[u8]) -> usize {
-    u16::from_be_bytes([row_key[1], row_key[2]]).into()
+    [space as u8, high, low]
 }
 
 /// One range for each space.
@@ -61,7 +58,7 @@ pub(crate) fn rows_of_slots(
 pub(crate) fn row_key_in(slot: usize, key: &Key) -> RowKey {
     let name = &key.encoded()[1..];
     let mut row_key = RowKey::from_elem(0, 3 + name.len());
-    row_key[..3].copy_from_slice(&stem(slot, key));
+    row_key[..3].copy_from_slice(&stem(key.space(), slot));
     row_key[3..].copy_from_slice(name);
     row_key
 }
@@ -80,11 +77,13 @@ pub(crate) fn record_of(row: &[u8]) -> io::Result<Record> {
     decode::<(bool, Stamp, Record)>(row).map(|(_, _, record)| record)
 }
 
+pub(crate) fn key_of(row_key: &[u8]) -> io::Result<Key> {
+    let space = Space::ALL.into_iter().find(|space| row_key.first() == Some(&(*space as u8)));
+    let name = row_key.get(size_of::<Stem>()..).and_then(|name| str::from_utf8(name).ok());
+    let key = space.zip(name).map(|(space, name)| Key::new(space, name));
+    key.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a row has no key"))
+}
+
 pub(crate) fn image_of(row_key: &[u8], row: &[u8]) -> io::Result<AfterImage> {
-    let key = match row_key {
-        [space, _, _, name @ ..] => Key::decode([&[*space], name].concat().into()),
-        _ => None,
-    };
-    let key = key.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a row has no key"))?;
-    Ok(AfterImage { key, record: record_of(row)? })
+    Ok(AfterImage { key: key_of(row_key)?, record: record_of(row)? })
 }

@@ -3,139 +3,132 @@
 //! A scan reads a row some twenty times faster than a lookup does. So filters are built that way,
 //! and so is a leader's first stock of rows, as far as there is room. A replica that is meant to
 //! lead does both while it still follows, and is handed its group only once it is warm.
+//!
+//! No checkpoint is made during a scan, so the buffer has every change that the scan missed.
 
+use std::convert::Infallible;
 use std::io;
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::try_join_all;
 use leaseflow_protocol::Space;
-use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::filter::Filter;
-use super::{Cache, Slot};
-use crate::storage::changes::Bucket;
-use crate::storage::rows::rows_of_slots;
+use super::{Cache, CacheBudget, Slot};
+use crate::machine::Machine;
+use crate::storage::Table;
+use crate::storage::rows::{key_of, rows_of_slots, stem};
+use crate::threads::background;
 
-/// One call goes on to another slot only if it has read fewer rows than this.
-const SCAN_ROWS: usize = 64 << 10;
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A thread is given slots with about this many rows, or else one slot.
+const SCAN_ROWS: u64 = 64 << 10;
+/// While a leader is cold. Otherwise a node has one.
+const SCANNERS_MAX: usize = 3;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Task {
-    BuildFilter,
-    DropRows,
-    PreloadRows,
-    /// The full one serves meanwhile.
-    RebuildFilter,
+impl Machine {
+    /// Keeps the cache ready for claims, for as long as it is polled.
+    pub(crate) async fn keep_cache_warm(
+        &self,
+        keeps_rows: impl Fn() -> bool,
+    ) -> io::Result<Infallible> {
+        loop {
+            if !self.warm_cache(keeps_rows()).await? {
+                tokio::time::sleep(CHECK_INTERVAL).await;
+            }
+        }
+    }
+
+    pub(crate) fn is_cache_warm(&self) -> bool {
+        let applier = self.applier.lock();
+        applier.records().is_none() || applier.cache.is_warm
+    }
+
+    /// Does some of what is needed. Says whether anything was.
+    pub(super) async fn warm_cache(&self, keeps_rows: bool) -> io::Result<bool> {
+        let (wanted, is_urgent, table, share) = {
+            let applier = &mut *self.applier.lock();
+            let cache = &mut applier.cache;
+            let share = SCAN_ROWS * cache.own_slots.len() as u64 / (applier.table_rows + 1);
+            let wanted = cache.review(keeps_rows);
+            (wanted, keeps_rows && !cache.is_warm, cache.table.clone(), share.max(1) as usize)
+        };
+        if wanted.is_empty() {
+            return Ok(false);
+        }
+        let _scanning = if is_urgent { None } else { Some(self.budget.scan_turn.lock().await) };
+        let _no_checkpoint = self.table_turn.lock().await;
+        let shares = wanted.chunks(share).take(if is_urgent { SCANNERS_MAX } else { 1 });
+        let scans = shares.map(|numbers| {
+            let (numbers, table, budget) = (numbers.to_vec(), table.clone(), self.budget.clone());
+            let scan = move |number| Ok((number, scan(&*table, number, keeps_rows, &budget)?));
+            background(move || numbers.into_iter().map(scan).collect::<io::Result<Vec<_>>>())
+        });
+        for (number, scanned) in try_join_all(scans).await?.into_iter().flatten() {
+            let cache = &mut self.applier.lock().cache;
+            // Unless a snapshot has been installed.
+            if Arc::ptr_eq(&cache.table, &table) {
+                cache.install(number, scanned)?;
+            }
+        }
+        Ok(true)
+    }
 }
 
 impl Cache {
-    pub(in crate::machine) fn keeps_rows(&self) -> bool {
-        self.keeps_rows.load(Ordering::Relaxed)
-    }
-
-    pub(in crate::machine) fn set_keeps_rows(&self, keeps_rows: bool) {
-        if self.keeps_rows.swap(keeps_rows, Ordering::Relaxed) != keeps_rows {
-            self.is_warm.store(false, Ordering::Relaxed);
-        }
-    }
-
-    /// Whether it is ready to serve a leader.
-    pub(in crate::machine) fn is_warm(&self) -> bool {
-        self.keeps_rows() && self.is_warm.load(Ordering::Relaxed)
-    }
-
-    pub(in crate::machine) fn needs_warming(&self) -> bool {
-        let (tasks, has_seen_all) = self.tasks();
-        if has_seen_all && tasks.iter().all(|(task, _)| *task == Task::RebuildFilter) {
-            self.is_warm.store(true, Ordering::Relaxed);
-        }
-        !tasks.is_empty()
-    }
-
-    /// Does some of what is needed, the most pressing first.
-    pub(in crate::machine) fn warm(&self) -> io::Result<()> {
-        let (_building, mut rows_read) = (self.building.lock(), 0);
-        for (task, number) in self.tasks().0 {
-            let slot = &self.slots[usize::from(number)];
-            match task {
-                Task::BuildFilter | Task::RebuildFilter => {
-                    rows_read += self.build_filter(number, slot)?;
-                }
-                Task::PreloadRows if !self.budget.has_room_to_spare() => {}
-                Task::PreloadRows => rows_read += self.preload_rows(number, slot)?,
-                Task::DropRows => self.change(&mut slot.lock(), |slot| {
+    /// Drops rows unless it `keeps_rows`, and says which slots to scan, the most pressing first.
+    fn review(&mut self, keeps_rows: bool) -> Vec<u16> {
+        if std::mem::replace(&mut self.keeps_rows, keeps_rows) && !keeps_rows {
+            for slot in &mut self.slots {
+                self.budget.change(slot, |slot| {
                     *slot = Slot { filter: slot.filter.take(), ..Slot::default() };
-                }),
-            }
-            if rows_read >= SCAN_ROWS {
-                break;
+                });
             }
         }
+        // Room may come later, as when a group that was led for a while is handed back.
+        let wants_rows = keeps_rows && self.budget.has_room_to_spare();
+        let slots = self.own_slots.iter().map(|number| (*number, &self.slots[usize::from(*number)]));
+        let (cold, warm): (Vec<_>, Vec<_>) =
+            slots.partition(|(_, slot)| slot.filter.is_none() || wants_rows && !slot.is_preloaded);
+        self.is_warm = keeps_rows && (self.is_warm || cold.is_empty());
+        // A full filter serves meanwhile.
+        let full = warm.into_iter().filter(|it| it.1.filter.as_ref().is_some_and(Filter::is_full));
+        cold.into_iter().chain(full).map(|(number, _)| number).collect()
+    }
+
+    fn install(&mut self, number: u16, mut scanned: Slot) -> io::Result<()> {
+        for space in Space::ALL {
+            for (row_key, operand) in self.buffer.of_stem(stem(space, number.into())) {
+                scanned.merge(&key_of(row_key)?, operand, scanned.is_preloaded);
+            }
+        }
+        self.budget.change(&mut self.slots[usize::from(number)], |slot| {
+            slot.filter = scanned.filter;
+            slot.is_preloaded |= scanned.is_preloaded;
+            if scanned.old.len() > slot.old.len() {
+                slot.old = scanned.old;
+            }
+        });
         Ok(())
     }
+}
 
-    /// Also says whether no slot was passed over for being in use.
-    fn tasks(&self) -> (Vec<(Task, u16)>, bool) {
-        let (mut tasks, mut has_seen_all) = (Vec::new(), true);
-        for &number in &self.own_slots {
-            match self.slots[usize::from(number)].try_lock() {
-                Some(slot) => tasks.extend(self.task_for(&slot).map(|task| (task, number))),
-                None => has_seen_all = false,
+/// A slot as the table has it.
+fn scan(table: &dyn Table, number: u16, keeps_rows: bool, budget: &CacheBudget) -> io::Result<Slot> {
+    let is_preloaded = keeps_rows && budget.has_room_to_spare();
+    let rows_bytes_max = if is_preloaded { budget.preload_bytes_max } else { 0 };
+    let (mut slot, mut hashes) = (Slot { is_preloaded, ..Slot::default() }, Vec::new());
+    for keys in rows_of_slots(number..number + 1) {
+        table.for_each(keys, &mut |row_key, row| {
+            // No claim can name a row that has no key.
+            let Ok(key) = key_of(row_key) else { return };
+            hashes.push(key.stable_hash());
+            if key.space() == Space::User && slot.old.size_bytes() < rows_bytes_max {
+                slot.old.put(&key, row);
             }
-        }
-        tasks.sort_unstable();
-        (tasks, has_seen_all)
+        })?;
     }
-
-    fn task_for(&self, slot: &Slot) -> Option<Task> {
-        let has_rows = slot.is_preloaded || slot.young.len() + slot.old.len() > 0;
-        // Room may come later, as when a group that was led for a while is handed back.
-        let wants_rows = self.keeps_rows() && !slot.is_preloaded && self.budget.has_room_to_spare();
-        match &slot.filter {
-            None => Some(Task::BuildFilter),
-            Some(_) if !self.keeps_rows() && has_rows => Some(Task::DropRows),
-            Some(_) if wants_rows => Some(Task::PreloadRows),
-            Some(filter) => filter.is_full().then_some(Task::RebuildFilter),
-        }
-    }
-
-    /// Says how many rows it read.
-    fn build_filter(&self, number: u16, slot: &Mutex<Slot>) -> io::Result<usize> {
-        slot.lock().latecomers = Some(Vec::new());
-        let mut hashes = Vec::new();
-        for keys in rows_of_slots(number..number + 1) {
-            self.table.for_each_key(keys, &mut |key| hashes.push(xxh3_64(key)))?;
-        }
-        let mut filter = Filter::of(&hashes, self.budget.filter_bytes_max);
-        self.change(&mut slot.lock(), |slot| {
-            for hash in slot.latecomers.take().expect("there is one builder at a time") {
-                filter.insert(hash);
-            }
-            slot.filter = Some(filter);
-        });
-        Ok(hashes.len())
-    }
-
-    /// Says how many rows it read.
-    fn preload_rows(&self, number: u16, slot: &Mutex<Slot>) -> io::Result<usize> {
-        let (writes, mut rows) = (self.writes.load(Ordering::SeqCst), Bucket::default());
-        let mut spaces = rows_of_slots(number..number + 1).into_iter();
-        let users = spaces.find(|keys| keys.start[0] == Space::User as u8).expect("it is a space");
-        for row in self.table.clone().cursor(&users.start) {
-            let (key, row) = row?;
-            if key >= users.end || rows.size_bytes() >= self.budget.preload_bytes_max {
-                break;
-            }
-            rows.add(&key, &row);
-        }
-        let count = rows.len();
-        self.change(&mut slot.lock(), |slot| {
-            // A write since the scan may have passed this slot, and would never reach these rows.
-            slot.is_preloaded = self.writes.load(Ordering::SeqCst) == writes;
-            if slot.is_preloaded && count > slot.old.len() {
-                slot.old = rows;
-            }
-        });
-        Ok(count)
-    }
+    slot.filter = Some(Filter::of(&hashes, budget.filter_bytes_max));
+    Ok(slot)
 }

@@ -20,7 +20,7 @@ use super::reclaim::Reclaimer;
 use super::run;
 use super::tuning::Tuning;
 use crate::storage::changes::Change;
-use crate::storage::{Cursor, Sorted, Table};
+use crate::storage::{Cursor, Sorted, Table, Visit};
 
 const NEXT_RUN: &str = "next-run";
 /// Fewer changes than this gather in a memtable, rather than make a file of their own.
@@ -143,14 +143,16 @@ impl Table for RocksTable {
             .collect()
     }
 
-    fn for_each_key(&self, keys: Range<Vec<u8>>, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+    fn for_each(&self, keys: Range<Vec<u8>>, visit: Visit<'_>) -> io::Result<()> {
         let mut options = ReadOptions::default();
         options.fill_cache(false);
         options.set_iterate_upper_bound(keys.end);
         let mut rows = self.database.raw_iterator_opt(options);
         rows.seek(keys.start);
-        while let Some(key) = rows.key() {
-            visit(key);
+        while let Some((key, row)) = rows.item() {
+            if !row.is_empty() {
+                visit(key, row);
+            }
             rows.next();
         }
         self.check(rows.status())

@@ -82,7 +82,7 @@ fn rows_read_together_are_right_though_they_lie_in_many_runs_and_none_is_cached(
             let change = match kind {
                 0 => Change::Put(&[]),
                 1 => Change::Put(row),
-                _ => Change::Merge(row),
+                _ => Change::Merge(row.into()),
             };
             let stored = expected.entry(*key).or_default();
             *stored = change.made_to(stored).to_vec();

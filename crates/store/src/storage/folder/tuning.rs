@@ -125,5 +125,5 @@ fn merge_operands(_: &[u8], stored: Option<&[u8]>, operands: &MergeOperands) -> 
 }
 
 fn combine_operands(_: &[u8], _: Option<&[u8]>, operands: &MergeOperands) -> Option<Vec<u8>> {
-    combine(Vec::from_iter(operands).into_iter())
+    combine(Vec::from_iter(operands).into_iter()).map(Vec::from)
 }
