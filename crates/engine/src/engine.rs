@@ -10,7 +10,7 @@ use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::Code;
 use leaseflow_protocol::store::{Layout, MetaRequest, Reply, Request, Unavailable};
-use leaseflow_protocol::{Key, Record, Tenure};
+use leaseflow_protocol::{prefetch, Key, Record, Tenure};
 
 use crate::action::{Action, Call, Purpose};
 use crate::admission::Quotas;
@@ -20,7 +20,6 @@ use crate::execute::Executed;
 use crate::ids::Ticket;
 use crate::membership::{Membership, Renewing};
 use crate::message::Envelope;
-use crate::prefetch::prefetch;
 use crate::recovery::{Forgetting, Recoveries};
 use crate::stats::{Counter, Gauges, Stats};
 use crate::submission::Submission;

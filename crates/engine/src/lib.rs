@@ -45,7 +45,6 @@ mod membership;
 mod message;
 mod peers;
 mod placement;
-mod prefetch;
 mod queues;
 mod recovery;
 mod scheduler;

@@ -7,13 +7,12 @@ use leaseflow_protocol::limits::{
 };
 use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Problem};
 use leaseflow_protocol::workflow::{Invocation, Runner};
-use leaseflow_protocol::{Fingerprint, Key, Value, check_json};
+use leaseflow_protocol::{prefetch, Fingerprint, Key, Value, check_json};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::decision::Decision;
 use crate::ids::Priority;
-use crate::prefetch::prefetch;
 use crate::queues::{self, Step};
 
 /// An id dated further ahead than this is surely a mistake, and would outstay the window.

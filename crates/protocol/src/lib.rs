@@ -12,12 +12,14 @@ pub mod batch;
 mod bytes;
 pub mod failure;
 pub mod id;
+mod index;
 mod json;
 mod key;
 pub mod limits;
 pub mod membership;
 pub mod number;
 pub mod overview;
+mod prefetch;
 mod record;
 pub mod request;
 pub mod store;
@@ -25,8 +27,10 @@ mod value;
 pub mod workflow;
 
 pub use id::{Id, IdWindow};
+pub use index::Index;
 pub use json::{Fingerprint, check_json, item_texts, member_text, on_one_line};
 pub use key::{Key, SLOT_COUNT, Space};
+pub use prefetch::{prefetch, prefetch_line};
 pub use record::{
     AfterImage, BeforeImage, Extras, FencingToken, Record, SnapshotEpoch, Stamp, Tenure, Version,
 };

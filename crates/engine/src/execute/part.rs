@@ -10,14 +10,13 @@ use std::sync::{Arc, Mutex};
 use leaseflow_protocol::limits::{VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::workflow::Runner;
-use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure, Value};
+use leaseflow_protocol::{prefetch, IdWindow, SnapshotEpoch, Tenure, Value};
 
 use super::cell::{Cell, Run, RunEnd};
 use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
 use super::reconnaissance::{Chain, reconnoitre, sequence_among};
 use super::transaction::Transaction;
-use crate::prefetch::prefetch;
 
 /// An import has many more keys than a workflow, and may make no larger an entry with their
 /// before-images.

@@ -6,13 +6,12 @@
 use std::ops;
 
 use leaseflow_protocol::store::Sequence;
-use leaseflow_protocol::{Key, Record, Tenure, Value};
+use leaseflow_protocol::{prefetch, Key, Record, Tenure, Value};
 
 use super::entry::{Entry, Lease};
 use super::index::Index;
 use super::pages::Pages;
 use crate::ids::Slot;
-use crate::prefetch::prefetch;
 
 /// A key's entry, and its share of an index that has just grown and of the tables left behind.
 const ENTRY_BYTES: usize = size_of::<Entry>() + 32;

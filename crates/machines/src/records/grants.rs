@@ -16,11 +16,9 @@
 //! the grant, or the taker has heard of the later epoch, and ignores it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hint::black_box;
 
-use hashbrown::HashTable;
 use leaseflow_protocol::store::{Claimed, RecordRequest};
-use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Tenure};
+use leaseflow_protocol::{AfterImage, FencingToken, Index, Key, Record, Tenure, prefetch};
 use serde::{Deserialize, Serialize};
 
 use super::{Directive, Epoch, Records};
@@ -93,8 +91,8 @@ pub struct Grants {
     /// From number `oldest` on. `None` where a grant has left.
     queue: VecDeque<Option<Grant>>,
     oldest: u64,
-    /// The numbers of those in `queue`, by their keys' hashes. A key may have several.
-    by_key: HashTable<u64>,
+    /// The low bits of the numbers of those in `queue`. A key may have several.
+    by_key: Index,
     /// Of the keys and values in `queue`.
     contents_bytes: usize,
     clients: BTreeMap<Tenure, Client>,
@@ -133,7 +131,7 @@ impl Grants {
             limits,
             queue: VecDeque::new(),
             oldest: 0,
-            by_key: HashTable::new(),
+            by_key: Index::default(),
             contents_bytes: 0,
             clients: BTreeMap::new(),
             leaving: Vec::new(),
@@ -244,9 +242,7 @@ impl Grants {
         self.contents_bytes += contents_bytes(&image);
         let number = self.next();
         self.queue.push_back(Some(Grant { image, granted_ms: now_ms }));
-        let (queue, oldest) = (&self.queue, self.oldest);
-        let rehash = |number: &u64| numbered(queue, oldest, *number).key.stable_hash();
-        self.by_key.insert_unique(key.stable_hash(), number, rehash);
+        self.by_key.insert(key.stable_hash(), number as u32);
         SoftAnswer::Granted(record)
     }
 
@@ -255,11 +251,14 @@ impl Grants {
         Watched { grants, sink }
     }
 
-    /// Reads the grants of all `keys` at once, so that the waits for memory overlap.
-    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
-        let numbers = keys.filter_map(|key| self.by_key.iter_hash(key.stable_hash()).next());
-        let images = numbers.map(|number| numbered(&self.queue, self.oldest, *number));
-        black_box(images.fold(0, |all, image| all ^ image.key.stable_hash() ^ image.record.token.0));
+    /// Starts loading where the grants of `key` are indexed.
+    pub fn prefetch_index(&self, key: &Key) {
+        self.by_key.prefetch(key.stable_hash());
+    }
+
+    /// Starts loading the grants of `key`.
+    pub fn prefetch_grants(&self, key: &Key) {
+        self.places_of(key).for_each(|place| prefetch(&self.queue[place]));
     }
 
     /// Drops the grants that an applied after-image covers. [`Self::watch`] calls it.
@@ -363,10 +362,17 @@ impl Grants {
         self.queue.len() * SLOT_BYTES + self.contents_bytes
     }
 
+    /// Where in the queue the grants of `key` may be.
+    fn places_of(&self, key: &Key) -> impl Iterator<Item = usize> {
+        let numbers = self.by_key.candidates(key.stable_hash());
+        numbers.map(|number| number.wrapping_sub(self.oldest as u32) as usize)
+    }
+
     fn numbers_of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = (u64, &'a AfterImage)> {
-        let numbers = self.by_key.iter_hash(key.stable_hash());
-        let grants = numbers.map(|number| (*number, numbered(&self.queue, self.oldest, *number)));
-        grants.filter(move |(_, image)| image.key == *key)
+        self.places_of(key).filter_map(move |place| {
+            let Grant { image, .. } = self.queue[place].as_ref().expect("it is indexed");
+            (image.key == *key).then_some((self.oldest + place as u64, image))
+        })
     }
 
     fn of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = &'a AfterImage> {
@@ -381,8 +387,7 @@ impl Grants {
     fn remove(&mut self, number: u64) {
         let grant = self.queue[(number - self.oldest) as usize].take().expect("it is in the table");
         self.contents_bytes -= contents_bytes(&grant.image);
-        let entry = self.by_key.find_entry(grant.image.key.stable_hash(), |other| *other == number);
-        entry.expect("every grant is indexed").remove();
+        self.by_key.remove(grant.image.key.stable_hash(), number as u32);
         while self.queue.pop_front_if(|grant| grant.is_none()).is_some() {
             self.oldest += 1;
         }
@@ -393,10 +398,6 @@ const SLOT_BYTES: usize = size_of::<Option<Grant>>();
 
 fn contents_bytes(image: &AfterImage) -> usize {
     image.key.allocated_bytes() + image.record.value_bytes()
-}
-
-fn numbered(queue: &VecDeque<Option<Grant>>, oldest: u64, number: u64) -> &AfterImage {
-    &queue[(number - oldest) as usize].as_ref().expect("only a grant in the table is indexed").image
 }
 
 struct Watched<'a, S> {

@@ -156,7 +156,7 @@ impl Applier {
         if granting.as_ref().is_some_and(|it| spots().any(|spot| spot < it.places.start.spot())) {
             return Ok(Ok(ClaimOutcome::NotNow));
         }
-        self.cache.prefetch(claim.keys.iter());
+        self.cache.prefetch(claim.keys.iter(), Some(grants));
         let (mut rows, mut missed) = (Vec::with_capacity(claim.keys.len()), Vec::new());
         for (place, key) in claim.keys.iter().enumerate() {
             if let Some(row) = self.cache.peek(key) {

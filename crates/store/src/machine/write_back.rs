@@ -23,7 +23,7 @@ use crate::rebalance::key_range::spot_of;
 use crate::shape::{Group, Shape};
 
 /// The most that a claim waits to see applied.
-const SLICE_IMAGES: usize = 16;
+const SLICE_IMAGES: usize = 64;
 
 /// A [`Record`](leaseflow_protocol::Record) that leaves its value where it is.
 #[derive(Deserialize)]
@@ -99,7 +99,6 @@ impl Applier {
         let State { key_range, shard: Shard::Records(records) } = &mut self.state else {
             unreachable!("only a record group takes write-backs");
         };
-        self.cache.prefetch(images.iter().map(|image| &image.key));
         let root = self.shape.root_of(self.group);
         if !images.iter().all(|image| self.shape.group_of_key(&image.key) == root) {
             return Some(Err(format!("this is not a request for {}", self.group)));
@@ -107,17 +106,14 @@ impl Applier {
         if !images.iter().all(|image| key_range.contains(spot_of(&image.key))) {
             return Some(Ok(Outcome::KeyRange(Box::new(key_range.clone()))));
         }
-        if let Some(leader) = &self.leader {
-            leader.grants.prefetch(images.iter().map(|image| &image.key));
-        }
+        let mut grants = self.leader.as_mut().map(|leader| &mut leader.grants);
+        self.cache.prefetch(images.iter().map(|image| &image.key), grants.as_deref());
         for Image { key, token, has_value, operand } in &*images {
             let may_create = records.admit(key, *token, *has_value);
             bytes[operand.start] = may_create.into();
-            self.cache.merge(key, &bytes[operand.clone()]);
-            if let Some(leader) = &mut self.leader {
-                leader.grants.handle_merged(key, *token, may_create);
-            }
+            grants.iter_mut().for_each(|grants| grants.handle_merged(key, *token, may_create));
         }
+        self.cache.merge(images.iter().map(|image| (&image.key, &bytes[image.operand.clone()])));
         None
     }
 }

@@ -13,11 +13,10 @@
 //! operand that had nothing to replace.
 
 use std::borrow::Cow;
-use std::iter;
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use leaseflow_protocol::{Key, Record, Stamp};
+use leaseflow_protocol::{Key, Record, Stamp, prefetch_line};
 
 use super::arena::{Address, Arena};
 use super::rows::{Stem, stem_of};
@@ -25,9 +24,7 @@ use super::rows::{Stem, stem_of};
 /// What a change costs beyond its bytes, in lists that may be half empty.
 const OVERHEAD_BYTES: usize = 12;
 /// Set in the tag of a change that creates its row.
-const CREATES: u16 = 1;
-/// How many tags a search compares at once.
-const TAGS_AT_ONCE: usize = 64;
+const CREATES: u32 = 1;
 
 /// What is to become of one row.
 #[derive(Clone, Debug, PartialEq)]
@@ -96,13 +93,12 @@ pub(crate) struct Changes {
 #[derive(Clone, Default)]
 struct Bucket {
     operands: Arena,
-    addresses: Vec<Address>,
-    /// A few bits of each key's hash, and [`CREATES`].
-    tags: Vec<u16>,
+    /// Where each is, and a tag of some bits of its key's hash and [`CREATES`].
+    list: Vec<(Address, u32)>,
 }
 
-fn tag_of(key: &Key) -> u16 {
-    key.stable_hash() as u16 & !CREATES
+fn tag_of(key: &Key) -> u32 {
+    key.stable_hash() as u32 & !CREATES
 }
 
 /// Padded with zeros, so it never disagrees with the order of keys.
@@ -127,37 +123,35 @@ impl Changes {
     /// rather than merged, which costs the table less at every later read and merge.
     pub(crate) fn add(&mut self, key: &Key, operand: &[u8], is_new: bool) {
         let stem = stem_of(key);
-        let Bucket { operands, addresses, tags } = self.buckets.entry(stem).or_default();
+        let Bucket { operands, list } = self.buckets.entry(stem).or_default();
         let before_bytes = operands.size_bytes();
-        addresses.push(operands.push([&stem, &key.encoded()[1..]], operand));
-        tags.push(tag_of(key) | u16::from(is_new && may_create(operand)));
+        let tag = tag_of(key) | u32::from(is_new && may_create(operand));
+        list.push((operands.push([&stem, &key.encoded()[1..]], operand), tag));
         self.size_bytes += operands.size_bytes() - before_bytes + OVERHEAD_BYTES;
         self.len += 1;
     }
 
-    /// The row of `key` once its changes have been made to `stored`.
-    pub(crate) fn row_over<'a>(&'a self, key: &Key, mut stored: &'a [u8]) -> &'a [u8] {
-        let Some(bucket) = self.buckets.get(&stem_of(key)) else { return stored };
-        let is_alike = |tag: &u16| tag & !CREATES == tag_of(key);
-        let pieces = bucket.tags.chunks(TAGS_AT_ONCE).zip(bucket.addresses.chunks(TAGS_AT_ONCE));
-        for (tags, addresses) in pieces {
-            // With no early exit, the compiler makes this a few vector instructions.
-            if tags.iter().fold(false, |any, tag| any | is_alike(tag)) {
-                for (_, address) in tags.iter().zip(addresses).filter(|(tag, _)| is_alike(tag)) {
-                    let (row_key, operand) = bucket.operands.get(*address);
-                    if row_key[size_of::<Stem>()..] == key.encoded()[1..] {
-                        stored = settle(stored, operand);
-                    }
-                }
-            }
+    /// Starts loading where a change to `key` would go.
+    pub(crate) fn prefetch_end(&self, key: &Key) {
+        if let Some(Bucket { operands, list }) = self.buckets.get(&stem_of(key)) {
+            prefetch_line(list.as_ptr_range().end.cast());
+            operands.prefetch_end();
         }
-        stored
+    }
+
+    /// The row of `key` once its changes have been made to `stored`.
+    pub(crate) fn row_over<'a>(&'a self, key: &Key, stored: &'a [u8]) -> &'a [u8] {
+        let Some(bucket) = self.buckets.get(&stem_of(key)) else { return stored };
+        let alike = bucket.list.iter().filter(|(_, tag)| tag & !CREATES == tag_of(key));
+        let operands = alike.map(|(address, _)| bucket.operands.get(*address));
+        let own = operands.filter(|it| it.0[size_of::<Stem>()..] == key.encoded()[1..]);
+        own.fold(stored, |row, (_, operand)| settle(row, operand))
     }
 
     /// The operands to keys with `stem`, in the order that they were made.
     pub(crate) fn of_stem(&self, stem: Stem) -> impl Iterator<Item = (&[u8], &[u8])> {
         let bucket = self.buckets.get(&stem).into_iter();
-        bucket.flat_map(|bucket| bucket.addresses.iter().map(|it| bucket.operands.get(*it)))
+        bucket.flat_map(|bucket| bucket.list.iter().map(|it| bucket.operands.get(it.0)))
     }
 
     /// One for each key from `first` on, in the order of the keys.
@@ -177,65 +171,48 @@ impl Changes {
         let buckets = self.buckets.iter().filter(|(stem, _)| **stem <= last_stem);
         let buckets = buckets.sorted_unstable_by_key(|(stem, _)| **stem).rev();
         let rows =
-            buckets.flat_map(|(_, bucket)| bucket.sorted_from(&[]).collect_vec().into_iter().rev());
+            buckets.flat_map(|(_, bucket)| bucket.sorted_from(&[]).into_iter().rev());
         rows.skip_while(move |(key, _)| **key >= *end)
     }
 }
 
 impl Bucket {
-    fn get(&self, number: u32) -> (&[u8], &[u8]) {
-        self.operands.get(self.addresses[number as usize])
-    }
-
-    fn sorted_from<'a>(
-        &'a self,
-        first: &[u8],
-    ) -> impl Iterator<Item = (&'a [u8], Change<'a>)> + use<'a> {
-        self.addresses.iter().for_each(|address| self.operands.prefetch(*address));
-        let all = 0..self.addresses.len() as u32;
-        let wanted = all.filter(|number| first.is_empty() || self.get(*number).0 >= first);
-        let (mut sorted, mut done) = (Vec::from_iter(wanted.map(|number| (0, number))), 0);
-        self.sort(&mut sorted);
-        iter::from_fn(move || {
-            let rest = &sorted[done..];
-            let (key, _) = self.get(rest.first()?.1);
-            let more = rest[1..].iter().take_while(|it| it.0 == rest[0].0 && self.get(it.1).0 == key);
-            let same = &rest[..=more.count()];
-            done += same.len();
-            Some((key, self.combined(same.iter().map(|(_, number)| *number))))
-        })
-    }
-
-    /// The changes to one key, of which there is at least one, as one.
-    fn combined(&self, numbers: impl Iterator<Item = u32> + Clone) -> Change<'_> {
-        let operands = numbers.clone().map(|number| self.get(number).1);
-        match combine(operands).expect("no operand is empty") {
-            Cow::Borrowed(row) if numbers.clone().any(|it| self.tags[it as usize] & CREATES != 0) => {
-                Change::Put(row)
+    fn sorted_from<'a>(&'a self, first: &[u8]) -> Vec<(&'a [u8], Change<'a>)> {
+        self.list.iter().for_each(|(address, _)| self.operands.prefetch(*address));
+        let get = |number: u32| self.operands.get(self.list[number as usize].0);
+        let wanted = (0..self.list.len() as u32).filter(|it| first.is_empty() || get(*it).0 >= first);
+        let mut order = Vec::from_iter(wanted.map(|number| (0, number)));
+        sort(&mut order, |number| get(number).0);
+        let keys = order.chunk_by(|one, next| one.0 == next.0 && get(one.1).0 == get(next.1).0);
+        let combined = keys.map(|same| {
+            let (key, creates) = (get(same[0].1).0, self.list[same[0].1 as usize].1 & CREATES != 0);
+            match combine(same.iter().map(|it| get(it.1).1)).expect("no operand is empty") {
+                Cow::Borrowed(row) if creates => (key, Change::Put(row)),
+                operand => (key, Change::Merge(operand)),
             }
-            operand => Change::Merge(operand),
+        });
+        combined.collect()
+    }
+}
+
+/// A radix sort of numbers by their keys, eight bytes at a time: words are much quicker to compare
+/// than keys. Those with the same key stay in their order.
+fn sort<'a>(numbers: &mut [(u64, u32)], key_of: impl Fn(u32) -> &'a [u8]) {
+    let mut tied = vec![(numbers, size_of::<Stem>())];
+    while let Some((numbers, depth)) = tied.pop() {
+        let mut has_digits = false;
+        for (digit, number) in &mut *numbers {
+            let rest = key_of(*number).get(depth..).unwrap_or_default();
+            *digit = u64::from_be_bytes(first_bytes(rest));
+            has_digits |= !rest.is_empty();
         }
-    }
-
-    /// A radix sort, eight bytes at a time: numbers are much quicker to compare than keys.
-    /// The changes to one key stay in their order.
-    fn sort(&self, numbers: &mut [(u64, u32)]) {
-        let mut tied = vec![(numbers, size_of::<Stem>())];
-        while let Some((numbers, depth)) = tied.pop() {
-            let mut has_digits = false;
-            for (digit, number) in &mut *numbers {
-                let rest = self.get(*number).0.get(depth..).unwrap_or_default();
-                *digit = u64::from_be_bytes(first_bytes(rest));
-                has_digits |= !rest.is_empty();
-            }
-            if has_digits {
-                numbers.sort_unstable_by_key(|(digit, _)| *digit);
-                let ties = numbers.chunk_by_mut(|one, other| one.0 == other.0);
-                tied.extend(ties.filter(|tie| tie.len() > 1).map(|tie| (tie, depth + 8)));
-            } else {
-                // They differ at most in how many zeros they end with.
-                numbers.sort_unstable_by_key(|(_, number)| (self.get(*number).0.len(), *number));
-            }
+        if has_digits {
+            numbers.sort_unstable_by_key(|(digit, _)| *digit);
+            let ties = numbers.chunk_by_mut(|one, other| one.0 == other.0);
+            tied.extend(ties.filter(|tie| tie.len() > 1).map(|tie| (tie, depth + 8)));
+        } else {
+            // They differ at most in how many zeros they end with.
+            numbers.sort_unstable_by_key(|(_, number)| (key_of(*number).len(), *number));
         }
     }
 }

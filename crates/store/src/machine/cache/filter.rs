@@ -2,6 +2,8 @@
 //!
 //! See Putze, Sanders and Singler, "Cache-, hash- and space-efficient Bloom filters" (2007).
 
+use leaseflow_protocol::prefetch;
+
 /// With this many keys in each word, about 1% of absent keys seem to be present.
 const KEYS_PER_WORD_MAX: usize = 5;
 /// Making a filter reads all its keys, so each has room for this many times as many.
@@ -34,7 +36,7 @@ impl Filter {
     }
 
     pub(super) fn prefetch(&self, hash: u64) {
-        crate::storage::arena::prefetch(&self.words[self.locate(hash).0]);
+        prefetch(&self.words[self.locate(hash).0]);
     }
 
     pub(super) fn may_have(&self, hash: u64) -> bool {

@@ -20,8 +20,8 @@ mod warming;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use leaseflow_machines::Sink;
-use leaseflow_protocol::{Key, Record, SLOT_COUNT, Space};
+use leaseflow_machines::{Grants, Sink};
+use leaseflow_protocol::{Key, Record, SLOT_COUNT, Space, prefetch};
 
 use self::filter::Filter;
 use self::rows::Rows;
@@ -113,14 +113,22 @@ impl Cache {
         Self { table, buffer, own_slots, slots, keeps_rows, is_warm, budget, scratch }
     }
 
-    /// So that the waits for memory overlap, for all of `keys`.
-    pub(super) fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
+    /// Starts loading what `keys` have here and in `grants`, so that the waits for memory overlap.
+    /// Each pass needs what the one before has loaded.
+    pub(super) fn prefetch<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a Key> + Clone,
+        grants: Option<&Grants>,
+    ) {
         let keys = keys.filter_map(|key| Some((key, self.slots.get(key.slot())?)));
+        keys.clone().for_each(|(_, slot)| prefetch(slot));
         for (key, slot) in keys.clone() {
+            grants.iter().for_each(|grants| grants.prefetch_index(key));
             slot.filter.iter().for_each(|filter| filter.prefetch(key.stable_hash()));
-            slot.generations(key).for_each(|rows| rows.prefetch_spot(key));
+            slot.generations(key).for_each(|rows| rows.index.prefetch(key.stable_hash()));
         }
         for (key, slot) in keys {
+            grants.iter().for_each(|grants| grants.prefetch_grants(key));
             slot.generations(key).for_each(|rows| rows.prefetch_row(key));
         }
     }
@@ -144,13 +152,17 @@ impl Cache {
         }
     }
 
-    /// Makes a change, of which the table learns at the next checkpoint.
-    pub(super) fn merge(&mut self, key: &Key, operand: &[u8]) {
+    /// Makes changes, of which the table learns at the next checkpoint.
+    pub(super) fn merge<'a>(&mut self, operands: impl Iterator<Item = (&'a Key, &'a [u8])> + Clone) {
         let has_room = self.keeps_rows && self.budget.has_room_to_spare();
-        let is_new = self.slots.get_mut(key.slot()).is_some_and(|slot| {
-            self.budget.change(slot, |slot| slot.merge(key, operand, has_room))
-        });
-        self.buffer.fresh().add(key, operand, is_new);
+        let changes = self.buffer.fresh();
+        operands.clone().for_each(|(key, _)| changes.prefetch_end(key));
+        for (key, operand) in operands {
+            let is_new = self.slots.get_mut(key.slot()).is_some_and(|slot| {
+                self.budget.change(slot, |slot| slot.merge(key, operand, has_room))
+            });
+            changes.add(key, operand, is_new);
+        }
     }
 }
 
@@ -158,7 +170,7 @@ impl Sink for Cache {
     fn merge_record(&mut self, key: &Key, record: &Record, may_create: bool) {
         let mut operand = std::mem::take(&mut self.scratch);
         encode_operand(record, may_create, &mut operand);
-        self.merge(key, &operand);
+        self.merge([(key, &*operand)].into_iter());
         self.scratch = operand;
     }
 }

@@ -1,7 +1,7 @@
 //! Asking for memory before it is needed.
 //!
-//! The engine's thread spends most of its time waiting for lines that are cold, or that another core
-//! wrote. It works in batches, so it can ask for a whole batch's lines and wait for them together.
+//! The engine and the store spend most of their time waiting for lines that are cold, or that another
+//! core wrote. They work in batches, so they can ask for a whole batch's lines and wait for them together.
 //! This is group prefetching (Chen, Ailamaki, Gibbons and Mowry), and changes nothing but speed.
 
 const LINE_BYTES: usize = 64;
@@ -10,7 +10,7 @@ const BYTES_MAX: usize = 16 << 10;
 
 /// Starts loading `value` into this core's cache.
 #[inline]
-pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     let (start, bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
     let skew = start.addr() % LINE_BYTES;
     for offset in (0..skew + bytes.min(BYTES_MAX)).step_by(LINE_BYTES) {
@@ -20,7 +20,7 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
 
 /// It asks for ownership too, since most of what is read is then changed or freed.
 #[inline(always)]
-fn prefetch_line(_address: *const u8) {
+pub fn prefetch_line(_address: *const u8) {
     // SAFETY: a prefetch never faults, and has no effect that a program can see.
     #[cfg(target_arch = "x86_64")]
     unsafe {

@@ -1,0 +1,138 @@
+//! From a key's hash to a number that says where its entry is: open addressing with linear probing.
+//!
+//! A bucket holds half of the hash beside the number. So a lookup misses one line, which can be
+//! [prefetched](Index::prefetch) as a library's cannot, and neither growing nor removing reads any
+//! entry. Most keys soon go again, so removal shifts buckets back and leaves no tombstones.
+
+use std::mem;
+
+use crate::prefetch;
+
+const BUCKETS_MIN: usize = 8;
+
+/// It holds no keys, so whoever looks one up must check each [candidate](Self::candidates).
+#[derive(Clone, Debug)]
+pub struct Index {
+    /// A power of two, and at most three quarters full.
+    buckets: Box<[Bucket]>,
+    len: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Bucket {
+    /// Zero if it is empty.
+    mark: u32,
+    number: u32,
+}
+
+const EMPTY: Bucket = Bucket { mark: 0, number: 0 };
+
+fn mark_of(hash: u64) -> u32 {
+    hash as u32 | 1 << 31
+}
+
+impl Default for Index {
+    fn default() -> Self {
+        Self { buckets: [EMPTY; BUCKETS_MIN].into(), len: 0 }
+    }
+}
+
+impl Index {
+    /// How many numbers it has.
+    pub fn count(&self) -> usize {
+        self.len
+    }
+
+    /// What it has asked of the allocator by growing.
+    pub fn size_bytes(&self) -> usize {
+        size_of_val(&self.buckets[BUCKETS_MIN..])
+    }
+
+    /// Starts loading the bucket at which a search for `hash` begins.
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        prefetch(&self.buckets[self.wrap(hash as usize)]);
+    }
+
+    /// The numbers whose keys may have this hash. There is seldom more than one.
+    #[inline]
+    pub fn candidates(&self, hash: u64) -> impl Iterator<Item = u32> {
+        let mark = mark_of(hash);
+        self.run(mark).filter(move |(_, it)| it.mark == mark).map(|(_, it)| it.number)
+    }
+
+    /// Adds `number`, beside any others with this hash.
+    pub fn insert(&mut self, hash: u64, number: u32) {
+        self.len += 1;
+        if self.len > self.buckets.len() / 4 * 3 {
+            let larger = vec![EMPTY; 2 * self.buckets.len()].into();
+            let old = mem::replace(&mut self.buckets, larger);
+            old.into_iter().filter(|bucket| bucket.mark != 0).for_each(|bucket| self.put(bucket));
+        }
+        self.put(Bucket { mark: mark_of(hash), number });
+    }
+
+    /// Panics unless `number` was inserted with this hash.
+    pub fn remove(&mut self, hash: u64, number: u32) {
+        let found = self.run(mark_of(hash)).find(|(_, bucket)| bucket.number == number);
+        let (mut hole, _) = found.expect("every entry is indexed");
+        let mut place = self.wrap(hole + 1);
+        while self.buckets[place].mark != 0 {
+            let bucket = self.buckets[place];
+            let steps_from = |start: usize| self.wrap(place.wrapping_sub(start));
+            if steps_from(bucket.mark as usize) >= steps_from(hole) {
+                self.buckets[mem::replace(&mut hole, place)] = bucket;
+            }
+            place = self.wrap(place + 1);
+        }
+        self.buckets[hole] = EMPTY;
+        self.len -= 1;
+    }
+
+    #[inline]
+    fn wrap(&self, place: usize) -> usize {
+        place & (self.buckets.len() - 1)
+    }
+
+    /// The full buckets from where `mark` belongs, with their places.
+    #[inline]
+    fn run(&self, mark: u32) -> impl Iterator<Item = (usize, Bucket)> {
+        let places = (mark as usize..).map(|place| self.wrap(place));
+        places.map(|place| (place, self.buckets[place])).take_while(|(_, it)| it.mark != 0)
+    }
+
+    fn put(&mut self, bucket: Bucket) {
+        let place = self.wrap(bucket.mark as usize + self.run(bucket.mark).count());
+        self.buckets[place] = bucket;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::vec;
+    use proptest::proptest;
+
+    use super::*;
+
+    proptest! {
+        /// Few hashes, so that runs are long, collide and wrap round.
+        #[test]
+        fn it_finds_just_what_a_map_has(steps in vec((0..40u32, 0..70u64), 0..400)) {
+            let (mut index, mut hashes) = (Index::default(), BTreeMap::new());
+            for (number, hash) in steps {
+                if let Some(hash) = hashes.remove(&number) {
+                    index.remove(hash, number);
+                } else {
+                    hashes.insert(number, hash);
+                    index.insert(hash, number);
+                }
+                let found = (0..70).flat_map(|hash| index.candidates(hash).map(move |it| (it, hash)));
+                let mut found: Vec<_> = found.collect();
+                found.sort();
+                assert_eq!(found, Vec::from_iter(hashes.clone()));
+            }
+        }
+    }
+}
