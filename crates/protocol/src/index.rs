@@ -1,12 +1,10 @@
 //! From a key's hash to a number that says where its entry is: open addressing with linear probing.
 //!
 //! A bucket holds half of the hash beside the number. So a lookup misses one line, which can be
-//! [prefetched](Index::prefetch) as a library's cannot, and neither growing nor removing reads any
+//! [prefetched](Index::start) as a library's cannot, and neither growing nor removing reads any
 //! entry. Most keys soon go again, so removal shifts buckets back and leaves no tombstones.
 
 use std::mem;
-
-use crate::prefetch;
 
 const BUCKETS_MIN: usize = 8;
 
@@ -48,10 +46,10 @@ impl Index {
         size_of_val(&self.buckets[BUCKETS_MIN..])
     }
 
-    /// Starts loading the bucket at which a search for `hash` begins.
+    /// The bucket at which a search for `hash` begins, to be prefetched.
     #[inline]
-    pub fn prefetch(&self, hash: u64) {
-        prefetch(&self.buckets[self.wrap(hash as usize)]);
+    pub fn start(&self, hash: u64) -> &impl Sized {
+        &self.buckets[self.wrap(hash as usize)]
     }
 
     /// The numbers whose keys may have this hash. There is seldom more than one.

@@ -30,7 +30,7 @@ pub use id::{Id, IdWindow};
 pub use index::Index;
 pub use json::{Fingerprint, check_json, item_texts, member_text, on_one_line};
 pub use key::{Key, SLOT_COUNT, Space};
-pub use prefetch::{prefetch, prefetch_line};
+pub use prefetch::{Lines, prefetch};
 pub use record::{
     AfterImage, BeforeImage, Extras, FencingToken, Record, SnapshotEpoch, Stamp, Tenure, Version,
 };

@@ -18,9 +18,33 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// Lines to load later, as once a lock has been let go. They need not still exist by then.
+pub struct Lines(Vec<usize>);
+
+impl Default for Lines {
+    fn default() -> Self {
+        Self(Vec::with_capacity(64))
+    }
+}
+
+impl Lines {
+    /// Notes the lines of so many `bytes` from `start`.
+    #[inline]
+    pub fn add<T>(&mut self, start: *const T, bytes: usize) {
+        let first = start.addr() - start.addr() % LINE_BYTES;
+        self.0.extend((first..start.addr() + bytes).step_by(LINE_BYTES));
+    }
+
+    /// Starts loading them all, and forgets them.
+    #[inline]
+    pub fn prefetch(&mut self) {
+        self.0.drain(..).for_each(|line| prefetch_line(std::ptr::without_provenance(line)));
+    }
+}
+
 /// It asks for ownership too, since most of what is read is then changed or freed.
 #[inline(always)]
-pub fn prefetch_line(_address: *const u8) {
+fn prefetch_line(_address: *const u8) {
     // SAFETY: a prefetch never faults, and has no effect that a program can see.
     #[cfg(target_arch = "x86_64")]
     unsafe {

@@ -1,5 +1,7 @@
 //! From a key's hash to its slot in the cache.
 
+use leaseflow_protocol::prefetch;
+
 use crate::ids::Slot;
 
 /// It is split so that growing never stalls the engine for long.
@@ -17,7 +19,7 @@ impl Index {
     }
 
     pub(super) fn prefetch(&self, hash: u64) {
-        self.0[table_of(hash)].prefetch(hash);
+        prefetch(self.0[table_of(hash)].start(hash));
     }
 
     /// The slots whose keys may have this hash. There is seldom more than one.

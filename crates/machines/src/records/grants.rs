@@ -18,7 +18,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use leaseflow_protocol::store::{Claimed, RecordRequest};
-use leaseflow_protocol::{AfterImage, FencingToken, Index, Key, Record, Tenure, prefetch};
+use leaseflow_protocol::{AfterImage, FencingToken, Index, Key, Lines, Record, Tenure};
 use serde::{Deserialize, Serialize};
 
 use super::{Directive, Epoch, Records};
@@ -251,14 +251,15 @@ impl Grants {
         Watched { grants, sink }
     }
 
-    /// Starts loading where the grants of `key` are indexed.
-    pub fn prefetch_index(&self, key: &Key) {
-        self.by_key.prefetch(key.stable_hash());
+    /// Notes where the grants of `key` are indexed.
+    #[inline]
+    pub fn locate_index(&self, key: &Key, lines: &mut Lines) {
+        lines.add(self.by_key.start(key.stable_hash()), 1);
     }
 
-    /// Starts loading the grants of `key`.
-    pub fn prefetch_grants(&self, key: &Key) {
-        self.places_of(key).for_each(|place| prefetch(&self.queue[place]));
+    /// Notes where the grants of `key` are.
+    pub fn locate_grants(&self, key: &Key, lines: &mut Lines) {
+        self.places_of(key).for_each(|place| lines.add(&self.queue[place], SLOT_BYTES));
     }
 
     /// Drops the grants that an applied after-image covers. [`Self::watch`] calls it.

@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
-use leaseflow_protocol::Key;
+use leaseflow_protocol::{Key, Lines};
 
 use crate::storage::changes::{Change, Changes};
 use crate::storage::rows::Stem;
@@ -45,6 +45,10 @@ impl Buffer {
     /// The row of `key` as it is now, given what the table had. Empty if there is none.
     pub(super) fn row_over<'a>(&'a self, key: &Key, stored: &'a [u8]) -> &'a [u8] {
         self.fresh.row_over(key, self.frozen.row_over(key, stored))
+    }
+
+    pub(super) fn locate_end(&self, key: &Key, lines: &mut Lines) {
+        self.fresh.locate_end(key, lines);
     }
 
     pub(super) fn fresh(&mut self) -> &mut Changes {

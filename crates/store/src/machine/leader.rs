@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use futures::future::try_join_all;
 use leaseflow_machines::{Claim, Directive, Epoch, GrantLimits, Grants, Records};
-use leaseflow_protocol::{Record, Value};
+use leaseflow_protocol::{Lines, Record, Value};
 
 use super::Machine;
 use super::applier::{Applier, Leader};
@@ -156,7 +156,14 @@ impl Applier {
         if granting.as_ref().is_some_and(|it| spots().any(|spot| spot < it.places.start.spot())) {
             return Ok(Ok(ClaimOutcome::NotNow));
         }
-        self.cache.prefetch(claim.keys.iter(), Some(grants));
+        let mut lines = Lines::default();
+        for key in &claim.keys {
+            self.cache.locate_index(key, &mut lines);
+            grants.locate_index(key, &mut lines);
+        }
+        lines.prefetch();
+        claim.keys.iter().for_each(|key| self.cache.locate_row(key, &mut lines));
+        lines.prefetch();
         let (mut rows, mut missed) = (Vec::with_capacity(claim.keys.len()), Vec::new());
         for (place, key) in claim.keys.iter().enumerate() {
             if let Some(row) = self.cache.peek(key) {

@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
-use leaseflow_protocol::{Extras, FencingToken, Key, Stamp, Tenure, Version};
+use leaseflow_protocol::{Extras, FencingToken, Key, Lines, Stamp, Tenure, Version};
 use postcard::take_from_bytes;
 use serde::Deserialize;
 
@@ -23,7 +23,7 @@ use crate::rebalance::key_range::spot_of;
 use crate::shape::{Group, Shape};
 
 /// The most that a claim waits to see applied.
-const SLICE_IMAGES: usize = 64;
+const SLICE_IMAGES: usize = 48;
 
 /// A [`Record`](leaseflow_protocol::Record) that leaves its value where it is.
 #[derive(Deserialize)]
@@ -63,10 +63,11 @@ impl Machine {
     /// Takes what follows the [`prefix`]. `None` if it is malformed.
     pub(super) fn apply_write_back(&self, encoded: &[u8]) -> Option<Answer> {
         let (count, mut rest) = take_from_bytes::<usize>(encoded).ok()?;
-        let mut slice = Slice::default();
+        let (mut slice, mut lines) = (Slice::default(), Lines::default());
         for remaining in (0..count).rev() {
             rest = slice.push(rest)?;
             if remaining == 0 || slice.images.len() == SLICE_IMAGES {
+                self.prefetch(&slice.images, &mut lines);
                 if let Some(refusal) = self.applier.lock().apply_slice(&mut slice) {
                     return Some(refusal);
                 }
@@ -75,6 +76,29 @@ impl Machine {
             }
         }
         Some(Ok(Outcome::Reply(Reply::Done)))
+    }
+
+    /// Waiting for memory is most of the work, so the lock is held only to learn what to wait for.
+    fn prefetch(&self, images: &[Image], lines: &mut Lines) {
+        let keys = || images.iter().map(|image| &image.key);
+        let applier = self.applier.lock();
+        for key in keys() {
+            applier.cache.locate_index(key, lines);
+            applier.cache.buffer.locate_end(key, lines);
+            applier.leader.iter().for_each(|leader| leader.grants.locate_index(key, lines));
+        }
+        let is_leader = applier.leader.is_some();
+        drop(applier);
+        lines.prefetch();
+        if is_leader {
+            let applier = self.applier.lock();
+            for key in keys() {
+                applier.cache.locate_row(key, lines);
+                applier.leader.iter().for_each(|leader| leader.grants.locate_grants(key, lines));
+            }
+            drop(applier);
+            lines.prefetch();
+        }
     }
 }
 
@@ -107,7 +131,6 @@ impl Applier {
             return Some(Ok(Outcome::KeyRange(Box::new(key_range.clone()))));
         }
         let mut grants = self.leader.as_mut().map(|leader| &mut leader.grants);
-        self.cache.prefetch(images.iter().map(|image| &image.key), grants.as_deref());
         for Image { key, token, has_value, operand } in &*images {
             let may_create = records.admit(key, *token, *has_value);
             bytes[operand.start] = may_create.into();

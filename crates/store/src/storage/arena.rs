@@ -3,13 +3,15 @@
 //! It grows by chunks, so adding a row never moves another, and its size is all that it has asked
 //! of the allocator.
 
-use leaseflow_protocol::prefetch_line;
+use leaseflow_protocol::Lines;
 
 /// Before each key come its length and its row's.
 const HEADER_BYTES: usize = 8;
 const CHUNK_BYTES_MIN: usize = 128;
 /// A larger row has a chunk to itself.
 const CHUNK_BYTES_MAX: usize = 1 << u16::BITS;
+/// How much of a row is prefetched.
+const USUAL_ROW_BYTES: usize = 64;
 /// However large its rows are, it has chunks enough for this.
 pub(crate) const ARENA_BYTES_MAX: usize = 1 << 30;
 
@@ -76,15 +78,12 @@ impl Arena {
         fits
     }
 
-    /// Starts loading a row, if it is short.
-    pub(crate) fn prefetch(&self, address: Address) {
-        let row = self.bytes_from(address).as_ptr();
-        (0..2).for_each(|line| prefetch_line(row.wrapping_add(line * 63)));
+    pub(crate) fn locate(&self, address: Address, lines: &mut Lines) {
+        lines.add(self.bytes_from(address).as_ptr(), USUAL_ROW_BYTES);
     }
 
-    /// Starts loading where the next row will go.
-    pub(crate) fn prefetch_end(&self) {
-        let end = self.last.as_ptr_range().end;
-        (0..3).for_each(|line| prefetch_line(end.wrapping_add(line * 64)));
+    /// Notes where the next rows will go.
+    pub(crate) fn locate_end(&self, lines: &mut Lines) {
+        lines.add(self.last.as_ptr_range().end, 2 * USUAL_ROW_BYTES);
     }
 }

@@ -16,7 +16,7 @@ use std::borrow::Cow;
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use leaseflow_protocol::{Key, Record, Stamp, prefetch_line};
+use leaseflow_protocol::{Key, Lines, Record, Stamp};
 
 use super::arena::{Address, Arena};
 use super::rows::{Stem, stem_of};
@@ -131,11 +131,11 @@ impl Changes {
         self.len += 1;
     }
 
-    /// Starts loading where a change to `key` would go.
-    pub(crate) fn prefetch_end(&self, key: &Key) {
+    /// Notes where a change to `key` would go.
+    pub(crate) fn locate_end(&self, key: &Key, lines: &mut Lines) {
         if let Some(Bucket { operands, list }) = self.buckets.get(&stem_of(key)) {
-            prefetch_line(list.as_ptr_range().end.cast());
-            operands.prefetch_end();
+            lines.add(list.as_ptr_range().end, 1);
+            operands.locate_end(lines);
         }
     }
 
@@ -178,7 +178,9 @@ impl Changes {
 
 impl Bucket {
     fn sorted_from<'a>(&'a self, first: &[u8]) -> Vec<(&'a [u8], Change<'a>)> {
-        self.list.iter().for_each(|(address, _)| self.operands.prefetch(*address));
+        let mut lines = Lines::default();
+        self.list.iter().for_each(|(address, _)| self.operands.locate(*address, &mut lines));
+        lines.prefetch();
         let get = |number: u32| self.operands.get(self.list[number as usize].0);
         let wanted = (0..self.list.len() as u32).filter(|it| first.is_empty() || get(*it).0 >= first);
         let mut order = Vec::from_iter(wanted.map(|number| (0, number)));

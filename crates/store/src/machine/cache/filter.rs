@@ -2,13 +2,11 @@
 //!
 //! See Putze, Sanders and Singler, "Cache-, hash- and space-efficient Bloom filters" (2007).
 
-use leaseflow_protocol::prefetch;
-
 /// With this many keys in each word, about 1% of absent keys seem to be present.
 const KEYS_PER_WORD_MAX: usize = 5;
-/// Making a filter reads all its keys, so each has room for this many times as many.
+/// Making a filter reads all its keys, so each has room for this many times as many. For the same
+/// reason, none is this many times smaller than it may be.
 const HEADROOM: usize = 8;
-const WORDS_MIN: usize = 2 << 10;
 
 pub(super) struct Filter {
     words: Box<[u64]>,
@@ -19,10 +17,13 @@ pub(super) struct Filter {
 impl Filter {
     /// Too few `bytes_max` cost only false positives.
     pub(super) fn of(hashes: &[u64], bytes_max: usize) -> Self {
-        let wanted = WORDS_MIN.max(hashes.len() * HEADROOM / KEYS_PER_WORD_MAX);
-        let words = wanted.min(bytes_max / size_of::<u64>()).max(1);
+        let words_max = (bytes_max / size_of::<u64>()).max(1);
+        let wanted = hashes.len() * HEADROOM / KEYS_PER_WORD_MAX;
+        let words = wanted.clamp(words_max.div_ceil(HEADROOM), words_max);
         let keys_max = (words * KEYS_PER_WORD_MAX).max(2 * hashes.len());
-        let mut filter = Self { words: vec![0; words].into(), keys: 0, keys_max };
+        // Written now, so that no claim waits for the pages to be mapped.
+        let words = (0..words).map(|_| std::hint::black_box(0)).collect();
+        let mut filter = Self { words, keys: 0, keys_max };
         for hash in hashes {
             filter.insert(*hash);
         }
@@ -35,8 +36,8 @@ impl Filter {
         (word as usize, [0, 6, 12, 18].iter().fold(0, |bits, at| bits | 1 << (hash >> at & 63)))
     }
 
-    pub(super) fn prefetch(&self, hash: u64) {
-        prefetch(&self.words[self.locate(hash).0]);
+    pub(super) fn word_of(&self, hash: u64) -> &u64 {
+        &self.words[self.locate(hash).0]
     }
 
     pub(super) fn may_have(&self, hash: u64) -> bool {
@@ -71,7 +72,7 @@ mod tests {
     #[test]
     fn a_filter_misses_no_key_and_is_seldom_wrong_until_it_is_full() {
         let hash = |number: u32| xxh3_64(&number.to_le_bytes());
-        let mut filter = Filter::of(&Vec::from_iter((0..10_000).map(hash)), usize::MAX);
+        let mut filter = Filter::of(&Vec::from_iter((0..10_000).map(hash)), 512 << 10);
         let last = (10_000..).find(|number| filter.insert(hash(*number)) && filter.is_full());
         assert!((80_000..81_000).contains(&last.unwrap()));
         assert!((0..=last.unwrap()).all(|number| filter.may_have(hash(number))));

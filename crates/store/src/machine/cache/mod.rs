@@ -20,8 +20,8 @@ mod warming;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use leaseflow_machines::{Grants, Sink};
-use leaseflow_protocol::{Key, Record, SLOT_COUNT, Space, prefetch};
+use leaseflow_machines::Sink;
+use leaseflow_protocol::{Key, Lines, Record, SLOT_COUNT, Space};
 
 use self::filter::Filter;
 use self::rows::Rows;
@@ -113,24 +113,17 @@ impl Cache {
         Self { table, buffer, own_slots, slots, keeps_rows, is_warm, budget, scratch }
     }
 
-    /// Starts loading what `keys` have here and in `grants`, so that the waits for memory overlap.
-    /// Each pass needs what the one before has loaded.
-    pub(super) fn prefetch<'a>(
-        &self,
-        keys: impl Iterator<Item = &'a Key> + Clone,
-        grants: Option<&Grants>,
-    ) {
-        let keys = keys.filter_map(|key| Some((key, self.slots.get(key.slot())?)));
-        keys.clone().for_each(|(_, slot)| prefetch(slot));
-        for (key, slot) in keys.clone() {
-            grants.iter().for_each(|grants| grants.prefetch_index(key));
-            slot.filter.iter().for_each(|filter| filter.prefetch(key.stable_hash()));
-            slot.generations(key).for_each(|rows| rows.index.prefetch(key.stable_hash()));
-        }
-        for (key, slot) in keys {
-            grants.iter().for_each(|grants| grants.prefetch_grants(key));
-            slot.generations(key).for_each(|rows| rows.prefetch_row(key));
-        }
+    /// Notes the lines at which a lookup of `key` begins.
+    pub(super) fn locate_index(&self, key: &Key, lines: &mut Lines) {
+        let Some(slot) = self.slots.get(key.slot()) else { return };
+        slot.filter.iter().for_each(|filter| lines.add(filter.word_of(key.stable_hash()), 1));
+        slot.generations(key).for_each(|rows| lines.add(rows.index.start(key.stable_hash()), 1));
+    }
+
+    /// Notes the lines that those lead to.
+    pub(super) fn locate_row(&self, key: &Key, lines: &mut Lines) {
+        let Some(slot) = self.slots.get(key.slot()) else { return };
+        slot.generations(key).for_each(|rows| rows.locate(key, lines));
     }
 
     /// The row of `key`, if that is known without the table. Empty if it has none.
@@ -153,10 +146,9 @@ impl Cache {
     }
 
     /// Makes changes, of which the table learns at the next checkpoint.
-    pub(super) fn merge<'a>(&mut self, operands: impl Iterator<Item = (&'a Key, &'a [u8])> + Clone) {
+    pub(super) fn merge<'a>(&mut self, operands: impl Iterator<Item = (&'a Key, &'a [u8])>) {
         let has_room = self.keeps_rows && self.budget.has_room_to_spare();
         let changes = self.buffer.fresh();
-        operands.clone().for_each(|(key, _)| changes.prefetch_end(key));
         for (key, operand) in operands {
             let is_new = self.slots.get_mut(key.slot()).is_some_and(|slot| {
                 self.budget.change(slot, |slot| slot.merge(key, operand, has_room))

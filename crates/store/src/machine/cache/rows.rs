@@ -1,6 +1,6 @@
 //! Cached rows: an arena, and an index of where each is.
 
-use leaseflow_protocol::{Index, Key};
+use leaseflow_protocol::{Index, Key, Lines};
 
 use crate::storage::arena::{Address, Arena};
 
@@ -23,12 +23,8 @@ impl Rows {
         self.index.candidates(key.stable_hash()).find(|it| self.arena.get(*it).0 == key.encoded())
     }
 
-    /// Starts loading the row of `key`, or else where it would go.
-    pub(super) fn prefetch_row(&self, key: &Key) {
-        match self.index.candidates(key.stable_hash()).next() {
-            Some(address) => self.arena.prefetch(address),
-            None => self.arena.prefetch_end(),
-        }
+    pub(super) fn locate(&self, key: &Key, lines: &mut Lines) {
+        self.index.candidates(key.stable_hash()).for_each(|it| self.arena.locate(it, lines));
     }
 
     pub(super) fn get(&self, key: &Key) -> Option<&[u8]> {
