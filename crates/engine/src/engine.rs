@@ -10,7 +10,7 @@ use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::Code;
 use leaseflow_protocol::store::{Layout, MetaRequest, Reply, Request, Unavailable};
-use leaseflow_protocol::{prefetch, Key, Record, Tenure};
+use leaseflow_protocol::{Key, Record, Tenure, prefetch};
 
 use crate::action::{Action, Call, Purpose};
 use crate::admission::Quotas;

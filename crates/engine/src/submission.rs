@@ -7,7 +7,7 @@ use leaseflow_protocol::limits::{
 };
 use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Problem};
 use leaseflow_protocol::workflow::{Invocation, Runner};
-use leaseflow_protocol::{prefetch, Fingerprint, Key, Value, check_json};
+use leaseflow_protocol::{Fingerprint, Key, Value, check_json, prefetch};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use leaseflow_protocol::limits::{VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::workflow::Runner;
-use leaseflow_protocol::{prefetch, IdWindow, SnapshotEpoch, Tenure, Value};
+use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure, Value, prefetch};
 
 use super::cell::{Cell, Run, RunEnd};
 use super::neighbours::Neighbours;

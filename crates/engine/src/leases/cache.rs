@@ -6,7 +6,7 @@
 use std::ops;
 
 use leaseflow_protocol::store::Sequence;
-use leaseflow_protocol::{prefetch, Key, Record, Tenure, Value};
+use leaseflow_protocol::{Key, Record, Tenure, Value, prefetch};
 
 use super::entry::{Entry, Lease};
 use super::index::Index;

@@ -91,12 +91,15 @@ impl Machine {
             let (table, missed) = {
                 let applier = &mut *self.applier.lock();
                 let (table, generation) = (&applier.cache.table, applier.cache.buffer.generation());
-                if !source.take().is_some_and(|it| Arc::ptr_eq(&it.0, table) && it.1 == generation) {
+                if !source.take().is_some_and(|it| Arc::ptr_eq(&it.0, table) && it.1 == generation)
+                {
                     stored.clear();
                 }
                 match applier.claim(claim, &stored, now_ms)? {
                     Ok(outcome) => return Ok(outcome),
-                    Err(missed) => (source.insert((applier.cache.table.clone(), generation)), missed),
+                    Err(missed) => {
+                        (source.insert((applier.cache.table.clone(), generation)), missed)
+                    }
                 }
             };
             let keys = missed.iter().map(|place| row_key(&claim.keys[*place])).collect();
@@ -115,18 +118,20 @@ impl Machine {
     ) -> io::Result<Vec<Option<Vec<u8>>>> {
         let is_quick = keys.len() <= IN_PLACE_KEYS_MAX
             && self.read_ns.load(Ordering::Relaxed) <= IN_PLACE_READ_NS_MAX;
-        let readers = keys.chunks(keys.len().div_ceil(READERS_MAX).max(READER_KEYS_MIN)).map(|keys| {
-            let (table, keys, average_ns) = (table.clone(), keys.to_vec(), self.read_ns.clone());
-            let read = move || {
-                let began = Instant::now();
-                let rows = table.get_many(&Vec::from_iter(keys.iter().map(|key| &**key)));
-                let read_ns = began.elapsed().as_nanos() as u64 / keys.len() as u64;
-                let before_ns = average_ns.load(Ordering::Relaxed);
-                average_ns.store((before_ns * 31 + read_ns) / 32, Ordering::Relaxed);
-                rows
-            };
-            async move { if is_quick { read() } else { blocking(read).await } }
-        });
+        let readers =
+            keys.chunks(keys.len().div_ceil(READERS_MAX).max(READER_KEYS_MIN)).map(|keys| {
+                let (table, keys, average_ns) =
+                    (table.clone(), keys.to_vec(), self.read_ns.clone());
+                let read = move || {
+                    let began = Instant::now();
+                    let rows = table.get_many(&Vec::from_iter(keys.iter().map(|key| &**key)));
+                    let read_ns = began.elapsed().as_nanos() as u64 / keys.len() as u64;
+                    let before_ns = average_ns.load(Ordering::Relaxed);
+                    average_ns.store((before_ns * 31 + read_ns) / 32, Ordering::Relaxed);
+                    rows
+                };
+                async move { if is_quick { read() } else { blocking(read).await } }
+            });
         Ok(try_join_all(readers).await?.concat())
     }
 }

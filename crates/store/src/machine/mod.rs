@@ -91,7 +91,7 @@ impl Machine {
             buffer_bytes_max,
             budget,
             applier: Arc::new(Spinning(applier.into())),
-read_ns: Arc::default(),
+            read_ns: Arc::default(),
             entry_turn: Arc::default(),
             table_turn: Arc::default(),
         };
@@ -213,7 +213,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
                 table.drop_obsolete(records, obsolete.merges);
             }
             let rows = table.row_count_estimate();
-applier.lock().table_rows = rows;
+            applier.lock().table_rows = rows;
             Ok(snapshot)
         })
         .await

@@ -93,7 +93,7 @@ impl Replicas {
         let outcome = machine.claim(&claim, 0).await.unwrap();
         assert!(matches!(outcome, ClaimOutcome::Answered(reply) if reply == expected));
         // Its cache stays, for later claims.
-        machine.applier.read().leader.lock().take();
+        machine.end_leading();
     }
 }
 
@@ -134,6 +134,9 @@ async fn checkpoints_and_restarts_change_no_answer() {
                 continue;
             }
             5 if step > 0 => {
+                if random.random_ratio(1, 64) {
+                    replicas.machines[number].warm_cache(random.random()).await.unwrap();
+                }
                 replicas.checkpoint(number, random.random_ratio(1, 8)).await;
                 continue;
             }
@@ -177,7 +180,7 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
         if round < 4 {
             replicas.checkpoint(0, false).await;
         } else {
-            replicas.machines[0].applier.write().freeze(Changes::default());
+            replicas.machines[0].applier.lock().freeze().unwrap();
         }
         let images = images(&keys, |number| {
             let value = (number % 5 != round).then(|| round.to_string().into());
@@ -203,7 +206,12 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
     }
     let expected = replicas.model.1.iter().filter(|(_, record)| record.value.is_some());
     assert!(scanned.iter().eq(expected));
-    assert!(replicas.machines.iter().all(|machine| machine.applier.read().buffer.fresh_rows() > 0));
+    assert!(
+        replicas
+            .machines
+            .iter()
+            .all(|machine| machine.applier.lock().cache.buffer.fresh_rows() > 0)
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

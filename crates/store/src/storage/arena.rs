@@ -59,7 +59,8 @@ impl Arena {
     }
 
     pub(crate) fn get(&self, address: Address) -> (&[u8], &[u8]) {
-        let (header, rest) = self.bytes_from(address).split_first_chunk().expect("every row has a header");
+        let (header, rest) =
+            self.bytes_from(address).split_first_chunk().expect("every row has a header");
         let header = u64::from_le_bytes(*header);
         let (key, rest) = rest.split_at(header as u32 as usize);
         (key, &rest[..(header >> 32) as usize])

@@ -170,8 +170,7 @@ impl Changes {
         let last_stem: Stem = first_bytes(&end);
         let buckets = self.buckets.iter().filter(|(stem, _)| **stem <= last_stem);
         let buckets = buckets.sorted_unstable_by_key(|(stem, _)| **stem).rev();
-        let rows =
-            buckets.flat_map(|(_, bucket)| bucket.sorted_from(&[]).into_iter().rev());
+        let rows = buckets.flat_map(|(_, bucket)| bucket.sorted_from(&[]).into_iter().rev());
         rows.skip_while(move |(key, _)| **key >= *end)
     }
 }
@@ -182,7 +181,8 @@ impl Bucket {
         self.list.iter().for_each(|(address, _)| self.operands.locate(*address, &mut lines));
         lines.prefetch();
         let get = |number: u32| self.operands.get(self.list[number as usize].0);
-        let wanted = (0..self.list.len() as u32).filter(|it| first.is_empty() || get(*it).0 >= first);
+        let wanted =
+            (0..self.list.len() as u32).filter(|it| first.is_empty() || get(*it).0 >= first);
         let mut order = Vec::from_iter(wanted.map(|number| (0, number)));
         sort(&mut order, |number| get(number).0);
         let keys = order.chunk_by(|one, next| one.0 == next.0 && get(one.1).0 == get(next.1).0);
@@ -232,9 +232,11 @@ mod tests {
 
     /// In few slots. Many share more than sixteen bytes, or end with zeros.
     static KEYS: LazyLock<Vec<Key>> = LazyLock::new(|| {
-        let ends = (0..11).flat_map(|length| vec!["\0ab".chars(); length].into_iter().multi_cartesian_product());
+        let ends = (0..11)
+            .flat_map(|length| vec!["\0ab".chars(); length].into_iter().multi_cartesian_product());
         let names = itertools::iproduct!(ends, [0, 3, 20]);
-        let keys = names.map(|(end, zeros)| Key::user(&("\0".repeat(zeros) + &String::from_iter(end))));
+        let keys =
+            names.map(|(end, zeros)| Key::user(&("\0".repeat(zeros) + &String::from_iter(end))));
         let short = (0..12).map(|zeros| Key::user(&"\0".repeat(zeros)));
         short.chain(keys.filter(|key| key.slot() < 2).take(100)).collect()
     });

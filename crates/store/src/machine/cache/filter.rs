@@ -32,7 +32,8 @@ impl Filter {
 
     fn locate(&self, hash: u64) -> (usize, u64) {
         // Some of the high bits choose the slot, and so are the same for all its keys.
-        let word = ((hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * self.words.len() as u64) >> 32;
+        let word =
+            ((hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * self.words.len() as u64) >> 32;
         (word as usize, [0, 6, 12, 18].iter().fold(0, |bits, at| bits | 1 << (hash >> at & 63)))
     }
 

@@ -106,7 +106,11 @@ struct Slot {
 }
 
 impl Cache {
-    pub(super) fn new(table: Arc<dyn Table>, own_slots: Vec<u16>, budget: Arc<CacheBudget>) -> Self {
+    pub(super) fn new(
+        table: Arc<dyn Table>,
+        own_slots: Vec<u16>,
+        budget: Arc<CacheBudget>,
+    ) -> Self {
         let count = own_slots.iter().max().map_or(0, |last| last + 1);
         let slots = (0..count).map(|_| Slot::default()).collect();
         let (buffer, keeps_rows, is_warm, scratch) = Default::default();

@@ -1,6 +1,7 @@
 //! A leader with a cache answers claims as a map does, whatever happens while it reads its table.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 
 use leaseflow_machines::{
@@ -9,6 +10,7 @@ use leaseflow_machines::{
 use leaseflow_protocol::store::{RecordRequest, Request, Shard};
 use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Tenure, Version};
 use openraft::storage::RaftStateMachine;
+use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -18,10 +20,8 @@ use crate::command::{Chunk, ClaimOutcome, Command, Step};
 use crate::machine::{Applied, Contents, Machine};
 use crate::rebalance::key_range::Place;
 use crate::shape::Group;
-use crate::storage::changes::Change;
 use crate::storage::rows::is_obsolete_row;
-use crate::storage::rows::row_key;
-use crate::storage::{Cursor, Sorted};
+use crate::storage::{Cursor, Sorted, Visit};
 
 /// A child, so that it can adopt pages.
 const GROUP: Group = Group::Records(Shard(1));
@@ -55,15 +55,14 @@ impl Table for TestTable {
         self.finish_read(keys.iter().map(|key| self.get(key).unwrap()).collect())
     }
 
-    fn for_each_key(&self, keys: Range<Vec<u8>>, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
-        self.rows.lock().range(keys).for_each(|(key, _)| visit(key));
-        self.finish_read(())
+    fn for_each(&self, keys: Range<Vec<u8>>, visit: Visit<'_>) -> io::Result<()> {
+        let is_last_space = keys.start[0] == Space::Queue as u8;
+        self.rows.lock().range(keys).for_each(|(key, row)| visit(key, row));
+        if is_last_space { self.finish_read(()) } else { Ok(()) }
     }
 
-    fn cursor(self: Arc<Self>, from: &[u8]) -> Cursor {
-        let rows = self.rows.lock().clone().split_off(from);
-        self.finish_read(()).unwrap();
-        Box::new(rows.into_iter().map(Ok))
+    fn cursor(self: Arc<Self>, _: &[u8]) -> Cursor {
+        unreachable!()
     }
 
     fn cursor_back(self: Arc<Self>, _: &[u8]) -> Cursor {
@@ -73,7 +72,7 @@ impl Table for TestTable {
     fn write(&self, changes: Sorted<'_, '_>) -> io::Result<()> {
         let mut rows = self.rows.lock();
         for (key, change) in changes {
-            let row = Change::made_to(change, &rows.remove(key).unwrap_or_default()).to_vec();
+            let row = change.made_to(&rows.remove(key).unwrap_or_default()).to_vec();
             rows.extend((!row.is_empty()).then(|| (key.to_vec(), row)));
         }
         Ok(())
@@ -115,14 +114,9 @@ impl World {
         let machine = Machine::over(table.clone(), GROUP, SHAPE, 1 << 20, budget).unwrap().0;
         let random = SmallRng::seed_from_u64(seed);
         let mut world = Self { machine, table, model: Default::default(), keys: vec![], random };
-        world.cache().set_keeps_rows(true);
         world.raise_floor(0);
         world.adopt_slot(0);
         Arc::new(Mutex::new(world))
-    }
-
-    fn cache(&self) -> Arc<Cache> {
-        self.machine.applier.read().cache.clone()
     }
 
     fn raise_floor(&mut self, by: u64) {
@@ -130,7 +124,7 @@ impl World {
         let floor = FencingToken(records.floor().0 + by);
         let directive = Directive { register, floor, ..Directive::default() };
         assert!(records.apply_directive(table, &directive));
-        assert!(self.machine.applier.write().apply_directive(directive));
+        assert!(self.machine.applier.lock().apply_directive(directive));
     }
 
     fn adopt_slot(&mut self, slot: u16) {
@@ -141,7 +135,7 @@ impl World {
         images.iter().for_each(|image| self.model.1.merge_record(&image.key, &image.record, true));
         let places = Place::of_slot(slot)..Place::of_slot(slot + 1);
         let chunk = Box::new(Chunk { places, images, records: Records::default() });
-        self.machine.applier.write().apply(&Command::Step(Step::Adopt(chunk)), 0, false);
+        self.machine.applier.lock().apply(&Command::Step(Step::Adopt(chunk)), 0, false);
         self.keys.extend(keys);
     }
 
@@ -156,7 +150,7 @@ impl World {
         let request = RecordRequest::WriteBack(vec![image]);
         self.model.0.apply(&mut self.model.1, &request);
         let command = Command::Serve(Request::Records(Shard(0), request));
-        self.machine.applier.write().apply(&command, 0, false);
+        self.machine.applier.lock().apply(&command, 0, false);
     }
 
     fn write(&mut self, key: &Key) {
@@ -164,20 +158,24 @@ impl World {
         self.write_back(image);
     }
 
-    fn checkpoint(&self) {
-        let frozen = self.machine.applier.write().freeze(Changes::default());
+    /// Says whether it could.
+    fn checkpoint(&self) -> bool {
+        let Ok(_turn) = self.machine.table_turn.try_lock() else { return false };
+        let frozen = self.machine.applier.lock().freeze().unwrap();
         frozen.write().unwrap();
-        self.machine.applier.write().buffer.take_frozen();
+        self.machine.applier.lock().cache.buffer.take_frozen();
+        true
     }
 
     fn change_something(&mut self) {
         let key = self.keys.choose(&mut self.random).unwrap().clone();
         match self.random.random_range(0..10) {
-            0 | 1 => self.checkpoint(),
+            0 | 1 => _ = self.checkpoint(),
             2 => {
                 self.raise_floor(3);
-                self.checkpoint();
-                self.table.drop_obsolete(self.model.0.clone(), 0);
+                if self.checkpoint() {
+                    self.table.drop_obsolete(self.model.0.clone(), 0);
+                }
             }
             3 => {
                 let value = Some("late".into());
@@ -194,10 +192,16 @@ impl World {
     }
 }
 
-fn clear(cache: &Cache) {
-    for slot in &cache.slots {
-        cache.change(&mut slot.lock(), |slot| *slot = Slot::default());
-    }
+fn clear(world: &Mutex<World>) {
+    let world = world.lock();
+    let Cache { slots, budget, .. } = &mut world.machine.applier.lock().cache;
+    slots.iter_mut().for_each(|slot| budget.change(slot, |slot| *slot = Slot::default()));
+}
+
+async fn warm(world: &Mutex<World>, keeps_rows: bool) {
+    let machine = world.lock().machine.clone();
+    while machine.warm_cache(keeps_rows).await.unwrap() {}
+    assert_eq!(machine.is_cache_warm(), keeps_rows);
 }
 
 fn during_next_read(world: &Arc<Mutex<World>>, work: impl FnOnce(&mut World) + Send + 'static) {
@@ -211,7 +215,7 @@ async fn check_claim(world: &Mutex<World>, keys: Vec<Key>) -> usize {
     let claim = Claim { tenure: TAKER, keys, known: Vec::new() };
     assert!(machine.begin_leading(Epoch::default(), limits));
     let outcome = machine.claim(&claim, 0).await.unwrap();
-    machine.applier.read().leader.lock().take();
+    machine.end_leading();
 
     let World { model: (records, model), table, .. } = &*world.lock();
     let rows = claim.keys.iter().map(|key| model.get(key).cloned()).collect();
@@ -243,15 +247,16 @@ async fn install_snapshot(world: &Mutex<World>, key: &Key) {
 async fn a_cache_of_any_size_changes_no_answer() {
     for (seed, budget_bytes) in (0..).zip([0, 5000, 6000, 7000, 8000, 40 << 10, 64 << 20]) {
         let (world, mut random) = (World::new(budget_bytes, seed), SmallRng::seed_from_u64(!seed));
+        let mut keeps_rows = true;
         for step in 1..SLOTS * 5000 {
             let keys: Vec<_> = world.lock().keys.choose_multiple(&mut random, 3).cloned().collect();
-            let cache = world.lock().cache();
+            let machine = world.lock().machine.clone();
             match random.random_range(0..400) {
                 _ if step % 5000 == 0 => world.lock().adopt_slot(step / 5000),
                 0 => install_snapshot(&world, &keys[0]).await,
-                1 => clear(&cache),
-                2 => cache.set_keeps_rows(random.random_bool(0.8)),
-                3..20 => cache.warm().unwrap(),
+                1 => clear(&world),
+                2 => keeps_rows = random.random_bool(0.8),
+                3..20 => _ = machine.warm_cache(keeps_rows).await.unwrap(),
                 20..60 => during_next_read(&world, |world| {
                     (0..20).for_each(|_| world.change_something());
                 }),
@@ -259,12 +264,13 @@ async fn a_cache_of_any_size_changes_no_answer() {
                 _ => world.lock().change_something(),
             }
             // A filter has at least a word.
-            assert!(cache.budget.used_bytes() <= budget_bytes + 8 * SLOT_COUNT + budget_bytes / 4);
+            assert!(
+                machine.budget.used_bytes() <= budget_bytes + 8 * SLOT_COUNT + budget_bytes / 4
+            );
         }
-        let cache = world.lock().cache();
         world.lock().table.during_read.lock().take();
-        clear(&cache);
-        assert_eq!(cache.budget.used_bytes(), 0);
+        clear(&world);
+        assert_eq!(world.lock().machine.budget.used_bytes(), 0);
     }
 }
 
@@ -282,31 +288,38 @@ async fn a_row_read_before_two_checkpoints_is_neither_used_nor_cached_stale() {
 }
 
 #[tokio::test]
-async fn a_key_written_while_a_filter_is_built_is_in_it() {
-    let world = World::new(64 << 20, 0);
-    let keys = world.lock().keys.clone();
-    let cache = world.lock().cache();
-    during_next_read(&world, |world| {
-        world.keys.clone().iter().for_each(|key| world.write(key));
-        world.checkpoint();
-    });
-    cache.warm().unwrap();
-    check_claim(&world, keys).await;
+async fn keys_written_during_a_scan_are_in_its_filter_and_not_cached_stale() {
+    for keeps_rows in [false, true] {
+        let world = World::new(64 << 20, 0);
+        let keys = world.lock().keys.clone();
+        world.lock().checkpoint();
+        during_next_read(&world, |world| {
+            world.keys.clone().iter().for_each(|key| world.write(key));
+            world.checkpoint();
+        });
+        warm(&world, keeps_rows).await;
+        check_claim(&world, keys).await;
+    }
+}
+
+fn ids_among(keys: &[Key]) -> usize {
+    keys.iter().filter(|key| key.space() == Space::Id).count()
 }
 
 #[tokio::test]
 async fn neither_a_new_key_nor_one_that_this_leader_wrote_or_read_needs_the_table() {
     let world = World::new(64 << 20, 0);
     let keys = world.lock().keys.clone();
-    let cache = world.lock().cache();
     world.lock().checkpoint();
     assert_eq!(check_claim(&world, keys.clone()).await, 12, "a new leader reads every key");
-    cache.warm().unwrap();
-    assert_eq!(check_claim(&world, keys.clone()).await, 0);
+    warm(&world, true).await;
+    assert_eq!(check_claim(&world, keys.clone()).await, ids_among(&keys[..6]));
 
     let users = Vec::from_iter(keys.into_iter().filter(|key| key.space() == Space::User));
-    assert_eq!(cache.peek(&row_key(users.last().unwrap())), Some(Row::new()));
+    let machine = world.lock().machine.clone();
+    assert_eq!(machine.applier.lock().cache.peek(users.last().unwrap()), Some(&[][..]));
     users.iter().for_each(|key| world.lock().write(key));
+    assert_eq!(check_claim(&world, users.clone()).await, 0);
     world.lock().checkpoint();
     assert_eq!(check_claim(&world, users).await, 0);
 }
@@ -314,61 +327,32 @@ async fn neither_a_new_key_nor_one_that_this_leader_wrote_or_read_needs_the_tabl
 #[tokio::test]
 async fn a_follower_keeps_filters_and_one_that_is_to_lead_loads_its_rows() {
     let world = World::new(64 << 20, 0);
-    let (keys, cache) = {
-        let world = world.lock();
-        world.checkpoint();
-        (world.keys.clone(), world.cache())
-    };
-    let warm = |keeps_rows| {
-        cache.set_keeps_rows(keeps_rows);
-        while cache.needs_warming() {
-            assert!(!cache.is_warm());
-            cache.warm().unwrap();
-        }
-        assert_eq!(cache.is_warm(), keeps_rows);
-    };
-    warm(false);
+    let keys = world.lock().keys.clone();
+    world.lock().checkpoint();
+    warm(&world, false).await;
     assert_eq!(check_claim(&world, keys.clone()).await, 6, "only those that have rows are read");
-    warm(false);
-    warm(true);
-    let ids = keys[..6].iter().filter(|key| key.space() == Space::Id).count();
-    assert_eq!(check_claim(&world, keys).await, ids);
+    assert_eq!(check_claim(&world, keys.clone()).await, ids_among(&keys[..6]), "and then kept");
+    clear(&world);
+    warm(&world, false).await;
+    warm(&world, true).await;
+    assert_eq!(check_claim(&world, keys.clone()).await, ids_among(&keys[..6]));
+    warm(&world, false).await;
+    assert_eq!(check_claim(&world, keys).await, 6, "a follower gives its rows up");
 }
 
 #[tokio::test]
-async fn rows_written_while_they_are_preloaded_are_not_cached_stale() {
-    let world = World::new(64 << 20, 0);
-    let keys = world.lock().keys.clone();
-    let cache = world.lock().cache();
-    world.lock().checkpoint();
-    cache.warm().unwrap();
-    during_next_read(&world, |world| {
-        world.keys.clone().iter().for_each(|key| world.write(key));
-        world.checkpoint();
-    });
-    cache.warm().unwrap();
-    check_claim(&world, keys).await;
-}
-
-#[test]
-fn rows_that_found_no_room_are_loaded_once_there_is_some() {
+async fn rows_that_found_no_room_are_loaded_once_there_is_some() {
     let world = World::new(64 << 20, 0);
     world.lock().checkpoint();
-    let (cache, key) = {
+    let (machine, keys) = {
         let world = world.lock();
-        (
-            world.cache(),
-            row_key(world.keys[..6].iter().find(|key| key.space() == Space::User).unwrap()),
-        )
+        (world.machine.clone(), world.keys.clone())
     };
-    let is_warmed = || {
-        while cache.needs_warming() {
-            cache.warm().unwrap();
-        }
-        cache.peek(&key).is_some()
-    };
-    cache.budget.used_bytes.fetch_add(50 << 20, Ordering::Relaxed);
-    assert!(!is_warmed() && cache.is_warm());
-    cache.budget.used_bytes.fetch_sub(50 << 20, Ordering::Relaxed);
-    assert!(is_warmed());
+    let key = keys[..6].iter().find(|key| key.space() == Space::User).unwrap();
+    machine.budget.used_bytes.fetch_add(50 << 20, Ordering::Relaxed);
+    warm(&world, true).await;
+    assert!(machine.applier.lock().cache.peek(key).is_none());
+    machine.budget.used_bytes.fetch_sub(50 << 20, Ordering::Relaxed);
+    warm(&world, true).await;
+    assert!(machine.applier.lock().cache.peek(key).is_some());
 }

@@ -79,8 +79,9 @@ impl Machine {
 impl Cache {
     /// Drops rows unless it `keeps_rows`, and says which slots to scan, the most pressing first.
     fn review(&mut self, keeps_rows: bool) -> Vec<u16> {
-        if std::mem::replace(&mut self.keeps_rows, keeps_rows) && !keeps_rows {
-            for slot in &mut self.slots {
+        self.keeps_rows = keeps_rows;
+        if !keeps_rows {
+            for slot in self.slots.iter_mut().filter(|slot| slot.is_preloaded || slot.has_rows()) {
                 self.budget.change(slot, |slot| {
                     *slot = Slot { filter: slot.filter.take(), ..Slot::default() };
                 });
@@ -88,7 +89,8 @@ impl Cache {
         }
         // Room may come later, as when a group that was led for a while is handed back.
         let wants_rows = keeps_rows && self.budget.has_room_to_spare();
-        let slots = self.own_slots.iter().map(|number| (*number, &self.slots[usize::from(*number)]));
+        let slots =
+            self.own_slots.iter().map(|number| (*number, &self.slots[usize::from(*number)]));
         let (cold, warm): (Vec<_>, Vec<_>) =
             slots.partition(|(_, slot)| slot.filter.is_none() || wants_rows && !slot.is_preloaded);
         self.is_warm = keeps_rows && (self.is_warm || cold.is_empty());
@@ -115,7 +117,12 @@ impl Cache {
 }
 
 /// A slot as the table has it.
-fn scan(table: &dyn Table, number: u16, keeps_rows: bool, budget: &CacheBudget) -> io::Result<Slot> {
+fn scan(
+    table: &dyn Table,
+    number: u16,
+    keeps_rows: bool,
+    budget: &CacheBudget,
+) -> io::Result<Slot> {
     let is_preloaded = keeps_rows && budget.has_room_to_spare();
     let rows_bytes_max = if is_preloaded { budget.preload_bytes_max } else { 0 };
     let (mut slot, mut hashes) = (Slot { is_preloaded, ..Slot::default() }, Vec::new());
