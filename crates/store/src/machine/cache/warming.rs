@@ -46,7 +46,7 @@ impl Machine {
     }
 
     /// Does some of what is needed. Says whether anything was.
-    pub(super) async fn warm_cache(&self, keeps_rows: bool) -> io::Result<bool> {
+    pub(in crate::machine) async fn warm_cache(&self, keeps_rows: bool) -> io::Result<bool> {
         let (wanted, is_urgent, table, share) = {
             let applier = &mut *self.applier.lock();
             let cache = &mut applier.cache;
