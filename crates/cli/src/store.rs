@@ -55,7 +55,7 @@ pub(crate) struct Args {
     /// Threads for the record groups. [default: 2]
     #[arg(long, value_name = "N")]
     threads: Option<usize>,
-    /// Memory for caching records, and for gathering changes to them. [default: 256]
+    /// Memory for the node, most of which caches records and gathers changes to them. [default: 512]
     #[arg(long, value_name = "MIB")]
     cache_mib: Option<usize>,
     /// A memory-backed folder, for proof that the disk is current. [default: /dev/shm]

@@ -11,6 +11,9 @@ use crate::codec::FORMAT;
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape, Tier};
 
 const SHARED_MEMORY: &str = "/dev/shm";
+/// What a busy node takes besides its records: the ends of its logs, merges' buffers, threads'
+/// heaps, and what was freed a moment ago.
+const OVERHEAD_MIB: usize = 256;
 const BUFFER_BYTES_MIN: usize = 1 << 20;
 const BUFFER_BYTES_MAX: usize = 128 << 20;
 
@@ -42,7 +45,8 @@ pub struct NodeConfig {
     pub hosts: Hosts,
     /// Threads for the record groups. Journals, the logs and the tables have their own.
     pub threads: usize,
-    /// Memory for records: up to half gathers changes to them, and the rest caches them.
+    /// Memory for the node. Of what is left for records, up to half gathers changes to them, and
+    /// the rest caches them.
     pub cache_mib: usize,
     /// How much of its log each group keeps. A replica that has missed more is
     /// sent a whole snapshot.
@@ -76,7 +80,7 @@ impl NodeConfig {
             transport: Transport::default(),
             hosts: Hosts::Local,
             threads: 2,
-            cache_mib: 256,
+            cache_mib: 512,
             log_retained_bytes: 64 << 20,
             marker_directory: is_in_memory(SHARED_MEMORY.as_ref())
                 .unwrap_or(false)
@@ -107,15 +111,19 @@ impl NodeConfig {
         self.bytes_for_reading() - self.block_cache_bytes()
     }
 
+    fn records_bytes(&self) -> usize {
+        (self.cache_mib - OVERHEAD_MIB.min(self.cache_mib / 2)) << 20
+    }
+
     fn bytes_for_reading(&self) -> usize {
-        let (all, groups) = (self.cache_mib << 20, self.shape.groups_per_node(Tier::Records));
+        let (all, groups) = (self.records_bytes(), self.shape.groups_per_node(Tier::Records));
         all - (all / 2).min(2 * self.buffer_bytes_max() * groups)
     }
 
     /// A group may have twice this: fresh and frozen.
     pub(crate) fn buffer_bytes_max(&self) -> usize {
         let share_bytes =
-            (self.cache_mib << 20) / 2 / self.shape.groups_per_node(Tier::Records).max(1) / 2;
+            self.records_bytes() / 2 / self.shape.groups_per_node(Tier::Records).max(1) / 2;
         share_bytes.clamp(BUFFER_BYTES_MIN, BUFFER_BYTES_MAX)
     }
 

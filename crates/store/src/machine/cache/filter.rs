@@ -20,7 +20,7 @@ impl Filter {
         let words_max = (bytes_max / size_of::<u64>()).max(1);
         let wanted = hashes.len() * HEADROOM / KEYS_PER_WORD_MAX;
         let words = wanted.clamp(words_max.div_ceil(HEADROOM), words_max);
-        let keys_max = (words * KEYS_PER_WORD_MAX).max(2 * hashes.len());
+        let keys_max = words * KEYS_PER_WORD_MAX;
         // Written now, so that no claim waits for the pages to be mapped.
         let words = (0..words).map(|_| std::hint::black_box(0)).collect();
         let mut filter = Self { words, keys: 0, keys_max };
@@ -28,6 +28,11 @@ impl Filter {
             filter.insert(*hash);
         }
         filter
+    }
+
+    /// Call it once it has all its keys. It is not worth making again until they have doubled.
+    pub(super) fn finish(&mut self) {
+        self.keys_max = self.keys_max.max(2 * self.keys);
     }
 
     fn locate(&self, hash: u64) -> (usize, u64) {

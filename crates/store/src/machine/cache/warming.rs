@@ -105,6 +105,7 @@ impl Cache {
                 scanned.merge(&key_of(row_key)?, operand, scanned.is_preloaded);
             }
         }
+        scanned.filter.iter_mut().for_each(Filter::finish);
         self.budget.change(&mut self.slots[usize::from(number)], |slot| {
             slot.filter = scanned.filter;
             slot.is_preloaded |= scanned.is_preloaded;

@@ -1,0 +1,3 @@
+# The store waits for memory
+
+## Memory
