@@ -6,20 +6,53 @@ use leaseflow_protocol::store::{Request, Shard};
 
 /// So many calls go at once, however little they carry.
 const PROMPT_CALLS_MAX: usize = 2;
+/// The same on a beat, which already spaces them.
+const PACED_CALLS_MAX: usize = 8;
 /// Another goes once this part of a round trip's work is waiting.
 const SHARES: usize = 6;
 /// The pause after a failure. It doubles with each further one, this many times.
 pub(crate) const RETRY_PAUSE_MS: u64 = 20;
 const DOUBLINGS_MAX: u32 = 3;
 
-/// Whether `waiting` things should go now, beside `calls` in flight that carry `in_flight`.
+/// When claims and appends may leave.
 ///
-/// This is Nagle's algorithm with a wider window. Calls that left whenever there was room would
-/// leave in a bunch and come back in one, and all that arrived in between would wait a whole round
-/// trip. So a further call waits until it is a fair share of what is out, which spaces them evenly
-/// with no clock. And each must be larger than the last, so a slow store is not sent more calls.
-pub(crate) fn is_due(waiting: usize, calls: usize, in_flight: usize) -> bool {
-    calls < PROMPT_CALLS_MAX || waiting >= calls * calls && waiting * SHARES >= in_flight
+/// A worker with little to do has little to batch, so hundreds of them would make a call for every
+/// request. A crowded store therefore asks for calls on a *beat*, one in each interval at most.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Pace {
+    /// Zero if the store asks for none.
+    pub interval_ms: u64,
+    next_beat_ms: u64,
+}
+
+impl Pace {
+    /// Whether `waiting` things should go now, beside `calls` in flight that carry `in_flight`.
+    ///
+    /// This is Nagle's algorithm with a wider window. Calls that left whenever there was room would
+    /// leave in a bunch and come back in one, and all that arrived in between would wait a whole
+    /// round trip. So a further call waits until it is a fair share of what is out, which spaces
+    /// them evenly. And each must be larger than the last, so a slow store is not sent more calls.
+    pub(crate) fn is_due(
+        self,
+        now_ms: u64,
+        waiting: usize,
+        calls: usize,
+        in_flight: usize,
+    ) -> bool {
+        let prompt = if self.interval_ms > 0 { PACED_CALLS_MAX } else { PROMPT_CALLS_MAX };
+        now_ms >= self.next_beat_ms
+            && (calls < prompt || waiting >= calls * calls && waiting * SHARES >= in_flight)
+    }
+
+    /// Calls have just left, so the next wait for the beat.
+    pub(crate) fn record_calls(&mut self, now_ms: u64) {
+        self.next_beat_ms = (now_ms + 1).checked_next_multiple_of(self.interval_ms).unwrap_or(0);
+    }
+
+    /// `None` if calls are not being held.
+    pub(crate) fn next_beat_ms(self, now_ms: u64) -> Option<u64> {
+        (self.next_beat_ms > now_ms).then_some(self.next_beat_ms)
+    }
 }
 
 /// Exponential backoff. From a failure until a success, a shard gets one call after each pause,
@@ -156,7 +189,12 @@ mod tests {
         for tick in 0..100 * round_trip_ticks {
             out.pop_front_if(|(sent, _)| *sent + round_trip_ticks <= tick);
             waiting += 1;
-            if is_due(waiting, out.len(), out.iter().map(|(_, size)| *size).sum()) {
+            if Pace::default().is_due(
+                0,
+                waiting,
+                out.len(),
+                out.iter().map(|(_, size)| *size).sum(),
+            ) {
                 out.push_back((tick, std::mem::take(&mut waiting)));
             }
         }

@@ -37,6 +37,8 @@ pub struct Config {
     pub appends_in_flight_max: usize,
     /// Keys in one claim, or in one write-back while that is keeping up.
     pub call_keys_max: usize,
+    /// Claims and appends that are not full leave only this often.
+    pub call_interval_ms: u64,
     /// The longest that a durable after-image waits to be written back.
     pub write_back_delay_ms_max: u64,
 
@@ -76,6 +78,7 @@ impl Config {
             entry_bytes_max: 1 << 20,
             appends_in_flight_max: 8,
             call_keys_max: 128,
+            call_interval_ms: 0,
             write_back_delay_ms_max: 500,
             patience_ms: 20,
             peer_timeout_ms: 250,

@@ -6,6 +6,7 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::Layout;
 
+use crate::calls::Pace;
 use crate::commit::Commit;
 use crate::config::Config;
 use crate::message::Message;
@@ -21,6 +22,7 @@ pub(crate) struct Context {
     pub layout: Layout,
     pub view: Arc<View>,
     pub now_ms: u64,
+    pub pace: Pace,
     pub stats: Stats,
     pub commit: Commit,
     pub snapshots: Snapshots,

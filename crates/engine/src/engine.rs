@@ -128,6 +128,11 @@ impl Engine {
         self.membership.hurry();
     }
 
+    /// Changes [`Config::call_interval_ms`].
+    pub fn set_call_interval(&mut self, interval_ms: u64) {
+        self.config.call_interval_ms = interval_ms;
+    }
+
     /// The worker is about to stop. Each hot key goes to another worker when it is next used.
     pub fn handle_leaving(&mut self, now_ms: u64) {
         if let Some(current) = self.current_at(now_ms) {
@@ -205,7 +210,7 @@ impl Engine {
     pub fn poll_actions(&mut self, now_ms: u64) -> impl Iterator<Item = Action> {
         self.current_at(now_ms);
         if let Some(current) = &mut self.current {
-            current.poll(&mut self.actions);
+            current.poll(self.config.call_interval_ms, &mut self.actions);
         }
         let renewing = self.current.as_ref().map(|current| current as &dyn Renewing);
         let mut call = |purpose, request| self.actions.push(Action::Store(Call(purpose), request));
@@ -229,7 +234,8 @@ impl Engine {
 
     /// When to call [`Engine::poll_actions`] again, if nothing happens before.
     pub fn poll_timeout(&self) -> u64 {
-        (self.now_ms / TICK_MS + 1) * TICK_MS
+        let tick_ms = (self.now_ms / TICK_MS + 1) * TICK_MS;
+        self.current.as_ref().and_then(Coordinator::next_beat_ms).unwrap_or(tick_ms).min(tick_ms)
     }
 
     /// The latest view. It has every tenure that a message is sent to.

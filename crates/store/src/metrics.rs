@@ -18,6 +18,7 @@ type ByLog<M> = Family<[(&'static str, &'static str); 1], M, fn() -> M>;
 #[derive(Clone)]
 pub(crate) struct Metrics {
     requests: ByGroup<Counter>,
+    pub claims_forwarded: Counter,
     pub log_bytes: Counter,
     log_sync_seconds: ByLog<Histogram>,
     pub snapshots_installed: Counter,
@@ -28,6 +29,7 @@ impl Metrics {
     pub(crate) fn new() -> Self {
         Self {
             requests: Family::default(),
+            claims_forwarded: Counter::default(),
             log_bytes: Counter::default(),
             log_sync_seconds: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(0.000_125, 2.0, 15))
@@ -46,11 +48,18 @@ impl Metrics {
     }
 
     pub(crate) fn render(&self, status: &NodeStatus, config: &NodeConfig) -> Response {
-        let Self { requests, log_bytes, log_sync_seconds, snapshots_installed, faults } =
-            self.clone();
+        let Self {
+            requests,
+            claims_forwarded,
+            log_bytes,
+            log_sync_seconds,
+            snapshots_installed,
+            faults,
+        } = self.clone();
         let mut root = Registry::default();
         let registry = root.sub_registry_with_prefix("leaseflow_store");
         registry.register("requests", "Requests taken as leader", requests);
+        registry.register("claims_forwarded", "Claims passed on as a gateway", claims_forwarded);
         registry.register("log_bytes", "Bytes appended to the log", log_bytes);
         registry.register("log_sync_seconds", "Time for one group commit", log_sync_seconds);
         registry.register("snapshots_installed", "Snapshots from leaders", snapshots_installed);

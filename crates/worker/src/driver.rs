@@ -147,6 +147,7 @@ impl Driver {
     fn take_turn(&mut self, inputs: &mut Vec<Input>) -> ControlFlow<()> {
         let now_ms = self.now_ms();
         self.update_standing();
+        self.engine.set_call_interval(self.shell.store.call_interval_ms());
         inputs.drain(..).try_for_each(|input| self.handle(now_ms, input))?;
         self.act(now_ms);
         ControlFlow::Continue(())

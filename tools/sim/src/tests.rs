@@ -63,6 +63,15 @@ fn a_few_hundred_seeds_keep_the_promises_and_reach_every_rare_branch() {
 }
 
 #[test]
+fn calls_that_wait_for_a_beat_keep_the_promises() {
+    for seed in 0..40 {
+        let mut world = World::new(seed);
+        world.workers.iter_mut().for_each(|worker| worker.config.call_interval_ms = 1 + seed % 8);
+        world.run().unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         let [first, second] = [(); 2].map(|()| World::new(seed).run().unwrap());

@@ -18,7 +18,7 @@ use leaseflow_protocol::store::{JournalRequest, Sequence};
 use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Tenure, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::calls::{self, Backoff};
+use crate::calls::{Backoff, Pace};
 use crate::config::Config;
 use crate::ids::{JobId, Map, Slot};
 use crate::message::Message;
@@ -202,13 +202,13 @@ impl Journal {
     }
 
     /// The next append to send, if the pipeline has room.
-    pub(crate) fn poll(&mut self, now_ms: u64) -> Option<(Append, JournalRequest)> {
+    pub(crate) fn poll(&mut self, pace: Pace, now_ms: u64) -> Option<(Append, JournalRequest)> {
         if self.sent >= self.in_flight_max || !self.backoff.allows(now_ms) {
             return None;
         }
         let in_flight = self.closed.iter().map(|entry| entry.waiters.len());
         if self.sent == self.closed.len()
-            && calls::is_due(self.waiters.len(), self.sent, in_flight.sum())
+            && pace.is_due(now_ms, self.waiters.len(), self.sent, in_flight.sum())
         {
             self.close();
         }

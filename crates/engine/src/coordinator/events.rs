@@ -125,7 +125,7 @@ impl Coordinator {
     }
 
     /// Parts come first, and then the calls that jobs wait for, so that the shell starts those soonest.
-    pub(crate) fn poll(&mut self, actions: &mut Vec<Action>) {
+    pub(crate) fn poll(&mut self, call_interval_ms: u64, actions: &mut Vec<Action>) {
         if self.cx.now_ms / TICK_MS > self.ticked_ms / TICK_MS {
             self.tick();
         }
@@ -141,17 +141,21 @@ impl Coordinator {
         actions.extend(self.scheduler.drain_parts().map(Action::Execute));
 
         let cx = &mut self.cx;
-        let (tenure, now_ms) = (cx.tenure, cx.now_ms);
+        let (tenure, now_ms, earlier) = (cx.tenure, cx.now_ms, actions.len());
+        cx.pace.interval_ms = call_interval_ms;
         let call = |purpose, request| Action::Store(Call(Purpose::Own(tenure, purpose)), request);
         self.leases.poll_claims(cx, |claim, request| {
             actions.push(call(OwnPurpose::Claim(claim), request))
         });
-        while let Some((append, request)) = cx.commit.journal.poll(now_ms) {
+        while let Some((append, request)) = cx.commit.journal.poll(cx.pace, now_ms) {
             cx.stats.count(Counter::Appends);
             if let JournalRequest::Append { entry, .. } = &request {
                 cx.stats.add(Counter::AppendBytes, entry.len());
             }
             actions.push(call(OwnPurpose::Append(append), Request::Journal(tenure, request)));
+        }
+        if actions.len() > earlier {
+            cx.pace.record_calls(now_ms);
         }
         cx.commit.write_back.flush_due(now_ms);
         while let Some((id, request)) = cx.commit.write_back.poll(now_ms) {

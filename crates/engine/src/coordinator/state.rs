@@ -9,6 +9,7 @@ use leaseflow_protocol::{Key, Record, SnapshotEpoch, Tenure};
 
 use crate::action::Action;
 use crate::admission::{Admission, Quotas};
+use crate::calls::Pace;
 use crate::commit::Commit;
 use crate::config::Config;
 use crate::context::Context;
@@ -55,6 +56,7 @@ impl Coordinator {
                 tenure,
                 view: Arc::default(),
                 now_ms,
+                pace: Pace::default(),
                 stats: Stats::default(),
                 commit: Commit::new(tenure, &config, &layout),
                 snapshots: Snapshots::default(),
@@ -87,6 +89,10 @@ impl Coordinator {
 
     pub(crate) fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
         self.leases.prefetch(keys);
+    }
+
+    pub(crate) fn next_beat_ms(&self) -> Option<u64> {
+        self.cx.pace.next_beat_ms(self.cx.now_ms)
     }
 
     pub(crate) fn stats(&self) -> &Stats {

@@ -45,7 +45,7 @@ impl Leases {
     ) {
         let keys_max = cx.config.call_keys_max.min(CLAIM_KEYS_MAX);
         for shard in cx.layout.shards() {
-            while let count @ 1.. = self.claims.due(shard, keys_max, cx.now_ms) {
+            while let count @ 1.. = self.claims.due(shard, keys_max, cx.pace, cx.now_ms) {
                 if let Some((call, request)) = self.open_claim(cx, shard, count) {
                     send(call, Request::Records(shard, request));
                 }

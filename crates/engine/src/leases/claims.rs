@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use leaseflow_protocol::store::{Layout, Shard};
 
-use crate::calls::{self, Backoff};
+use crate::calls::{Backoff, Pace};
 use crate::ids::{Attempt, Slot};
 
 /// A shard that has not answered for this long is failing over, rather than behind.
@@ -74,10 +74,10 @@ impl Claims {
     }
 
     /// How many keys a call to `shard` may take now, which is none if it should wait.
-    pub(super) fn due(&mut self, shard: Shard, keys_max: usize, now_ms: u64) -> usize {
+    pub(super) fn due(&mut self, shard: Shard, keys_max: usize, pace: Pace, now_ms: u64) -> usize {
         let Queue { unsent, calls, keys_in_flight, backoff, .. } = self.queue(shard);
-        let is_due =
-            unsent.len() >= keys_max || calls::is_due(unsent.len(), calls.len(), *keys_in_flight);
+        let is_due = unsent.len() >= keys_max
+            || pace.is_due(now_ms, unsent.len(), calls.len(), *keys_in_flight);
         if is_due && backoff.allows(now_ms) { unsent.len().min(keys_max) } else { 0 }
     }
 

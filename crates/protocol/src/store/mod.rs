@@ -35,6 +35,11 @@ pub trait Store: Send + Sync + 'static {
         false
     }
 
+    /// How long a worker should gather small calls for, because so many others are calling too.
+    fn call_interval_ms(&self) -> u64 {
+        0
+    }
+
     /// Sends `request` now, whether or not the future is polled, and fails
     /// rather than wait long. Requests to one shard normally arrive in the
     /// order of these calls, which is what lets appends be pipelined.

@@ -25,7 +25,7 @@ use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, St
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::rearrange::Progress;
-use self::router::Router;
+pub(crate) use self::router::Router;
 pub use self::spread::GroupCounts;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Introduction, Network, Purpose, within};
@@ -159,6 +159,10 @@ impl Client {
 impl Store for Client {
     fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    fn call_interval_ms(&self) -> u64 {
+        self.directory.detector.call_interval_ms()
     }
 
     fn call(&self, request: Request) -> PendingReply {

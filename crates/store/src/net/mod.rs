@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use leaseflow_machines::Epoch;
+use leaseflow_machines::{Claim, Epoch};
 use leaseflow_net::tls::{Stream, Transport};
 use leaseflow_protocol::Value;
 use serde::de::DeserializeOwned;
@@ -83,7 +83,7 @@ pub(crate) enum Purpose {
     Probes,
     /// Something for the node's replica of one group.
     Replica(Group, Service),
-    /// The caller sends [claims](crate::node::host::claims) for any group, and the node [`Notice`]s.
+    /// The caller sends [`ClaimCall`]s for any group, and the node [`Notice`]s.
     Claims,
 }
 
@@ -134,11 +134,21 @@ pub(crate) enum Response {
     Answer(Value),
 }
 
+/// What a client sends on a connection for claims. `C` is a claim, or a reference to one.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ClaimCall<C = Claim> {
+    pub number: u64,
+    /// Whether the node should pass it on, if another leads its group.
+    pub is_for_gateway: bool,
+    /// `None` only asks for a sign of life.
+    pub claim: Option<(Group, C)>,
+}
+
 /// What a node sends on a connection for claims.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Notice {
-    /// Of the oldest claim that has had none.
-    Outcome(ClaimOutcome),
+    /// Of the call with this number.
+    Outcome(u64, ClaimOutcome),
     /// The record groups that it now leads.
     Epochs(BTreeMap<Group, Epoch>),
     PlacementMap(Box<PlacementMap>),

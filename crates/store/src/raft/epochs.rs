@@ -31,6 +31,10 @@ impl Epochs {
         self.changed.notify_waiters();
     }
 
+    pub(crate) fn leads(&self, group: Group) -> bool {
+        self.led.lock().contains_key(&group)
+    }
+
     /// Waits until they are other than `known`.
     pub(crate) async fn after(&self, known: &Led) -> Led {
         loop {

@@ -20,8 +20,9 @@ use crate::codec::{decode, encode};
 use crate::command::{Answer, Command, Step};
 use crate::consensus::Entry;
 use crate::machine::Applied;
-use crate::net::{Call, Introduction, Notice, Priority, Purpose, Response, Service, within};
-use crate::node::host::claims::ClaimCall;
+use crate::net::{
+    Call, ClaimCall, Introduction, Notice, Priority, Purpose, Response, Service, within,
+};
 use crate::rebalance::key_range::Place;
 use crate::shape::{ClusterId, Group, Identity, Shape};
 use crate::startup::Report;
@@ -71,7 +72,8 @@ fn soft_claim() -> impl Strategy<Value = Vec<u8>> {
     let key = Key::user("key");
     let known = vec![AfterImage { key: key.clone(), record: Record::default() }];
     let claim = Claim { tenure: Tenure(1), keys: vec![key], known };
-    prop_oneof![noise(), mangled(encode(&Some((Group::Records(Shard(0)), claim))))]
+    let claim = Some((Group::Records(Shard(0)), claim));
+    prop_oneof![noise(), mangled(encode(&ClaimCall { number: 1, is_for_gateway: true, claim }))]
 }
 
 fn group() -> impl Strategy<Value = Group> {
@@ -132,7 +134,7 @@ proptest! {
             let mut node = directory(SHAPE).dial(0, Purpose::Claims).await.unwrap();
             for claim in claims.iter().filter_map(|bytes| decode::<ClaimCall>(bytes).ok()) {
                 node.send(&claim).await.unwrap();
-                while !matches!(node.receive().await.unwrap(), Notice::Outcome(_)) {}
+                while !matches!(node.receive().await.unwrap(), Notice::Outcome(..)) {}
             }
         });
     }

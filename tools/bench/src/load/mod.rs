@@ -66,7 +66,7 @@ impl Load {
             let (load, connect) = (self.clone(), connect.clone());
             on_own_thread(async move || {
                 let gateway = connect()?;
-                let pacer = pacer::Pacer::new(schedule, load.start)?;
+                let pacer = pacer::Pacer::new(schedule, load.start, load.traffic.worker_count)?;
                 sender::Sender::new(&load, page).run(&gateway, pacer).await
             })
         });

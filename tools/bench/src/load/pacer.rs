@@ -20,6 +20,8 @@ use crate::traffic::{Arrival, Schedule};
 /// At high rates arrivals share a wake-up and a system call. What that delays
 /// them by is counted in their waits.
 const RELEASE_INTERVAL_MIN: Duration = Duration::from_micros(200);
+/// Among hundreds of workers they must wait longer, or each would have a packet to itself.
+const RELEASE_INTERVAL_PER_WORKER: Duration = Duration::from_micros(6);
 /// The connections share a sender's thread, and must not wait for a whole backlog. But
 /// with far fewer, resending would crowd out the requests that are due.
 const RELEASE_ARRIVALS_MAX: usize = 16 << 10;
@@ -27,17 +29,26 @@ const RELEASE_ARRIVALS_MAX: usize = 16 << 10;
 pub(super) struct Pacer {
     schedule: Peekable<Schedule>,
     start: Instant,
+    interval: Duration,
     earliest: Instant,
     timer: AsyncFd<OwnedFd>,
     is_armed: bool,
 }
 
 impl Pacer {
-    pub(super) fn new(schedule: Schedule, start: Instant) -> io::Result<Self> {
+    pub(super) fn new(schedule: Schedule, start: Instant, workers: usize) -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         // SAFETY: the descriptor is owned, so it stays open and the same until it is dropped.
         let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
-        Ok(Self { schedule: schedule.peekable(), start, earliest: start, timer, is_armed: false })
+        let interval = RELEASE_INTERVAL_MIN.max(RELEASE_INTERVAL_PER_WORKER * workers as u32);
+        Ok(Self {
+            schedule: schedule.peekable(),
+            start,
+            interval,
+            earliest: start,
+            timer,
+            is_armed: false,
+        })
     }
 
     /// Waits until an arrival is due, and says whether there was one left. The thread's
@@ -60,7 +71,7 @@ impl Pacer {
 
     /// The arrivals that are due by `now`, which counts from the start.
     pub(super) fn release(&mut self, now: Duration) -> impl Iterator<Item = Arrival> {
-        self.earliest = self.start + now + RELEASE_INTERVAL_MIN;
+        self.earliest = self.start + now + self.interval;
         from_fn(move || self.schedule.next_if(|next| next.due <= now)).take(RELEASE_ARRIVALS_MAX)
     }
 }

@@ -64,6 +64,27 @@ impl Display for Report {
     }
 }
 
+impl Measured {
+    pub(crate) fn headline(&self) -> String {
+        let Self::Load(figures) = self else { return "measured".to_owned() };
+        let Figures { all, cpu_us, .. } = &**figures;
+        let [rate, p50, p99, p999, workers, stores] = [
+            all.committed_per_second,
+            all.p50_ms,
+            all.p99_ms,
+            all.p999_ms,
+            cpu_us.workers,
+            cpu_us.stores,
+        ]
+        .map(number);
+        format!(
+            "{rate} commits a second, {} unanswered; p50 {p50}, p99 {p99}, p99.9 {p999} ms; \
+             {workers} µs each in the workers and {stores} in the store",
+            all.unanswered
+        )
+    }
+}
+
 impl Display for Figures {
     fn fmt(&self, out: &mut Formatter<'_>) -> Result {
         if !self.curve.is_empty() {

@@ -122,6 +122,10 @@ impl Scenario {
         let plans = Plans::new(self, args, subject.entries());
         let mut workload = Workload::set_up(subject, plans.population(), args, seed).await?;
         let measured = measure(&mut workload, &plans).await?;
+        if !args.answers_only {
+            // Reading the books can take far longer than the run, and may be cut short.
+            eprintln!("{}; checking the books", measured.headline());
+        }
         let books = workload.check().await?;
         let setting = subject.setting(args, plans.population().account_count());
         Ok(Report { scenario: self, seed, setting, floors, measured, books })

@@ -14,6 +14,7 @@ use leaseflow_protocol::store::{
 use leaseflow_protocol::{Key, Record};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::links::Route;
 use super::{DETOURS_MAX, Router, misfit};
 use crate::client::CALL_TIMEOUT;
 use crate::command::{ClaimOutcome, Command, Outcome};
@@ -31,7 +32,8 @@ impl Router {
         claim: Claim,
         detours: u64,
     ) -> PendingReply {
-        let (router, mut sent) = (self.clone(), self.send_claim(group, &claim));
+        let (router, mut route) = (self.clone(), Route::Gateway);
+        let mut sent = self.send_claim(group, &claim, route);
         Box::pin(async move {
             let (mut deadline, mut pause) = (None, PAUSE_MIN);
             let answers = loop {
@@ -51,14 +53,15 @@ impl Router {
                         return router.redirect(group, &key_range, request, detours).await;
                     }
                     ClaimOutcome::Misrouted => return Err(misfit(group)),
-                    ClaimOutcome::NotNow => {}
+                    // The fault may be the gateway's, or its link's.
+                    ClaimOutcome::NotNow => route = Route::Direct,
                 }
                 if *deadline.get_or_insert_with(|| Instant::now() + CALL_TIMEOUT) <= Instant::now()
                 {
                     return Err(Unavailable(format!("no leader of {group} granted in time")));
                 }
                 timeout(pause, router.links.news.notified()).await.ok();
-                (sent, pause) = (router.send_claim(group, &claim), PAUSE_MAX.min(2 * pause));
+                (sent, pause) = (router.send_claim(group, &claim, route), PAUSE_MAX.min(2 * pause));
             };
             let mut claimed: Vec<_> = answers.into_iter().map(settled).collect();
             if claimed.contains(&None) {

@@ -3,8 +3,13 @@
 //! Claims that are made together leave in one write for each node. A node says which groups it
 //! leads, and in which epochs, so nobody searches for a leader here. A client that has ever
 //! claimed stays connected to every node, since a new leader waits for it to replay.
+//!
+//! If 300 workers each called 12 leaders, nearly every key would have a packet to itself. So the
+//! client of a crowded store sends all its claims to one node, its *gateway*. That has links too,
+//! on which it sends all its clients' claims together, once in each call interval. A gateway keeps
+//! nothing, and changes no claim or reply. To the rules of soft claims it is only a slow network.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -12,10 +17,10 @@ use std::time::Duration;
 use leaseflow_machines::{Claim, Epoch, Replay, ReplayQueue, SoftAnswer, SoftReply};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::store::Reply;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Router;
@@ -23,7 +28,7 @@ use crate::client::CALL_TIMEOUT;
 use crate::codec::MESSAGE_BYTES_MAX;
 use crate::command::{ClaimOutcome, Command, Outcome};
 use crate::net::directory::Directory;
-use crate::net::{Connection, Notice, Purpose, Reader, Writer};
+use crate::net::{ClaimCall, Connection, Notice, Purpose, Reader, Writer};
 use crate::shape::{Group, NodeIndex};
 
 /// A connection that has been quiet this long is tried, in case its node has vanished.
@@ -32,6 +37,17 @@ const REPLAY_BYTES_MAX: usize = 1 << 20;
 const REPLAY_PAUSE: Duration = Duration::from_millis(16);
 const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(25);
 const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(200);
+
+/// A claim's outcome. It is dropped if the link is lost, or the group has a new leader.
+type Sent = oneshot::Receiver<ClaimOutcome>;
+
+/// How a client's claim should travel.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Route {
+    /// Through its gateway, if the store is crowded.
+    Gateway,
+    Direct,
+}
 
 #[derive(Default)]
 pub(super) struct Links {
@@ -44,13 +60,17 @@ pub(super) struct Links {
 struct State {
     links: BTreeMap<NodeIndex, Link>,
     groups: BTreeMap<Group, Known>,
+    /// In a gateway: when the first interval began. Its links all write at the same moments, since
+    /// each of its clients waits for the last of them.
+    first_beat: Option<Instant>,
 }
 
 struct Link {
     is_up: bool,
     unsent: Vec<u8>,
-    /// In the order sent. A ping has no caller, nor has a claim that was taken elsewhere.
-    owed: VecDeque<Option<(Group, oneshot::Sender<ClaimOutcome>)>>,
+    /// By number. A ping has no caller, nor has a claim that was taken elsewhere.
+    owed: BTreeMap<u64, Option<(Group, oneshot::Sender<ClaimOutcome>)>>,
+    calls: u64,
     /// How many notices have come.
     heard: u64,
     wake: Arc<Notify>,
@@ -66,12 +86,22 @@ struct Known {
 }
 
 impl Link {
-    /// Encodes a [`crate::node::host::claims::ClaimCall`].
-    fn push(&mut self, call: Option<(Group, &Claim)>) {
+    fn push(&mut self, claim: Option<(Group, &Claim)>, is_for_gateway: bool) {
         if self.unsent.is_empty() {
             self.wake.notify_one();
         }
+        self.calls += 1;
+        let call = ClaimCall { number: self.calls, is_for_gateway, claim };
         leaseflow_net::wire::encode(&call, &mut self.unsent);
+    }
+
+    fn send(&mut self, group: Group, claim: &Claim, is_for_gateway: bool) -> Option<Sent> {
+        (self.is_up && self.unsent.len() <= MESSAGE_BYTES_MAX).then(|| {
+            let (outcome, answered) = oneshot::channel();
+            self.push(Some((group, claim)), is_for_gateway);
+            self.owed.insert(self.calls, Some((group, outcome)));
+            answered
+        })
     }
 }
 
@@ -91,27 +121,42 @@ impl Links {
 }
 
 impl Router {
-    /// `None` if no leader of `group` can be reached. The outcome is dropped if that one is lost.
+    /// `None` if no leader of `group` can be reached.
     pub(super) fn send_claim(
         self: &Arc<Self>,
         group: Group,
         claim: &Claim,
-    ) -> Option<oneshot::Receiver<ClaimOutcome>> {
+        route: Route,
+    ) -> Option<Sent> {
+        let State { links, groups, .. } = &mut *self.linked();
+        let (known, detector) = (groups.get_mut(&group)?, &self.directory.detector);
+        let is_crowded = route == Route::Gateway && detector.call_interval_ms() > 0;
+        let candidates = links.iter().cycle().skip(claim.tenure.0 as usize % links.len());
+        let gateway = candidates
+            .take(if is_crowded { links.len() } else { 0 })
+            .find_map(|(node, link)| (link.is_up && !detector.suspects(*node)).then_some(*node));
+        let link = links.get_mut(&gateway.unwrap_or(known.leader?.1))?;
+        let sent = link.send(group, claim, gateway.is_some())?;
+        known.keeper.handle_claim(claim.tenure);
+        Some(sent)
+    }
+
+    /// For a gateway, which must never conclude a replay for its clients. `None` if the client had
+    /// better try the leader itself.
+    pub(crate) fn forward_claim(self: &Arc<Self>, group: Group, claim: &Claim) -> Option<Sent> {
+        let State { links, groups, first_beat } = &mut *self.linked();
+        first_beat.get_or_insert_with(Instant::now);
+        let (_, leader) = groups.get(&group)?.leader?;
+        let link = links.get_mut(&leader).filter(|_| !self.directory.detector.suspects(leader))?;
+        link.send(group, claim, false)
+    }
+
+    fn linked(self: &Arc<Self>) -> MutexGuard<'_, State> {
         let mut state = self.links.state.lock();
         if state.links.is_empty() {
             self.link_to_all(&mut state);
         }
-        let State { links, groups } = &mut *state;
-        let known = groups.get_mut(&group)?;
-        let link = links.get_mut(&known.leader?.1)?;
-        if !link.is_up || link.unsent.len() > MESSAGE_BYTES_MAX {
-            return None;
-        }
-        known.keeper.handle_claim(claim.tenure);
-        let (outcome, answered) = oneshot::channel();
-        link.push(Some((group, claim)));
-        link.owed.push_back(Some((group, outcome)));
-        Some(answered)
+        state
     }
 
     /// Keeps the grants in `reply`. `None` if it must be ignored.
@@ -141,7 +186,7 @@ impl Router {
                     End { router, directory: self.directory.clone(), node, wake: wake.clone() };
                 let task = AbortOnDropHandle::new(self.runtime.spawn(end.run()));
                 let (unsent, owed) = Default::default();
-                Link { is_up: false, unsent, owed, heard: 0, wake, _task: task }
+                Link { is_up: false, unsent, owed, calls: 0, heard: 0, wake, _task: task }
             });
         }
     }
@@ -152,8 +197,8 @@ impl Router {
         let link = state.links.get_mut(&node)?;
         link.heard += 1;
         match notice {
-            Notice::Outcome(outcome) => {
-                if let Some((_, caller)) = link.owed.pop_front()? {
+            Notice::Outcome(number, outcome) => {
+                if let Some((_, caller)) = link.owed.remove(&number)? {
                     caller.send(outcome).ok();
                 }
             }
@@ -177,10 +222,10 @@ impl Router {
             return;
         }
         self.hear_epoch(group, known, epoch);
-        let former = known.leader.replace((epoch, node));
-        // It may never answer, and its grants would no longer count.
-        if let Some(link) = former.and_then(|(_, former)| state.links.get_mut(&former)) {
-            link.owed.iter_mut().for_each(|owed| drop(owed.take_if(|(to, _)| *to == group)));
+        if known.leader.replace((epoch, node)).is_some() {
+            // The last leader may never answer, and its grants would no longer count.
+            let owed = state.links.values_mut().flat_map(|link| link.owed.values_mut());
+            owed.for_each(|owed| drop(owed.take_if(|(to, _)| *to == group)));
         }
     }
 }
@@ -244,11 +289,21 @@ impl End {
         let (mut socket, mut bytes) = (writer.into_sink(), Vec::new());
         loop {
             self.wake.notified().await;
+            if let Some(beat) = self.next_beat() {
+                sleep_until(beat).await;
+            }
             self.with_link(|link| std::mem::swap(&mut link.unsent, &mut bytes));
             socket.write_all(&bytes).await?;
             socket.flush().await?;
             bytes.clear();
         }
+    }
+
+    fn next_beat(&self) -> Option<Instant> {
+        let first = self.router.upgrade()?.links.state.lock().first_beat?;
+        let (now_ms, detector) = (first.elapsed().as_millis() as u64, &self.directory.detector);
+        let beat_ms = (now_ms + 1).checked_next_multiple_of(detector.call_interval_ms())?;
+        Some(first + Duration::from_millis(beat_ms))
     }
 
     async fn receive(&self, mut reader: Reader) -> Option<()> {
@@ -267,8 +322,8 @@ impl End {
                 if std::mem::replace(&mut heard, link.heard) != link.heard {
                     heard_at = Instant::now();
                 } else if link.owed.is_empty() {
-                    link.push(None);
-                    link.owed.push_back(None);
+                    link.push(None, false);
+                    link.owed.insert(link.calls, None);
                     heard_at = Instant::now();
                 }
             })?;

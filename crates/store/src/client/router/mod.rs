@@ -35,7 +35,7 @@ pub(super) const DETOURS_MAX: u64 = 45;
 /// The latest that each group has shown. One that is not here may have any of its share.
 type KeyRanges = BTreeMap<Group, KeyRange>;
 
-pub(super) struct Router {
+pub(crate) struct Router {
     pub directory: Directory,
     pub runtime: Handle,
     links: Links,
@@ -45,7 +45,7 @@ pub(super) struct Router {
 }
 
 impl Router {
-    pub(super) fn new(directory: Directory) -> Self {
+    pub(crate) fn new(directory: Directory) -> Self {
         let (links, sessions, key_ranges) = Default::default();
         let search = Arc::new(Search::new(directory.clone()));
         Self { directory, runtime: Handle::current(), links, search, sessions, key_ranges }

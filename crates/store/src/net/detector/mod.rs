@@ -8,6 +8,9 @@
 //! A client's probes also name the nodes that it suspects. A node takes another for *impaired*
 //! if it suspects that one itself, or if most of the clients that reach it do. What follows from
 //! that is in `replica::succession`, and affects nothing that is correct.
+//!
+//! Probes also let a node count its clients. The more there are for each node, the longer the
+//! *call interval* that it asks of them, so that its calls a second stay bounded, as in RTCP.
 
 mod probes;
 
@@ -43,14 +46,20 @@ const CLEARING_ROUNDS: u32 = 10;
 /// How long a client counts after its last probe.
 const OPINION_LIFETIME: Duration = Duration::from_secs(1);
 
-/// Whom the sender suspects, if it is a client. The answer is `()`.
-type Probe = Option<Nodes>;
+/// So many clients for each node add a millisecond to the call interval. A node then gets at most
+/// 16,000 batches of claims a second, and as many appends.
+pub(crate) const CLIENTS_PER_INTERVAL_MS: usize = 8;
+const CALL_INTERVAL_MS_MAX: u64 = 8;
+
+/// Whom the sender suspects, if it is a client. The answer is the node's call interval.
+pub(crate) type Probe = Option<Nodes>;
 
 /// What one process knows of the links to the store's nodes.
 #[derive(Default)]
 pub(crate) struct Detector {
     state: Mutex<State>,
     connections: AtomicU64,
+    call_interval_ms: AtomicU64,
 }
 
 #[derive(Default)]
@@ -69,6 +78,7 @@ struct Link {
     is_suspect: bool,
     /// Whether the last dial was refused, as by a machine whose node is not running.
     is_down: bool,
+    call_interval_ms: u64,
 }
 
 /// One store node's evidence against another.
@@ -110,7 +120,13 @@ impl State {
         self.links.iter().filter(|(_, link)| link.is_suspect).map(|(node, _)| *node).collect()
     }
 
+    /// What a node asks of its clients.
+    fn own_call_interval_ms(&self) -> u64 {
+        (self.opinions.len() / (CLIENTS_PER_INTERVAL_MS * (self.links.len() + 1))) as u64
+    }
+
     fn end_round(&mut self) {
+        self.opinions.retain(|_, (heard_at, _)| heard_at.elapsed() < OPINION_LIFETIME);
         let mut delays: Vec<_> = self.links.values().map(Link::delay).collect();
         delays.sort_unstable();
         let Some(median) = delays.get(delays.len().saturating_sub(1) / 2) else { return };
@@ -126,11 +142,23 @@ impl State {
                 _ => {}
             }
         }
-        self.opinions.retain(|_, (heard_at, _)| heard_at.elapsed() < OPINION_LIFETIME);
     }
 }
 
 impl Detector {
+    /// The longest that any node asks for. Zero unless the store is crowded.
+    pub(crate) fn call_interval_ms(&self) -> u64 {
+        self.call_interval_ms.load(Ordering::Relaxed)
+    }
+
+    fn end_round(&self) {
+        let mut state = self.lock();
+        state.end_round();
+        let asked = state.links.values().map(|link| link.call_interval_ms);
+        let longest = asked.fold(state.own_call_interval_ms(), u64::max);
+        self.call_interval_ms.store(longest.min(CALL_INTERVAL_MS_MAX), Ordering::Relaxed);
+    }
+
     /// Whether this process's own probes of `node` are often late.
     pub(crate) fn suspects(&self, node: NodeIndex) -> bool {
         self.lock().links.get(&node).is_some_and(|link| link.is_suspect)
@@ -163,7 +191,8 @@ impl Detector {
             if let Some(suspects) = within(2 * PROBE_TIMEOUT, prober.receive::<Probe>()).await? {
                 self.lock().opinions.insert(number, (Instant::now(), suspects));
             }
-            prober.send(&()).await?;
+            let interval_ms = self.lock().own_call_interval_ms();
+            prober.send(&interval_ms).await?;
         }
     }
 

@@ -23,7 +23,7 @@ impl Directory {
             tokio::select! {
                 biased;
                 Some(never) = probing.next() => return never,
-                () = sleep(PROBE_INTERVAL) => self.detector.lock().end_round(),
+                () = sleep(PROBE_INTERVAL) => self.detector.end_round(),
             }
         }
     }
@@ -33,7 +33,8 @@ impl Directory {
             if self.is_in_use(node) {
                 let Err(error) = self.probe(node, is_client).await;
                 let is_down = error.kind() == io::ErrorKind::ConnectionRefused;
-                self.detector.change(node, |link| link.is_down = is_down);
+                self.detector
+                    .change(node, |link| (link.is_down, link.call_interval_ms) = (is_down, 0));
             } else {
                 self.detector.lock().links.remove(&node);
             }
@@ -52,15 +53,16 @@ impl Directory {
             let sent_at = Instant::now();
             let exchange = async {
                 connection.send(&probe).await?;
-                connection.receive::<()>().await
+                connection.receive().await
             };
-            within(PROBE_TIMEOUT, exchange).await?;
+            let call_interval_ms = within(PROBE_TIMEOUT, exchange).await?;
             self.detector.change(node, |link| {
                 // That a node was down says nothing of its links.
                 if link.is_down {
                     *link = Link::default();
                 }
                 (link.round_trip, link.unanswered_since) = (sent_at.elapsed(), None);
+                link.call_interval_ms = call_interval_ms;
             });
             sleep(PROBE_INTERVAL).await;
         }

@@ -7,7 +7,7 @@
 //! the node a member, or a peer asks after it. One that has moved away idles, as a
 //! Raft node that nobody counts, and is erased at the next start.
 
-pub(crate) mod claims;
+mod claims;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -23,6 +23,7 @@ use tokio::task::JoinSet;
 use tokio::time::{interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::client::Router;
 use crate::net::{Connection, Introduction, Purpose, Service};
 use crate::raft::context::Context;
 use crate::raft::log::Log;
@@ -46,6 +47,8 @@ pub(crate) struct Host {
     /// One for each group in the placement map.
     slots: RwLock<BTreeMap<Group, Arc<ReplicaSlot>>>,
     claim_connections: AtomicUsize,
+    /// Its links to the other leaders, once a client has used it as a gateway.
+    gateway: OnceLock<Arc<Router>>,
 }
 
 /// Room for one group's replica.
@@ -80,8 +83,8 @@ impl Host {
                 disk.erase(*group)?;
             }
         }
-        let host =
-            Self { context, queues, marks, slots: RwLock::default(), claim_connections: 0.into() };
+        let (slots, claim_connections, gateway) = Default::default();
+        let host = Self { context, queues, marks, slots, claim_connections, gateway };
         let slots = host.add_slots();
         let mut joined = slots.iter().filter(|slot| host.context.is_member_of(slot.group));
         joined.try_for_each(|slot| host.open_replica(slot).map(drop))?;
@@ -214,7 +217,13 @@ impl Host {
                 caller.send(&Introduction { identity, peers, placement }).await
             }
             Purpose::PlacementMap => self.context.serve_placement(caller).await,
-            Purpose::Probes => self.context.directory.detector.serve(caller).await,
+            Purpose::Probes => {
+                // Behind a backlog of records, a node that is only busy would seem impaired.
+                let runtime = &self.context.runtimes[Tier::Journals as usize][0];
+                let detector = self.context.directory.detector.clone();
+                let serving = async move { detector.serve(caller.moved_here()?).await };
+                AbortOnDropHandle::new(runtime.spawn(serving)).await?
+            }
             Purpose::Status => caller.send(&self.status()).await,
             Purpose::GoOnWithout(node) => {
                 self.replicas().iter().for_each(|replica| replica.go_on_without(node));
