@@ -213,6 +213,16 @@ mod tests {
     }
 
     #[test]
+    fn on_a_beat_one_call_leaves_in_each_interval_and_the_first_at_once() {
+        let mut pace = Pace { interval_ms: 4, ..Pace::default() };
+        let mut leaves = |now_ms: &u64| {
+            let is_due = pace.is_due(*now_ms, 1, 0, 0);
+            is_due.then(|| pace.record_calls(*now_ms)).is_some()
+        };
+        assert_eq!(Vec::from_iter((5..17).filter(&mut leaves)), [5, 8, 12, 16]);
+    }
+
+    #[test]
     fn a_failing_shard_gets_a_few_calls_a_second_and_all_of_them_once_it_answers() {
         let mut calls = RetriedCalls::new(8);
         for _ in 0..8 {

@@ -5,7 +5,8 @@
 //!
 //! Most of what a small turn costs is wake-ups and system calls, here and at the store. So with
 //! many requests in flight, turns are spaced out, as a network card coalesces interrupts. With
-//! few there is no pause, and nor is there once a turn's own work fills the interval.
+//! few there is no pause, and nor is there once a turn's own work fills the interval. While a
+//! crowded store has calls wait for a beat, two or three turns in each beat are enough.
 
 use std::future::poll_fn;
 use std::ops::ControlFlow;
@@ -135,6 +136,7 @@ impl Driver {
                 timer.as_mut().reset(due);
             }
             let interval = INTERVAL_MAX.min(INTERVAL_PER_REQUEST * self.requests.len() as u32);
+            let interval = interval * (1 + 2 * self.shell.store.call_interval_ms() as u32);
             let pause = interval.saturating_sub(began.elapsed() + TIMER_SLACK);
             if !pause.is_zero() && !self.has_inline_work() {
                 // The thread itself sleeps, so that no socket can wake it.

@@ -3,6 +3,9 @@
 //! A worker that ignores a ping is also pinged through a third, as in SWIM. If it answers that
 //! way, then only the link is broken, and all messages take the detour until a direct ping is
 //! answered again. A worker that is merely slow answers neither, and so gets no more traffic.
+//!
+//! A detour doubles its messages, and congestion makes links look broken. So, as with a retry
+//! budget, only a small share of a worker's links may have one.
 
 mod reach;
 
@@ -17,6 +20,10 @@ use crate::message::Message;
 
 /// Messages that may wait for the membership service to tell us where their receivers are.
 const PARKED_MAX: usize = 4096;
+/// One link in so many may have a detour. That covers the link between two machines of eight.
+const LINKS_PER_DETOUR: usize = 8;
+/// A small cluster may have this many, since it cannot make a storm.
+const DETOURS_MIN: usize = 16;
 
 pub(crate) struct Peers {
     tenure: Tenure,
@@ -133,7 +140,11 @@ impl Peers {
         let had_detour = self.reach.relay_to(from).is_some();
         match (relay, &message) {
             _ if from == self.tenure => return None,
-            (Some(relay), Message::Pong) => self.reach.handle_relayed_pong(from, relay),
+            (Some(relay), Message::Pong) => {
+                if had_detour || self.may_add_detour(view) {
+                    self.reach.handle_relayed_pong(from, relay);
+                }
+            }
             // It cannot reach us, so perhaps we cannot reach it.
             (Some(_), _) if !view.has_ended(from) => self.reach.expect(from, now_ms),
             // With a detour, a response may be to a question that took it.
@@ -211,12 +222,55 @@ impl Peers {
         }
     }
 
+    fn may_add_detour(&self, view: &View) -> bool {
+        self.reach.relayed().count() < DETOURS_MIN.max(view.members.len() / LINKS_PER_DETOUR)
+    }
+
     /// Another worker at each try. Neighbours in a view often share a machine, so it strides.
     fn try_relay(&self, to: Tenure, tries: u32, view: &View) -> Option<Tenure> {
+        if !self.may_add_detour(view) {
+            return None;
+        }
         let others =
             view.live().map(|member| member.tenure).filter(|it| ![self.tenure, to].contains(it));
         let relays: Vec<_> = others.filter(|other| !self.reach.is_quiet(*other)).collect();
         let place = (u64::from(self.tenure.0) + u64::from(tries) * 7919) as usize;
         relays.get(place.checked_rem(relays.len())?).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leaseflow_protocol::membership::{Member, Profile};
+
+    use super::*;
+
+    const WORKERS: u32 = 300;
+
+    fn view() -> View {
+        let member = |number| {
+            let (name, url, peer_address, expiry_reason, serving) = Default::default();
+            let profile = Profile { name, url, peer_address, lease_timeout_ms: 2000 };
+            Member { tenure: Tenure(number), profile, expiry_reason, serving }
+        };
+        let members = (1..=WORKERS).map(member).collect();
+        View { members, tenures_begun: WORKERS, ..View::default() }
+    }
+
+    #[test]
+    fn few_links_take_detours_however_many_seem_broken() {
+        let (view, mut peers) = (view(), Peers::new(Tenure(1), false));
+        (2..200).for_each(|other| peers.send(Tenure(other), Message::Ping, &view, 0));
+        for now_ms in (0..20_000).step_by(10) {
+            peers.tick(&view, now_ms);
+            for (relay, message) in Vec::from_iter(peers.drain()) {
+                if let Message::Relayed { from, to, .. } = message {
+                    let message = Box::new(Message::Pong);
+                    let pong = Message::Relayed { from: to, to: from, message };
+                    peers.receive(relay, pong, &view, now_ms);
+                }
+            }
+        }
+        assert_eq!(peers.broken_links(&view).len(), WORKERS as usize / LINKS_PER_DETOUR);
     }
 }

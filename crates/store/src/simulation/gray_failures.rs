@@ -1,6 +1,7 @@
 //! A node that is up, but slow or out of reach, must give way. One bad client must move nothing.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::iter;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use super::bad_links::{self, Harm};
 use super::faults::{FAULTS, Run, Story};
 use super::scripts::{SHAPE, leads_all};
 use super::seeds;
+use super::soft_claims::add_crowd;
 use super::world::World;
 use crate::status::link_advice;
 
@@ -160,6 +162,37 @@ fn a_slow_leader_stays_if_its_group_cannot_do_without_it() {
     harm_links(&world, 0, NODES.chain(CLIENTS), Harm::Delays);
     world.run_for(FAULT_MS / 2);
     assert_eq!(terms(&world), before);
+}
+
+/// Node 0 leads, and node 2 is the claimant's gateway.
+#[test]
+fn claims_get_round_a_gateway_that_is_cut_off_from_its_client_or_from_the_leader() {
+    const CLAIMANT: usize = 4;
+    for other in [CLAIMANT, 0] {
+        bad_links::enable(0);
+        let (mut world, claims) = (World::new(0, SHAPE, 1 << 20), Rc::new(Cell::new(0)));
+        world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
+        add_crowd(&mut world, 1);
+        let count = claims.clone();
+        world.add_client(async move |client| {
+            loop {
+                let key = Key::user(&count.get().to_string());
+                let shard = client.layout().shard_of(&key);
+                let claim = RecordRequest::claim(Tenure(2), vec![key], Vec::new());
+                let reply = client.call(Request::Records(shard, claim)).await;
+                count.set(count.get() + u64::from(reply.is_ok()));
+            }
+        });
+        world.run_for(2000);
+        assert!(world.metrics.claims_forwarded.get() > claims.get() / 2, "it has no gateway");
+        harm_links(&world, 2, iter::once(other), Harm::Silent);
+        world.run_for(REACTION_MS);
+        for _ in 0..10 {
+            let before = claims.get();
+            world.run_for(500);
+            assert!(claims.get() > before + 20, "{} claims in 500 ms", claims.get() - before);
+        }
+    }
 }
 
 /// The usual faults, while one node after another has bad links.

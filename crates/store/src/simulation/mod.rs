@@ -34,6 +34,7 @@ const SEEDS: Range<u64> = 0..48;
 const MOVING_SEEDS: Range<u64> = 0..16;
 const SPREADING_SEEDS: Range<u64> = 0..12;
 const SOFT_CLAIM_SEEDS: Range<u64> = 0..12;
+const CROWDED_SEEDS: Range<u64> = 0..8;
 const BAD_LINK_SEEDS: Range<u64> = 0..12;
 const UNREPLICATED_SEEDS: Range<u64> = 0..8;
 
@@ -71,6 +72,11 @@ fn seeded_bad_links_never_cost_a_right_answer() {
 #[test]
 fn seeded_soft_claims_never_have_two_holders_or_lose_a_write() {
     run_seeds(seeds(SOFT_CLAIM_SEEDS), soft_claims::run, SOFT_CLAIM_SEEDS, 7);
+}
+
+#[test]
+fn seeded_soft_claims_are_as_safe_through_gateways() {
+    run_seeds(seeds(CROWDED_SEEDS), soft_claims::run_crowded, CROWDED_SEEDS, 0);
 }
 
 /// As many seeds as `usual` must between them reach so many rare things.

@@ -4,21 +4,65 @@
 //! made, between a claim's read of its rows and its answer.
 
 use std::cell::{Cell, RefCell};
+use std::io;
+use std::iter::repeat_n;
 use std::rc::Rc;
+use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
 
 use super::faults::{FAULTS, Run, Story};
 use super::rivals::{KEYS, Rival, Truth};
 use super::runtime::BLOCKING_MS_MAX;
 use super::spreading::{await_handovers, is_amid_a_handover, operate};
-use super::world::World;
+use super::world::{World, directory};
+use crate::net::detector::{CLIENTS_PER_INTERVAL_MS, Probe};
+use crate::net::{Purpose, within};
 
 const RIVALS: u64 = 4;
 
 pub(super) fn run(seed: u64) -> Story {
-    let (mut run, mut random) = (Run::start(seed, 1), SmallRng::seed_from_u64(!seed));
+    run_in(Run::start(seed, 1), seed)
+}
+
+/// The same with so many clients about that claims go through gateways.
+pub(super) fn run_crowded(seed: u64) -> Story {
+    let mut run = Run::start(seed, 1);
+    add_crowd(&mut run.world, 1 + seed as usize % 2);
+    let forwarded = run.world.metrics.claims_forwarded.clone();
+    let story = run_in(run, seed);
+    assert!(forwarded.get() > 100, "only {} claims were forwarded", forwarded.get());
+    Story { reached: Default::default(), ..story }
+}
+
+/// One machine that probes as many clients would, so that the store asks for this interval.
+pub(super) fn add_crowd(world: &mut World, call_interval_ms: usize) {
+    let (shape, count) = (world.shape, CLIENTS_PER_INTERVAL_MS * world.nodes.len());
+    let probe = async move |node| {
+        let mut connection = directory(shape).dial(node, Purpose::Probes).await?;
+        loop {
+            connection.send::<Probe>(&Some(Default::default())).await?;
+            within(Duration::from_secs(1), connection.receive::<u64>()).await?;
+            sleep(Duration::from_millis(700)).await;
+        }
+    };
+    let keep_probing = async move |node| loop {
+        let _: io::Result<()> = probe(node).await;
+        sleep(Duration::from_millis(700)).await;
+    };
+    let probers = (0..shape.nodes).flat_map(move |node| repeat_n(node, call_interval_ms * count));
+    world.add_client(move |_| {
+        join_all(probers.map(move |node| async move { keep_probing(node).await }))
+            .map(|_: Vec<()>| ())
+    });
+}
+
+fn run_in(mut run: Run, seed: u64) -> Story {
+    let mut random = SmallRng::seed_from_u64(!seed);
     BLOCKING_MS_MAX.set([0, 5, 100][seed as usize % 3]);
     let truth = Rc::new(RefCell::new(Truth::default()));
     for number in 0..RIVALS {

@@ -315,16 +315,20 @@ impl End {
 
     /// Ends once the node has been silent for too long.
     async fn watch(&self) -> Option<()> {
-        let (mut heard, mut heard_at) = (0, Instant::now());
+        let (mut heard, mut heard_at, mut idle_rounds) = (0, Instant::now(), 0);
         while heard_at.elapsed() < self.directory.patience(self.node, CALL_TIMEOUT) {
             sleep(PING_INTERVAL).await;
             self.with_link(|link| {
                 if std::mem::replace(&mut heard, link.heard) != link.heard {
                     heard_at = Instant::now();
                 } else if link.owed.is_empty() {
-                    link.push(None, false);
-                    link.owed.insert(link.calls, None);
-                    heard_at = Instant::now();
+                    (heard_at, idle_rounds) = (Instant::now(), idle_rounds + 1);
+                    // Most of a crowd's links are idle, so it tries them less often.
+                    if idle_rounds > self.directory.detector.call_interval_ms() {
+                        link.push(None, false);
+                        link.owed.insert(link.calls, None);
+                        idle_rounds = 0;
+                    }
                 }
             })?;
         }

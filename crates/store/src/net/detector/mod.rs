@@ -164,6 +164,10 @@ impl Detector {
         self.lock().links.get(&node).is_some_and(|link| link.is_suspect)
     }
 
+    fn is_calm(&self, node: NodeIndex) -> bool {
+        self.lock().links.get(&node).is_some_and(|link| link.late_rounds == 0)
+    }
+
     pub(crate) fn is_impaired(&self, node: NodeIndex) -> bool {
         let suspicion = self.suspicion(node);
         suspicion.is_first_hand || suspicion.affects_most_clients()

@@ -13,6 +13,9 @@ use crate::net::directory::Directory;
 use crate::net::{Purpose, within};
 use crate::shape::NodeIndex;
 
+/// A crowd's probes add up, so its members skip rounds while a node has not been late.
+const SKIPPED_ROUNDS_MAX: u64 = 3;
+
 impl Directory {
     /// Probes every other node that has a replica. `me` is `None` in a client.
     pub(crate) async fn probe_nodes(self, me: Option<NodeIndex>) -> Infallible {
@@ -65,6 +68,11 @@ impl Directory {
                 link.call_interval_ms = call_interval_ms;
             });
             sleep(PROBE_INTERVAL).await;
+            for _ in 0..self.detector.call_interval_ms().min(SKIPPED_ROUNDS_MAX) {
+                if is_client && self.detector.is_calm(node) {
+                    sleep(PROBE_INTERVAL).await;
+                }
+            }
         }
     }
 }

@@ -5,7 +5,8 @@
 //! - Replays of grants go first. Nothing is granted until they are all in, and a tenure whose
 //!   replay is late is fenced.
 //! - One that finds the group idle goes at once.
-//! - While an entry is in flight, the next is [`ENTRY_INTERVAL`] behind it.
+//! - While an entry is in flight, the next is [`ENTRY_INTERVAL`] behind it, or half the call
+//!   interval if the store is crowded.
 //! - Small write-backs and trims, which no client waits for, go with the next other request, or
 //!   else [`CLEANUP_INTERVAL`] after the last entry.
 
@@ -96,7 +97,9 @@ impl Replica {
         let mut proposed_at = Instant::now();
         loop {
             let turn = turns.clone().acquire_owned().await.map_err(io::Error::other)?;
-            let mut submissions = gather(&mut submitted, &turns, proposed_at).await;
+            let call_interval_ms = self.context.directory.detector.call_interval_ms();
+            let interval = ENTRY_INTERVAL * call_interval_ms.max(1) as u32;
+            let mut submissions = gather(&mut submitted, &turns, proposed_at, interval).await;
             // A stall then costs only its own length, and no client has to send again.
             while self.leading().is_some() && leader_in_touch(raft, QUORUM_SILENCE_MAX).is_none() {
                 sleep(QUORUM_POLL_INTERVAL).await;
@@ -138,6 +141,7 @@ async fn gather(
     submitted: &mut Submitted,
     turns: &Semaphore,
     proposed_at: Instant,
+    interval: Duration,
 ) -> Vec<Submission> {
     let (mut submissions, mut bytes, mut can_wait) = (Vec::new(), 0, true);
     let mut next = submitted.recv().await;
@@ -148,7 +152,7 @@ async fn gather(
         if bytes >= PROPOSAL_BYTES {
             break;
         }
-        let due = proposed_at + if can_wait { CLEANUP_INTERVAL } else { ENTRY_INTERVAL };
+        let due = proposed_at + if can_wait { CLEANUP_INTERVAL } else { interval };
         next = match submitted.try_recv() {
             // The timer may be a millisecond late, but under load another request comes first.
             Err(_) if Instant::now() < due => tokio::select! {
