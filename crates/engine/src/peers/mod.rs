@@ -140,11 +140,8 @@ impl Peers {
         let had_detour = self.reach.relay_to(from).is_some();
         match (relay, &message) {
             _ if from == self.tenure => return None,
-            (Some(relay), Message::Pong) => {
-                if had_detour || self.may_add_detour(view) {
-                    self.reach.handle_relayed_pong(from, relay);
-                }
-            }
+            (Some(_), Message::Pong) if !had_detour && !self.may_add_detour(view) => {}
+            (Some(relay), Message::Pong) => self.reach.handle_relayed_pong(from, relay),
             // It cannot reach us, so perhaps we cannot reach it.
             (Some(_), _) if !view.has_ended(from) => self.reach.expect(from, now_ms),
             // With a detour, a response may be to a question that took it.
