@@ -259,7 +259,7 @@ mod tests {
         let (view, mut peers) = (view(), Peers::new(Tenure(1), false));
         (2..200).for_each(|other| peers.send(Tenure(other), Message::Ping, &view, 0));
         for now_ms in (0..20_000).step_by(10) {
-            peers.tick(&view, now_ms);
+            peers.tick(&view, 0, now_ms);
             for (relay, message) in Vec::from_iter(peers.drain()) {
                 if let Message::Relayed { from, to, .. } = message {
                     let message = Box::new(Message::Pong);
