@@ -68,3 +68,19 @@ longest wait was 0.61 to 1.14 s before, with 5 over a second, and 0.61 to 1.31 s
 difference is real was not settled. The workers' logs show tenures ending about half a second into such a cut, which is
 what a wrong [forecast](new-keys.md) does, so a recovery follows the election. A guess, not tested, is that
 each idle lane which the recovery uses then spends its own 250 ms on the old leader.
+
+## A slow awakening
+
+The independent check saw five replicas take 8 to 9 s to serve after the only good copy woke from a pause, where three took one. We suspected
+the start-up rule, and the same faults on one machine took only 1.2 to 2.6 s. But those five had TLS, and small machines. With the waking node on
+one core it took 8.5 s, and 8.45 s of CPU. It had 2,100 abandoned dials to accept, and every starting replica was asking it for reports.
+
+Two thirds of a profile was P-384 again, though no certificate had it. It was the key exchange. Putting X25519 first changed nothing, since
+rustls's server ranks the groups itself. So P-384 is no longer offered. The certificates were P-256 already, so nothing is weaker for it.
+
+| After a pause of 14 s, on one core | Commits resume after |
+|---|---|
+| Before | 6.9, 8.5, 10.2, 11.0 and 16.0 s, on a busy machine |
+| **After** | 2.6 and 1.4 s |
+
+The rest is still handshakes. A connection for each report is the next thing to remove.

@@ -55,6 +55,14 @@ async fn assert_shut_out(stranger: &Path, own: &Transport) {
     assert!(link(own, &node(stranger)).await.0.is_err(), "it was taken for a node");
 }
 
+/// A node that wakes from a pause has thousands of handshakes to make.
+#[tokio::test]
+async fn nodes_use_the_cheap_key_exchange() {
+    let (authority, _dir) = authority();
+    let (near, _far) = link(&node(&issue(&authority, "a")), &node(&issue(&authority, "b"))).await;
+    assert_eq!(near.unwrap().key_exchange(), Some(rustls::NamedGroup::X25519));
+}
+
 #[tokio::test]
 async fn another_clusters_certificate_opens_nothing() {
     let ((ours, _our_dir), (theirs, _their_dir)) = (authority(), authority());

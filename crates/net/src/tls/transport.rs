@@ -222,3 +222,11 @@ impl AsyncWrite for Stream {
         Pin::new(&mut self.io()?).poll_shutdown(context)
     }
 }
+
+#[cfg(test)]
+impl Stream {
+    pub(super) fn key_exchange(&self) -> Option<rustls::NamedGroup> {
+        let Either::Right(secured) = &self.socket else { return None };
+        Some(secured.stream.get_ref().1.negotiated_key_exchange_group()?.name())
+    }
+}

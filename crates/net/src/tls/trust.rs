@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use rustls::client::{Resumption, verify_server_name};
-use rustls::crypto::{CryptoProvider, ring};
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::{self, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{
     CertificateDer, PrivateKeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
@@ -122,7 +123,9 @@ pub(crate) fn node_name() -> ServerName<'static> {
 
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but is small to build")]
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    // A server that has P-384 prefers it. That has no fast code, and would be most of a handshake.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }
 
 fn serving(verifier: Arc<dyn ClientCertVerifier>, key: Arc<SingleCertAndKey>) -> Arc<ServerConfig> {
