@@ -241,3 +241,12 @@ Seeds 13,000,000 to 13,099,999 broke no promise, and two failed on progress. Bot
 
 At `38399a7`, seeds 14,000,000 to 14,099,999 all pass. The planted bug `later-grant-ends-a-grant` then escaped the simulator's first 1,000 seeds, though not its script.
 Seeds 4829 and 5951 catch it. More seeds would only hide that the simulator seldom reaches that state, so we left the check failing.
+
+That bug needs a claim to overtake another worker's grant, and then the claimer to be recovered before the first worker's write-back arrives.
+So that is now an ambush: the claimer dies, and the other is cut off from the group. Seed 80 catches it.
+
+## Dead letters
+
+In the last phase some posts and some timers now throw. Their letters are consumed as events are. Each decided id that threw must have just one,
+no other may have any, and a snapshot that has the outcome must have the letter. A bug that skips the letter when no outbox is at hand is caught
+by seed 9. The engine had no fault. Our first check had: it took a timer's exception, replayed to a late cancel, for a cancellation.

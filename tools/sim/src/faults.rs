@@ -134,6 +134,34 @@ impl World {
         }
     }
 
+    /// A claim *overtakes* another worker's grant when it brings word that the key was freed since.
+    /// The earlier grant matters again only if its write-back is slower than the claimer's whole
+    /// recovery, and random faults seldom arrange both.
+    pub(crate) fn consider_overtaking(&mut self, claimer: usize, shard: Shard, claim: &Claim) {
+        let Some(leader) = &self.groups[usize::from(shard.0)].leader else { return };
+        let freed = claim.known.iter().filter(|image| image.record.holder.is_none());
+        let earlier = freed.flat_map(|it| leader.grants.iter().filter(|grant| grant.key == it.key));
+        let mut givers = earlier.filter_map(|grant| self.worker_with(grant.record.holder?));
+        if let Some(giver) = givers.find(|giver| *giver != claimer)
+            && self.faults.are_on
+            && self.faults.budget > 0
+            && self.dice.chance(self.faults.ambush_chance)
+        {
+            self.tally.add("overtaken_grants_stranded", 1);
+            self.faults.budget -= 1;
+            let until_us = self.now_us() + self.dice.within(200 * MS..=2000 * MS);
+            self.faults.over_us = self.faults.over_us.max(until_us);
+            self.agenda.after(1, Event::Strand { giver, claimer, shard, until_us });
+        }
+    }
+
+    pub(crate) fn strand(&mut self, giver: usize, claimer: usize, shard: Shard, until_us: u64) {
+        debug!("{} fault: {claimer} dies, and {giver} cannot reach {shard:?}", self.now_us());
+        let (from, to) = (vec![Node::Worker(giver)], vec![Node::Records(shard)]);
+        self.network.cut(Cut { from, to, until_us, holds: false });
+        self.crash(claimer, true, self.now_us());
+    }
+
     pub(crate) fn strike(&mut self, victim: Option<usize>) -> Checked {
         let Some(budget) = self.faults.budget.checked_sub(1).filter(|_| self.faults.are_on) else {
             return Ok(());

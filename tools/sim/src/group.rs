@@ -131,6 +131,7 @@ impl World {
 
     pub(crate) fn serve_claim(&mut self, caller: Caller, shard: Shard, claim: &Claim) -> Checked {
         claim.known.iter().try_for_each(|lead| self.ledger.check_durable(lead))?;
+        self.consider_overtaking(caller.worker, shard, claim);
         let now_us = self.now_us();
         let reply = self.ask_the_deposed(caller, shard, claim).or_else(|| {
             let Group { records, tables, leader, .. } = self.group(shard);

@@ -97,6 +97,8 @@ pub(crate) struct History {
     pub(crate) snapshots: Vec<Snapshot>,
     /// When every worker was restarted for the last time, before every key was read.
     pub(crate) final_restart: Option<Moment>,
+    /// Whether a failure of the last run is recorded. Only the last phase has consumers for that.
+    pub(crate) has_backtrace: bool,
     moment: Moment,
 }
 

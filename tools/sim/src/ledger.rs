@@ -184,7 +184,7 @@ impl Ledger {
         self.states.get(key).is_some_and(|states| states.iter().rev().any(|state| state == record))
     }
 
-    fn has_had_a_value(&self, key: &Key) -> bool {
+    pub(crate) fn has_had_a_value(&self, key: &Key) -> bool {
         self.states.get(key).is_some_and(|states| states.iter().any(|state| state.value.is_some()))
     }
 

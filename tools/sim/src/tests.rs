@@ -17,7 +17,7 @@ const SEEDS: u64 = 400;
 const THREADS: u64 = 4;
 
 /// What the simulator counts for itself, besides faults and answers.
-const RARE_EVENTS: [&str; 23] = [
+const RARE_EVENTS: [&str; 25] = [
     "ambushes",
     "appends_after_seal",
     "claims_after_removal",
@@ -26,6 +26,7 @@ const RARE_EVENTS: [&str; 23] = [
     "claims_put_off",
     "clients_unregistered",
     "cuts_read",
+    "dead_letters",
     "directives_of_another_epoch",
     "failovers_during_grace",
     "floors_raised",
@@ -35,6 +36,7 @@ const RARE_EVENTS: [&str; 23] = [
     "grants_void",
     "hints",
     "ids_expired",
+    "overtaken_grants_stranded",
     "pasts_read",
     "queue_pages",
     "replies_of_earlier_epochs",

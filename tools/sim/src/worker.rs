@@ -183,7 +183,7 @@ impl World {
         }
     }
 
-    fn worker_with(&self, tenure: Tenure) -> Option<usize> {
+    pub(crate) fn worker_with(&self, tenure: Tenure) -> Option<usize> {
         self.workers
             .iter()
             .position(|worker| worker.engine().and_then(Engine::tenure) == Some(tenure))

@@ -4,6 +4,7 @@
 //! No choice that a workflow makes depends on which run it is, so a serial
 //! script has one right result.
 
+use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Operation, Outcome};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
 use leaseflow_protocol::{Id, Value};
@@ -172,7 +173,9 @@ impl Runner for History {
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
-        if let Some(ended) = queues::workflows::run(invocation, transaction) {
+        let ended = queues::workflows::run(invocation, transaction);
+        self.has_backtrace = ended.is_some();
+        if let Some(ended) = ended {
             return ended.map_or(Ending::Stopped, Ending::Finished);
         }
         let Arguments { request, program, padding_bytes, .. } =
@@ -193,5 +196,9 @@ impl Runner for History {
         });
         self.runs.push(Run { outcome: outcome.clone(), ..noted.run });
         outcome.map_or(Ending::Stopped, Ending::Finished)
+    }
+
+    fn backtrace(&self) -> Option<(DeploymentId, Vec<String>)> {
+        self.has_backtrace.then(Default::default)
     }
 }

@@ -48,6 +48,13 @@ pub(crate) enum Event {
     Elected(Shard),
     /// One of the seed's faults strikes this worker, or any.
     Fault(Option<usize>),
+    /// A worker that has just claimed a key dies, and the one that freed it cannot write it back.
+    Strand {
+        giver: usize,
+        claimer: usize,
+        shard: Shard,
+        until_us: u64,
+    },
     /// A backup takes its next step.
     Backup(Box<Backup>),
 }
@@ -154,6 +161,9 @@ impl World {
                 Event::Propose(..) | Event::Failover(_) => {}
                 Event::Elected(shard) => self.elect(shard),
                 Event::Fault(victim) => self.strike(victim)?,
+                Event::Strand { giver, claimer, shard, until_us } => {
+                    self.strand(giver, claimer, shard, until_us);
+                }
                 Event::Backup(backup) => self.back_up(backup)?,
             }
         }

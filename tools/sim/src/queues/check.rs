@@ -7,7 +7,9 @@ use leaseflow_protocol::request::{Mode, Operation};
 use leaseflow_protocol::{Key, Space, Tenure};
 
 use super::Log;
-use super::workflows::{Place, Posted, TOPICS, fired_key, parse, posted_key};
+use super::workflows::{
+    LETTER, Place, Posted, TOPICS, fired_key, parse, place_of, post_id, posted_key, timer_throws,
+};
 use crate::agenda::MS;
 use crate::history::Snapshot;
 use crate::violation::{Checked, require};
@@ -67,12 +69,11 @@ impl World {
             |number| self.ledger.value(&Key::user(&posted_key(number))).map(parse::<Posted>);
         let (mut ids, mut places) = (BTreeMap::new(), BTreeMap::new());
         for (topic, asked_us, id, place @ (number, event)) in &log.deliveries {
-            require!(
-                posted(*number).is_some(),
-                NoEffects,
-                "{id} is of a post that never committed"
-            );
-            require!(log.posts[*number].topics[*event] == *topic, Invariant, "{id} went astray");
+            if *event < LETTER {
+                let is_committed = posted(*number).is_some();
+                require!(is_committed, NoEffects, "{id} is of a post that never committed");
+                require!(log.posts[*number].topics[*event] == *topic, Invariant, "{id} strayed");
+            }
             let has_one_id = *ids.entry(place).or_insert(id) == id;
             require!(has_one_id, ExactlyOnce, "event {place:?} is both {} and {id}", ids[place]);
             require!(*places.entry(id).or_insert(place) == place, ExactlyOnce, "{id} names two");
@@ -85,6 +86,10 @@ impl World {
         require!(pinned.is_none(), Progress, "{pinned:?} is still pinned, with no timer queued");
         for post in &log.posts {
             let timers = posted(post.number);
+            let is_decided = self.ledger.has_had_a_value(&Key::id(&post_id(post.number)));
+            let has_failed = is_decided && !post.commits && post.throws;
+            let has_letter = log.acknowledged.contains_key(&(post.number, LETTER));
+            require!(has_letter == has_failed, ExactlyOnce, "{post:?} has a letter: {has_letter}");
             for place in (0..post.topics.len()).map(|event| (post.number, event)) {
                 let is_lost = timers.is_some() && !log.acknowledged.contains_key(&place);
                 require!(!is_lost, Durability, "event {place:?} went without being acknowledged");
@@ -103,7 +108,12 @@ impl World {
 
     fn check_timer(&self, log: &Log, place: Place, scheduled: Option<&(String, u64)>) -> Checked {
         let fired = self.ledger.value(&Key::user(&fired_key(place)));
-        let times: Vec<u64> = fired.map(parse).unwrap_or_default();
+        let mut times: Vec<u64> = fired.map(parse).unwrap_or_default();
+        let has_letter = log.acknowledged.contains_key(&(place.0, LETTER + 1 + place.1));
+        let is_fitting = if timer_throws(place) { times.is_empty() } else { !has_letter };
+        require!(is_fitting, NoEffects, "timer {place:?} both threw and committed");
+        // The letter is the only trace of such a run.
+        times.extend(has_letter.then_some(u64::MAX));
         let Some((id, at_ms)) = scheduled.filter(|(id, _)| !log.cancelled.contains(id)) else {
             require!(times.is_empty(), NoEffects, "timer {place:?} ran, as {scheduled:?}");
             return Ok(());
@@ -125,26 +135,32 @@ fn check_snapshot(
     excused: &BTreeSet<Place>,
 ) -> Checked {
     let posted = |number| values.get(&Key::user(&posted_key(number))).map(|it| parse::<Posted>(it));
+    let is_decided = |number| values.contains_key(&Key::id(&post_id(number)));
     let (mut events, mut timers) = (BTreeSet::new(), Vec::new());
     for (key, value) in values.iter().filter(|(key, _)| key.space() == Space::Queue) {
         for Waiting { queue, id, body, .. } in
             messages_in(key.name(), value).expect("the engine wrote it")
         {
             if TOPICS.contains(&queue) {
-                let (place, _) = parse::<(Place, String)>(&body);
+                let place = place_of(queue, &body);
                 let delivery = log.deliveries.iter().find(|(.., delivered)| *delivered == place);
                 let is_same = delivery.is_none_or(|(_, _, seen, _)| *seen == id);
                 require!(is_same, Snapshot, "a restore would give {delivery:?} the id {id}");
                 require!(events.insert(place), Snapshot, "it has event {place:?} twice");
-                require!(
-                    posted(place.0).is_some(),
-                    Snapshot,
-                    "it has event {place:?} without its post"
-                );
+                let has_cause = match place.1 {
+                    LETTER => has_window || is_decided(place.0),
+                    _ => posted(place.0).is_some(),
+                };
+                require!(has_cause, Snapshot, "it has event {place:?} without its post");
             } else {
                 timers.push(String::from_utf8_lossy(&body).into_owned());
             }
         }
+    }
+    for post in log.posts.iter().filter(|it| !it.commits && it.throws && is_decided(it.number)) {
+        let place = (post.number, LETTER);
+        let is_kept = events.contains(&place) || excused.contains(&place);
+        require!(is_kept, Snapshot, "it lacks the dead letter of {post:?}");
     }
     for (post, scheduled) in log.posts.iter().filter_map(|it| Some((it, posted(it.number)?))) {
         for place in (0..post.topics.len()).map(|event| (post.number, event)) {

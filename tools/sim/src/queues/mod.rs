@@ -1,5 +1,6 @@
 //! A last phase, in which workflows emit events and schedule timers while faults strike.
 //!
+//! Some of both throw, and so leave dead letters, which are consumed as events are.
 //! Consumers use any worker, are slow to acknowledge or never do, and die with their worker.
 //! On some seeds there are none until the end, so that the backlog spills out of its index.
 
@@ -18,7 +19,7 @@ use tracing::debug;
 
 use self::host::Mailbox;
 pub(crate) use self::host::{Tasks, is_own};
-use self::workflows::{POST, Place, Post, Posted, TOPICS, json, parse};
+use self::workflows::{LETTER, POST, Place, Post, Posted, TOPICS, json, parse, place_of, post_id};
 use crate::agenda::MS;
 use crate::dice::Dice;
 use crate::violation::Checked;
@@ -87,6 +88,8 @@ impl World {
         log.borrow_mut().presence = 0.0;
         self.await_rest()?;
         self.tally.add("queue_pages", self.ledger.queue_keys_ever("p/"));
+        let letters = log.borrow().acknowledged.keys().filter(|place| place.1 >= LETTER).count();
+        self.tally.add("dead_letters", letters as u64);
         self.check_queues(&log.borrow())
     }
 
@@ -100,7 +103,7 @@ impl World {
             _ if dice.chance(0.01) => (3, 60_000, 40),
             _ => (dice.within(0..=3), dice.below(40), number % 3),
         };
-        let topics = (0..event_count).map(|_| dice.below(TOPICS.len())).collect();
+        let topics = (0..event_count).map(|_| dice.below(TOPICS.len() - 1)).collect();
         let timer = |place| {
             // An id that has been forgotten may well be scheduled again.
             let owner = if has_window { number } else { number - dice.below(3).min(number) };
@@ -108,12 +111,12 @@ impl World {
             (dice.magnitude(1..=6000) - 1, id)
         };
         let timers = (0..timer_count).map(timer).collect();
-        let (is_hot, commits) = (dice.chance(0.3), dice.chance(0.9));
-        let post = Post { number, topics, padding_bytes, timers, is_hot, commits };
+        let (is_hot, commits, throws) = (dice.chance(0.3), dice.chance(0.85), dice.chance(0.6));
+        let post = Post { number, topics, padding_bytes, timers, is_hot, commits, throws };
         let (has_id, cancels, arguments) = (dice.chance(0.7), dice.chance(0.2), json(&post));
         log.borrow_mut().posts.push(post);
         let first_sent_ms = Some(self.unix_ms());
-        let id = has_id.then(|| Id { name: format!("post-{number}"), first_sent_ms });
+        let id = has_id.then(|| Id { name: post_id(number), first_sent_ms });
         let run = Operation::Run { workflow: POST.into(), arguments, id };
         for _ in 0..=u8::from(has_id) {
             let (worker, run, log) =
@@ -187,7 +190,9 @@ async fn produce(host: &Mailbox, run: Operation, cancels: bool, log: &SharedLog)
         log.borrow_mut().cancelling.insert(name.clone());
         let id = Id { name: name.clone(), first_sent_ms: Some(host.unix_ms().min(at_ms)) };
         let answer = host.perform(vec![Operation::Cancel { id }], host.unix_ms(), TIMEOUT_MS).await;
-        if let [Answer::Decided { outcome: Outcome::Aborted { .. }, .. }] = answer[..] {
+        if let [Answer::Decided { outcome: Outcome::Aborted { code, .. }, .. }] = &answer[..]
+            && code == "cancelled"
+        {
             log.borrow_mut().cancelled.insert(name);
         }
     }
@@ -206,7 +211,7 @@ async fn consume(host: &Mailbox, topic: usize, mut dice: Dice, log: &SharedLog) 
             assert!(events.len() <= ask.max, "a consumer gets no more than it asks for");
             let (mut ids, mut places) = (Vec::new(), Vec::new());
             for Event { id, value } in events {
-                let (log, (place, _)) = (&mut *log.borrow_mut(), parse::<(Place, String)>(&value));
+                let (log, place) = (&mut *log.borrow_mut(), place_of(TOPICS[topic], &value));
                 log.deliveries.push((topic, asked_us, id.clone(), place));
                 if dice.chance(log.diligence) {
                     log.acknowledged.entry(place).or_default();

@@ -1,6 +1,7 @@
 //! User code that emits and schedules. It leaves in keys what it did, for the checks to read.
 
 use leaseflow_protocol::Value;
+use leaseflow_protocol::failure::{DEAD_LETTERS, Failure};
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::{Invocation, Schedule, Stop, Transaction};
 use serde::de::DeserializeOwned;
@@ -8,7 +9,10 @@ use serde::{Deserialize, Serialize};
 
 pub(super) const POST: &str = "post";
 const FIRE: &str = "fire";
-pub(super) const TOPICS: [&str; 2] = ["one", "other"];
+/// Workflows emit to all but the last.
+pub(super) const TOPICS: [&str; 3] = ["one", "other", DEAD_LETTERS];
+/// A post's own dead letter has this place, and those of its timers follow.
+pub(super) const LETTER: usize = 1000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Post {
@@ -21,6 +25,8 @@ pub(super) struct Post {
     /// It writes a hot key, and so is often forwarded.
     pub is_hot: bool,
     pub commits: bool,
+    /// If it does not commit, that is by an exception.
+    pub throws: bool,
 }
 
 /// A post's number, and a place among its events or its timers.
@@ -28,6 +34,28 @@ pub(super) type Place = (usize, usize);
 
 /// In `posted/NUMBER`, for each timer: its id and time, or nothing if its id was scheduled before.
 pub(super) type Posted = Vec<Option<(String, u64)>>;
+
+/// Which event or dead letter this is.
+pub(super) fn place_of(topic: &str, body: &[u8]) -> Place {
+    if topic != DEAD_LETTERS {
+        return parse::<(Place, String)>(body).0;
+    }
+    let Failure { workflow, arguments, .. } = parse(body);
+    let arguments = arguments.expect("they are small");
+    if workflow == POST {
+        return (parse::<Post>(arguments.as_bytes()).number, LETTER);
+    }
+    let (number, timer): Place = parse(arguments.as_bytes());
+    (number, LETTER + 1 + timer)
+}
+
+pub(super) fn timer_throws((number, timer): Place) -> bool {
+    (number + timer) % 7 == 3
+}
+
+pub(super) fn post_id(number: usize) -> String {
+    format!("post-{number}")
+}
 
 pub(super) fn posted_key(number: usize) -> String {
     format!("posted/{number}")
@@ -61,7 +89,7 @@ pub(crate) fn run(
 ) -> Option<Result<Outcome, Stop>> {
     match workflow {
         POST => Some(post(parse(arguments), now_unix_ms, keys)),
-        FIRE => Some(fire(&fired_key(parse(arguments)), now_unix_ms, keys)),
+        FIRE => Some(fire(parse(arguments), now_unix_ms, keys)),
         _ => None,
     }
 }
@@ -85,15 +113,22 @@ fn post(post: Post, now_ms: u64, keys: &mut dyn Transaction) -> Result<Outcome, 
         keys.set("posted/latest", Some(json(&post.number)))?;
     }
     keys.set(&posted_key(post.number), Some(json(&posted)))?;
-    Ok(match post.commits {
-        true => Outcome::Committed { result: json(&posted) },
-        false => Outcome::Aborted { code: "regretted".into(), message: String::new() },
-    })
+    let code = if post.throws { "exception" } else { "regretted" };
+    Ok(if post.commits { Outcome::Committed { result: json(&posted) } } else { aborted(code) })
 }
 
-fn fire(key: &str, now_ms: u64, keys: &mut dyn Transaction) -> Result<Outcome, Stop> {
+fn aborted(code: &str) -> Outcome {
+    Outcome::Aborted { code: code.into(), message: String::new() }
+}
+
+fn fire(place: Place, now_ms: u64, keys: &mut dyn Transaction) -> Result<Outcome, Stop> {
+    let key = &fired_key(place);
     let mut times: Vec<u64> = keys.get(key)?.map(|times| parse(&times)).unwrap_or_default();
     times.push(now_ms);
     keys.set(key, Some(json(&times)))?;
-    Ok(Outcome::Committed { result: json(&()) })
+    Ok(if timer_throws(place) {
+        aborted("exception")
+    } else {
+        Outcome::Committed { result: json(&()) }
+    })
 }
