@@ -73,11 +73,23 @@ the children's 24 to 27.
 
 That is 59,000 to 74,000 keys a second, so doubling a store of 2 billion would take four or five
 hours, if the rate held. Nothing in a step grows with the table, but none that large was tried.
-Groups could be filled side by side. One at a time bounds the extra load and the extra disk.
+Those groups were filled one at a time. They are now [filled side by side](#side-by-side).
 
 A store that has not been spread pays nothing that we could measure. At 15,000 a second on the same
 machine, in six alternate runs each, it used 148 to 187 µs of CPU a commit before this work (mean 169)
 and 146 to 179 after (mean 168). The p50 ranged from 8.6 to 29.6 ms before, and from 13.6 to 30.5 after.
+
+## Side by side
+
+`verify` at 140,000 a second once took 105 s over "kill every store node amid a spread". We took that for a slow recovery. But the same fault
+stops commits for only 1.7 to 3.5 s. The rest is the spread, which the fault runs to its end. A page of 1,700 keys waits for two logs in turn, 14 to 18 ms,
+so a group takes about 100,000 keys a second, whatever the machine. That late in the run there were some ten million ids to move.
+
+So `spread` now fills as many groups at once as the store was founded with nodes. They are of different shards, and share nothing.
+Under that load, three groups took 1.22 million keys in 4.3 s, with pages held no longer than before. The cluster kept up, and the longest
+wait in each 2 s went from about 0.06 s to between 0.09 and 0.8. The price is that several groups' halves are on disk twice meanwhile.
+
+`verify --seconds` also used to wait for one fault of each kind. Unless the faults are named, it now ends on time, and says which it left out.
 
 ## How it is tested
 

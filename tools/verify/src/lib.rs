@@ -19,6 +19,7 @@ mod run;
 mod workload;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{ValueEnum, value_parser};
@@ -33,9 +34,10 @@ pub use run::examine;
 /// The command line of `leaseflow verify`.
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Args {
-    /// How long to go on. Each fault happens once at least, however long that takes
-    #[arg(long, default_value_t = 60)]
-    seconds: u64,
+    /// How long to go on beginning faults. Any that --faults names happens once at least
+    /// [default: until each has happened, and 60 at least]
+    #[arg(long)]
+    seconds: Option<u64>,
     /// The faults to inject, in shuffled rounds. With no value, none [default: all that
     /// suit the store]
     #[arg(long, value_delimiter = ',', num_args = 0..)]
@@ -102,6 +104,10 @@ enum Reboots {
 }
 
 impl Args {
+    fn duration(&self) -> Duration {
+        Duration::from_secs(self.seconds.unwrap_or(60))
+    }
+
     fn faults(&self) -> Vec<Fault> {
         let all = Fault::value_variants().iter().copied();
         self.faults.clone().unwrap_or_else(|| all.filter(|fault| self.allows(*fault)).collect())

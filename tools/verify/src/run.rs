@@ -119,7 +119,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         match &mut nemesis {
             Some(nemesis) => nemesis.run().await,
             None => {
-                tokio::time::sleep(Duration::from_secs(args.seconds)).await;
+                tokio::time::sleep(args.duration()).await;
                 Ok(())
             }
         }

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use leaseflow_protocol::store::{Shard, Unavailable};
 use tokio::time::{Instant, sleep};
 
@@ -39,14 +40,14 @@ impl Client {
         counts
     }
 
-    /// Adds groups, one at a time and on the nodes that have fewest, until there are as many
-    /// as `wanted`. Every node that has a replica must be running.
+    /// Adds groups, on the nodes that have fewest, until there are as many as `wanted`. Every
+    /// node that has a replica must be running.
     ///
-    /// If this is stopped, the store still finishes the group that it has begun.
+    /// If this is stopped, the store still finishes the groups that it has begun.
     pub async fn spread(
         &self,
         wanted: GroupCounts,
-        mut report: impl FnMut(Progress),
+        report: impl Fn(Progress),
     ) -> Result<(), Unavailable> {
         let (shape, now) = (self.shape(), self.group_counts());
         if wanted.journals < now.journals || wanted.records < now.records {
@@ -62,20 +63,21 @@ impl Client {
         let zones = self.zones(&self.placement().into_values().flatten().collect()).await?;
         let journals = (shape.journal_groups..wanted.journals).map(Group::Journals);
         let records = (shape.record_groups..wanted.records).map(Shard).map(Group::Records);
-        for child in journals.chain(records) {
-            let initial_nodes =
-                plan::initial_nodes(&self.placement(), &zones, child, shape.replicas.into());
-            self.await_settled(child, Step::CreateChild(child, initial_nodes), &mut report).await;
-        }
+        let mut placement = self.placement();
+        let mut add = |child| {
+            let nodes = plan::initial_nodes(&placement, &zones, child, shape.replicas.into());
+            placement.entry(child).or_insert(nodes.clone());
+            self.await_settled(child, Step::CreateChild(child, nodes), &report)
+        };
+        stream::iter(journals).for_each(&mut add).await;
+        // A page waits for two logs in turn, so about one group for each node is filled at a time.
+        // That many in a row are all of different shards.
+        let at_once = shape.nodes.min(shape.record_groups).into();
+        stream::iter(records).map(add).buffered(at_once).collect::<()>().await;
         Ok(())
     }
 
-    async fn await_settled(
-        &self,
-        child: Group,
-        create_child: Step,
-        report: &mut impl FnMut(Progress),
-    ) {
+    async fn await_settled(&self, child: Group, create_child: Step, report: &impl Fn(Progress)) {
         let shape = self.shape();
         let parent = shape.parent_of(child).expect("it is not a founding group");
         let mut reported = None;
@@ -88,7 +90,7 @@ impl Client {
                 Err(Unavailable(why)) => Some(Progress::Waiting(format!("{parent}: {why}"))),
             };
             if progress != reported {
-                progress.iter().cloned().for_each(&mut *report);
+                progress.iter().cloned().for_each(report);
                 reported = progress;
             }
             sleep(WATCH_INTERVAL).await;

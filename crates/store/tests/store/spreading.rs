@@ -22,11 +22,11 @@ async fn a_parent_gives_its_disk_back_and_a_restart_finds_every_key() {
     let values: BTreeMap<_, _> = (0..KEYS).map(entry).collect();
     join_all(values.iter().map(|(key, value)| records::put(&client, key, value.clone()))).await;
 
-    let mut reports = Vec::new();
+    let reports = std::cell::RefCell::new(Vec::new());
     let wanted = GroupCounts { journals: 2, records: 2 };
-    client.spread(wanted, |progress| reports.push(progress)).await.unwrap();
+    client.spread(wanted, |progress| reports.borrow_mut().push(progress)).await.unwrap();
     let is_handover = |progress: &Progress| matches!(progress, Progress::Spreading(_));
-    assert!(reports.iter().any(is_handover), "{reports:?}");
+    assert!(reports.borrow().iter().any(is_handover), "{reports:?}");
     let kept = values.keys().filter(|key| key.slot() >= 512).count() as u64;
     let holds_its_half = |node| {
         let bytes = sorted_run_bytes(&cluster.directory(node).join("data/tables/records-0"));

@@ -69,16 +69,23 @@ struct Damage<'a> {
 }
 
 impl Nemesis<'_> {
-    /// Goes through the faults in shuffled rounds. The first round is always finished.
+    /// Goes through the faults in shuffled rounds.
     pub(crate) async fn run(&mut self) -> Result<()> {
-        let deadline = Instant::now() + Duration::from_secs(self.args.seconds);
+        let deadline = Instant::now() + self.args.duration();
         let mut faults = self.args.faults();
         let mut is_first_round = true;
+        let is_each_due = self.args.seconds.is_none() || self.args.faults.is_some();
         sleep(CALM).await;
         while !faults.is_empty() {
             faults.shuffle(&mut self.random);
-            for &fault in &faults {
-                if !is_first_round && Instant::now() >= deadline {
+            for (place, &fault) in faults.iter().enumerate() {
+                if !(is_first_round && is_each_due) && Instant::now() >= deadline {
+                    if is_first_round {
+                        eprintln!(
+                            "the time is up, and these were not tried: {:?}",
+                            &faults[place..]
+                        );
+                    }
                     return Ok(());
                 }
                 self.suffer(fault).await?;
