@@ -1,7 +1,7 @@
 //! Where the CPU goes in processes on this machine, by the names of their threads.
 //!
 //! It reads `/proc`, so it costs the nodes nothing. A thread that ends counts as it was last
-//! seen, and one that lives between two samples is missed.
+//! seen. Whatever else its process used is put down to [`ENDED`].
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs;
@@ -11,6 +11,7 @@ use serde::Serialize;
 
 /// The unit of times in `/proc/*/stat`, on every Linux that we run on.
 const TICK_SECONDS: f64 = 0.01;
+const ENDED: &str = "(ended threads)";
 
 /// What all the threads of one name used, in all the processes of one role.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -49,6 +50,8 @@ struct Thread {
 #[derive(Default)]
 pub(crate) struct ThreadWatch {
     threads: HashMap<u32, Thread>,
+    /// Whole processes, whose times include those of the threads that have ended.
+    processes: HashMap<u32, Thread>,
 }
 
 impl ThreadWatch {
@@ -56,10 +59,17 @@ impl ThreadWatch {
     pub(crate) fn sample(&mut self, processes: impl IntoIterator<Item = (&'static str, u32)>) {
         let is_first = self.threads.is_empty();
         for (role, pid) in processes {
-            let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-            for (id, name, last) in tasks.filter_map(|task| read_thread(&task.path())) {
+            let note = |known: &mut HashMap<_, _>, (id, name, last)| {
                 let first = if is_first { last } else { Times::default() };
-                self.threads.entry(id).or_insert(Thread { role, name, first, last }).last = last;
+                known.entry(id).or_insert(Thread { role, name, first, last }).last = last;
+            };
+            let folder = Path::new("/proc").join(pid.to_string());
+            let tasks = fs::read_dir(folder.join("task")).into_iter().flatten().flatten();
+            for thread in tasks.filter_map(|task| read_thread(&task.path())) {
+                note(&mut self.threads, thread);
+            }
+            if let Some((_, _, times)) = read_stat(&folder) {
+                note(&mut self.processes, (pid, ENDED.to_owned(), times));
             }
         }
     }
@@ -78,7 +88,17 @@ impl ThreadWatch {
             group.switches += (last.switches - first.switches) / commits;
             group.busiest_cores = group.busiest_cores.max(cpu_s / f64::from(seconds));
         }
-        let mut groups: Vec<_> = groups.into_values().filter(|group| group.cpu_us > 0.0).collect();
+        let mut ended = BTreeMap::<_, ThreadCpu>::new();
+        for Thread { role, name, first, last } in self.processes.values() {
+            let rest = ended.entry(*role).or_insert_with(|| {
+                let seen = groups.values().filter(|group| group.role == *role);
+                let cpu_us = -seen.map(|group| group.cpu_us).sum::<f64>();
+                ThreadCpu { role, name: name.clone(), cpu_us, ..ThreadCpu::default() }
+            });
+            rest.cpu_us += 1e6 * (last.cpu_s - first.cpu_s) / commits as f64;
+        }
+        let groups = groups.into_values().chain(ended.into_values());
+        let mut groups: Vec<_> = groups.filter(|group| group.cpu_us > 0.0).collect();
         groups.sort_by(|one, other| {
             other.role.cmp(one.role).then(other.cpu_us.total_cmp(&one.cpu_us))
         });
@@ -86,16 +106,41 @@ impl ThreadWatch {
     }
 }
 
-/// Its id, its name without any number at the end, and its times.
-fn read_thread(folder: &Path) -> Option<(u32, String, Times)> {
+/// Its id, its name without any number at the end, and its CPU time to the nearest tick.
+fn read_stat(folder: &Path) -> Option<(u32, String, Times)> {
     let stat = fs::read_to_string(folder.join("stat")).ok()?;
     let (id, rest) = stat.split_once(" (")?;
     let (name, fields) = rest.rsplit_once(") ")?;
     let name = name.trim_end_matches(|last: char| last.is_ascii_digit() || "-_ ".contains(last));
-    let system_s = fields.split(' ').nth(12)?.parse::<f64>().ok()? * TICK_SECONDS;
+    let seconds = |place| Some(fields.split(' ').nth(place)?.parse::<f64>().ok()? * TICK_SECONDS);
+    let (user_s, system_s) = (seconds(11)?, seconds(12)?);
+    let times = Times { cpu_s: user_s + system_s, system_s, ..Times::default() };
+    Some((id.parse().ok()?, name.to_owned(), times))
+}
+
+/// The same, with the scheduler's finer times.
+fn read_thread(folder: &Path) -> Option<(u32, String, Times)> {
+    let (id, name, times) = read_stat(folder)?;
     let schedstat = fs::read_to_string(folder.join("schedstat")).ok()?;
     let mut numbers = schedstat.split_whitespace().map_while(|number| number.parse::<f64>().ok());
     let (cpu_s, queued_s) = (numbers.next()? / 1e9, numbers.next()? / 1e9);
-    let times = Times { cpu_s, system_s, queued_s, switches: numbers.next()? };
-    Some((id.parse().ok()?, name.to_owned(), times))
+    Some((id, name, Times { cpu_s, queued_s, switches: numbers.next()?, ..times }))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{process, thread};
+
+    use super::*;
+
+    #[test]
+    fn a_thread_that_lives_between_two_samples_is_counted() {
+        let mut watch = ThreadWatch::default();
+        watch.sample([("tests", process::id())]);
+        let cpu_s = || read_thread(Path::new("/proc/thread-self")).unwrap().2.cpu_s;
+        thread::spawn(move || while cpu_s() < 0.2 {}).join().unwrap();
+        watch.sample([("tests", process::id())]);
+        let summary = watch.summary(1, 1);
+        assert!(summary.iter().any(|it| it.name == ENDED && it.cpu_us > 1e5), "{summary:?}");
+    }
 }
