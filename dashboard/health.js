@@ -9,6 +9,7 @@ const VERDICTS = {
   Stalled: "cannot commit",
   Replaced: "restarted",
   Resigned: "leaving",
+  Awaited: "kept a new store leader waiting",
 };
 
 export function workerState({ verdict, vitals }, deployment) {

@@ -648,7 +648,7 @@ components:
                   message: { type: string }
     Status:
       type: object
-      required: [name, tenure, ready, serving, workflows, view, hot_keys]
+      required: [name, tenure, ready, serving, workflows, view, departed, hot_keys]
       properties:
         name: { type: string }
         tenure: { type: [integer, "null"] }
@@ -656,6 +656,9 @@ components:
         serving: { type: integer, description: The deployment that it has loaded. }
         workflows: { $ref: "#/components/schemas/Names" }
         view: { $ref: "#/components/schemas/View" }
+        departed:
+          $ref: "#/components/schemas/Names"
+          description: The last few workers that it saw go within the hour, and not come back.
         hot_keys: { type: array, items: { $ref: "#/components/schemas/HotKey" } }
     View:
       type: object

@@ -89,6 +89,13 @@ longer share a chunk. That does not show in `bench steady --rate 80000 --scale 0
 107 + 70 µs a settle in workers and store, against 100 + 76 at `7b71efe`, with events arriving at p99 79 ms against 139. The engine and the store had
 other changes in between, so that rules out only a large cost.
 
+## Ids that are made up
+
+A made-up id has no marker, so scheduling it again must be recognised from the id alone. That was done by its form, and a user's own id
+of that form was silently dropped. An error would have broken "scheduling an id again changes nothing", and a marker for every timer lost above.
+So a made-up id now ends in a checksum of 64 bits, and no form is reserved. It also has its request's time in place of its timer's, so
+that many timers for one midnight do not rest on the seed alone to differ.
+
 ## The backlog
 
 Counters of events in and out drift with every restart, and an exact count in the index would need steps that cannot be repeated. So each

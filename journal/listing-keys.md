@@ -40,7 +40,7 @@ Values were left out at first, since one that is read outside a transaction look
 
 On a busy machine, with three workers, it migrated 200,000 keys in 4.0 s on our store, and in 17 s on two PostgreSQL shards. Listing them on ours took 3.0 s, 4.0 s in reverse, and 5.6 s with values.
 
-`export --prefix` filters a whole scan at the worker. A listing cannot stand in for it, since that leaves out keys that were deleted after the snapshot.
+`export --prefix` at first filtered a whole scan at the worker. A listing cannot stand in for it, since that leaves out keys that were deleted after the snapshot. So a scan now takes the prefix, and seeks to it in each slot.
 
 ## Left open
 

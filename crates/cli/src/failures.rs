@@ -5,7 +5,8 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use leaseflow_protocol::failure::Failure;
+use leaseflow_protocol::failure::{FAILURE_CODES, Failure};
+use leaseflow_protocol::overview::Overview;
 
 use crate::remote::Remote;
 use crate::terminal::{printable, time};
@@ -49,6 +50,14 @@ impl Filter {
             && self.deployment.is_none_or(|number| number == failure.deployment.0)
             && (self.id.is_none() || self.id == failure.id)
     }
+
+    /// How many it would admit, at least, of all since the workers started.
+    fn count(&self, overview: &Overview) -> u64 {
+        let is_known = self.deployment.is_none() && self.id.is_none();
+        let is_wanted = |name| is_known && self.workflow.as_ref().is_none_or(|it| it == name);
+        let workflows = overview.workflows.iter().filter(|it| is_wanted(&it.name));
+        workflows.flat_map(|it| FAILURE_CODES.map(|code| it.aborted.get(code))).flatten().sum()
+    }
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
@@ -71,7 +80,12 @@ pub(crate) async fn run(args: Args) -> Result<()> {
             for worker in overview.workers.iter().filter(|worker| worker.vitals.is_none()) {
                 eprintln!("{} did not answer; see its log", printable(&worker.name));
             }
-            if shown.is_empty() {
+            let left_out = args.filter.count(&overview).saturating_sub(shown.len() as u64);
+            if left_out > 0 {
+                eprintln!(
+                    "{left_out} more are left out; `leaseflow dead-letters` has all with ids"
+                );
+            } else if shown.is_empty() {
                 eprintln!("no such failure is recent; `leaseflow dead-letters` has all with ids");
             }
             return Ok(());

@@ -151,5 +151,8 @@ fn write_workers(out: &mut Formatter<'_>, status: &Status) -> fmt::Result {
         };
         writeln!(out, "  {:<12} {:<24} {state}", member.profile.name, member.profile.url)?;
     }
+    for name in &status.departed {
+        writeln!(out, "  {name:<12} {:<24} gone within the last hour", "")?;
+    }
     writeln!(out)
 }

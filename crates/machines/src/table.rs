@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Bound;
 
-use leaseflow_protocol::{AfterImage, Key, Record, Space};
+use leaseflow_protocol::{AfterImage, Key, Record};
 
 /// The records of a group, as its applied entries have left them.
 pub trait Table {
@@ -14,11 +14,11 @@ pub trait Table {
     /// The record of `key`, if it has one.
     fn get(&self, key: &Key) -> Result<Option<Record>, Self::Error>;
 
-    /// The records in `space` that come after `after`, in any fixed order.
-    /// `after` is in `space`, but need not have a record.
+    /// The records whose keys begin with `prefix`, and come after `after`, in any fixed order.
+    /// `after` begins so too, but need not have a record.
     fn scan(
         &self,
-        space: Space,
+        prefix: &Key,
         after: Option<&Key>,
     ) -> impl Iterator<Item = Result<AfterImage, Self::Error>>;
 
@@ -51,23 +51,17 @@ impl Table for MemoryTable {
 
     fn scan(
         &self,
-        space: Space,
+        prefix: &Key,
         after: Option<&Key>,
     ) -> impl Iterator<Item = Result<AfterImage, Infallible>> {
-        let start = match after {
-            Some(key) => Bound::Excluded(key.clone()),
-            None => Bound::Included(Key::new(space, "")),
-        };
-        self.range((start, Bound::Unbounded))
-            .take_while(move |(key, _)| key.space() == space)
+        self.range((after.map_or(Bound::Included(prefix), Bound::Excluded), Bound::Unbounded))
+            .take_while(|(key, _)| key.encoded().starts_with(prefix.encoded()))
             .map(|(key, record)| Ok(AfterImage { key: key.clone(), record: record.clone() }))
     }
 
     fn sorted_from(&self, first: &Key) -> impl Iterator<Item = Result<AfterImage, Infallible>> {
-        let own = self.get_key_value(first);
-        let own =
-            own.map(|(key, record)| Ok(AfterImage { key: key.clone(), record: record.clone() }));
-        own.into_iter().chain(self.scan(first.space(), Some(first)))
+        let rows = self.range(first..).take_while(|(key, _)| key.space() == first.space());
+        rows.map(|(key, record)| Ok(AfterImage { key: key.clone(), record: record.clone() }))
     }
 
     fn reversed_from(&self, last: &Key) -> impl Iterator<Item = Result<AfterImage, Infallible>> {

@@ -5,7 +5,7 @@ use leaseflow_protocol::admin::KeyPage;
 use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply};
-use leaseflow_protocol::{Key, Space, Value};
+use leaseflow_protocol::{Key, Value};
 
 use crate::Error;
 use crate::claims::Claims;
@@ -32,11 +32,13 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
             let row = session.call_for_row(sql, &[&sorted(&keys)]).await?;
             in_order_of(&keys, row.try_get(0)?).map(Reply::Records)
         }
-        RecordRequest::Scan { space, cursor } => scan(session, space, cursor).await,
+        RecordRequest::Scan { space, prefix, cursor } => {
+            scan(session, &Key::new(space, &prefix), cursor).await
+        }
         RecordRequest::List(listing) => list(session, &listing, false).await.map(Reply::Keys),
         RecordRequest::ListReverse(listing) => list(session, &listing, true).await.map(Reply::Keys),
         RecordRequest::ForgetIds { before_ms, cursor } => {
-            let (first, beyond) = rest_of(Space::Id, cursor);
+            let (first, beyond) = rest_of(&Key::id(""), cursor);
             let sql = "call leaseflow.forget_ids($1, $2, $3, null)";
             let before = encode_date(before_ms);
             let row = session.call_for_row(sql, &[&first, &beyond, &before.as_slice()]).await?;
@@ -47,13 +49,14 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
 }
 
 /// The first key to look at, and the first not to. A cursor is the last key looked at.
-fn rest_of(space: Space, cursor: Option<Value>) -> (Vec<u8>, Vec<u8>) {
+fn rest_of(prefix: &Key, cursor: Option<Value>) -> (Vec<u8>, Vec<u8>) {
     let next = cursor.map(|last| [&last[..], &[0]].concat()).unwrap_or_default();
-    (next.max(vec![space as u8]), vec![space as u8 + 1])
+    // No name has the byte 255, which is not UTF-8.
+    (next.max(prefix.encoded().to_vec()), [prefix.encoded(), &[u8::MAX]].concat())
 }
 
-async fn scan(session: &mut Session, space: Space, cursor: Option<Value>) -> Result<Reply, Error> {
-    let (first, beyond) = rest_of(space, cursor);
+async fn scan(session: &mut Session, prefix: &Key, cursor: Option<Value>) -> Result<Reply, Error> {
+    let (first, beyond) = rest_of(prefix, cursor);
     let sql = "select page from leaseflow.scan($1, $2, $3) page";
     let rows = session.call(sql, &[&first, &beyond, &(PAGE_BYTES as i64)]).await?;
     let images = rows.iter().map(|row| row.try_get::<_, Stored>(0)?.into_image());

@@ -99,6 +99,8 @@ pub struct Status {
     pub workflows: Vec<String>,
     /// Every worker, and the deployment that they should serve.
     pub view: View,
+    /// The names of the last few workers that it saw go within the hour, and not come back.
+    pub departed: Vec<String>,
     /// The hottest keys that it holds, hottest first.
     pub hot_keys: Vec<HotKey>,
 }

@@ -290,7 +290,7 @@ impl Driver {
         }
         let ready = self.engine.is_ready() && self.has_code();
         if (view.revision, tenure, ready) != (old.view.revision, old.tenure, old.ready) {
-            self.standing = Standing { view: view.clone(), tenure, ready };
+            self.standing = old.next(view.clone(), tenure, ready);
             self.shell.standing.send_replace(self.standing.clone());
         }
     }

@@ -1,6 +1,7 @@
 //! What other tasks and threads tell the driver, and what they can learn from it.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use leaseflow_engine::{Call, Envelope, Executed, Gauges, Stats, Submission};
 use leaseflow_protocol::Tenure;
@@ -12,6 +13,9 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::metrics::Latencies;
 use crate::responder::Responder;
+
+const DEPARTURES_MAX: usize = 16;
+const DEPARTURE_MEMORY: Duration = Duration::from_secs(3600);
 
 /// The inbox itself is unbounded, since each kind of input has a bound of its own.
 pub(crate) enum Input {
@@ -50,6 +54,23 @@ pub(crate) struct Standing {
     pub(crate) view: Arc<View>,
     pub(crate) tenure: Option<Tenure>,
     pub(crate) ready: bool,
+    /// The workers that have gone from the view, and when, the latest first.
+    departures: Vec<(String, Instant)>,
+}
+
+impl Standing {
+    pub(crate) fn next(&self, view: Arc<View>, tenure: Option<Tenure>, ready: bool) -> Self {
+        let gone = self.view.members.iter().filter(|old| view.is_retired(old.tenure));
+        let departures = (gone.map(|old| (old.profile.name.clone(), Instant::now())))
+            .chain(self.departures.iter().cloned())
+            .filter(|(name, _)| view.members.iter().all(|member| member.profile.name != *name));
+        Self { departures: departures.take(DEPARTURES_MAX).collect(), view, tenure, ready }
+    }
+
+    pub(crate) fn departed(&self) -> Vec<String> {
+        let recent = self.departures.iter().filter(|(_, at)| at.elapsed() < DEPARTURE_MEMORY);
+        recent.map(|(name, _)| name.clone()).collect()
+    }
 }
 
 /// What this worker serves.

@@ -77,7 +77,7 @@ impl Shell {
     }
 
     pub(crate) fn reason_not_ready(&self) -> Option<&'static str> {
-        let Standing { view, tenure, ready } = self.standing.borrow().clone();
+        let Standing { view, tenure, ready, .. } = self.standing.borrow().clone();
         if self.memory.is_closed() {
             Some("stopping")
         } else if ready {

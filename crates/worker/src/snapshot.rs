@@ -13,7 +13,7 @@ use leaseflow_engine::Split;
 use leaseflow_protocol::membership::{SnapshotStatus, View};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
-use leaseflow_protocol::{AfterImage, SnapshotEpoch, Space, Value};
+use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Space, Value};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
@@ -62,14 +62,11 @@ impl Snapshot {
         Ok(Arc::new(Self { shell, epoch, standing, idle_since }))
     }
 
-    /// Every key in `space` that had a value. A shard's next page is read only when its last
-    /// has been taken.
-    pub(crate) fn scan(
-        self: Arc<Self>,
-        space: Space,
-    ) -> impl Stream<Item = Result<Pairs, Problem>> {
+    /// Every key that begins with `prefix`, and had a value. A shard's next page is read only
+    /// when its last has been taken.
+    pub(crate) fn scan(self: Arc<Self>, prefix: Key) -> impl Stream<Item = Result<Pairs, Problem>> {
         let (shards, snapshot) = (self.shell.store.layout().shards(), self.clone());
-        let pages_of = move |shard| snapshot.clone().scan_shard(shard, space).boxed();
+        let pages_of = move |shard| snapshot.clone().scan_shard(shard, prefix.clone()).boxed();
         let pages = stream::iter(shards).flat_map_unordered(SHARDS_AT_ONCE_MAX, pages_of);
         stream::try_unfold((self, pages), |(snapshot, mut pages)| async move {
             snapshot.idle_since.send_replace(None);
@@ -82,12 +79,12 @@ impl Snapshot {
     fn scan_shard(
         self: Arc<Self>,
         shard: Shard,
-        space: Space,
+        prefix: Key,
     ) -> impl Stream<Item = Result<Pairs, Problem>> {
-        stream::try_unfold((self, Some(None)), move |(snapshot, next)| async move {
+        stream::try_unfold((self, prefix, Some(None)), move |(snapshot, prefix, next)| async move {
             let Some(cursor) = next else { return Ok(None) };
-            let (pairs, cursor) = snapshot.page(shard, space, cursor).await?;
-            Ok(Some((pairs, (snapshot, cursor.map(Some)))))
+            let (pairs, cursor) = snapshot.page(shard, &prefix, cursor).await?;
+            Ok(Some((pairs, (snapshot, prefix, cursor.map(Some)))))
         })
     }
 
@@ -100,12 +97,13 @@ impl Snapshot {
     async fn page(
         &self,
         shard: Shard,
-        space: Space,
+        prefix: &Key,
         cursor: Option<Value>,
     ) -> Result<(Pairs, Option<Value>), Problem> {
         // Only to fail early: it is `confirm` that decides.
         self.standing.has_changed().map_err(|_| lost())?;
-        let request = Request::Records(shard, RecordRequest::Scan { space, cursor });
+        let (space, prefix) = (prefix.space(), prefix.name().to_owned());
+        let request = Request::Records(shard, RecordRequest::Scan { space, prefix, cursor });
         let Reply::Page { images, cursor } = self.shell.ask_store(request).await else {
             return Err(misfit());
         };

@@ -53,9 +53,13 @@ pub async fn put(store: &dyn Store, key: &Key, value: Value) -> Record {
 
 /// Every value in `space`, from all the shards.
 pub async fn scan_all(store: &dyn Store, space: Space) -> BTreeMap<Key, Value> {
+    scan(store, &Key::new(space, "")).await
+}
+
+async fn scan(store: &dyn Store, prefix: &Key) -> BTreeMap<Key, Value> {
     let mut all = BTreeMap::new();
     for shard in store.layout().shards() {
-        for AfterImage { key, record } in scan_shard(store, shard, space).await {
+        for AfterImage { key, record } in scan_shard(store, shard, prefix).await {
             let value = record.value.expect("a scan gives only records with values");
             assert!(all.insert(key, value).is_none(), "a scan gave a key twice");
         }
@@ -63,10 +67,12 @@ pub async fn scan_all(store: &dyn Store, space: Space) -> BTreeMap<Key, Value> {
     all
 }
 
-async fn scan_shard(store: &dyn Store, shard: Shard, space: Space) -> Vec<AfterImage> {
+async fn scan_shard(store: &dyn Store, shard: Shard, prefix: &Key) -> Vec<AfterImage> {
     let (mut all, mut next) = (Vec::new(), Some(None));
     while let Some(cursor) = next {
-        let reply = insist(store, Request::Records(shard, RecordRequest::Scan { space, cursor }));
+        let scan =
+            RecordRequest::Scan { space: prefix.space(), prefix: prefix.name().into(), cursor };
+        let reply = insist(store, Request::Records(shard, scan));
         let Reply::Page { images, cursor } = reply.await else { panic!("not a page") };
         all.extend(images);
         next = cursor.map(Some);
@@ -141,6 +147,10 @@ pub async fn a_scan_gives_each_value_of_its_space_once(store: &dyn Store) {
     put(store, &Key::id("é/0"), "outcome".into()).await;
     claim(store, 1, &Key::user("unwritten"), Vec::new()).await;
     assert!(scan_all(store, Space::User).await == expected);
+    for prefix in ["é/", "é/1", "é/59", "é/:", "a"] {
+        let wanted = expected.iter().filter(|(key, _)| key.name().starts_with(prefix));
+        assert!(scan(store, &Key::user(prefix)).await.iter().eq(wanted), "wrong for {prefix}");
+    }
     assert_eq!(scan_all(store, Space::Id).await, [(Key::id("é/0"), "outcome".into())].into());
 }
 
@@ -182,7 +192,7 @@ pub async fn a_record_keeps_its_before_image(store: &dyn Store) {
     }));
     deleted.pass_to(None);
     write_back(store, &key, &deleted).await;
-    let images = scan_shard(store, store.layout().shard_of(&key), Space::User).await;
+    let images = scan_shard(store, store.layout().shard_of(&key), &Key::new(Space::User, "")).await;
     assert_eq!(images, [AfterImage { key: key.clone(), record: deleted.clone() }]);
     assert_eq!(claim(store, 2, &key, Vec::new()).await.before_image(), deleted.before_image());
 }

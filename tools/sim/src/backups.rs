@@ -106,7 +106,10 @@ impl World {
         if let Some((shard, space, cursor)) =
             backup.unread.pop_if(|_| unsettled.iter().all(Redo::is_done))
         {
-            let scan = Request::Records(shard, RecordRequest::Scan { space, cursor });
+            let scan = Request::Records(
+                shard,
+                RecordRequest::Scan { space, prefix: String::new(), cursor },
+            );
             let Reply::Page { images, cursor } = self.apply(scan)? else {
                 unreachable!("a scan gives a page")
             };

@@ -80,6 +80,22 @@ async fn status_shows_every_node_and_the_deployment() {
 }
 
 #[tokio::test]
+async fn status_names_a_killed_worker_until_it_is_back() {
+    let test = TestCluster::start().await;
+    let worker = test.cluster.node("worker-2").unwrap();
+    let shows = async |state: &str| {
+        let text = test.worker(0).command(&["status"]).succeeds();
+        let lines: Vec<_> = text.lines().filter(|line| line.starts_with("  worker-2")).collect();
+        matches!(lines[..], [line] if line.ends_with(state)).then_some(())
+    };
+    eventually("the worker", async || shows("live").await).await;
+    worker.kill().unwrap();
+    eventually("its departure", async || shows("gone within the last hour").await).await;
+    worker.start().await.unwrap();
+    eventually("its return", async || shows("live").await).await;
+}
+
+#[tokio::test]
 async fn status_names_an_awaited_store_node_and_an_operator_can_go_on_without_it() {
     let test = TestCluster::start().await;
     test.worker(0).put("key", json!("kept")).await;

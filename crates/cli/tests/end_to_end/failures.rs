@@ -89,6 +89,12 @@ async fn every_id_that_a_bad_deploy_aborted_is_listed_and_redone_once() {
         );
     };
     join_all(ids.iter().chain(&ids).enumerate().map(pay)).await;
+    eventually("a count of the failures that are left out", async || {
+        let listed = test.worker(0).command(&["failures", "--json"]);
+        let left_out = RIDES - listed.stdout.lines().count();
+        listed.stderr.contains(&format!("{left_out} more are left out")).then_some(())
+    })
+    .await;
     test.cluster.node("worker-3").unwrap().kill().unwrap();
     let (worker, redo) = (test.worker(0), ["dead-letters", "--redo", "--yes"]);
     let letters = listed(worker, &["dead-letters", "--deployment", "2"]);

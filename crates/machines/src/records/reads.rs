@@ -3,7 +3,7 @@
 use leaseflow_protocol::admin::KeyPage;
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply};
-use leaseflow_protocol::{AfterImage, Key, Record, Space, Value};
+use leaseflow_protocol::{AfterImage, Key, Record, Value};
 
 use super::Records;
 use crate::{PAGE_BYTES, Table};
@@ -19,7 +19,9 @@ impl Records {
                 Reply::Claimed(self.read(table, keys)?.into_iter().map(Claimed::Record).collect())
             }
             RecordRequest::Read(keys) => Reply::Records(self.read(table, keys)?),
-            RecordRequest::Scan { space, cursor } => self.scan(table, *space, cursor.as_ref())?,
+            RecordRequest::Scan { space, prefix, cursor } => {
+                self.scan(table, &Key::new(*space, prefix), cursor.as_ref())?
+            }
             RecordRequest::List(listing) => list(listing, table.sorted_from(&listing.first()))?,
             RecordRequest::ListReverse(listing) => {
                 list(listing, table.reversed_from(&listing.last()))?
@@ -42,16 +44,19 @@ impl Records {
     fn scan<T: Table>(
         &self,
         table: &T,
-        space: Space,
+        prefix: &Key,
         cursor: Option<&Value>,
     ) -> Result<Reply, T::Error> {
         let mut images = Vec::new();
-        let after = cursor.cloned().and_then(Key::decode).filter(|key| key.space() == space);
+        let after = cursor
+            .cloned()
+            .and_then(Key::decode)
+            .filter(|key| key.encoded().starts_with(prefix.encoded()));
         if cursor.is_some() && after.is_none() {
             return Ok(Reply::Page { images, cursor: None });
         }
         let mut bytes = 0;
-        for (index, image) in table.scan(space, after.as_ref()).enumerate() {
+        for (index, image) in table.scan(prefix, after.as_ref()).enumerate() {
             let AfterImage { key, record } = image?;
             let record = self.in_effect(&key, record);
             if record.has_any_value() {

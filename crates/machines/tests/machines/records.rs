@@ -42,7 +42,8 @@ impl OneShard {
     }
 
     fn scan(&mut self, cursor: Option<Value>) -> (Vec<Key>, Option<Value>) {
-        let reply = self.apply(RecordRequest::Scan { space: Space::User, cursor });
+        let reply =
+            self.apply(RecordRequest::Scan { space: Space::User, prefix: String::new(), cursor });
         let Reply::Page { images, cursor } = reply else { panic!("not a page") };
         (images.into_iter().map(|image| image.key).collect(), cursor)
     }

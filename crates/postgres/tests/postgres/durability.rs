@@ -22,7 +22,7 @@ fn requests() -> Vec<Request> {
         Request::Journal(Tenure(1), JournalRequest::Read { after: Sequence(0) }),
         Request::Journal(Tenure(2), JournalRequest::Seal),
         records(RecordRequest::Read(vec![Key::user("held")])),
-        records(RecordRequest::Scan { space: Space::User, cursor: None }),
+        records(RecordRequest::Scan { space: Space::User, prefix: String::new(), cursor: None }),
         records(RecordRequest::Retire(Tenure(2))),
         Request::Meta(MetaRequest::View),
     ]

@@ -167,6 +167,8 @@ pub enum RecordRequest {
     Scan {
         /// Which keys.
         space: Space,
+        /// What their names begin with. The others are not read.
+        prefix: String,
         /// From the page before, if any.
         cursor: Option<Value>,
     },

@@ -6,7 +6,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use leaseflow_protocol::{AfterImage, Key, Record, SLOT_COUNT, Space};
 
 use super::buffer::Buffer;
@@ -68,11 +68,22 @@ impl leaseflow_machines::Table for Rows<'_> {
 
     fn scan(
         &self,
-        space: Space,
+        prefix: &Key,
         after: Option<&Key>,
     ) -> impl Iterator<Item = io::Result<AfterImage>> {
+        let space = prefix.space();
         let from = after.map_or(vec![space as u8], |key| [&row_key(key), &[0][..]].concat());
-        self.rows(space, from)
+        if prefix.name().is_empty() {
+            return Either::Left(self.rows(space, from));
+        }
+        let slots = self.places.start.slot.into()..=self.places.end.slot.into();
+        Either::Right(slots.flat_map(move |slot| {
+            let is_wanted = move |AfterImage { key, .. }: &AfterImage| {
+                key.slot() == slot && key.name().starts_with(prefix.name())
+            };
+            self.rows(space, row_key_in(slot, prefix).to_vec().max(from.clone()))
+                .take_while(move |row| row.as_ref().map_or(true, is_wanted))
+        }))
     }
 
     fn sorted_from(&self, first: &Key) -> impl Iterator<Item = io::Result<AfterImage>> {

@@ -170,8 +170,8 @@ impl State {
             unreachable!("only a record group has rows");
         };
         Ok(match query {
-            Query::Serve(RecordRequest::Scan { space, cursor }) => {
-                scan(key_range, records, rows, space, cursor.as_ref())?
+            Query::Serve(RecordRequest::Scan { space, prefix, cursor }) => {
+                scan(key_range, records, rows, (space, prefix), cursor.as_ref())?
             }
             Query::Serve(request) if is_for_whole_shard(&request) => {
                 Outcome::Partial(records.answer(&rows, &request)?, Box::new(key_range.clone()))
@@ -200,7 +200,7 @@ fn scan(
     key_range: &KeyRange,
     records: &Records,
     mut rows: Rows<'_>,
-    space: Space,
+    (space, prefix): (Space, String),
     cursor: Option<&Value>,
 ) -> io::Result<Outcome> {
     let Some(start) = Place::of_cursor(cursor) else {
@@ -210,7 +210,7 @@ fn scan(
         return Ok(shown(key_range));
     }
     rows.places = start..key_range.places.end.clone();
-    let mut reply = records.answer(&rows, &RecordRequest::Scan { space, cursor: None })?;
+    let mut reply = records.answer(&rows, &RecordRequest::Scan { space, prefix, cursor: None })?;
     if let Reply::Page { cursor, .. } = &mut reply {
         let after_last = cursor.take().and_then(Key::decode).map(|last| Place::after(&last));
         *cursor = after_last.as_ref().unwrap_or(&key_range.places.end).to_cursor();

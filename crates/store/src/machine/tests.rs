@@ -197,7 +197,9 @@ async fn scans_and_listings_see_through_the_buffer_without_writing_it() {
 
     let (mut scanned, mut next) = (MemoryTable::new(), Some(None));
     while let Some(cursor) = next {
-        let page = replicas.call(RecordRequest::Scan { space: Space::User, cursor }).await;
+        let page = replicas
+            .call(RecordRequest::Scan { space: Space::User, prefix: String::new(), cursor })
+            .await;
         let Reply::Page { images, cursor } = page else { panic!("{page:?}") };
         for AfterImage { key, record } in images {
             assert_eq!(scanned.insert(key, record), None, "a key came twice");

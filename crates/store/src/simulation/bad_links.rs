@@ -16,9 +16,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 use turmoil::net::TcpStream;
 
-use super::world::PORT;
 use crate::net::Connection;
 
+pub(super) const PORT: u16 = 7400;
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const SYN_TIMEOUT: Duration = Duration::from_secs(1);
 const CHUNK_BYTES: usize = 16 << 10;

@@ -162,7 +162,9 @@ impl Bookkeeper {
         for space in [Space::User, Space::Id] {
             let (mut found, mut next) = (Vec::new(), Some(None));
             while let Some(cursor) = next {
-                let page = self.ask(shard, RecordRequest::Scan { space, cursor }).await;
+                let page = self
+                    .ask(shard, RecordRequest::Scan { space, prefix: String::new(), cursor })
+                    .await;
                 let Reply::Page { images, cursor } = page else { panic!() };
                 found.extend(
                     images.into_iter().filter(|image| image.key.name().starts_with(&self.prefix)),

@@ -15,7 +15,8 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use tokio::io::AsyncWriteExt;
 
-use super::world::{PORT, World, directory};
+use super::bad_links::PORT;
+use super::world::{World, directory};
 use crate::codec::{decode, encode};
 use crate::command::{Answer, Command, Step};
 use crate::consensus::Entry;

@@ -155,7 +155,11 @@ fn with_a_page_on_its_way(script: impl AsyncFnOnce(Client, Box<Chunk>) + 'static
 fn a_listing_or_a_scan_waits_for_a_page_that_is_on_its_way() {
     with_a_page_on_its_way(async |client, chunk| {
         let listing = Listing { prefix: String::new(), start: String::new(), limit: 100 };
-        let scan = RecordRequest::Scan { space: Space::User, cursor: chunk.places.end.to_cursor() };
+        let scan = RecordRequest::Scan {
+            space: Space::User,
+            prefix: String::new(),
+            cursor: chunk.places.end.to_cursor(),
+        };
         for request in [RecordRequest::List(listing), scan] {
             let refusal = client.call(Request::Records(Shard(0), request)).await.unwrap_err();
             assert!(refusal.0.contains("on their way"), "{refusal}");

@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use turmoil::Sim;
 use turmoil::net::TcpListener;
 
-use super::bad_links;
+use super::bad_links::{self, PORT};
 use super::disk::SimulatedDisk;
 use super::runtime::NEXT_SEED;
 use crate::client::Client;
@@ -32,7 +32,6 @@ use crate::status::NodeStatus;
 use crate::storage::LogWrite;
 use futures::future::try_join_all;
 
-pub(super) const PORT: u16 = 7400;
 const CLUSTER: ClusterId = ClusterId(1);
 
 pub(super) struct World {

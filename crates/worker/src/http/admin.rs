@@ -139,6 +139,7 @@ pub(super) async fn status(Call { shell, caller, .. }: Call) -> Json<Status> {
         serving: deployment.id,
         workflows: deployment.workflows,
         view: (*standing.view).clone(),
+        departed: standing.departed(),
         hot_keys,
     })
 }

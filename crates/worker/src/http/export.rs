@@ -15,7 +15,7 @@ use leaseflow_protocol::backup::{Ending, Section, Writer};
 use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Problem, import_batches};
-use leaseflow_protocol::{Space, Value, on_one_line};
+use leaseflow_protocol::{Key, Space, Value, on_one_line};
 use serde::Deserialize;
 
 use super::call::Call;
@@ -32,18 +32,16 @@ struct ExportQuery {
 
 pub(super) async fn export(call: Call) -> Result<Response, Failure> {
     let ExportQuery { prefix } = call.query()?;
-    json_lines(&call, Space::User, move |name, value, lines| {
-        if name.starts_with(&prefix) {
-            spelling::push_pair(lines, name, &on_one_line(value));
-            lines.push(b'\n');
-        }
+    json_lines(&call, Key::user(&prefix), |name, value, lines| {
+        spelling::push_pair(lines, name, &on_one_line(value));
+        lines.push(b'\n');
     })
     .await
 }
 
 /// Unlike receiving them, this leases none, and gives each exactly once.
 pub(super) async fn dead_letters(call: Call) -> Result<Response, Failure> {
-    json_lines(&call, Space::Queue, |name, value, lines| {
+    json_lines(&call, Key::new(Space::Queue, ""), |name, value, lines| {
         let messages = messages_in(name, value).into_iter().flatten();
         for Waiting { id, body, .. } in messages.filter(|message| message.queue == DEAD_LETTERS) {
             lines.extend([br#"{"id":""#, id.as_bytes(), br#"","value":"#, &body, b"}\n"].concat());
@@ -52,14 +50,14 @@ pub(super) async fn dead_letters(call: Call) -> Result<Response, Failure> {
     .await
 }
 
-/// Whatever `write` adds for each key in `space`.
+/// Whatever `write` adds for each key that begins with `prefix`.
 async fn json_lines(
     call: &Call,
-    space: Space,
+    prefix: Key,
     write: impl Fn(&str, &Value, &mut Vec<u8>) + Send + 'static,
 ) -> Result<Response, Failure> {
     let snapshot = snapshot(call).await?;
-    let pages = snapshot.clone().scan(space).map_ok(move |pairs| {
+    let pages = snapshot.clone().scan(prefix).map_ok(move |pairs| {
         let mut lines = Vec::new();
         pairs.iter().for_each(|(name, value)| write(name, value, &mut lines));
         lines
@@ -74,9 +72,9 @@ pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
         DeploymentId(0) => None,
         current => Some(call.ask(deployments::code_of(&call.shell, current)).await?),
     };
-    let keys = snapshot.clone().scan(Space::User).map_ok(|page| sections(page, Section::Keys));
-    let ids = snapshot.clone().scan(Space::Id).map_ok(|page| sections(page, Section::Ids));
-    let queues = snapshot.clone().scan(Space::Queue).map_ok(|mut page| {
+    let keys = snapshot.clone().scan(Key::user("")).map_ok(|page| sections(page, Section::Keys));
+    let ids = snapshot.clone().scan(Key::id("")).map_ok(|page| sections(page, Section::Ids));
+    let queues = snapshot.clone().scan(Key::new(Space::Queue, "")).map_ok(|mut page| {
         page.retain(|(name, _)| is_backed_up(name));
         sections(page, Section::Queues)
     });
