@@ -60,12 +60,8 @@ impl Submission {
             }
             plain => (plain, None),
         };
-        let mut keys = Vec::with_capacity(8);
-        if let Some(id) = operation.id() {
-            check_id(id)?;
-            keys.push(Key::id(id));
-        }
-        let mut fingerprint = None;
+        operation.id().map(check_id).transpose()?;
+        let (mut keys, mut fingerprint) = (Vec::new(), None);
         match &operation {
             Operation::Run { workflow, arguments, .. }
             | Operation::RunWith { workflow, arguments, .. } => {
@@ -74,9 +70,9 @@ impl Submission {
                 fingerprint = Some(Fingerprint::of(workflow, arguments).map_err(|error| {
                     Problem::new(Code::BadRequest, format!("the arguments are refused: {error}"))
                 })?);
-                let hints = runner.keys(Invocation { workflow, arguments, now_unix_ms, seed });
-                let usable = hints.iter().filter(|name| name.len() <= KEY_BYTES_MAX);
-                keys.extend(usable.take(WORKFLOW_KEYS_CEILING).map(|name| Key::user(name)));
+                keys = runner.keys(Invocation { workflow, arguments, now_unix_ms, seed });
+                keys.retain(|key| key.encoded().len() <= 1 + KEY_BYTES_MAX);
+                keys.truncate(WORKFLOW_KEYS_CEILING);
             }
             Operation::Get { key } => {
                 check_size("the key", key.len(), KEY_BYTES_MAX)?;
@@ -105,6 +101,7 @@ impl Submission {
             Operation::Cancel { id } => keys.push(queues::marker_key(&id.name)),
             Operation::Outcome { .. } => {}
         }
+        operation.id().inspect(|id| keys.insert(0, Key::id(id)));
         let priority = Priority { unix_ms: now_unix_ms, seed };
         let key_bytes: usize =
             keys.iter().map(|key| key.encoded().len() + KEY_OVERHEAD_BYTES).sum();

@@ -8,14 +8,18 @@ use std::fmt;
 use serde::de::{self, DeserializeOwned, DeserializeSeed, IgnoredAny, MapAccess, SeqAccess};
 use serde::{Deserialize, Deserializer, Serialize};
 use sha2::{Digest, Sha256};
+use smallvec::SmallVec;
 
 use crate::Value;
 use crate::number::check_numbers;
 
 /// Ends a string or an array. It is no part of any UTF-8, and begins no value.
 const END: u8 = 0xff;
-/// Enough that the usual arguments need one allocation.
+/// Enough that the usual arguments need no allocation.
 const USUAL_BYTES: usize = 512;
+const USUAL_MEMBERS: usize = 12;
+
+type Buffer = SmallVec<[u8; USUAL_BYTES]>;
 
 /// A digest of a workflow's name and arguments. Spacing, the order of an
 /// object's members and the spelling of numbers and strings do not change it.
@@ -88,15 +92,15 @@ fn take<'a, T: DeserializeOwned>(rest: &mut &'a [u8]) -> Option<(T, &'a [u8])> {
     Some((item, text.trim_ascii_start()))
 }
 
-fn canonical(text: &[u8]) -> serde_json::Result<Vec<u8>> {
+fn canonical(text: &[u8]) -> serde_json::Result<Buffer> {
     let mut parser = serde_json::Deserializer::from_slice(text);
-    let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    let mut bytes = Buffer::new();
     Canonical(&mut bytes).deserialize(&mut parser)?;
     parser.end().map(|()| bytes)
 }
 
 /// Appends a value as it is parsed, in a form that only an equal value has or begins with.
-struct Canonical<'a>(&'a mut Vec<u8>);
+struct Canonical<'a>(&'a mut Buffer);
 
 impl Canonical<'_> {
     fn push<E>(self, kind: u8, contents: &[u8]) -> Result<(), E> {
@@ -158,7 +162,7 @@ impl<'de> de::Visitor<'de> for Canonical<'_> {
 
     /// An object becomes its hash, or sorting would move the deepest bytes once for each level.
     fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<(), A::Error> {
-        let (start, mut members) = (self.0.len(), Vec::new());
+        let (start, mut members) = (self.0.len(), SmallVec::<[_; USUAL_MEMBERS]>::new());
         let mut next = start;
         while object.next_key_seed(Canonical(self.0))?.is_some() {
             let name = next..self.0.len();

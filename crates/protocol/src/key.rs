@@ -4,6 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::{fmt, str};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Value;
@@ -37,6 +38,7 @@ impl Space {
     /// Every space.
     pub const ALL: [Self; 4] = [Self::User, Self::Id, Self::Escrow, Self::Queue];
 
+    #[inline]
     fn from_tag(tag: u8) -> Option<Self> {
         Self::ALL.into_iter().find(|space| *space as u8 == tag)
     }
@@ -53,14 +55,15 @@ pub struct Key {
 impl Key {
     /// The key called `name` in `space`.
     pub fn new(space: Space, name: &str) -> Self {
-        let mut buffer = [space as u8; USUAL_BYTES_MAX];
-        Self::hashed(match buffer.get_mut(..=name.len()) {
-            Some(encoded) => {
-                encoded[1..].copy_from_slice(name.as_bytes());
-                Bytes::new(encoded)
-            }
-            None => Bytes::new(&[&[space as u8], name.as_bytes()].concat()),
-        })
+        Self::joined(space, [name])
+    }
+
+    /// The same, for a name that is in pieces.
+    pub fn joined<'a>(space: Space, pieces: impl IntoIterator<Item = &'a str>) -> Self {
+        let mut encoded = SmallVec::<[u8; USUAL_BYTES_MAX]>::new();
+        encoded.push(space as u8);
+        pieces.into_iter().for_each(|piece| encoded.extend_from_slice(piece.as_bytes()));
+        Self::hashed(Bytes::new(&encoded))
     }
 
     /// A key that workflows can touch.
@@ -113,16 +116,19 @@ impl Key {
     }
 
     /// What it asked of the allocator, which is nothing if it is short.
+    #[inline]
     pub fn allocated_bytes(&self) -> usize {
         self.encoded.allocated_bytes()
     }
 
     /// A hash that is the same on every machine and in every version.
+    #[inline]
     pub fn stable_hash(&self) -> u64 {
         self.hash
     }
 
     /// The slot that the key's record lives in.
+    #[inline]
     pub fn slot(&self) -> usize {
         // Hash tables use the lowest and highest bits, which must stay varied within a slot.
         (self.hash >> 40) as usize % SLOT_COUNT
@@ -137,6 +143,7 @@ impl PartialEq for Key {
 }
 
 impl Hash for Key {
+    #[inline]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         hasher.write_u64(self.hash);
     }

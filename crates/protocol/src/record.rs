@@ -87,6 +87,7 @@ pub struct Record {
 impl Record {
     /// Tenures that may be reading `value` from their own caches. Nobody
     /// writes the key until each has let go or has been retired.
+    #[inline]
     pub fn sharers(&self) -> &[Tenure] {
         self.extras.0.as_ref().map_or(&[], |rare| &rare.sharers)
     }
@@ -97,6 +98,7 @@ impl Record {
     }
 
     /// What the key held at a snapshot that it has been written since.
+    #[inline]
     pub fn before_image(&self) -> Option<&BeforeImage> {
         self.extras.0.as_ref()?.before_image.as_ref()
     }
@@ -121,12 +123,14 @@ impl Record {
     }
 
     /// The length of its value, and of its before-image.
+    #[inline]
     pub fn value_bytes(&self) -> usize {
         let before_image = self.before_image().and_then(|it| it.value.as_ref());
         self.value.iter().chain(before_image).map(|value| value.len()).sum()
     }
 
     /// Where this state stands among all that the key has had.
+    #[inline]
     pub fn stamp(&self) -> Stamp {
         Stamp(self.token, self.version)
     }

@@ -17,6 +17,7 @@ pub struct Value(Bytes<IN_PLACE_BYTES_MAX>);
 
 impl Value {
     /// What it asked of the allocator, which is nothing if it is short.
+    #[inline]
     pub fn allocated_bytes(&self) -> usize {
         self.0.allocated_bytes()
     }

@@ -1,10 +1,10 @@
 //! The boundary between the engine and user code.
 
-use crate::Value;
 use crate::failure::Failure;
 use crate::limits::TOPIC_BYTES_MAX;
 use crate::membership::DeploymentId;
 use crate::request::{Outcome, Problem};
+use crate::{Key, Value};
 
 /// One call of a workflow. Running it again on the same values touches the same keys.
 #[derive(Clone, Copy, Debug)]
@@ -121,7 +121,7 @@ pub enum Ending {
 pub trait Runner {
     /// The keys that the workflow expects to touch. This is only a hint, so
     /// any failure gives an empty list.
-    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String>;
+    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key>;
 
     /// Runs the workflow. The caller discards its writes unless it commits.
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending;

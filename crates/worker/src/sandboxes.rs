@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use leaseflow_protocol::Key;
 use leaseflow_protocol::failure::{FAILURE_CODES, Failure};
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::Outcome;
@@ -82,7 +83,7 @@ pub(crate) struct Loaded {
 }
 
 impl Runner for Loaded {
-    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
+    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {
         let Some((sandbox, patterns)) = &mut self.code else { return Vec::new() };
         let start = Instant::now();
         if self.banned_until.get(invocation.workflow).is_some_and(|until| start < *until) {

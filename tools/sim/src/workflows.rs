@@ -7,7 +7,7 @@
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Operation, Outcome};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
-use leaseflow_protocol::{Id, Value};
+use leaseflow_protocol::{Id, Key, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::counting::Step;
@@ -167,9 +167,10 @@ pub(crate) fn passed_a_limit(run: &Run) -> bool {
 }
 
 impl Runner for History {
-    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
-        queues::workflows::keys(invocation)
-            .unwrap_or_else(|| Arguments::parse(invocation.arguments).declared)
+    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {
+        let names = queues::workflows::keys(invocation)
+            .unwrap_or_else(|| Arguments::parse(invocation.arguments).declared);
+        names.iter().map(|name| Key::user(name)).collect()
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {

@@ -37,6 +37,7 @@ impl Coordinator {
     fn commit(&mut self, part: Part, run_ms: f32) {
         let entry = self.cx.commit.journal.open_sequence();
         let mut unfinished = Vec::new();
+        part.runs.iter().for_each(|run| self.leases.prefetch_keys_of(run.job));
         for run in part.runs {
             match run.end {
                 RunEnd::Answered(answer) => self.hold_answer(run.job, answer, run_ms),

@@ -188,6 +188,7 @@ impl Coordinator {
     fn schedule(&mut self, id: JobId) {
         let (job, virtual_time) = (&mut self.jobs[id], self.scheduler.virtual_time());
         job.tag.get_or_insert_with(|| self.admission.tag(&job.place, virtual_time));
+        self.leases.prefetch_keys_of(id);
         self.scheduler.push(id, job);
     }
 

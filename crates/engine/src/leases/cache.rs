@@ -58,7 +58,7 @@ impl Cache {
     }
 
     pub(super) fn get(&self, slot: Slot) -> Option<&Entry> {
-        self.entries.get(slot.0 as usize)
+        self.entries.get(slot.0)
     }
 
     pub(super) fn find(&self, key: &Key) -> Option<Slot> {
@@ -69,14 +69,17 @@ impl Cache {
     pub(super) fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
         keys.clone().for_each(|key| self.index.prefetch(key.stable_hash()));
         let slots = keys.flat_map(|key| self.index.candidates(key.stable_hash()));
-        slots.filter_map(|slot| self.get(slot)).for_each(prefetch);
+        self.prefetch(slots);
+    }
+
+    pub(super) fn prefetch(&self, slots: impl Iterator<Item = Slot>) {
+        slots.for_each(|slot| self.entries.prefetch(slot.0));
     }
 
     /// Prefetches all that removing these entries will touch.
     pub(super) fn prefetch_removal(&self, slots: impl Iterator<Item = Slot> + Clone) {
-        let entries = slots.filter_map(|slot| self.get(slot));
-        entries.clone().for_each(prefetch);
-        for entry in entries {
+        self.prefetch(slots.clone());
+        for entry in slots.filter_map(|slot| self.get(slot)) {
             self.index.prefetch(entry.key.stable_hash());
             entry.record.value.as_deref().and_then(<[u8]>::first).into_iter().for_each(prefetch);
         }
@@ -86,14 +89,13 @@ impl Cache {
         if let Some(slot) = self.find(key) {
             return slot;
         }
-        let place = self.entries.insert(Entry::new(key.clone(), now_ms));
-        let slot = Slot(u32::try_from(place).expect("memory runs out before slots do"));
+        let slot = Slot(self.entries.insert(Entry::new(key.clone(), now_ms)));
         self.index.insert(key.stable_hash(), slot);
         slot
     }
 
     pub(super) fn remove(&mut self, slot: Slot, written_back: Sequence) {
-        let entry = self.entries.remove(slot.0 as usize);
+        let entry = self.entries.remove(slot.0);
         assert_eq!(entry.lease, Lease::None, "a lease is given up before it is forgotten");
         assert!(entry.journaled_at <= written_back, "rule 8: its record is up to date");
         assert!(entry.is_idle(), "rule 9: no attempt or job refers to it");
@@ -122,7 +124,7 @@ impl Cache {
     }
 
     fn account(&mut self, slot: Slot, change: impl FnOnce(&mut Entry)) {
-        let entry = &mut self.entries[slot.0 as usize];
+        let entry = &mut self.entries[slot.0];
         self.resident_bytes -= resident_bytes(entry);
         change(entry);
         self.resident_bytes += resident_bytes(entry);
@@ -136,7 +138,7 @@ impl Cache {
     /// Moves the clock hand one step, and gives the lease there if nobody is using it.
     pub(super) fn advance_hand(&mut self) -> Option<Slot> {
         self.hand = (self.hand + 1) % self.circumference().max(1);
-        let entry = self.entries.get(self.hand)?;
+        let entry = self.entries.get(self.hand as u32)?;
         (entry.lease != Lease::None && entry.is_at_rest()).then_some(Slot(self.hand as u32))
     }
 }
@@ -144,13 +146,15 @@ impl Cache {
 impl ops::Index<Slot> for Cache {
     type Output = Entry;
 
+    #[inline]
     fn index(&self, slot: Slot) -> &Entry {
-        &self.entries[slot.0 as usize]
+        &self.entries[slot.0]
     }
 }
 
 impl ops::IndexMut<Slot> for Cache {
+    #[inline]
     fn index_mut(&mut self, slot: Slot) -> &mut Entry {
-        &mut self.entries[slot.0 as usize]
+        &mut self.entries[slot.0]
     }
 }

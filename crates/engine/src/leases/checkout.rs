@@ -45,6 +45,11 @@ impl Leases {
         })
     }
 
+    pub(crate) fn prefetch_keys_of(&self, job: JobId) {
+        let needs = self.jobs.get(job).into_iter().flat_map(|request| &request.needs);
+        self.cache.prefetch(needs.map(|need| need.slot));
+    }
+
     pub(crate) fn key_count(&self, job: JobId) -> usize {
         self.jobs[job].needs.len()
     }

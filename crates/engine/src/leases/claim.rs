@@ -109,6 +109,7 @@ impl Leases {
             _ => None,
         };
         let batch = self.claims.finish(call, answers.is_some(), cx.now_ms);
+        self.cache.prefetch(batch.iter().map(|(slot, _)| *slot));
         let answers = answers.into_iter().flatten().map(Some).chain(iter::repeat(None));
         for ((slot, attempt), answer) in batch.into_iter().zip(answers) {
             // Only its reply can end a first claim, so that is always for the attempt in progress.

@@ -1,77 +1,90 @@
-//! A slab whose entries never move. It grows by adding a page, twice the size of the last.
+//! A slab whose entries never move, since it grows by a page at a time.
 //!
-//! One that grew by copying would stall the engine for as long as millions of
-//! entries take, and would hold their memory twice while it did.
+//! One that grew by copying would stall the engine for as long as millions of entries take. And
+//! one that chained its free places through their own memory would miss the processor's cache at
+//! each insert, with no way to ask for the next in good time.
 
 use std::ops::{Index, IndexMut};
 
-use slab::Slab;
+use crate::prefetch::prefetch;
 
-pub(super) struct Pages<T>(Vec<Slab<T>>);
+const PAGE_ENTRIES: usize = 1 << 12;
+/// A free place is prefetched this many inserts before it is used.
+const PREFETCH_DISTANCE: usize = 12;
 
-fn page_entries(page: usize) -> usize {
-    1 << page
-}
-
-fn first_place(page: usize) -> usize {
-    page_entries(page) - 1
-}
-
-/// The page that a place is on, and where on it.
-fn locate(place: usize) -> (usize, usize) {
-    let page = (place + 1).ilog2() as usize;
-    (page, place - first_place(page))
+pub(super) struct Pages<T> {
+    pages: Vec<Vec<Option<T>>>,
+    capacity: usize,
+    /// The last is used first.
+    free: Vec<u32>,
 }
 
 impl<T> Pages<T> {
     pub(super) fn new() -> Self {
-        Self(Vec::new())
+        Self { pages: Vec::new(), capacity: 0, free: Vec::new() }
     }
 
     pub(super) fn len(&self) -> usize {
-        self.0.iter().map(Slab::len).sum()
+        self.capacity - self.free.len()
     }
 
     /// Every place is below this.
     pub(super) fn capacity(&self) -> usize {
-        first_place(self.0.len())
+        self.capacity
     }
 
-    pub(super) fn get(&self, place: usize) -> Option<&T> {
-        let (page, offset) = locate(place);
-        self.0.get(page)?.get(offset)
+    fn at(&self, place: u32) -> Option<&Option<T>> {
+        self.pages.get(place as usize / PAGE_ENTRIES)?.get(place as usize % PAGE_ENTRIES)
     }
 
-    /// Gives the entry's place. The last page is filled last, since it takes no memory until then.
-    pub(super) fn insert(&mut self, entry: T) -> usize {
-        let count = self.0.len();
-        let page = (0..count).find(|page| self.0[*page].len() < page_entries(*page));
-        let page = page.unwrap_or_else(|| {
-            self.0.push(Slab::with_capacity(page_entries(count)));
-            count
-        });
-        first_place(page) + self.0[page].insert(entry)
+    fn at_mut(&mut self, place: u32) -> &mut Option<T> {
+        &mut self.pages[place as usize / PAGE_ENTRIES][place as usize % PAGE_ENTRIES]
     }
 
-    pub(super) fn remove(&mut self, place: usize) -> T {
-        let (page, offset) = locate(place);
-        self.0[page].remove(offset)
+    pub(super) fn get(&self, place: u32) -> Option<&T> {
+        self.at(place)?.as_ref()
+    }
+
+    /// Unlike [`Self::get`], this does not wait to see whether the place is taken.
+    pub(super) fn prefetch(&self, place: u32) {
+        self.at(place).into_iter().for_each(prefetch);
+    }
+
+    /// Gives the entry's place.
+    pub(super) fn insert(&mut self, entry: T) -> u32 {
+        if let Some(place) = self.free.pop() {
+            self.free.iter().nth_back(PREFETCH_DISTANCE).inspect(|later| self.prefetch(**later));
+            *self.at_mut(place) = Some(entry);
+            return place;
+        }
+        let place = self.capacity;
+        if place.is_multiple_of(PAGE_ENTRIES) {
+            self.pages.push(Vec::with_capacity(PAGE_ENTRIES));
+        }
+        self.pages[place / PAGE_ENTRIES].push(Some(entry));
+        self.capacity += 1;
+        u32::try_from(place).expect("memory runs out before places do")
+    }
+
+    pub(super) fn remove(&mut self, place: u32) -> T {
+        self.free.push(place);
+        self.at_mut(place).take().expect("an entry is removed once")
     }
 }
 
-impl<T> Index<usize> for Pages<T> {
+impl<T> Index<u32> for Pages<T> {
     type Output = T;
 
-    fn index(&self, place: usize) -> &T {
-        let (page, offset) = locate(place);
-        &self.0[page][offset]
+    #[inline]
+    fn index(&self, place: u32) -> &T {
+        self.get(place).expect("the place is taken")
     }
 }
 
-impl<T> IndexMut<usize> for Pages<T> {
-    fn index_mut(&mut self, place: usize) -> &mut T {
-        let (page, offset) = locate(place);
-        &mut self.0[page][offset]
+impl<T> IndexMut<u32> for Pages<T> {
+    #[inline]
+    fn index_mut(&mut self, place: u32) -> &mut T {
+        self.at_mut(place).as_mut().expect("the place is taken")
     }
 }
 
@@ -81,9 +94,9 @@ mod tests {
 
     #[test]
     fn places_are_kept_and_then_reused_before_a_page_is_added() {
-        let count = first_place(10);
+        let count = 2 * PAGE_ENTRIES;
         let mut pages = Pages::new();
-        let mut places: Vec<usize> = (0..count).map(|entry| pages.insert(entry)).collect();
+        let mut places: Vec<u32> = (0..count).map(|entry| pages.insert(entry)).collect();
         for entry in (0..count).step_by(7) {
             assert_eq!(pages.remove(places[entry]), entry);
             assert_eq!(pages.get(places[entry]), None);

@@ -1,5 +1,6 @@
 //! The workflows that scripts run. Each takes a list of keys, whose values are counts.
 
+use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::VALUE_BYTES_MAX;
 use leaseflow_protocol::request::{Code, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
@@ -9,9 +10,10 @@ pub(super) struct Workflows {
 }
 
 impl Runner for Workflows {
-    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
-        let keys = serde_json::from_slice(invocation.arguments).unwrap();
-        if invocation.workflow.ends_with("_undeclared") { Vec::new() } else { keys }
+    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {
+        let names: Vec<String> = serde_json::from_slice(invocation.arguments).unwrap();
+        let is_declared = !invocation.workflow.ends_with("_undeclared");
+        names.iter().filter(|_| is_declared).map(|name| Key::user(name)).collect()
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {

@@ -14,6 +14,7 @@ use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use leaseflow_protocol::limits::WORKFLOW_KEYS_MAX;
 use leaseflow_protocol::workflow::Invocation;
+use leaseflow_protocol::{Key, Space};
 
 use self::outline::Outline;
 use crate::Bundle;
@@ -63,8 +64,8 @@ impl KeyPatterns {
     pub fn keys(
         &mut self,
         invocation: Invocation<'_>,
-        call: impl FnOnce() -> Vec<String>,
-    ) -> Vec<String> {
+        call: impl FnOnce() -> Vec<Key>,
+    ) -> Vec<Key> {
         let small = Some(invocation.arguments).filter(|json| json.len() <= ARGUMENTS_BYTES_MAX);
         let Some(Ok(json)) = small.map(str::from_utf8) else { return call() };
         let Outline { shape, values } = Outline::new(invocation.workflow, json, &self.digests);
@@ -92,30 +93,31 @@ impl KeyPatterns {
 }
 
 impl Pattern {
-    fn guess(keys: &[String], values: &[&str], bundle: &Bundle) -> Option<Self> {
+    fn guess(keys: &[Key], values: &[&str], bundle: &Bundle) -> Option<Self> {
         let is_in_code = |piece: &Piece| match piece {
             Piece::Text(text) => bundle.modules.iter().any(|module| module.code.contains(text)),
             Piece::Value(_) => true,
         };
-        let guess_key = |key: &String| {
-            Some(cut(key, values))
+        let guess_key = |key: &Key| {
+            Some(cut(key.name(), values))
                 .filter(|key| key.len() <= PIECES_MAX && key.iter().all(is_in_code))
         };
         let keys = (keys.len() <= WORKFLOW_KEYS_MAX).then_some(keys)?;
         Some(Self { keys: keys.iter().map(guess_key).collect::<Option<_>>()?, times_right: 0 })
     }
 
-    fn fill(&self, values: &[&str]) -> Vec<String> {
+    fn fill(&self, values: &[&str]) -> Vec<Key> {
         let fill_key = |pieces: &Vec<Piece>| {
             let texts = pieces.iter().map(|piece| match piece {
                 Piece::Text(text) => text.as_str(),
                 Piece::Value(place) => values.get(*place).copied().unwrap_or_default(),
             });
-            let mut key = String::with_capacity(texts.clone().map(str::len).sum());
-            key.extend(texts);
-            key
+            Key::joined(Space::User, texts)
         };
-        self.keys.iter().map(fill_key).collect()
+        // The caller adds the request's id.
+        let mut keys = Vec::with_capacity(self.keys.len() + 1);
+        keys.extend(self.keys.iter().map(fill_key));
+        keys
     }
 }
 

@@ -3,10 +3,11 @@
 use std::hash::{BuildHasher, Hasher};
 
 use foldhash::quality::RandomState;
+use smallvec::SmallVec;
 
 /// Every integer with this many digits is exact in JavaScript, and is printed as it was read.
 const DIGITS_MAX: usize = 15;
-/// Room for the usual arguments' values, in one allocation.
+/// Room for the usual arguments' values, with no allocation.
 const USUAL_VALUES: usize = 16;
 
 pub(super) struct Outline<'a> {
@@ -14,13 +15,13 @@ pub(super) struct Outline<'a> {
     pub shape: u64,
     /// Each string and number that JavaScript would print as it is spelled here, in order.
     /// Not `""` and `0`, which are part of the shape, since code so often tests for them.
-    pub values: Vec<&'a str>,
+    pub values: SmallVec<[&'a str; USUAL_VALUES]>,
 }
 
 impl<'a> Outline<'a> {
     /// Any text is safe to pass, but only JSON gives a shape that means something.
     pub(super) fn new(workflow: &str, json: &'a str, digests: &RandomState) -> Self {
-        let (mut shape, mut values) = (digests.build_hasher(), Vec::with_capacity(USUAL_VALUES));
+        let (mut shape, mut values) = (digests.build_hasher(), SmallVec::new());
         shape.write(workflow.as_bytes());
         let (mut digested, mut place) = (0, 0);
         while let Some(first) = json.as_bytes().get(place) {
@@ -78,7 +79,7 @@ mod tests {
     #[test]
     fn values_are_those_that_print_as_they_are_spelled() {
         let json = r#"{"a" : "é1", "b":[17, 1.0, -0, "\"", true, "", 0, "0"], "c":1e3}"#;
-        assert_eq!(Outline::new("w", json, &RandomState::default()).values, ["é1", "17", "0"]);
+        assert_eq!(Outline::new("w", json, &RandomState::default()).values[..], ["é1", "17", "0"]);
     }
 
     #[test]

@@ -7,8 +7,8 @@ use std::cell::{Cell, RefCell};
 use std::mem::{self, ManuallyDrop};
 use std::ptr;
 
-use leaseflow_protocol::Value;
 use leaseflow_protocol::workflow::Transaction;
+use leaseflow_protocol::{Key, Value};
 use rquickjs_sys as sys;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -61,7 +61,7 @@ pub(super) struct Buffers {
     pub message: Vec<u8>,
     pub stack: Vec<u8>,
     /// What `keys` returned.
-    pub keys: Vec<String>,
+    pub keys: Vec<Key>,
 }
 
 impl Buffers {

@@ -15,6 +15,7 @@ use std::cell::{Cell, RefCell};
 use std::mem::ManuallyDrop;
 use std::{io, str};
 
+use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::request::{Code, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
@@ -176,7 +177,7 @@ impl Guest {
 }
 
 impl Runner for Sandbox {
-    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<String> {
+    fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {
         let workflow = self.workflows.get(invocation.workflow);
         let Some(workflow) = workflow.filter(|it| it.declares_keys()) else { return Vec::new() };
         match self.guest.call(workflow, invocation, None, declare_keys) {
@@ -238,7 +239,7 @@ fn declare_keys(
         if key.kind() == Kind::String {
             call.copy_text(&key, KEY_BYTES_MAX, Limit::KeySize)?;
             let buffers = &mut **call.buffers.borrow_mut();
-            buffers.keys.extend(str::from_utf8(&buffers.text).map(str::to_owned));
+            buffers.keys.extend(str::from_utf8(&buffers.text).map(Key::user));
         }
     }
     Ok(())

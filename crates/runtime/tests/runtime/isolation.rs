@@ -2,7 +2,6 @@
 
 use std::thread;
 
-use leaseflow_protocol::workflow::Runner;
 use leaseflow_runtime::{Limits, Sandbox};
 
 use crate::support::*;
@@ -37,7 +36,7 @@ fn however_a_call_ends_the_next_starts_afresh() {
     let mut sandbox = load(SPIES);
     for workflow in sandbox.workflows() {
         run(&mut sandbox, &workflow);
-        assert_eq!(sandbox.keys(invocation("look", "null")), ["clean"], "after {workflow}");
+        assert_eq!(declared(&mut sandbox, "look", "null"), ["clean"], "after {workflow}");
         assert_eq!(run(&mut sandbox, "look"), committed(r#""clean""#), "after {workflow}");
     }
 }

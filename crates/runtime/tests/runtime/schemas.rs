@@ -28,10 +28,10 @@ fn keys_and_run_see_only_what_the_schema_returns() {
             : { issues: [{ message: 'low', path: ['a', { key: 0 }] }, { message: 'and odd' }] }",
     );
     assert_eq!(call(&mut sandbox, "main", "4"), committed(r#""k8""#));
-    assert_eq!(sandbox.keys(invocation("main", "4")), ["k8"]);
+    assert_eq!(declared(&mut sandbox, "main", "4"), ["k8"]);
     let refused = Ending::Refused(Problem::new(Code::InvalidArguments, "a.0: low; and odd"));
     assert_eq!(call(&mut sandbox, "main", "-1"), refused);
-    assert!(sandbox.keys(invocation("main", "-1")).is_empty());
+    assert!(declared(&mut sandbox, "main", "-1").is_empty());
     let timer = call(&mut sandbox, "later", "-1");
     assert!(aborted_saying(&timer, "exception", "cannot schedule main: a.0: low"), "{timer:?}");
 }

@@ -86,3 +86,8 @@ pub(crate) fn aborted_saying(ending: &Ending, expected_code: &str, part: &str) -
     matches!(ending, Ending::Finished(Outcome::Aborted { code, message })
         if code == expected_code && message.contains(part))
 }
+
+/// The names that the workflow's `keys` gives.
+pub(crate) fn declared(sandbox: &mut Sandbox, workflow: &str, arguments: &str) -> Vec<String> {
+    sandbox.keys(invocation(workflow, arguments)).iter().map(|key| key.name().to_owned()).collect()
+}

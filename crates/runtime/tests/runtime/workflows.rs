@@ -16,7 +16,7 @@ fn the_reference_example_moves_money_or_aborts() {
     let mut sandbox = Sandbox::load(&bundle, Limits::default()).unwrap();
     let pay = invocation("pay", r#"{"from":"ann","to":"bob","cents":70}"#);
     assert_eq!(sandbox.workflows(), ["pay"]);
-    assert_eq!(sandbox.keys(pay), ["ann", "bob"]);
+    assert_eq!(sandbox.keys(pay), ["ann", "bob"].map(leaseflow_protocol::Key::user));
 
     let mut keys = Keys::default();
     assert_eq!(sandbox.run(pay, &mut keys), aborted("no_wallet", "ann"));
@@ -73,7 +73,7 @@ fn a_hint_that_fails_is_empty() {
     ] {
         let mut sandbox =
             load(&format!("export const main = workflow({{ keys: {keys}, run() {{}} }})"));
-        assert_eq!(sandbox.keys(invocation("main", "null")), expected, "{keys}");
+        assert_eq!(declared(&mut sandbox, "main", "null"), expected, "{keys}");
         assert_eq!(run(&mut sandbox, "main"), committed("null"), "{keys}");
     }
 }
