@@ -27,7 +27,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use crate::clock::thread_cpu_time;
+use crate::clock::with_cpu_time;
 use crate::tasks::Tasks;
 
 /// Short, so that a spike is offloaded before it has built a long queue.
@@ -81,9 +81,7 @@ impl Offload {
 
     fn account<T>(&self, stage: Stage, may_stall: bool, work: impl FnOnce() -> T) -> T {
         // CPU time, since waiting for a core is nothing that more threads would prevent.
-        let began = thread_cpu_time();
-        let result = work();
-        let (cpu_time, now) = (thread_cpu_time() - began, Instant::now());
+        let ((result, cpu_time), now) = (with_cpu_time(work), Instant::now());
         let mut policy = self.policy.lock();
         policy.record(now, stage, cpu_time, may_stall);
         for ((_, is_on), until) in self.own.iter().zip(policy.until) {
@@ -146,6 +144,7 @@ impl Policy {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::clock::thread_cpu_time;
 
     #[test]
     fn load_offloads_at_once_and_work_comes_back_after_a_calm_second() {

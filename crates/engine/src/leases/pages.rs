@@ -6,7 +6,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use crate::prefetch::prefetch;
+use leaseflow_protocol::prefetch;
 
 const PAGE_ENTRIES: usize = 1 << 12;
 /// A free place is prefetched this many inserts before it is used.
