@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use leaseflow_cluster::{Cores, ProcessLock};
-use leaseflow_net::access::Hosts;
 use leaseflow_net::tls::Transport;
 
 #[derive(Debug, clap::Args)]
@@ -48,23 +47,23 @@ impl Args {
         self.lock_file.as_deref().map(ProcessLock::acquire).transpose()
     }
 
-    /// How a node that listens at `addresses` is to connect, and be called.
-    pub(crate) fn protection(&self, addresses: &[SocketAddr]) -> Result<(Transport, Hosts)> {
+    /// How a node that listens at `addresses` is to connect.
+    pub(crate) fn transport(&self, addresses: &[SocketAddr]) -> Result<Transport> {
         match &self.tls_dir {
-            Some(dir) => Ok((Transport::secured(dir)?, Hosts::Any)),
-            None => Ok((Transport::default(), hosts_in_the_clear(addresses, self.insecure)?)),
+            Some(dir) => Ok(Transport::secured(dir)?),
+            None => in_the_clear(addresses, self.insecure),
         }
     }
 }
 
 /// Fails if strangers could reach a node with no TLS, unless the operator means them to.
-pub(crate) fn hosts_in_the_clear(addresses: &[SocketAddr], insecure: bool) -> Result<Hosts> {
+pub(crate) fn in_the_clear(addresses: &[SocketAddr], insecure: bool) -> Result<Transport> {
     if insecure {
         tracing::warn!("with --insecure, whoever can reach this node can read and change anything");
-        return Ok(Hosts::Any);
+        return Ok(Transport::insecure());
     }
     match addresses.iter().find(|address| !address.ip().to_canonical().is_loopback()) {
-        None => Ok(Hosts::Local),
+        None => Ok(Transport::default()),
         Some(address) => bail!(
             "other machines could reach {address} with no TLS and no token; give a worker or \
              store node --tls-dir (see `leaseflow certs --help`), or accept that with --insecure"

@@ -87,8 +87,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let stop = stop_requested()?;
     let _lock = args.node.lock()?;
     let create = args.create;
-    let (transport, hosts) = args.node.protection(&[args.listen, args.peer_listen])?;
-    let config = NodeConfig { transport, hosts, ..args.into_config() };
+    let transport = args.node.transport(&[args.listen, args.peer_listen])?;
+    let config = NodeConfig { transport, ..args.into_config() };
     if let Some(folder) = &config.marker_directory {
         fs::create_dir_all(folder)
             .with_context(|| format!("cannot create {}", folder.display()))?;

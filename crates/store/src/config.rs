@@ -4,7 +4,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use leaseflow_net::access::Hosts;
 use leaseflow_net::tls::Transport;
 
 use crate::codec::FORMAT;
@@ -41,8 +40,6 @@ pub struct NodeConfig {
     pub http_listen: SocketAddr,
     /// How it connects. With TLS, its metrics and its status also need a token.
     pub transport: Transport,
-    /// The names by which its HTTP port may be called.
-    pub hosts: Hosts,
     /// Threads for the record groups. Journals, the logs and the tables have their own.
     pub threads: usize,
     /// Memory for the node. Of what is left for records, up to half gathers changes to them, and
@@ -78,7 +75,6 @@ impl NodeConfig {
             peer_listen,
             http_listen,
             transport: Transport::default(),
-            hosts: Hosts::Local,
             threads: 2,
             cache_mib: 512,
             log_retained_bytes: 64 << 20,

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 
 use clap::Parser;
 use clap::builder::RangedU64ValueParser;
-use leaseflow_net::access::Hosts;
 use leaseflow_net::tls::Transport;
 use leaseflow_protocol::membership::Profile;
 
@@ -48,9 +47,6 @@ pub struct Config {
     /// How it connects. With TLS, every client also needs a token.
     #[arg(skip)]
     pub transport: Transport,
-    /// The names by which clients may call it.
-    #[arg(skip)]
-    pub hosts: Hosts,
 }
 
 fn threads() -> RangedU64ValueParser<usize> {

@@ -268,10 +268,7 @@ impl Driver {
             gauges: self.engine.gauges(),
             hot_keys: self.engine.hot_keys(REPORTED_HOT_KEYS_MAX),
             broken_links: self.engine.broken_links(),
-            workflows: self.tally.counts(),
-            latest_aborts: self.tally.latest_aborts(),
-            latencies: self.tally.latencies(),
-            workflow_latencies: self.tally.latencies_by_workflow(),
+            tally: self.tally.clone(),
         }
     }
 

@@ -7,12 +7,11 @@ use leaseflow_engine::{Call, Envelope, Executed, Gauges, Stats, Submission};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
-use leaseflow_protocol::overview::{LatestAbort, WorkflowCounts};
 use leaseflow_protocol::store::{Reply, Unavailable};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::metrics::Latencies;
 use crate::responder::Responder;
+use crate::tally::Tally;
 
 const DEPARTURES_MAX: usize = 16;
 const DEPARTURE_MEMORY: Duration = Duration::from_secs(3600);
@@ -42,10 +41,7 @@ pub(crate) struct Report {
     /// Hottest first.
     pub(crate) hot_keys: Vec<HotKey>,
     pub(crate) broken_links: Vec<String>,
-    pub(crate) workflows: Vec<WorkflowCounts>,
-    pub(crate) latest_aborts: Vec<LatestAbort>,
-    pub(crate) latencies: Latencies,
-    pub(crate) workflow_latencies: Vec<(String, Latencies)>,
+    pub(crate) tally: Tally,
 }
 
 /// The engine's place in the cluster, as the driver last published it.

@@ -28,7 +28,7 @@ new_key_type! {
     pub(crate) struct WorkflowSlot;
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Tally {
     slots: HashMap<String, WorkflowSlot>,
     workflows: SlotMap<WorkflowSlot, Workflow>,
@@ -36,6 +36,7 @@ pub(crate) struct Tally {
     other_latencies: Latencies,
 }
 
+#[derive(Clone, Default)]
 struct Workflow {
     counts: WorkflowCounts,
     latencies: Latencies,
@@ -58,11 +59,7 @@ impl Tally {
         for name in deployed {
             self.slots.entry(name.clone()).or_insert_with(|| {
                 let counts = WorkflowCounts { name: name.clone(), ..WorkflowCounts::default() };
-                self.workflows.insert(Workflow {
-                    counts,
-                    latencies: Latencies::default(),
-                    latest_aborts: Vec::new(),
-                })
+                self.workflows.insert(Workflow { counts, ..Workflow::default() })
             });
         }
     }

@@ -35,15 +35,15 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args) -> Result<()> {
     let stop = stop_requested()?;
-    let hosts = crate::node::hosts_in_the_clear(&[args.listen], args.insecure)?;
+    let transport = crate::node::in_the_clear(&[args.listen], args.insecure)?;
     let store = Embedded::open(&args.dir).await?;
     let cluster = store.client().cluster().to_string();
     let mut config = Config::new("dev", &cluster, args.listen, (Ipv4Addr::LOCALHOST, 0).into());
     // It has no peers. Giving one address in every run retires the last run's tenure at once.
     config.peer_advertise = Some("dev".to_owned());
-    config.hosts = hosts;
+    config.transport = transport;
     config.log_console = true;
-    let worker = Worker::start(config, Arc::new(store)).await?;
+    let worker = Worker::start(config, Arc::new(store.client().clone())).await?;
     let ended = tokio::select! {
         failed = serve(&worker, args) => failed,
         () = stop => Ok(()),

@@ -23,7 +23,7 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(Args { mut config, store, node }: Args) -> Result<()> {
     let (mut stop, _lock) = (pin!(stop_requested()?), node.lock()?);
-    (config.transport, config.hosts) = node.protection(&[config.listen, config.peer_listen])?;
+    config.transport = node.transport(&[config.listen, config.peer_listen])?;
     let (store, cluster) = tokio::select! {
         opened = waiting::connect(&store, &config) => opened?,
         () = &mut stop => return Ok(()),

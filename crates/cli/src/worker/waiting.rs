@@ -23,7 +23,7 @@ const PAUSE_MAX: Duration = Duration::from_millis(250);
 
 /// Tries for as long as it takes. `listen` is free again when this returns.
 pub(super) async fn connect(store: &Args, config: &Config) -> Result<Opened> {
-    let &Config { listen, ref transport, hosts, .. } = config;
+    let &Config { listen, ref transport, .. } = config;
     if let Ok(opened) = store.open(transport).await? {
         return Ok(opened);
     }
@@ -33,7 +33,7 @@ pub(super) async fn connect(store: &Args, config: &Config) -> Result<Opened> {
     let router = router(if transport.is_secured() { discreet() } else { store.awaited() });
     tokio::select! {
         opened = keep_trying(store, transport) => opened,
-        () = serve(listener, transport.clone(), hosts, router) => Err(anyhow!("{listen} closed")),
+        () = serve(listener, transport.clone(), router) => Err(anyhow!("{listen} closed")),
     }
 }
 

@@ -14,19 +14,14 @@ use leaseflow_protocol::request::{Code, Problem};
 
 use crate::access::Failure;
 
-/// The names by which a node may be called.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Hosts {
-    /// Only those that no stranger can own. A stranger could point their own name at
-    /// this machine, and their pages would then be of the same origin as the node.
-    #[default]
-    Local,
-    /// Any, because a certificate vouches for the name or the operator has chosen so.
-    Any,
-}
-
 /// The refusal for `request`, if a page from another origin made it.
-pub(crate) fn turn_away_other_origins<B>(request: &Request<B>, hosts: Hosts) -> Option<Response> {
+///
+/// Unless a node `is_exposed`, it answers only to names that no stranger can own. A stranger could
+/// point their own name at this machine, and their pages would then be of the node's origin.
+pub(crate) fn turn_away_other_origins<B>(
+    request: &Request<B>,
+    is_exposed: bool,
+) -> Option<Response> {
     let header = |name: &str| request.headers().get(name).map(|value| value.as_bytes());
     let host = header(HOST.as_str());
     let is_own = |origin: &[u8]| {
@@ -44,7 +39,7 @@ pub(crate) fn turn_away_other_origins<B>(request: &Request<B>, hosts: Hosts) -> 
     };
     let message = if is_foreign {
         "a web page from another origin may not call this node; call it from your own server"
-    } else if hosts == Hosts::Local && host.is_some_and(|host| !is_local(host)) {
+    } else if !is_exposed && host.is_some_and(|host| !is_local(host)) {
         "this node answers only to localhost or its IP address; for other names, give it --tls-dir"
     } else {
         return None;
@@ -67,7 +62,7 @@ mod tests {
             request.header(*name, *value)
         };
         let request = headers.iter().fold(Request::get(path), add).body(()).unwrap();
-        turn_away_other_origins(&request, Hosts::Local).is_none()
+        turn_away_other_origins(&request, false).is_none()
     }
 
     #[test]

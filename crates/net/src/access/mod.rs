@@ -16,7 +16,6 @@ mod process;
 mod serve;
 pub mod tokens;
 
-pub use browsers::Hosts;
 pub use failure::{Failure, json};
 pub use guard::{Caller, guard};
 pub use keyring::{Keyring, Rights};

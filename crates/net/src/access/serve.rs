@@ -16,7 +16,6 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 
-use crate::access::Hosts;
 use crate::access::browsers::turn_away_other_origins;
 use crate::access::guard::FromNode;
 
@@ -27,14 +26,15 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// What each request of one connection passes through.
 pub struct Entrance {
     router: TowerToHyperService<Router>,
-    hosts: Hosts,
+    is_exposed: bool,
     is_node: bool,
 }
 
 impl Entrance {
     /// The way from `stream` to `router`.
-    pub fn new(router: Router, hosts: Hosts, stream: &Stream) -> Self {
-        Self { router: TowerToHyperService::new(router), hosts, is_node: stream.is_node() }
+    pub fn new(router: Router, transport: &Transport, stream: &Stream) -> Self {
+        let (is_exposed, is_node) = (transport.is_exposed, stream.is_node());
+        Self { router: TowerToHyperService::new(router), is_exposed, is_node }
     }
 
     /// Answers `request`.
@@ -42,7 +42,7 @@ impl Entrance {
         &self,
         mut request: hyper::Request<Incoming>,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
-        if let Some(refusal) = turn_away_other_origins(&request, self.hosts) {
+        if let Some(refusal) = turn_away_other_origins(&request, self.is_exposed) {
             return Either::Left(ok(refusal));
         }
         if self.is_node {
@@ -60,14 +60,14 @@ pub fn bounded_http() -> http1::Builder {
 }
 
 /// Serves a port that only reports, such as a store node's, until it is dropped.
-pub async fn serve(listener: TcpListener, transport: Transport, hosts: Hosts, router: Router) {
-    let streams = pin!(transport.listen(Port::Http, listener, Ok));
-    let answering = |stream| answer(stream, hosts, router.clone());
+pub async fn serve(listener: TcpListener, transport: Transport, router: Router) {
+    let streams = pin!(transport.clone().listen(Port::Http, listener, Ok));
+    let answering = |stream| answer(stream, &transport, router.clone());
     streams.for_each_concurrent(None, answering).await;
 }
 
-async fn answer(stream: Stream, hosts: Hosts, router: Router) {
-    let entrance = Entrance::new(router, hosts, &stream);
+async fn answer(stream: Stream, transport: &Transport, router: Router) {
+    let entrance = Entrance::new(router, transport, &stream);
     let service = service_fn(move |request| entrance.call(request));
     if let Err(error) = bounded_http().serve_connection(TokioIo::new(stream), service).await {
         tracing::debug!("an HTTP connection ended: {error}");

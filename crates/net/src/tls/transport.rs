@@ -27,9 +27,13 @@ use crate::tls::trust::{Files, Trust, node_name};
 const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// How a node makes and takes connections. The default is in the clear. Cheap to clone.
+/// How a node makes and takes connections. The default is in the clear, and local. Cheap to clone.
 #[derive(Clone, Default)]
-pub struct Transport(Option<Arc<Folder>>);
+pub struct Transport {
+    folder: Option<Arc<Folder>>,
+    /// Whether other machines may call, by any name: a certificate vouches for it, or the operator.
+    pub(crate) is_exposed: bool,
+}
 
 /// The kinds of port that a node has.
 #[derive(Clone, Copy, Debug)]
@@ -67,17 +71,22 @@ impl Transport {
         let (followed, path) = (Arc::downgrade(&folder), dir.to_owned());
         let thread = thread::Builder::new().name("certificates".into());
         thread.spawn(move || follow(followed, path, files)).map_err(Error::at(dir))?;
-        Ok(Self(Some(folder)))
+        Ok(Self { folder: Some(folder), is_exposed: true })
+    }
+
+    /// In the clear, and yet open to other machines.
+    pub fn insecure() -> Self {
+        Self { folder: None, is_exposed: true }
     }
 
     /// Whether it uses TLS.
     pub fn is_secured(&self) -> bool {
-        self.0.is_some()
+        self.folder.is_some()
     }
 
     /// When this node's certificate expires, in Unix seconds, if it has one.
     pub fn expiry_seconds(&self) -> Option<u64> {
-        self.0.as_ref()?.trust().expiry_seconds
+        self.folder.as_ref()?.trust().expiry_seconds
     }
 
     /// How the URL of an HTTP port begins.
@@ -87,7 +96,7 @@ impl Transport {
 
     /// Begins a connection that this node has opened to another's peer port.
     pub async fn connect(&self, stream: TcpStream) -> io::Result<Stream> {
-        let Some(folder) = &self.0 else { return Ok(Stream::plain(stream)) };
+        let Some(folder) = &self.folder else { return Ok(Stream::plain(stream)) };
         let connector = TlsConnector::from(folder.trust().for_dialing.clone());
         let stream = timeout(HANDSHAKE_TIMEOUT, connector.connect(node_name(), stream)).await??;
         Stream::secured(stream.into(), folder)
@@ -95,7 +104,7 @@ impl Transport {
 
     /// Begins a connection that somebody has opened to this node.
     pub async fn accept(&self, port: Port, stream: TcpStream) -> io::Result<Stream> {
-        let Some(folder) = &self.0 else { return Ok(Stream::plain(stream)) };
+        let Some(folder) = &self.folder else { return Ok(Stream::plain(stream)) };
         let acceptor = TlsAcceptor::from(match port {
             Port::Peer => folder.trust().for_peers.clone(),
             Port::Http => folder.trust().for_clients.clone(),

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
-use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, Store};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -57,7 +56,7 @@ impl Embedded {
         Ok(Self { client: Client::over(directory), _node: node })
     }
 
-    /// For the store's id and status.
+    /// The way to call it, for as long as this is not dropped.
     pub fn client(&self) -> &Client {
         &self.client
     }
@@ -74,20 +73,6 @@ async fn await_ready(node: &Node) -> Result<(), Error> {
             return Err(Error::Stuck(reason));
         }
         tokio::time::sleep(READY_POLL_INTERVAL).await;
-    }
-}
-
-impl Store for Embedded {
-    fn layout(&self) -> &Layout {
-        self.client.layout()
-    }
-
-    fn call(&self, request: Request) -> PendingReply {
-        self.client.call(request)
-    }
-
-    fn health(&self) -> PendingHealth<'_> {
-        self.client.health()
     }
 }
 

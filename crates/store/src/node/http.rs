@@ -28,9 +28,7 @@ pub(crate) async fn serve(listener: TcpListener, config: &NodeConfig, watch: Arc
         .route("/metrics", get(metrics))
         .route("/v1/status", get(async |watch: State<Arc<Watch>>| Json(watch.status())))
         .with_state(watch);
-    let serve = |router| {
-        leaseflow_net::access::serve(listener, config.transport.clone(), config.hosts, router)
-    };
+    let serve = |router| leaseflow_net::access::serve(listener, config.transport.clone(), router);
     if !is_secured {
         return serve(router).await;
     }

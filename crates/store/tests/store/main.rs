@@ -31,9 +31,10 @@ mod spread {
 }
 
 mod embedded {
-    async fn open() -> (leaseflow_store::Embedded, tempfile::TempDir) {
+    async fn open() -> (leaseflow_store::Client, impl Sized) {
         let directory = tempfile::tempdir().unwrap();
-        (leaseflow_store::Embedded::open(directory.path()).await.unwrap(), directory)
+        let store = leaseflow_store::Embedded::open(directory.path()).await.unwrap();
+        (store.client().clone(), (store, directory))
     }
 
     leaseflow_contract::tests!(open);

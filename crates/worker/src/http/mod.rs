@@ -68,7 +68,7 @@ async fn converse(
 ) -> io::Result<()> {
     let socket = Socket::of(&stream);
     let stream = config.transport.accept(Port::Http, stream).await?;
-    let entrance = Entrance::new(router, config.hosts, &stream);
+    let entrance = Entrance::new(router, &config.transport, &stream);
     let service = service_fn(move |mut request: hyper::Request<_>| {
         if request.uri().path() == leaseflow_protocol::batch::PATH {
             request.extensions_mut().insert(permit.clone());

@@ -20,6 +20,7 @@ use crate::inbox::Report;
 use crate::metrics::{Latencies, Metrics};
 use crate::offload::Stage;
 use crate::shell::Shell;
+use crate::tally::Tally;
 
 /// Each is a series in Prometheus, and they come and go.
 const HOT_KEYS_MAX: usize = 5;
@@ -32,8 +33,8 @@ pub(super) async fn metrics(call: Call) -> Response {
     let mut registry = Registry::default();
     let ours = registry.sub_registry_with_prefix("leaseflow");
     register_worker(ours, shell, report);
-    register_workflows(ours, &report.workflows);
-    register_latencies(ours, report);
+    register_workflows(ours, &report.tally.counts());
+    register_latencies(ours, &report.tally);
     register_hot_keys(ours, &report.hot_keys);
     shell.queued.lock().iter().for_each(|backlog| register_backlog(ours, backlog));
     leaseflow_net::access::scrape(registry, &shell.config.transport)
@@ -87,10 +88,10 @@ fn register_workflows(registry: &mut Registry, workflows: &[WorkflowCounts]) {
     registry.register("workflow_aborts", "Its aborts, by their code", aborts);
 }
 
-fn register_latencies(registry: &mut Registry, report: &Report) {
-    let all = Histograms(vec![(None, report.latencies.clone())]);
+fn register_latencies(registry: &mut Registry, tally: &Tally) {
+    let all = Histograms(vec![(None, tally.latencies())]);
     registry.register("wait_seconds", "From admitting a request to answering it", all);
-    let named = report.workflow_latencies.iter().map(|(name, it)| (Some(name.clone()), it.clone()));
+    let named = tally.latencies_by_workflow().into_iter().map(|(name, it)| (Some(name), it));
     let help = "The same, for each deployed workflow";
     registry.register("workflow_latency_seconds", help, Histograms(named.collect()));
 }

@@ -60,17 +60,17 @@ impl Reading {
             .collect();
         let rate_of = |name: &str| per_second.get(name).copied().unwrap_or(0.0);
 
-        let Report { gauges, hot_keys, workflows, latest_aborts, .. } = &self.report;
-        let mut workflows = workflows.clone();
+        let Report { gauges, hot_keys, tally, .. } = &self.report;
+        let (mut workflows, before) = (tally.counts(), earlier.report.tally.counts());
         let aborts = |counts: &WorkflowCounts| counts.aborted.values().sum();
         for now in &mut workflows {
-            if let Some(then) = earlier.report.workflows.iter().find(|then| then.name == now.name) {
+            if let Some(then) = before.iter().find(|then| then.name == now.name) {
                 now.committed_per_second = rate(now.committed, then.committed);
                 now.aborted_per_second = rate(aborts(now), aborts(then));
             }
         }
 
-        let latencies = self.report.latencies.since(&earlier.report.latencies);
+        let latencies = tally.latencies().since(&earlier.report.tally.latencies());
         let vitals = Vitals {
             reason_not_ready: shell.reason_not_ready().map(String::from),
             serving: shell.deployment.borrow().id,
@@ -83,14 +83,13 @@ impl Reading {
             journal_bytes: gauges.journal_bytes as u64,
             broken_links: self.report.broken_links.clone(),
         };
-        let (hot_keys, latest_aborts) = (hot_keys.clone(), latest_aborts.clone());
         Sample {
             vitals,
             per_second,
             latencies: latencies.counts(),
-            hot_keys,
+            hot_keys: hot_keys.clone(),
             workflows,
-            latest_aborts,
+            latest_aborts: tally.latest_aborts(),
             failures: shell.sandboxes.failures.latest(),
             backlog: shell.queued.lock().clone(),
         }
