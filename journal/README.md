@@ -62,6 +62,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Finding failures](failures.md), and redoing them from dead letters
 - [Packages and containers](packaging.md), and who may say that a cluster is new
 - [The local cluster](local-cluster.md), and what 300 workers showed
+- [Fewer lines](fewer-lines.md): what went, and why the goal was missed
 
 **Checking and measuring**
 
