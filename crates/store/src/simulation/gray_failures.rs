@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use itertools::iproduct;
 use leaseflow_protocol::store::{JournalRequest, RecordRequest, Request, Sequence, Shard, Store};
 use leaseflow_protocol::{Key, Tenure};
 use rand::rngs::SmallRng;
@@ -166,9 +167,9 @@ fn a_slow_leader_stays_if_its_group_cannot_do_without_it() {
 
 /// Node 0 leads, and node 2 is the claimant's gateway.
 #[test]
-fn claims_get_round_a_gateway_that_is_cut_off_from_its_client_or_from_the_leader() {
+fn claims_get_round_a_gateway_with_a_bad_link_to_its_client_or_to_the_leader() {
     const CLAIMANT: usize = 4;
-    for other in [CLAIMANT, 0] {
+    for (other, harm) in iproduct!([CLAIMANT, 0], [Harm::Silent, Harm::LosesAQuarter]) {
         bad_links::enable(0);
         let (mut world, claims) = (World::new(0, SHAPE, 1 << 20), Rc::new(Cell::new(0)));
         world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
@@ -185,9 +186,9 @@ fn claims_get_round_a_gateway_that_is_cut_off_from_its_client_or_from_the_leader
         });
         world.run_for(2000);
         assert!(world.metrics.claims_forwarded.get() > claims.get() / 2, "it has no gateway");
-        harm_links(&world, 2, iter::once(other), Harm::Silent);
+        harm_links(&world, 2, iter::once(other), harm);
         world.run_for(REACTION_MS);
-        for _ in 0..10 {
+        for _ in 0..20 {
             let before = claims.get();
             world.run_for(500);
             assert!(claims.get() > before + 20, "{} claims in 500 ms", claims.get() - before);

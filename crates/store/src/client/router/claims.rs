@@ -14,7 +14,6 @@ use leaseflow_protocol::store::{
 use leaseflow_protocol::{Key, Record};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::links::Route;
 use super::{DETOURS_MAX, Router, misfit};
 use crate::client::CALL_TIMEOUT;
 use crate::command::{ClaimOutcome, Command, Outcome};
@@ -32,8 +31,8 @@ impl Router {
         claim: Claim,
         detours: u64,
     ) -> PendingReply {
-        let (router, mut route) = (self.clone(), Route::Gateway);
-        let mut sent = self.send_claim(group, &claim, route);
+        let (router, mut may_use_gateway) = (self.clone(), true);
+        let mut sent = self.send_claim(group, &claim, may_use_gateway);
         Box::pin(async move {
             let (mut deadline, mut pause) = (None, PAUSE_MIN);
             let answers = loop {
@@ -54,14 +53,15 @@ impl Router {
                     }
                     ClaimOutcome::Misrouted => return Err(misfit(group)),
                     // The fault may be the gateway's, or its link's.
-                    ClaimOutcome::NotNow => route = Route::Direct,
+                    ClaimOutcome::NotNow => may_use_gateway = false,
                 }
                 if *deadline.get_or_insert_with(|| Instant::now() + CALL_TIMEOUT) <= Instant::now()
                 {
                     return Err(Unavailable(format!("no leader of {group} granted in time")));
                 }
                 timeout(pause, router.links.news.notified()).await.ok();
-                (sent, pause) = (router.send_claim(group, &claim, route), PAUSE_MAX.min(2 * pause));
+                (sent, pause) =
+                    (router.send_claim(group, &claim, may_use_gateway), PAUSE_MAX.min(2 * pause));
             };
             let mut claimed: Vec<_> = answers.into_iter().map(settled).collect();
             if claimed.contains(&None) {

@@ -41,12 +41,11 @@ const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(200);
 /// A claim's outcome. It is dropped if the link is lost, or the group has a new leader.
 type Sent = oneshot::Receiver<ClaimOutcome>;
 
-/// How a client's claim should travel.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Route {
-    /// Through its gateway, if the store is crowded.
-    Gateway,
+enum Hop {
     Direct,
+    ToGateway,
+    FromGateway,
 }
 
 #[derive(Default)]
@@ -69,12 +68,19 @@ struct Link {
     is_up: bool,
     unsent: Vec<u8>,
     /// By number. A ping has no caller, nor has a claim that was taken elsewhere.
-    owed: BTreeMap<u64, Option<(Group, oneshot::Sender<ClaimOutcome>)>>,
+    owed: BTreeMap<u64, Option<Caller>>,
     calls: u64,
     /// How many notices have come.
     heard: u64,
     wake: Arc<Notify>,
     _task: AbortOnDropHandle<Option<()>>,
+}
+
+struct Caller {
+    group: Group,
+    /// Whether its claim goes by a gateway, and so has another way to the leader.
+    is_indirect: bool,
+    outcome: oneshot::Sender<ClaimOutcome>,
 }
 
 #[derive(Default)]
@@ -95,13 +101,19 @@ impl Link {
         leaseflow_net::wire::encode(&call, &mut self.unsent);
     }
 
-    fn send(&mut self, group: Group, claim: &Claim, is_for_gateway: bool) -> Option<Sent> {
+    fn send(&mut self, group: Group, claim: &Claim, hop: Hop) -> Option<Sent> {
         (self.is_up && self.unsent.len() <= MESSAGE_BYTES_MAX).then(|| {
             let (outcome, answered) = oneshot::channel();
-            self.push(Some((group, claim)), is_for_gateway);
-            self.owed.insert(self.calls, Some((group, outcome)));
+            self.push(Some((group, claim)), hop == Hop::ToGateway);
+            let caller = Caller { group, is_indirect: hop != Hop::Direct, outcome };
+            self.owed.insert(self.calls, Some(caller));
             answered
         })
+    }
+
+    /// Has these callers try again.
+    fn abandon(&mut self, is_hopeless: impl Fn(&Caller) -> bool) {
+        self.owed.values_mut().for_each(|owed| drop(owed.take_if(|caller| is_hopeless(caller))));
     }
 }
 
@@ -126,19 +138,32 @@ impl Router {
         self: &Arc<Self>,
         group: Group,
         claim: &Claim,
-        route: Route,
+        may_use_gateway: bool,
     ) -> Option<Sent> {
         let State { links, groups, .. } = &mut *self.linked();
-        let (known, detector) = (groups.get_mut(&group)?, &self.directory.detector);
-        let is_crowded = route == Route::Gateway && detector.call_interval_ms() > 0;
-        let candidates = links.iter().cycle().skip(claim.tenure.0 as usize % links.len());
-        let gateway = candidates
-            .take(if is_crowded { links.len() } else { 0 })
-            .find_map(|(node, link)| (link.is_up && !detector.suspects(*node)).then_some(*node));
-        let link = links.get_mut(&gateway.unwrap_or(known.leader?.1))?;
-        let sent = link.send(group, claim, gateway.is_some())?;
+        let known = groups.get_mut(&group)?;
+        let (node, hop) = match may_use_gateway.then(|| self.gateway(links, claim)).flatten() {
+            Some(gateway) => (gateway, Hop::ToGateway),
+            None => (known.leader?.1, Hop::Direct),
+        };
+        let sent = links.get_mut(&node)?.send(group, claim, hop)?;
         known.keeper.handle_claim(claim.tenure);
         Some(sent)
+    }
+
+    /// Any node will do, so one late probe is reason enough to pass one over. Its clients then
+    /// spread over the others.
+    fn gateway(&self, links: &BTreeMap<NodeIndex, Link>, claim: &Claim) -> Option<NodeIndex> {
+        let (detector, tenure) = (&self.directory.detector, claim.tenure.0 as usize);
+        if detector.call_interval_ms() == 0 {
+            return None;
+        }
+        let from = |place| links.iter().cycle().skip(place % links.len());
+        let candidates = from(tenure).take(1).chain(from(tenure / links.len()).take(links.len()));
+        candidates
+            .filter(|(_, link)| link.is_up)
+            .map(|(node, _)| *node)
+            .find(|node| detector.is_calm(*node))
     }
 
     /// For a gateway, which must never conclude a replay for its clients. `None` if the client had
@@ -147,8 +172,8 @@ impl Router {
         let State { links, groups, first_beat } = &mut *self.linked();
         first_beat.get_or_insert_with(Instant::now);
         let (_, leader) = groups.get(&group)?.leader?;
-        let link = links.get_mut(&leader).filter(|_| !self.directory.detector.suspects(leader))?;
-        link.send(group, claim, false)
+        let link = links.get_mut(&leader).filter(|_| self.directory.detector.is_calm(leader))?;
+        link.send(group, claim, Hop::FromGateway)
     }
 
     fn linked(self: &Arc<Self>) -> MutexGuard<'_, State> {
@@ -198,8 +223,8 @@ impl Router {
         link.heard += 1;
         match notice {
             Notice::Outcome(number, outcome) => {
-                if let Some((_, caller)) = link.owed.remove(&number)? {
-                    caller.send(outcome).ok();
+                if let Some(caller) = link.owed.remove(&number)? {
+                    caller.outcome.send(outcome).ok();
                 }
             }
             Notice::Epochs(epochs) => {
@@ -224,8 +249,7 @@ impl Router {
         self.hear_epoch(group, known, epoch);
         if known.leader.replace((epoch, node)).is_some() {
             // The last leader may never answer, and its grants would no longer count.
-            let owed = state.links.values_mut().flat_map(|link| link.owed.values_mut());
-            owed.for_each(|owed| drop(owed.take_if(|(to, _)| *to == group)));
+            state.links.values_mut().for_each(|link| link.abandon(|caller| caller.group == group));
         }
     }
 }
@@ -319,6 +343,9 @@ impl End {
         while heard_at.elapsed() < self.directory.patience(self.node, CALL_TIMEOUT) {
             sleep(PING_INTERVAL).await;
             self.with_link(|link| {
+                if !self.directory.detector.is_calm(self.node) {
+                    link.abandon(|caller| caller.is_indirect);
+                }
                 if std::mem::replace(&mut heard, link.heard) != link.heard {
                     heard_at = Instant::now();
                 } else if link.owed.is_empty() {

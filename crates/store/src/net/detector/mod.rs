@@ -164,8 +164,9 @@ impl Detector {
         self.lock().links.get(&node).is_some_and(|link| link.is_suspect)
     }
 
-    fn is_calm(&self, node: NodeIndex) -> bool {
-        self.lock().links.get(&node).is_some_and(|link| link.late_rounds == 0)
+    /// Whether none of its last few seconds' probes was late.
+    pub(crate) fn is_calm(&self, node: NodeIndex) -> bool {
+        self.lock().links.get(&node).is_none_or(|link| link.late_rounds == 0)
     }
 
     pub(crate) fn is_impaired(&self, node: NodeIndex) -> bool {
