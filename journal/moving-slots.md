@@ -90,6 +90,8 @@ Under that load, three groups took 1.22 million keys in 4.3 s, with pages held n
 wait in each 2 s went from about 0.06 s to between 0.09 and 0.8. The price is that several groups' halves are on disk twice meanwhile.
 
 `verify --seconds` also used to wait for one fault of each kind. Unless the faults are named, it now ends on time, and says which it left out.
+At 140,000 a second with `--seconds 125`, it went through 20 of the 36 kinds, and gave its verdict after 141 s: every promise kept, in 14.7 million commits.
+At that pace all of them take five or six minutes, which we have not run.
 
 ## How it is tested
 

@@ -221,7 +221,7 @@ had entered the snapshot. The reader now decides what to scan once all have ente
 ## Still open
 
 - In 7112559, at 1f36751, a job waited out its 10 s in admission. The worker's window was three, it finished about 40 jobs a second, and each of
-  several flows may always queue 64. That seems to be the next item. It passes now, but nothing was aimed at it.
+  several flows may always queue 64. That seems to be the next item. It passes now, with no wait of a second since admission's window follows the commits, but nothing was aimed at it.
 - A pace is known only once jobs have ended, so a burst that comes sooner is admitted unjudged. 61395 seems to be that: batches
   of one, about 125 answers a second, and some 1,400 requests let in within two seconds. It passes now, but nothing was aimed at it.
 - A ticket's key that many jobs keep as a spare can become hot, and anchor them. We saw that in 128957, and left it.
@@ -243,7 +243,8 @@ At `38399a7`, seeds 14,000,000 to 14,099,999 all pass. The planted bug `later-gr
 Seeds 4829 and 5951 catch it. More seeds would only hide that the simulator seldom reaches that state, so we left the check failing.
 
 That bug needs a claim to overtake another worker's grant, and then the claimer to be recovered before the first worker's write-back arrives.
-So that is now an ambush: the claimer dies, and the other is cut off from the group. Seed 80 catches it.
+So that is now an ambush: the claimer dies, and the other is cut off from the group. Now 34 of 3,000 seeds catch it, ten of them among the first 1,000,
+where it was 2 of 6,000. All 34 pass without the bug.
 
 ## Dead letters
 
