@@ -98,7 +98,7 @@ impl<'a, S: Subject> Workload<'a, S> {
         // The busiest has as many workers with these, so more would only add wake-ups.
         let sender_count = senders_max.div_ceil(senders_max.div_ceil(sender_count));
         let connect = self.testbed.connector(self.names, self.args, sender_count);
-        let load = Load::new(traffic, self.referee.clone());
+        let load = Load::new(traffic, self.referee.clone(), !self.args.answers_only);
         let (timeline, (readings, threads), acted) = tokio::try_join!(
             load.drive(self.args.part, sender_count, self.seed, &mut self.ledger, connect),
             watch(self.testbed, &load),

@@ -34,6 +34,8 @@ const SENDER_NICENESS: i32 = -15;
 pub(crate) struct Load {
     pub(crate) traffic: Arc<Traffic>,
     referee: Arc<Referee>,
+    /// The books will be read, so each id needs a final outcome. After an overload, that takes long.
+    is_audited: bool,
     /// When the warm-up starts.
     pub(crate) start: Instant,
     /// So far, for showing progress.
@@ -42,9 +44,15 @@ pub(crate) struct Load {
 
 impl Load {
     /// A load that starts in a moment.
-    pub(crate) fn new(traffic: Traffic, referee: Arc<Referee>) -> Arc<Self> {
+    pub(crate) fn new(traffic: Traffic, referee: Arc<Referee>, is_audited: bool) -> Arc<Self> {
         let start = Instant::now() + START_DELAY;
-        Arc::new(Self { traffic: Arc::new(traffic), referee, start, committed: 0.into() })
+        Arc::new(Self {
+            traffic: Arc::new(traffic),
+            referee,
+            is_audited,
+            start,
+            committed: 0.into(),
+        })
     }
 
     /// Runs `part` of it on `sender_count` threads, each with its own gateway, and adds their

@@ -1,8 +1,8 @@
 //! One thread of the generator: it sends what its pacer releases, has each answer
 //! judged, and records it.
 //!
-//! When it returns, every id that it issued has a final outcome on its page. Ids
-//! that it gave up on are cancelled to get one, but stay infinitely late.
+//! If the books are to be read, every id that it issued has a final outcome on its page when it
+//! returns. Ids that it gave up on are cancelled to get one, but stay infinitely late.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -122,7 +122,7 @@ impl<'a> Sender<'a> {
         self.timeline.record(Ending { class, due, answered, resent: original.resent });
         match answered {
             Some((_, true)) => drop(self.load.committed.fetch_add(1, Relaxed)),
-            None if sent.call.ticket.is_some() => self.given_up.push(sent),
+            None if sent.call.ticket.is_some() && self.load.is_audited => self.given_up.push(sent),
             _ => {}
         }
     }

@@ -32,7 +32,7 @@ async fn run_on(population: Population, vice: Vice) -> (Vault, Vec<Page>, Summar
     let patience = Duration::from_millis(300);
     let plan = Plan { warm_up_s: 0, length_s: 1, streams, shape, event_s: 1..1, patience };
     let referee = Arc::new(Referee::new(population.clone()));
-    let load = Load::new(Traffic::new(plan, population.clone(), 4), referee);
+    let load = Load::new(Traffic::new(plan, population.clone(), 4), referee, true);
     let (bank, mut ledger) = (Bank::new(&population, vice), Vec::new());
     let (shared, whole) = (bank.clone(), Share { index: 0, count: 1 });
     let timeline = load.drive(whole, 2, 1, &mut ledger, move || Ok(shared.clone())).await.unwrap();
