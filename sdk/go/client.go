@@ -53,6 +53,7 @@ type Client struct {
 	workers []*worker
 	// Staying with one worker keeps this client's keys together. Clients start apart.
 	preferred atomic.Int64
+	budget    retryBudget
 	routes    routes
 	timeout   time.Duration
 	transport *http.Transport

@@ -125,6 +125,30 @@ func TestTheWayToAWorker(t *testing.T) {
 		equal(t, []bool{<-hosts == first, <-hosts == first, <-hosts == first, <-hosts == first}, []bool{true, true, false, true})
 	})
 
+	t.Run("retries after overload are within a budget", func(t *testing.T) {
+		attempts, ended := make(chan bool, 10_000), make(chan error)
+		proxy := newProxy(t, c.urls[0], func(w http.ResponseWriter, r *http.Request) bool {
+			attempts <- true
+			http.Error(w, `{"status": "unknown", "code": "overloaded"}`, http.StatusTooManyRequests)
+			return true
+		})
+		config := at(proxy)
+		config.Timeout = 2 * time.Second
+		client, err := leaseflow.New(config)
+		ok(t, err)
+		defer client.Close()
+		for i := 0; i < 100; i++ {
+			go func() {
+				_, err := increment(client, "busy")
+				ended <- err
+			}()
+		}
+		for i := 0; i < 100; i++ {
+			as[*leaseflow.UnknownError](t, <-ended)
+		}
+		equal(t, len(attempts) <= 250, true)
+	})
+
 	t.Run("the end of a context gives unknown, and its id then settles it", func(t *testing.T) {
 		client := connect(t, at(c.urls...))
 		counts(t, 1, client, "late")

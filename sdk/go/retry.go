@@ -8,8 +8,10 @@ package leaseflow
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"net"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -24,7 +26,38 @@ const (
 	// A request leaves an overloaded worker after this many tries. The client stays, since
 	// moving all of its keys is more work for a cluster that has too much.
 	overloadTries = 3
+
+	tokensMax        = 100
+	tokensPerOutcome = 0.1
+	tokensPerSecond  = 10
 )
+
+// retryBudget is a bucket of tokens, of which each retry after "overloaded" that fails costs one.
+type retryBudget struct {
+	mutex    sync.Mutex
+	spent    float64
+	toppedUp time.Time
+}
+
+func (b *retryBudget) take() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := time.Now()
+	b.spent, b.toppedUp = math.Max(0, b.spent-now.Sub(b.toppedUp).Seconds()*tokensPerSecond), now
+	if b.spent+1 > tokensMax {
+		return false
+	}
+	b.spent++
+	return true
+}
+
+func (b *retryBudget) recordOutcome(tookToken bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.spent -= tokensPerOutcome; tookToken {
+		b.spent--
+	}
+}
 
 type verb uint64
 
@@ -90,6 +123,7 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 	}
 	routed, isRouted := c.routes.choose(r)
 	failures := map[*worker]string{}
+	var a answer
 	for {
 		if err := ctx.Err(); err == context.DeadlineExceeded {
 			return fail("timeout", "the deadline has passed", err)
@@ -104,11 +138,16 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 		}
 		index = (index + overloads/overloadTries) % len(c.workers)
 		w := c.workers[index]
-		a := w.attempt(ctx, r, patience, deadline)
+		// With no token the last answer stands, for another pause.
+		isSent := overloads == 0 || c.budget.take()
+		if isSent {
+			a = w.attempt(ctx, r, patience, deadline)
+		}
 		if a.advice != nil {
 			c.routes.learn(a.advice)
 		}
 		if a.Status != "refused" && a.Status != "unknown" {
+			c.budget.recordOutcome(overloads > 0)
 			return a, nil
 		}
 		// This refusal speaks for every copy, since the id belongs to another request.
@@ -125,7 +164,9 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 		}
 
 		if a.Code == "overloaded" {
-			overloads++
+			if isSent {
+				overloads++
+			}
 			if pause = lesser(pause, overloadPauseMax); pause < overloadPauseFirst {
 				pause = overloadPauseFirst
 			}

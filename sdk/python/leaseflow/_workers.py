@@ -24,6 +24,10 @@ OVERLOAD_PAUSE_MAX_S = 2.0
 # A request leaves an overloaded worker after this many tries. The client stays, since
 # moving all of its keys is more work for a cluster that has too much.
 OVERLOAD_TRIES = 3
+# The retry budget: a bucket of tokens, of which each retry after `overloaded` that fails costs one.
+TOKENS_MAX = 100.0
+TOKENS_PER_OUTCOME = 0.1
+TOKENS_PER_SECOND = 10
 PASSING_CODES = ("overloaded", "unavailable", "timeout")
 
 
@@ -33,6 +37,7 @@ class Workers:
         self._routes = Routes(all)
         # Staying with one worker keeps this client's keys together. Clients start apart.
         self._preferred = random.SystemRandom().randrange(len(all))
+        self._tokens, self._topped_up = TOKENS_MAX, time.monotonic()
 
     async def settle(self, request: Operation | Request, timeout_s: float) -> Body:
         """Gives the body of an answer that is neither refused nor unknown."""
@@ -45,10 +50,14 @@ class Workers:
             first = self._preferred if routed is None else routed
             index = (first + overloads // OVERLOAD_TRIES) % len(self.all)
             worker = self.all[index]
-            body = await worker.attempt(request, patience_s, deadline)
+            # With no token the last answer stands, for another pause.
+            is_sent = overloads == 0 or self._take_token()
+            if is_sent:
+                body = await worker.attempt(request, patience_s, deadline)
             if "advice" in body:
                 self._routes.learn(body["advice"])
             if body.get("status") not in ("refused", "unknown"):
+                self._tokens += TOKENS_PER_OUTCOME + (overloads > 0)
                 return body
             status, code, message = body["status"], body["code"], body["message"]
             # This refusal speaks for every copy, since the id belongs to another request.
@@ -59,7 +68,7 @@ class Workers:
 
             is_passing = status == "unknown" or code in PASSING_CODES
             if code == "overloaded":
-                overloads += 1
+                overloads += is_sent
                 pause_s = min(max(pause_s, OVERLOAD_PAUSE_FIRST_S), OVERLOAD_PAUSE_MAX_S)
             elif is_passing:
                 routed, overloads, pause_s = None, 0, min(pause_s, PAUSE_MAX_S)
@@ -85,6 +94,14 @@ class Workers:
             pause_s *= 2
             if code == "timeout":
                 patience_s *= 2
+
+    def _take_token(self) -> bool:
+        now = time.monotonic()
+        earned = (now - self._topped_up) * TOKENS_PER_SECOND
+        self._tokens, self._topped_up = min(self._tokens + earned, TOKENS_MAX), now
+        has_token = self._tokens >= 1
+        self._tokens -= has_token
+        return has_token
 
     def _check_addresses(self, failures: dict[Worker, str]) -> None:
         # A cluster that has answered before is worth waiting for.

@@ -179,6 +179,24 @@ def test_overload_moves_a_request_to_another_worker_but_not_its_client(cluster, 
     assert [host == hosts[0] for host in hosts] == [True, True, True, False, True]
 
 
+def test_retries_after_overload_are_within_a_budget(cluster, connect, relay, monkeypatch):
+    monkeypatch.setattr(ThreadingHTTPServer, "request_queue_size", 128)
+    attempts = []
+
+    def meddle(headers, answer):
+        attempts.append(headers)
+        return 429, b'{"status": "unknown", "code": "overloaded", "message": ""}'
+
+    def run(_):
+        with pytest.raises(UnknownError):
+            client.run("increment", {"keys": ["budget"]})
+
+    client = connect(relay(cluster.urls[0], meddle), timeout_s=2)
+    with ThreadPoolExecutor(100) as threads:
+        list(threads.map(run, range(100)))
+    assert len(attempts) <= 250
+
+
 def test_a_certificate_is_trusted_only_through_the_ca_file(cluster, connect, relay, tmp_path):
     making = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key -out cert -subj /CN=test"
     names = ["-addext", "subjectAltName=IP:127.0.0.1"]

@@ -21,6 +21,10 @@ const OVERLOAD_PAUSE_MAX_MS = 2000;
  * moving all of its keys is more work for a cluster that has too much.
  */
 const OVERLOAD_TRIES = 3;
+/** The retry budget: a bucket of tokens, of which each retry after `overloaded` that fails costs one. */
+const TOKENS_MAX = 100;
+const TOKENS_PER_OUTCOME = 0.1;
+const TOKENS_PER_SECOND = 10;
 const PASSING_CODES = ["overloaded", "unavailable", "timeout"];
 
 /** @typedef {import("./worker.js").Worker} Worker */
@@ -31,6 +35,8 @@ class Workers {
   /** Staying with one worker keeps this client's keys together. Clients start apart. */
   #preferred;
   #routes;
+  #tokens = TOKENS_MAX;
+  #toppedUpMs = performance.now();
 
   /** @param {Worker[]} all */
   constructor(all) {
@@ -50,12 +56,22 @@ class Workers {
     let routed = "verb" in request ? this.#routes.choose(request) : undefined;
     /** @type {Map<Worker, string> | undefined} */
     let failures;
+    /** @type {any} */
+    let body;
     for (;;) {
       const index = (routed ?? this.#preferred) + Math.floor(overloads / OVERLOAD_TRIES);
       const worker = this.#all[index % this.#all.length];
-      const { body, advice } = await worker.attempt(request, patienceMs, deadline);
-      if (advice) this.#routes.learn(advice);
-      if (body.status !== "refused" && body.status !== "unknown") return body;
+      // With no token the last answer stands, for another pause.
+      const isSent = overloads === 0 || this.#takeToken();
+      if (isSent) {
+        const answer = await worker.attempt(request, patienceMs, deadline);
+        if (answer.advice) this.#routes.learn(answer.advice);
+        body = answer.body;
+      }
+      if (body.status !== "refused" && body.status !== "unknown") {
+        this.#tokens += TOKENS_PER_OUTCOME + Number(overloads > 0);
+        return body;
+      }
       const { status, code, message, original } = body;
       // This refusal speaks for every copy, since the id belongs to another request.
       if (code === "id_reused") throw new RefusedError(code, message, { original });
@@ -63,7 +79,7 @@ class Workers {
 
       const isPassing = status === "unknown" || PASSING_CODES.includes(code);
       if (code === "overloaded") {
-        overloads += 1;
+        overloads += Number(isSent);
         pauseMs = Math.min(Math.max(pauseMs, OVERLOAD_PAUSE_FIRST_MS), OVERLOAD_PAUSE_MAX_MS);
       } else if (isPassing) {
         this.#moveOnFrom(worker);
@@ -86,6 +102,15 @@ class Workers {
       pauseMs *= 2;
       if (code === "timeout") patienceMs *= 2;
     }
+  }
+
+  #takeToken() {
+    const nowMs = performance.now();
+    const earned = ((nowMs - this.#toppedUpMs) / 1000) * TOKENS_PER_SECOND;
+    [this.#tokens, this.#toppedUpMs] = [Math.min(this.#tokens + earned, TOKENS_MAX), nowMs];
+    const hasToken = this.#tokens >= 1;
+    this.#tokens -= Number(hasToken);
+    return hasToken;
   }
 
   /** Requests that fail together move the preference only once. @param {Worker} worker */

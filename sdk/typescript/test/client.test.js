@@ -194,6 +194,21 @@ test("overload moves a request to another worker, but not its client", async (t)
   );
 });
 
+test("retries after overload are within a budget", async (t) => {
+  const busy = JSON.stringify({ status: "unknown", code: "overloaded", message: "" });
+  let attempts = 0;
+  /** @type {http.RequestListener} */
+  const meddle = (_, response) => {
+    attempts += 1;
+    response.writeHead(429).end(busy);
+  };
+  const url = await serve(t, http.createServer(relay(cluster.urls[0], meddle)));
+  const through = connect([url], { timeoutMs: 2000 });
+  const run = () => assert.rejects(through.run("increment", { keys: ["budget"] }), UnknownError);
+  await Promise.all(Array.from({ length: 100 }, run));
+  assert.ok(attempts <= 250, `${attempts}`);
+});
+
 test("a certificate is trusted only through the CA file", async (t) => {
   const dir = mkdtempSync(join(tmpdir(), "leaseflow-"));
   t.after(() => rmSync(dir, { recursive: true }));
