@@ -15,7 +15,7 @@ use crate::ids::{JobId, Set, Ticket};
 use crate::job::{Job, Jobs, Origin, Phase};
 use crate::leases::{GatherRequest, Stage};
 use crate::message::{Message, Task};
-use crate::placement::{HotKeyTag, HottestKey, Weight};
+use crate::placement::{HottestKey, Weight};
 use crate::stats::Counter;
 use crate::submission::Submission;
 
@@ -170,15 +170,8 @@ impl Coordinator {
             return self.admission.wait(&mut job.place);
         }
         job.phase = Phase::Started;
-        let used_with =
-            hottest.as_ref().map_or_else(HotKeyTag::default, |hottest| HotKeyTag::of(&hottest.key));
-        let wanted = GatherRequest {
-            task: &job.task,
-            only,
-            hottest: weight,
-            used_with,
-            patience_ms: job.patience_ms,
-        };
+        let wanted =
+            GatherRequest { task: &job.task, only, hottest: weight, patience_ms: job.patience_ms };
         self.leases.gather(&mut self.cx, id, wanted);
         if job.reserves {
             self.schedule(id);

@@ -148,8 +148,7 @@ impl Leases {
             if entry.credit > 0 && !entry.heat.is_hot(cx.now_ms) {
                 cx.placement.retention.record_reuse(entry.role);
             }
-            (entry.credit, entry.used_with, entry.role) =
-                ((entry.credit + 1).min(CREDIT_MAX), request.used_with, role);
+            (entry.credit, entry.role) = ((entry.credit + 1).min(CREDIT_MAX), role);
             if entry.is_at_home() {
                 cx.placement.record_use(
                     &entry.key,

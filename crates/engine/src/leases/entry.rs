@@ -10,7 +10,7 @@ use crate::execute::SequenceHint;
 use crate::heat::Heat;
 use crate::ids::{Attempt, JobId};
 use crate::message::{Grant, LeaseRequest};
-use crate::placement::{HotKeyTag, Role, Terms};
+use crate::placement::{Role, Terms};
 use crate::queues;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +32,6 @@ pub(super) struct Entry {
     pub heat: Heat,
     /// Passes of the clock hand that it survives without another use. Zero when it comes.
     pub credit: u8,
-    pub used_with: HotKeyTag,
     pub role: Role,
     /// It was unknown here, and has been claimed. That is an attempt, with nothing to remember.
     pub awaits_first_claim: bool,
@@ -140,7 +139,6 @@ impl Entry {
             journaled_at: Sequence::default(),
             heat: Heat::new(0.0, now_ms),
             credit: 0,
-            used_with: HotKeyTag::default(),
             role: Role::default(),
             awaits_first_claim: false,
             is_dirty: false,

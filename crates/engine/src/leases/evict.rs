@@ -45,7 +45,7 @@ impl Leases {
         }
     }
 
-    /// Lets go of the cold keys that wander, or whose workflows have followed a hot key elsewhere.
+    /// Lets go of the cold keys that wander.
     pub(super) fn evict_orphans(&mut self, cx: &mut Context) {
         let mut budget = ORPHANS_PER_TICK_MAX;
         for _ in 0..STEPS_PER_POLL_MAX {
@@ -53,9 +53,9 @@ impl Leases {
                 break;
             }
             if let Some(slot) = self.cache.advance_hand()
-                && let Entry { key, role, used_with, heat, .. } = &self.cache[slot]
+                && let Entry { key, role, heat, .. } = &self.cache[slot]
                 && !heat.is_hot(cx.now_ms)
-                && cx.placement.retention.sweeps(key, *role, *used_with, cx.now_ms)
+                && cx.placement.retention.sweeps(key, *role, cx.now_ms)
             {
                 self.evict(cx, slot);
                 budget -= 1;

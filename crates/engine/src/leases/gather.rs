@@ -18,7 +18,7 @@ use super::table::{Event, Leases, LockRequest, Need, Stage};
 use crate::context::Context;
 use crate::ids::{JobId, Slot};
 use crate::message::Task;
-use crate::placement::{HotKeyTag, Terms, Weight};
+use crate::placement::{Terms, Weight};
 
 /// What a job asks of a round of gathering.
 pub(crate) struct GatherRequest<'a> {
@@ -26,7 +26,6 @@ pub(crate) struct GatherRequest<'a> {
     /// With only this key of the task's, the job's run will miss, and it will be routed afresh.
     pub only: Option<&'a Key>,
     pub hottest: Weight,
-    pub used_with: HotKeyTag,
     /// For how long it keeps the keys that it has from younger jobs.
     pub patience_ms: u64,
 }
@@ -40,7 +39,7 @@ impl LockRequest {
 impl Leases {
     /// Starts a round, which ends in an [`Event`].
     pub(crate) fn gather(&mut self, cx: &mut Context, job: JobId, wanted: GatherRequest<'_>) {
-        let GatherRequest { task, only, hottest, used_with, patience_ms } = wanted;
+        let GatherRequest { task, only, hottest, patience_ms } = wanted;
         let has_asked = self.let_go(job);
         let wants =
             task.wants(&cx.placement).filter(|(key, _)| only.is_none_or(|only| only == *key));
@@ -48,16 +47,8 @@ impl Leases {
         let (priority, round_began_ms) = (task.submission.priority, cx.now_ms);
         self.youngest = self.youngest.max(priority);
         let stage = Stage::Running;
-        let mut request = LockRequest {
-            priority,
-            hottest,
-            used_with,
-            needs,
-            stage,
-            round_began_ms,
-            round_ms: 0,
-            has_asked,
-        };
+        let mut request =
+            LockRequest { priority, hottest, needs, stage, round_began_ms, round_ms: 0, has_asked };
         let (mut awaited, is_replay) = (0, self.is_replay(&request));
         for Need { slot, exclusive } in request.needs.iter().copied().filter(|_| !is_replay) {
             let entry = &mut self.cache[slot];

@@ -154,9 +154,7 @@ impl Leases {
     ) {
         cx.stats.count(Counter::Handoffs);
         let entry = &self.cache[slot];
-        if disposition == Disposition::Move {
-            cx.placement.retention.record_departure(&entry.key, self.cache.circumference());
-        } else if Self::was_kept(cx, entry) && !request.terms.is_lender {
+        if Self::was_kept(cx, entry) && !request.terms.is_lender {
             cx.placement.retention.record_loss(entry.role, self.cache.circumference());
         }
         self.pass(cx, slot, Some(request.from));

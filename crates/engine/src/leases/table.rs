@@ -15,7 +15,7 @@ use crate::commit::Waiter;
 use crate::context::Context;
 use crate::ids::{JobId, Priority, Slot};
 use crate::message::Message;
-use crate::placement::{HotKeyTag, Weight};
+use crate::placement::Weight;
 
 /// This tenure's, as `outboxes` keeps track of them.
 #[derive(Default)]
@@ -56,7 +56,6 @@ pub(super) struct LockRequest {
     pub priority: Priority,
     /// The weight of the hottest key that keeps it at this worker.
     pub hottest: Weight,
-    pub used_with: HotKeyTag,
     /// The entries that list it as a user. Its own id comes first.
     pub needs: SmallVec<[Need; 8]>,
     pub stage: Stage,

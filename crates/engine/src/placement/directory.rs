@@ -214,7 +214,6 @@ impl Placement {
     ) {
         self.hints.remove(key);
         if let Some((usage, reason)) = usage {
-            self.retention.record_arrival(key);
             self.settle_in(key, usage, reason, now_ms);
         }
     }

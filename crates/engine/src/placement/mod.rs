@@ -18,5 +18,5 @@ mod usage;
 
 pub(crate) use self::directory::{Disposition, HottestKey, Notice, Placement};
 pub(crate) use self::load::Load;
-pub(crate) use self::retention::{HotKeyTag, Role};
+pub(crate) use self::retention::Role;
 pub(crate) use self::usage::{Reason, Terms, Usage, Weight};

@@ -9,7 +9,6 @@ use leaseflow_protocol::Key;
 
 use crate::config::Config;
 use crate::heat::Heat;
-use crate::ids::Set;
 
 /// To find out what becomes of kept keys, one in this many is kept regardless,
 const SAMPLED_ONE_IN: u64 = 64;
@@ -33,16 +32,6 @@ impl Role {
     pub(crate) fn all(shape: u16, key_count: usize) -> impl Iterator<Item = Self> {
         let first = usize::from(shape) + key_count * (key_count + 1) / 2;
         (first..).map(|place| Self((place % ROLES_MAX) as u16))
-    }
-}
-
-/// Stands for the hot key that a cold key was last used with, in four bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct HotKeyTag(u32);
-
-impl HotKeyTag {
-    pub(crate) fn of(hottest: &Key) -> Self {
-        Self(hottest.stable_hash() as u32 | 1)
     }
 }
 
@@ -75,9 +64,7 @@ pub(crate) struct Retention {
     births: Heat,
     births_per_second_max: f32,
     roles: Vec<Experience>,
-    /// Hot keys that have moved away, and taken their workflows with them.
-    departed: Set<HotKeyTag>,
-    /// How far the clock hand must go to have seen every key since.
+    /// How far the clock hand must go to have seen every key since a sweep began.
     sweep_steps: usize,
 }
 
@@ -123,29 +110,15 @@ impl Retention {
         self.roles[usize::from(role.0)].keeps(key, now_ms)
     }
 
-    /// Starts a sweep for the cold keys that were used with `hottest`.
-    pub(crate) fn record_departure(&mut self, hottest: &Key, circumference: usize) {
-        self.departed.insert(HotKeyTag::of(hottest));
-        self.sweep_steps = circumference;
-    }
-
-    pub(super) fn record_arrival(&mut self, hottest: &Key) {
-        self.departed.remove(&HotKeyTag::of(hottest));
-    }
-
     /// Says whether the sweep has another step to take.
     pub(crate) fn step(&mut self) -> bool {
-        let Some(steps) = self.sweep_steps.checked_sub(1) else {
-            self.departed.clear();
-            return false;
-        };
+        let Some(steps) = self.sweep_steps.checked_sub(1) else { return false };
         self.sweep_steps = steps;
         true
     }
 
     /// Whether a cold key that the sweep has come to will probably be used elsewhere next.
-    pub(crate) fn sweeps(&self, key: &Key, role: Role, used_with: HotKeyTag, now_ms: u64) -> bool {
-        self.departed.contains(&used_with)
-            || self.is_swept(role) && !self.roles[usize::from(role.0)].samples(key, now_ms)
+    pub(crate) fn sweeps(&self, key: &Key, role: Role, now_ms: u64) -> bool {
+        self.is_swept(role) && !self.roles[usize::from(role.0)].samples(key, now_ms)
     }
 }

@@ -261,6 +261,31 @@ fn a_congested_network_is_kept_busy_and_is_given_no_backlog() {
 }
 
 #[test]
+fn one_of_hundreds_of_workers_starts_little_while_nothing_commits_and_all_of_it_afterwards() {
+    let mut world = World::with(|config| config.cluster_jobs_min = 3 * 8);
+    world.hold(A, Kind::Append);
+    let mut requests = Vec::new();
+    for tick in 0..100 {
+        let keys = (0..10).map(|index| format!("{tick}-{index}"));
+        requests.extend(keys.map(|key| world.submit(A, "add", &[&key], None)));
+        world.wait(TICK_MS);
+    }
+    assert_eq!(world.count(Counter::Claims), 8);
+    world.release(A, Kind::Append);
+    requests.into_iter().for_each(|ticket| assert_eq!(world.result(ticket), [1]));
+}
+
+#[test]
+fn a_lull_in_a_flood_does_not_let_the_next_burst_in() {
+    let mut world = small_world();
+    world.place(A, "hot");
+    offer(&mut world, Kind::Results, 100, [(A, "hot", 4 * BATCH_JOBS)]);
+    offer(&mut world, Kind::Results, 25, [(A, "hot", 1)]);
+    let [burst] = offer(&mut world, Kind::Results, 1, [(A, "hot", 4 * BACKLOG_MAX)]);
+    assert!(burst.refused > 3 * BACKLOG_MAX, "{burst:?}");
+}
+
+#[test]
 fn one_of_a_few_workers_turns_nothing_away_for_a_link_that_is_only_slow() {
     let mut world = World::new();
     world.hold(A, Kind::ClaimReply);

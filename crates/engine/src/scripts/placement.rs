@@ -36,6 +36,22 @@ fn a_hot_key_moves_once_to_the_worker_that_uses_it_most() {
 }
 
 #[test]
+fn busy_workers_that_hold_each_others_hot_keys_swap_them() {
+    let mut world = World::new();
+    drive(&mut world, 3, &[(A, &["one"]), (B, &["other"])]);
+    for _ in 0..400 {
+        [A, B].into_iter().for_each(|worker| world.hold(worker, Kind::Results));
+        for (worker, key) in [(B, "one"), (B, "one"), (A, "other")] {
+            world.start(worker, "add", &[key]);
+        }
+        world.wait(20);
+        [A, B].into_iter().for_each(|worker| world.release(worker, Kind::Results));
+    }
+    assert_eq!(["one", "other"].map(|key| world.holder(key)), [Some(B), Some(A)]);
+    assert_eq!(world.count(Counter::Handoffs), 2);
+}
+
+#[test]
 fn with_no_optional_moves_the_work_goes_to_the_key() {
     let mut world = World::with(|config| config.rebalances = false);
     drive(&mut world, 3, &[(A, &["hot"])]);
@@ -135,19 +151,6 @@ fn nor_does_its_sender_compete_with_it_for_keys_when_it_has_no_room_for_the_hint
     assert_eq!(world.count(Counter::LeaseRequests), asks);
     world.release(A, Kind::Results);
     assert_eq!(world.result(slow), [101, 1]);
-}
-
-#[test]
-fn cold_keys_are_let_go_when_their_hot_key_moves_away() {
-    let mut world = World::new();
-    drive(&mut world, 3, &[(A, &["hot"])]);
-    ["companion", "stranger"].into_iter().for_each(|key| world.place(A, key));
-    world.run(A, "add", &["hot", "companion"]);
-    drive(&mut world, 6, &[(B, &["hot"])]);
-    assert_eq!(
-        ["hot", "companion", "stranger"].map(|key| world.holder(key)),
-        [Some(B), None, Some(A)]
-    );
 }
 
 #[test]

@@ -108,13 +108,13 @@ async fn clients_that_retry_at_once_are_slowed_while_nothing_is_served() {
     store.journals_stuck.store(true, SeqCst);
     let add = Operation::Run { workflow: "add".into(), arguments: r#"["x"]"#.into(), id: None };
     // A worker may refuse some of a flood and then find room. It is full once it takes none.
-    let (mut floods, mut ran, mut ran_before) = (Vec::new(), 0.0, -1.0);
-    while ran > ran_before {
+    let (mut floods, mut had, mut had_before) = (Vec::new(), 0.0, -1.0);
+    while had > had_before {
         floods.extend((0..CALLS).map(|_| connection.call(add.clone(), PATIENCE)));
-        let finished = async || node.metric("leaseflow_finished_total").await;
+        let taken = async || node.metric("leaseflow_jobs").await;
         let refused = async || node.metric("leaseflow_overloaded_total").await;
-        eventually(async || finished().await + refused().await >= floods.len() as f64).await;
-        (ran_before, ran) = (ran, finished().await);
+        eventually(async || taken().await + refused().await >= floods.len() as f64).await;
+        (had_before, had) = (had, taken().await);
     }
 
     let until = Instant::now() + LENGTH;
