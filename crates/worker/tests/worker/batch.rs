@@ -100,7 +100,8 @@ async fn a_flood_is_answered_in_full_and_what_was_refused_is_counted_and_did_not
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn clients_that_retry_at_once_are_slowed_while_nothing_is_served() {
-    const CALLS: usize = 30_000;
+    /// More than leave at once when refused, and far fewer than can be held back.
+    const CALLS: usize = 5_000;
     const CLIENTS: usize = 20;
     const LENGTH: Duration = Duration::from_secs(2);
     let (store, [node]) = cluster().await;
@@ -108,13 +109,13 @@ async fn clients_that_retry_at_once_are_slowed_while_nothing_is_served() {
     store.journals_stuck.store(true, SeqCst);
     let add = Operation::Run { workflow: "add".into(), arguments: r#"["x"]"#.into(), id: None };
     // A worker may refuse some of a flood and then find room. It is full once it takes none.
-    let (mut floods, mut had, mut had_before) = (Vec::new(), 0.0, -1.0);
-    while had > had_before {
+    let (mut floods, mut had, mut had_before) = (Vec::new(), [0.0; 2], [-1.0; 2]);
+    while had != had_before {
         floods.extend((0..CALLS).map(|_| connection.call(add.clone(), PATIENCE)));
         let taken = async || node.metric("leaseflow_jobs").await;
         let refused = async || node.metric("leaseflow_overloaded_total").await;
         eventually(async || taken().await + refused().await >= floods.len() as f64).await;
-        (had_before, had) = (had, taken().await);
+        (had_before, had) = (had, [taken().await, node.metric("leaseflow_finished_total").await]);
     }
 
     let until = Instant::now() + LENGTH;
