@@ -12,7 +12,7 @@ use crate::shape::{ClusterId, Identity, NodeIndex, Shape, Tier};
 const SHARED_MEMORY: &str = "/dev/shm";
 /// What a busy node takes besides its records: the ends of its logs, merges' buffers, threads'
 /// heaps, and what was freed a moment ago.
-const OVERHEAD_MIB: usize = 256;
+const OVERHEAD_MIB: usize = 384;
 const BUFFER_BYTES_MIN: usize = 1 << 20;
 const BUFFER_BYTES_MAX: usize = 128 << 20;
 

@@ -30,7 +30,7 @@ const PERSISTED_BYTES_MAX: usize = 4 << 20;
 /// None of these affects what is correct.
 #[derive(Clone, Copy, Debug)]
 pub struct GrantLimits {
-    /// Most grants are written back well within this. It bounds what a failover replays.
+    /// Even a quiet worker writes its grants back within this. It bounds what a failover replays.
     pub persist_after_ms: u64,
     /// A tenure that has claimed nothing for this long is unregistered.
     pub idle_ms: u64,
@@ -42,7 +42,7 @@ pub struct GrantLimits {
 
 impl Default for GrantLimits {
     fn default() -> Self {
-        Self { persist_after_ms: 500, idle_ms: 2000, floor_interval_ms: 1000, bytes_max: 64 << 20 }
+        Self { persist_after_ms: 750, idle_ms: 2000, floor_interval_ms: 1000, bytes_max: 64 << 20 }
     }
 }
 

@@ -34,7 +34,7 @@ use crate::storage::changes::{encode_operand, may_create, settle};
 /// The memory that all of a node's caches share.
 pub(crate) struct CacheBudget {
     bytes_max: usize,
-    /// For one slot. Filters leave room for rows, though a node has one for every replica.
+    /// For one slot. A node has filters for every replica, and they take half at most.
     filter_bytes_max: usize,
     /// For one slot, of rows that are loaded before anybody asks for them.
     preload_bytes_max: usize,
@@ -47,7 +47,7 @@ pub(crate) struct CacheBudget {
 impl CacheBudget {
     pub(crate) fn new(bytes_max: usize, shape: Shape) -> Arc<Self> {
         let slots_led = SLOT_COUNT.div_ceil(shape.nodes.into());
-        let filter_bytes_max = bytes_max / usize::from(shape.replicas + 1).max(4) / slots_led;
+        let filter_bytes_max = bytes_max / 2 / usize::from(shape.replicas) / slots_led;
         let preload_bytes_max = (bytes_max / 2 / slots_led).min(ARENA_BYTES_MAX / 2);
         let (used_bytes, scan_turn) = Default::default();
         Arc::new(Self { bytes_max, filter_bytes_max, preload_bytes_max, used_bytes, scan_turn })

@@ -31,7 +31,7 @@ pub(super) const SUBMITTED_BYTES_MAX: usize = 32 << 20;
 /// A proposal takes no more requests once it has this much.
 pub(super) const PROPOSAL_BYTES: usize = 512 << 10;
 const PROPOSALS_IN_FLIGHT_MAX: usize = 4;
-const ENTRY_INTERVAL: Duration = Duration::from_micros(500);
+const ENTRY_INTERVAL: Duration = Duration::from_micros(250);
 const CLEANUP_INTERVAL: Duration = Duration::from_millis(20);
 /// One this large is from a recovery or an import, whose next is waiting for it.
 const SMALL_CLEANUP_BYTES_MAX: usize = 64 << 10;
