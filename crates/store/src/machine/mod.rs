@@ -100,13 +100,13 @@ impl Machine {
 
     /// How full the buffer is, where at 1 a checkpoint should begin so that entries need not
     /// wait for one. And whether a checkpoint would let obsolete rows be dropped.
-    pub(crate) async fn reasons_to_checkpoint(&self) -> (f64, bool) {
+    pub(crate) fn reasons_to_checkpoint(&self) -> (f64, bool) {
         let applier = self.applier.lock();
         let fill = applier.cache.buffer.fresh_bytes() as f64 / self.buffer_bytes_max as f64;
         (fill / CHECKPOINT_FILL, applier.has_room_to_give_back())
     }
 
-    pub(crate) async fn key_range(&self) -> KeyRange {
+    pub(crate) fn key_range(&self) -> KeyRange {
         self.applier.lock().state.key_range.clone()
     }
 

@@ -10,7 +10,6 @@ use tokio::time::sleep;
 use super::Replica;
 use crate::client::Client;
 use crate::rebalance::key_range::{Child, Stage};
-use crate::rebalance::placement::PlacementMap;
 use crate::storage::Header;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -28,21 +27,11 @@ impl Replica {
         self.log.clone().blocking_append([membership.first_entry()]).await.map_err(io::Error::other)
     }
 
-    /// The placement map is how the nodes of a child come to hear of it.
-    pub(super) async fn publish_children(&self) -> io::Result<Infallible> {
-        loop {
-            let key_range = self.machine.key_range().await;
-            if key_range.revision != self.key_range.borrow().revision {
-                self.context.learn(PlacementMap::of_key_range(&key_range)).await?;
-                self.key_range.send_replace(key_range);
-            }
-            sleep(CHECK_INTERVAL).await;
-        }
-    }
-
     /// Whenever it leads, takes up any handover that is unfinished.
     pub(super) async fn raise_children(&self) -> io::Result<Infallible> {
+        let mut key_range = self.key_range.subscribe();
         loop {
+            key_range.wait_for(|range| range.unsettled_child().is_some()).await.ok();
             sleep(CHECK_INTERVAL).await;
             let child = self.key_range.borrow().unsettled_child().cloned();
             if let Some(child) = child.filter(|_| self.leading().is_some()) {

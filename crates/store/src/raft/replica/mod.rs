@@ -129,8 +129,7 @@ impl Replica {
             failure = self.lead(raft, led_before.unwrap_or_default()) => failure,
             failure = living => failure,
             failure = self.replace_impaired_leaders(raft) => failure,
-            failure = self.publish_moves(raft) => failure,
-            failure = self.publish_children() => failure,
+            failure = self.publish_placement(raft) => failure,
             failure = self.raise_children() => failure,
             failure = self.bound_log(raft) => failure,
         }

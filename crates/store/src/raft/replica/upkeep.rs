@@ -4,13 +4,12 @@
 //! None affects what is correct.
 
 use std::convert::Infallible;
-use std::f64::consts::GOLDEN_RATIO;
 use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::Replica;
 use crate::consensus::LogId;
@@ -18,16 +17,12 @@ use crate::membership::Membership;
 use crate::raft::Raft;
 use crate::raft::log::index::Landmark;
 use crate::rebalance::placement::PlacementMap;
-use crate::shape::{Group, Identity};
 
 const LOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds how much of the log is applied again after a crash.
 const CHECKPOINT_BYTES_MAX: u64 = 128 << 20;
 /// The log keeps a note in memory of where each entry is, however small that is.
 const RETAINED_ENTRIES_MAX: u64 = 1 << 18;
-/// Every group starts at once, and hears at once that ids are forgotten. The checkpoints
-/// that they then owe are spread over this.
-const OWED_SPREAD: Duration = Duration::from_secs(2);
 
 /// A node's replicas checkpoint one at a time, since together they would take the cores that claims
 /// need. One waits for its turn only until it is this much fuller, so that no entry has to wait.
@@ -38,37 +33,6 @@ const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// keeps failing does not keep taking its group down with it.
 const STEADY_CHECKS: u32 = 12;
 
-/// When one replica checkpoints. Groups fill at one pace, and would all write at the same
-/// moment, so each replica's first checkpoint comes early by a share of its own. So does the
-/// first after one that was owed, since every replica owes those together.
-struct Cadence {
-    /// Between 0 and 1.
-    phase: f64,
-    due_fill: f64,
-    owed_at: Option<Instant>,
-}
-
-impl Cadence {
-    fn new(Identity { shape, index, .. }: Identity, group: Group) -> Self {
-        let earlier_groups = shape.groups().take_while(|other| *other != group).count();
-        let number = earlier_groups * usize::from(shape.nodes) + usize::from(index);
-        // However many multiples of the golden ratio are taken, their fractions lie evenly.
-        let phase = (number as f64 * GOLDEN_RATIO).fract();
-        Self { phase, due_fill: 1.0 - phase, owed_at: None }
-    }
-
-    /// `fill` is 1 once there is a whole checkpoint's worth to save.
-    fn is_due(&mut self, fill: f64, is_owed: bool) -> bool {
-        let spread = || Instant::now() + OWED_SPREAD.mul_f64(self.phase);
-        self.owed_at = is_owed.then(|| self.owed_at.unwrap_or_else(spread));
-        let is_due = fill >= self.due_fill || self.owed_at.is_some_and(|at| at <= Instant::now());
-        if is_due {
-            self.due_fill = if is_owed { 1.0 - self.phase } else { 1.0 };
-        }
-        is_due
-    }
-}
-
 impl Replica {
     /// Checkpoints the table as the log grows, and drops entries well behind it.
     /// Also ends with Raft's error, if Raft stops.
@@ -78,7 +42,6 @@ impl Replica {
         let position = |Landmark { id, offset }: Landmark| {
             offset + id.index * (retained_bytes / RETAINED_ENTRIES_MAX)
         };
-        let mut cadence = Cadence::new(self.context.identity, self.group);
         let start = self.log.end();
         // Where the log ended at the last checkpoint since this start, and what that must cover.
         let mut checkpoint: Option<(u64, LogId)> = None;
@@ -94,7 +57,7 @@ impl Replica {
                 continue;
             };
             let saved = checkpoint.map(|(end, _)| end).or(start.map(position)).unwrap_or(0);
-            let (buffer_fill, has_ids_to_drop) = self.machine.reasons_to_checkpoint().await;
+            let (buffer_fill, has_ids_to_drop) = self.machine.reasons_to_checkpoint();
             let fill = buffer_fill.max(end.saturating_sub(saved) as f64 / step_bytes as f64);
             // Or a node that restarts often would apply a longer log again at each start.
             let has_just_replayed = checkpoint.is_none()
@@ -102,8 +65,8 @@ impl Replica {
                     .is_some_and(|start| metrics.snapshot < Some(start.id) && applied >= start.id);
             turn.take_if(|_| checkpoint.map(|(_, applied)| applied) <= metrics.snapshot);
             let next_turn = self.context.checkpoint_turn.try_acquire().ok();
-            let fill = if next_turn.is_some() { fill } else { fill - TURN_LEEWAY };
-            if cadence.is_due(fill, has_ids_to_drop || has_just_replayed) {
+            let is_due = fill >= 1.0 || has_ids_to_drop || has_just_replayed;
+            if is_due && next_turn.is_some() || fill >= 1.0 + TURN_LEEWAY {
                 turn = next_turn.or(turn);
                 checkpoint = Some((end, applied));
                 self.log.index_end();
@@ -156,37 +119,20 @@ impl Replica {
         }
     }
 
-    pub(super) async fn publish_moves(&self, raft: &Raft) -> io::Result<Infallible> {
+    /// The placement map is how other nodes come to hear of a move, or of a child.
+    pub(super) async fn publish_placement(&self, raft: &Raft) -> io::Result<Infallible> {
         loop {
             let committed = raft.metrics().borrow_watched().committed_membership_config.clone();
             if *committed.log_id() > self.context.directory.membership(self.group).since {
-                self.context
-                    .learn(PlacementMap::of_group(self.group, Membership::of(&committed)))
-                    .await?;
+                let moved = PlacementMap::of_group(self.group, Membership::of(&committed));
+                self.context.learn(moved).await?;
+            }
+            let key_range = self.machine.key_range();
+            if key_range.revision != self.key_range.borrow().revision {
+                self.context.learn(PlacementMap::of_key_range(&key_range)).await?;
+                self.key_range.send_replace(key_range);
             }
             sleep(LOG_CHECK_INTERVAL).await;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::shape::{ClusterId, Shape};
-
-    #[tokio::test(start_paused = true)]
-    async fn a_checkpoint_that_all_replicas_owe_leaves_them_out_of_phase() {
-        let (shape, mut fills) = (Shape::for_nodes(3), Vec::new());
-        for (index, group) in itertools::iproduct!(0..3, shape.groups().collect::<Vec<_>>()) {
-            let mut cadence = Cadence::new(Identity { cluster: ClusterId(1), shape, index }, group);
-            while !cadence.is_due(0.0, true) {
-                sleep(LOG_CHECK_INTERVAL).await;
-            }
-            fills.extend(
-                (1..=100).find(|percent| cadence.is_due(f64::from(*percent) / 100.0, false)),
-            );
-        }
-        fills.sort_unstable();
-        assert!(fills.windows(3).all(|three| three[0] < three[2]), "due at {fills:?}%");
     }
 }
