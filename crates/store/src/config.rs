@@ -12,7 +12,7 @@ use crate::shape::{ClusterId, Identity, NodeIndex, Shape, Tier};
 const SHARED_MEMORY: &str = "/dev/shm";
 /// What a busy node takes besides its records: the ends of its logs, merges' buffers, threads'
 /// heaps, and what was freed a moment ago.
-const OVERHEAD_MIB: usize = 384;
+const OVERHEAD_MIB: usize = 256;
 const BUFFER_BYTES_MIN: usize = 1 << 20;
 const BUFFER_BYTES_MAX: usize = 128 << 20;
 
@@ -107,8 +107,9 @@ impl NodeConfig {
         self.bytes_for_reading() - self.block_cache_bytes()
     }
 
+    /// A sixth is left for what the allocator adds to them.
     fn records_bytes(&self) -> usize {
-        (self.cache_mib - OVERHEAD_MIB.min(self.cache_mib / 2)) << 20
+        ((self.cache_mib - OVERHEAD_MIB.min(self.cache_mib / 2)) << 20) / 6 * 5
     }
 
     fn bytes_for_reading(&self) -> usize {

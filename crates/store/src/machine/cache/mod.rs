@@ -48,7 +48,7 @@ impl CacheBudget {
     pub(crate) fn new(bytes_max: usize, shape: Shape) -> Arc<Self> {
         let slots_led = SLOT_COUNT.div_ceil(shape.nodes.into());
         let filter_bytes_max = bytes_max / 2 / usize::from(shape.replicas) / slots_led;
-        let preload_bytes_max = (bytes_max / 2 / slots_led).min(ARENA_BYTES_MAX / 2);
+        let preload_bytes_max = (bytes_max / 3 * 2 / slots_led).min(ARENA_BYTES_MAX / 2);
         let (used_bytes, scan_turn) = Default::default();
         Arc::new(Self { bytes_max, filter_bytes_max, preload_bytes_max, used_bytes, scan_turn })
     }
