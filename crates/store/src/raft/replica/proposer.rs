@@ -98,7 +98,7 @@ impl Replica {
         loop {
             let turn = turns.clone().acquire_owned().await.map_err(io::Error::other)?;
             let call_interval_ms = self.context.directory.detector.call_interval_ms();
-            let interval = ENTRY_INTERVAL * call_interval_ms.max(1) as u32;
+            let interval = ENTRY_INTERVAL.max(Duration::from_millis(call_interval_ms) / 2);
             let mut submissions = gather(&mut submitted, &turns, proposed_at, interval).await;
             // A stall then costs only its own length, and no client has to send again.
             while self.leading().is_some() && leader_in_touch(raft, QUORUM_SILENCE_MAX).is_none() {
