@@ -29,7 +29,7 @@ replicas' worth) costs 12 µs. So RocksDB alone cannot make both cheap. Puts wou
 
 A leader has a [row cache and a Bloom filter](../crates/store/src/machine/cache/mod.rs) for each slot.
 
-- **They stand for the table, not for the latest state.** Keeping them current as entries are applied would spare a claim
+- **They stand for the table, not for the latest state** ([since changed](store-memory.md)). Keeping them current as entries are applied would spare a claim
   the buffer, but would lengthen the lock that claims wait for. Instead a checkpoint updates them, once for each row, at a low priority.
 - **Only a leader has them** ([since changed](store-cpu.md#a-warm-successor)). On every replica they would take three times the memory and the scans. So a new leader reads
   RocksDB on other threads, while it builds its filters a slot at a time, at about 0.5 µs a key.
