@@ -62,6 +62,8 @@ a quiet worker's write-back comes first. We did not measure that.
 One scan now builds a slot's filter and loads its rows, with no allocation for each row, and a cold leader has three scanners. With the files in the page cache, a cluster served 100,000 a second from its first second,
 with a worst second's p99 of 20 ms. Its scans were over in about 4 s. They had taken 15 to 20, on a slower machine.
 
+With 21 million accounts at 100,000 a second, p99 was within 10 ms again 1.9, 0.6 and 1.0 s after a leader was killed. The old program took 0.6 and 0.7, with longer waits meanwhile. We did not find what made the first run late.
+
 ## Memory
 
 Buffers and cached rows were counted by their contents, and kept in vectors that doubled and were never given back. They are now in [chunks](../crates/store/src/storage/arena.rs), and counted by what they ask for.
