@@ -248,16 +248,20 @@ fn offer_through_a_bottleneck(world: &mut World, ticks: usize, count: usize) -> 
 
 #[test]
 fn a_congested_network_is_kept_busy_and_is_given_no_backlog() {
-    // As if it were one of hundreds.
-    let mut world =
-        World::with(|config| (config.cluster_jobs_min, config.latency_target_ms) = (0, 125));
-    offer_through_a_bottleneck(&mut world, 500, 20);
-    let waits_ms = offer_through_a_bottleneck(&mut world, 200, 20);
-    let (served, longest_ms) = (waits_ms.len(), waits_ms.into_iter().max().unwrap_or(u64::MAX));
-    assert!(served >= 1700 && longest_ms <= 300, "{served} were served, within {longest_ms} ms");
+    for (target_ms, wait_ms_max) in [(None, 425), (Some(125), 300)] {
+        // As if it were one of hundreds.
+        let mut world = World::with(|config| {
+            config.cluster_jobs_min = 0;
+            config.latency_target_ms = target_ms.unwrap_or(config.latency_target_ms);
+        });
+        offer_through_a_bottleneck(&mut world, 500, 20);
+        let waits_ms = offer_through_a_bottleneck(&mut world, 200, 20);
+        let (served, longest_ms) = (waits_ms.len(), waits_ms.into_iter().max().unwrap_or(u64::MAX));
+        assert!(served >= 1700 && longest_ms <= wait_ms_max, "{served} within {longest_ms} ms");
 
-    offer_through_a_bottleneck(&mut world, 100, 5);
-    assert_eq!(offer_through_a_bottleneck(&mut world, 100, 5).len(), 500);
+        offer_through_a_bottleneck(&mut world, 100, 5);
+        assert_eq!(offer_through_a_bottleneck(&mut world, 100, 5).len(), 500);
+    }
 }
 
 #[test]
