@@ -49,6 +49,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [From 100,000 a second towards 200,000](network-thread.md): the engine leaves the sockets, cores are dealt out, and checkpoints take turns
 - [Overload](overload.md): admitting by how long work takes
 - [One admission controller](admission.md): fair queueing with CoDel, in place of lanes and lines
+- [Overload that outlasts its cause](metastable-overload.md): five loops, and a window that closes
 - [The engine in parts](engine-shape.md): a pipelined hot chain, streamed write-backs, and what the thread costs
 - [Hundreds of workers](hundreds-of-workers.md): an overload that did not end, what a thin worker costs, and where its waits come from
 

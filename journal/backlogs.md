@@ -4,7 +4,7 @@
 
 A backlog batches perfectly, so it should be the cheapest work there is. But after a hot promo's holder was paused,
 hot rides had a p99 of 4.8 s and more at `88da7a1`, and 225 to 6,654 of 300,000 were never answered.
-[The results](../docs/results/scenarios.md#a-paused-holder) have the same runs after these changes.
+`docs/results/scenarios.md` at `c17ab39` has the same runs after these changes.
 
 We gave the placement example (`crates/engine/examples/placement` at eb77ac0) forecasts, and clients that retry as `bench` does.
 Then we printed why each request was refused, each handoff of the promo, and what its holder's jobs were waiting for.

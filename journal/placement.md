@@ -221,8 +221,8 @@ These are from `59b55cc`, with the switch of 86dce44 put back for the purpose. `
 and borrows the rest, and no longer loses requests. `NoCache` keeps a key while jobs are queued for it, which flatters it.
 
 Each round ran its policies in turn on one 8-core virtual machine, with four workers, 42 million accounts and empty caches.
-A cell lists the rounds in order. "Stolen" is the share of CPU that the host took. [The results](../docs/results/scenarios.md)
-have the goals, the runs on 32 cores, and where the rules were bent. Every request of the runs listed was answered,
+A cell lists the rounds in order. "Stolen" is the share of CPU that the host took. `docs/results/scenarios.md` at `c17ab39`
+has the goals, the runs on 32 cores, and where the rules were bent. Every request of the runs listed was answered,
 and the books balanced after each.
 
 `steady --rate 15000`:
@@ -293,3 +293,20 @@ Each against its absence, by a switch that was not committed. Four workers on a 
 | Learned routes | `scattered`, 80,000 | 94% local, p99 14 ms, 86 µs | 24% local, 27 ms, 88 µs | They stay. |
 
 Move budgets and the placement example had already been removed.
+
+## Each heuristic against its absence
+
+In virtual time, at 30,000 rides a second on 8 or 40 workers, and on six real workers at 80,000 for 8 to 12 s. The switches were not committed. One run each, unless two are given.
+
+| Without | In virtual time | On real processes | So |
+|---|---|---|---|
+| Roles, keeping every cold key | 14 times the handoffs, and p99 7 ms for 5 | | They stay. |
+| Roles, keeping no key after one use | 31% more claims | Peak 195,403 and 192,838, for 199,561 and 205,499. But a storm's worst second was 10.4 ms, for 11.3 and 13.5. | They stay, narrowly. |
+| The sweep of a role that wanders | 54% more handoffs, and p99 6 ms for 5 | No clear change | It stays. |
+| The sweep of a moved hot key's cold companions | 6% more claims in a storm | Worst second 13.9 and 12.8 ms, for 11.3 and 13.5 | **Removed** |
+| Moves for affinity | Five times the forwards | | They stay. |
+| Shedding | With a hot promo near the limit, p99 is infinite, for 18 ms | | It stays. |
+| Repeating hints | The same | | They stay. |
+| A key staying with its backlog, or a full worker counting as busy | No change, but no run had a fault or an overload | | They stay, on [earlier](contention.md#the-rules-for-backlogs-raced-again) [figures](admission.md#on-small-machines). |
+
+"A busy worker takes no hot keys" [was a trap](metastable-overload.md#5-busy-workers-could-not-swap-keys), and now holds only if it has more to do than the holder. Escalation was not raced again.
