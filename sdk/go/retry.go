@@ -27,35 +27,38 @@ const (
 	// moving all of its keys is more work for a cluster that has too much.
 	overloadTries = 3
 
-	tokensMax        = 100
+	tokensAtRest     = 100
 	tokensPerOutcome = 0.1
-	tokensPerSecond  = 10
+	// The bucket drifts back to its rest in about this time, so a busy client has saved for a failover.
+	tokenMemory = 10 * time.Second
 )
 
 // retryBudget is a bucket of tokens, of which each retry after "overloaded" that fails costs one.
 type retryBudget struct {
-	mutex    sync.Mutex
-	spent    float64
-	toppedUp time.Time
+	mutex   sync.Mutex
+	beyond  float64 // what it has at rest
+	drifted time.Time
 }
 
-func (b *retryBudget) take() bool {
+// add does nothing if that would leave a debt.
+func (b *retryBudget) add(change float64) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := time.Now()
-	b.spent, b.toppedUp = math.Max(0, b.spent-now.Sub(b.toppedUp).Seconds()*tokensPerSecond), now
-	if b.spent+1 > tokensMax {
+	b.beyond *= math.Max(0, 1-now.Sub(b.drifted).Seconds()/tokenMemory.Seconds())
+	b.drifted = now
+	if tokensAtRest+b.beyond+change < 0 {
 		return false
 	}
-	b.spent++
+	b.beyond += change
 	return true
 }
 
+func (b *retryBudget) take() bool { return b.add(-1) }
+
 func (b *retryBudget) recordOutcome(tookToken bool) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.spent -= tokensPerOutcome; tookToken {
-		b.spent--
+	if b.add(tokensPerOutcome); tookToken {
+		b.add(1)
 	}
 }
 

@@ -25,9 +25,10 @@ OVERLOAD_PAUSE_MAX_S = 2.0
 # moving all of its keys is more work for a cluster that has too much.
 OVERLOAD_TRIES = 3
 # The retry budget: a bucket of tokens, of which each retry after `overloaded` that fails costs one.
-TOKENS_MAX = 100.0
+TOKENS_AT_REST = 100.0
 TOKENS_PER_OUTCOME = 0.1
-TOKENS_PER_SECOND = 10
+# It drifts back to its rest in about this time, so a busy client has saved for a failover.
+TOKEN_MEMORY_S = 10
 PASSING_CODES = ("overloaded", "unavailable", "timeout")
 
 
@@ -37,7 +38,7 @@ class Workers:
         self._routes = Routes(all)
         # Staying with one worker keeps this client's keys together. Clients start apart.
         self._preferred = random.SystemRandom().randrange(len(all))
-        self._tokens, self._topped_up = TOKENS_MAX, time.monotonic()
+        self._tokens, self._drifted = TOKENS_AT_REST, time.monotonic()
 
     async def settle(self, request: Operation | Request, timeout_s: float) -> Body:
         """Gives the body of an answer that is neither refused nor unknown."""
@@ -51,13 +52,13 @@ class Workers:
             index = (first + overloads // OVERLOAD_TRIES) % len(self.all)
             worker = self.all[index]
             # With no token the last answer stands, for another pause.
-            is_sent = overloads == 0 or self._take_token()
+            is_sent = overloads == 0 or self._add_tokens(-1)
             if is_sent:
                 body = await worker.attempt(request, patience_s, deadline)
             if "advice" in body:
                 self._routes.learn(body["advice"])
             if body.get("status") not in ("refused", "unknown"):
-                self._tokens += TOKENS_PER_OUTCOME + (overloads > 0)
+                self._add_tokens(TOKENS_PER_OUTCOME + (overloads > 0))
                 return body
             status, code, message = body["status"], body["code"], body["message"]
             # This refusal speaks for every copy, since the id belongs to another request.
@@ -95,13 +96,14 @@ class Workers:
             if code == "timeout":
                 patience_s *= 2
 
-    def _take_token(self) -> bool:
+    def _add_tokens(self, change: float) -> bool:
+        """Does nothing if that would leave a debt."""
         now = time.monotonic()
-        earned = (now - self._topped_up) * TOKENS_PER_SECOND
-        self._tokens, self._topped_up = min(self._tokens + earned, TOKENS_MAX), now
-        has_token = self._tokens >= 1
-        self._tokens -= has_token
-        return has_token
+        drift = min((now - self._drifted) / TOKEN_MEMORY_S, 1)
+        self._tokens, self._drifted = self._tokens + (TOKENS_AT_REST - self._tokens) * drift, now
+        is_covered = self._tokens + change >= 0
+        self._tokens += change * is_covered
+        return is_covered
 
     def _check_addresses(self, failures: dict[Worker, str]) -> None:
         # A cluster that has answered before is worth waiting for.

@@ -22,9 +22,10 @@ const OVERLOAD_PAUSE_MAX_MS = 2000;
  */
 const OVERLOAD_TRIES = 3;
 /** The retry budget: a bucket of tokens, of which each retry after `overloaded` that fails costs one. */
-const TOKENS_MAX = 100;
+const TOKENS_AT_REST = 100;
 const TOKENS_PER_OUTCOME = 0.1;
-const TOKENS_PER_SECOND = 10;
+/** It drifts back to its rest in about this time, so a busy client has saved for a failover. */
+const TOKEN_MEMORY_MS = 10_000;
 const PASSING_CODES = ["overloaded", "unavailable", "timeout"];
 
 /** @typedef {import("./worker.js").Worker} Worker */
@@ -35,8 +36,8 @@ class Workers {
   /** Staying with one worker keeps this client's keys together. Clients start apart. */
   #preferred;
   #routes;
-  #tokens = TOKENS_MAX;
-  #toppedUpMs = performance.now();
+  #tokens = TOKENS_AT_REST;
+  #driftedMs = performance.now();
 
   /** @param {Worker[]} all */
   constructor(all) {
@@ -62,14 +63,14 @@ class Workers {
       const index = (routed ?? this.#preferred) + Math.floor(overloads / OVERLOAD_TRIES);
       const worker = this.#all[index % this.#all.length];
       // With no token the last answer stands, for another pause.
-      const isSent = overloads === 0 || this.#takeToken();
+      const isSent = overloads === 0 || this.#addTokens(-1);
       if (isSent) {
         const answer = await worker.attempt(request, patienceMs, deadline);
         if (answer.advice) this.#routes.learn(answer.advice);
         body = answer.body;
       }
       if (body.status !== "refused" && body.status !== "unknown") {
-        this.#tokens += TOKENS_PER_OUTCOME + Number(overloads > 0);
+        this.#addTokens(TOKENS_PER_OUTCOME + Number(overloads > 0));
         return body;
       }
       const { status, code, message, original } = body;
@@ -104,13 +105,15 @@ class Workers {
     }
   }
 
-  #takeToken() {
+  /** Does nothing if that would leave a debt. @param {number} change */
+  #addTokens(change) {
     const nowMs = performance.now();
-    const earned = ((nowMs - this.#toppedUpMs) / 1000) * TOKENS_PER_SECOND;
-    [this.#tokens, this.#toppedUpMs] = [Math.min(this.#tokens + earned, TOKENS_MAX), nowMs];
-    const hasToken = this.#tokens >= 1;
-    this.#tokens -= Number(hasToken);
-    return hasToken;
+    const drift = Math.min((nowMs - this.#driftedMs) / TOKEN_MEMORY_MS, 1);
+    this.#tokens += (TOKENS_AT_REST - this.#tokens) * drift;
+    this.#driftedMs = nowMs;
+    const isCovered = this.#tokens + change >= 0;
+    if (isCovered) this.#tokens += change;
+    return isCovered;
   }
 
   /** Requests that fail together move the preference only once. @param {Worker} worker */
