@@ -122,7 +122,7 @@ We found this after the last hour of faults had begun, and did not change the co
 ## On 46 machines
 
 At `1e6b7fb`, with [soft claims](soft-claims.md), [one admission controller](admission.md) and [the cure for touring keys](contention.md).
-[The results](../docs/results/many-machines.md) have the figures. The collapse above is gone: at five times the peak, no tenure ended.
+The page of results had the figures until [a later run](gateways.md). The collapse above is gone: at five times the peak, no tenure ended.
 But 300 workers held only 329,000 a second, where 28 on the same machines held 400,000 at a fifth of the p99.
 
 An earlier run, on 45 other machines at about `b63fe2c`, had held 402,723 for 60 s with balanced books, at p99 320 ms and 156 µs in the workers.
@@ -147,7 +147,7 @@ With 300 workers and 12 shards, calls therefore grow until the round trip is lon
 each has one thread, which was running or waiting for a core nine tenths of the time. Nine calls in ten were claims. In every row, p50 is 7 to 10 of those round trips.
 
 So a real network card should give far shorter waits, which we have not measured. But a thin worker's CPU also goes by its calls, and on a faster network it would make more.
-Pacing claims by time, in proportion to workers times shards, would trade a short wait for fewer packets. It has not been tried.
+Pacing claims by time, in proportion to workers times shards, would trade a short wait for fewer packets. [That came next](gateways.md).
 
 ### Overload leaves a standing queue
 
@@ -170,7 +170,7 @@ We dropped the two worst machines and added ten. It did not come back, even in o
 
 ### Every run of `steady`
 
-In order, with counters. Those beside an export are on the page of results. One more at 400,000 on the sick cluster was stopped before it reported.
+In order, with counters. Those beside an export are left out. One more at 400,000 on the sick cluster was stopped before it reported.
 
 | Workers | Their machines | Offered | Seconds | Settles a second | p99 ms | Unanswered | Also |
 |---|---|---|---|---|---|---|---|
