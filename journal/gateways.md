@@ -60,9 +60,9 @@ These had the gateway, and the old admission controller.
 |---|---|---|---|
 | 12 of 5 cores | 25, then 22, of 5 | 400,000 | 333,000 and 330,000. The store's machines were 80 to 90% busy. |
 | 16 of 7 | 24 of 6 | 400,000 | 331,000. The round trip was 10 ms at p50 and 52 at p99, and this was the run with the relays. |
-| The best 12 of those | 22 | 400,000 | Held for 25 s. Then one store host took a third of its CPU, the node was replaced as leader, and the cluster did not recover. |
+| The best 12 of those | 22 | 400,000 | Held for 25 s, the first 11 with waits of seconds. Then one store host took a third of its CPU, the node was replaced as leader, and the cluster did not recover. |
 
-Every request needs a quarter of the record groups, so **the slowest store machine sets everybody's waits**. Leaders were also replaced during imports, since probes waited behind records. They are now answered on the journals' thread.
+Every request needs a quarter of the record groups, so **the slowest store machine sets everybody's waits**. Leaders were also replaced during imports, we think because probes waited behind records. They are now answered on the journals' thread.
 
 Keeping the virtual cores awake with idle-priority loops tripled p50. Lowering our own priority below the tunnel's changed little.
 
