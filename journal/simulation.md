@@ -251,3 +251,12 @@ where it was 2 of 6,000. All 34 pass without the bug.
 In the last phase some posts and some timers now throw. Their letters are consumed as events are. Each decided id that threw must have just one,
 no other may have any, and a snapshot that has the outcome must have the letter. A bug that skips the letter when no outbox is at hand is caught
 by seed 9. The engine had no fault. Our first check had: it took a timer's exception, replayed to a late cancel, for a cancellation.
+
+## Two later misses
+
+`horizon-not-heard-of` escaped 1,000 seeds once the engine had changed. It needs a worker that goes on committing with an old view for longer than
+the id window. Half of the seeds with a window now dwell on that fault, and 16 of 2,000 catch the bug.
+
+Of the store's spreading seeds 100 to 219, seed 122 failed with "tenure 69 is not retired". Its trace shows the retirement applied in a new epoch, and
+then a deposed leader granting to that tenure from memory. The rules allow that, and the tenure is sealed. So the bookkeeper's check asks too much
+of a soft answer. It has not been changed.

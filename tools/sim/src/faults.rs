@@ -96,6 +96,13 @@ impl Faults {
         }
     }
 
+    /// From now on, a worker often runs on for seconds with an old view.
+    pub(crate) fn dwell_on_old_views(&mut self) {
+        let fault = FAULTS.iter().filter(|(it, _)| matches!(it, Fault::CutFromAllButJournals));
+        self.mix.extend(fault.cycle().take(2 * self.mix.len()));
+        self.seal_delay_us = 3000 * MS;
+    }
+
     /// Widens the races that a request to the store is part of. Returns how long it is held up.
     pub(crate) fn meddle(&self, dice: &mut Dice, order: &mut Order) -> u64 {
         match order {

@@ -21,6 +21,10 @@ impl World {
         let revision = self.store.meta().view().revision;
         self.apply(Request::Meta(MetaRequest::SetIdWindow { window, revision }))?;
         self.clients.id_window_ms = Some(length_ms);
+        // Only a worker that misses the horizon's moves can run a forgotten id again.
+        if self.dice.chance(0.5) {
+            self.faults.dwell_on_old_views();
+        }
         self.suffer()?;
         self.await_clients()?;
         self.await_rest()?;
