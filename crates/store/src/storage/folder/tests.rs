@@ -50,12 +50,12 @@ fn a_table_is_merged_whole_only_in_its_turn_and_can_be_closed_while_it_waits() {
             table.flush().unwrap();
         }
         // Whoever waits for the turn has a reference to it.
-        let references = Arc::strong_count(&tables.turn);
+        let references = Arc::strong_count(&tables.turn.whole);
         table.drop_obsolete(Default::default(), 1);
-        until(|| Arc::strong_count(&tables.turn) > references);
+        until(|| Arc::strong_count(&tables.turn.whole) > references);
         table
     };
-    let turn = tables.turn.blocking_lock();
+    let turn = tables.turn.whole.blocking_lock();
     drop(ask_for_merge());
     let _table = ask_for_merge();
     assert!(run_count() > 1);
