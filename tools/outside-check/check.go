@@ -207,11 +207,21 @@ func (c *Checker) checkBooks() {
 	if total != accounts*openingBalance {
 		c.report("2: wrong books", "the accounts hold %d", total)
 	}
+	for _, books := range c.Books {
+		if books != (Books{accounts, accounts * openingBalance}) {
+			c.report("on exports: not a snapshot", "%+v", books)
+		}
+	}
 }
 
 // checkDeploys checks that what is sent after a deploy has returned is decided by its code. Where numbers
 // are missing, a try that timed out has come late, and nobody knows which code it brought, or when.
 func (c *Checker) checkDeploys() {
+	for _, rival := range c.Rivals {
+		if slices.ContainsFunc(c.Rivals, func(r Rival) bool { return r.Number == rival.Number+1 && r.Workflow != rival.Workflow }) {
+			c.report("on deploys: a workflow was dropped", "after %+v", rival)
+		}
+	}
 	for _, o := range c.outcomes[1:] {
 		ranOnGood := (o.Picky || o.Fragile) && o.Committed
 		next, _ := slices.BinarySearchFunc(c.Deploys, o.Start, func(d Deploy, at int64) int { return cmp.Compare(d.End, at) })

@@ -49,7 +49,7 @@ func (c Client) call(job *Job, kind string, worker int) Call {
 	case "get":
 		request.subject = job.Steps[0].Key
 	case "cancel-timer":
-		request.verb, request.id, calls = "cancel", fmt.Sprint("timer-", job.Number), &job.TimerCancels
+		request.verb, request.id, calls = "cancel", job.timerID(), &job.TimerCancels
 	}
 	call := c.send(worker, request)
 	call.Kind = kind

@@ -154,6 +154,14 @@ var forgeries = []forgery{
 		}
 		return true
 	}},
+	{"two rival deploys both win", "on deploys: a workflow was dropped", func(h *History, _ Outcome, _ []Outcome) bool {
+		h.Rivals = []Rival{h.Rivals[0], {h.Rivals[0].Number + 1, h.Rivals[0].Workflow + 1}}
+		return true
+	}},
+	{"an export has half a transfer", "on exports: not a snapshot", func(h *History, _ Outcome, _ []Outcome) bool {
+		h.Books = []Books{{h.Books[0].Keys, h.Books[0].Total - 1}}
+		return true
+	}},
 	{"a failure is redone twice", "4: wrongly redone", func(h *History, o Outcome, _ []Outcome) bool {
 		return o.Failed && h.ends(o.key("redone/"), `{"n":2}`)
 	}},

@@ -60,6 +60,11 @@ func (j *Job) receipt() Step {
 	return Step{Key: fmt.Sprint("receipt/", j.Number), Verb: "receipt", Amount: 1}
 }
 
+// timerID is as in workflows.js. Some look like those that `tx.schedule` makes up.
+func (j *Job) timerID() string {
+	return fmt.Sprint("timer-", j.Number, []string{"", "-0123456789abcdef-0", "", "-0123456789abcdef-0-0123456789abcdef"}[j.Number/2%4])
+}
+
 // Call is one request and its answer. Code is the HTTP status, or 0 if no answer came.
 type Call struct {
 	Kind       string // run, dry-run, get, cancel, cancel-timer, lookup, or reuse (the id with other arguments)
@@ -104,6 +109,12 @@ type Deploy struct {
 	Start, End int64
 }
 
+// Rival is a deploy that succeeded, of code with a workflow that no other rival has.
+type Rival struct{ Number, Workflow int }
+
+// Books sums up an export of the accounts alone.
+type Books struct{ Keys, Total int64 }
+
 // Backup is one that succeeded. If it was restored, it has what the new cluster showed.
 type Backup struct {
 	File        string
@@ -120,6 +131,8 @@ type History struct {
 	Jobs           []*Job
 	Deliveries     []Delivery
 	Deploys        []Deploy
+	Rivals         []Rival
+	Books          []Books
 	Backups        []Backup
 	DeadLetters    [][]string // the ids in each listing
 	ThreadSwitches int

@@ -137,9 +137,12 @@ func (l *Load) runWithID(job *Job) Call {
 }
 
 // wave is a calm, and then a burst or some slow jobs. Either makes workers use more threads for a while.
+// Now and then it is both, for long enough that work is turned away.
 func (l *Load) wave() {
 	l.startJobs(*rate, 2*time.Second+rand.N(2*time.Second), 0)
-	if oneIn(2) {
+	if oneIn(6) {
+		l.startJobs(8**rate, time.Second, 50_000)
+	} else if oneIn(2) {
 		l.startJobs(8**rate, 200*time.Millisecond, 0)
 	} else {
 		l.startJobs(*rate, 10*time.Millisecond, 200_000)

@@ -27,6 +27,7 @@ var (
 	seconds  = flag.Int("seconds", 180, "how long the load and the faults last")
 	rate     = flag.Int("rate", 2000, "jobs a second, between bursts")
 	cacheMiB = flag.String("cache-mib", "64", "each node's cache")
+	workers  = flag.Int("workers", 4, "with eight for each store node, claims go through gateways")
 	stores   = flag.Int("stores", 3, "store nodes, and so replicas: 3 or 5")
 	postgres = flag.Bool("postgres", false, "use PostgreSQL as the store")
 	secured  = flag.Bool("tls", false, "use TLS and tokens")
@@ -69,7 +70,7 @@ func run() (*History, []string) {
 		target := newTarget(strings.Split(*urls, ","), os.Getenv("LEASEFLOW_CA"), os.Getenv("LEASEFLOW_TOKEN"))
 		return exercise(target, watch, func() {}), nil
 	}
-	cluster := startCluster(filepath.Join(*dir, "cluster"), *basePort, 4, *stores, *secured)
+	cluster := startCluster(filepath.Join(*dir, "cluster"), *basePort, *workers, *stores, *secured)
 	defer cluster.down()
 	history := exercise(cluster.Target, cluster.injectFaults, func() {
 		cluster.stop(kill, cluster.nodes()...)
@@ -89,7 +90,7 @@ func exercise(target *Target, harm func(commits *atomic.Int64), restart func()) 
 	if load.history.Window = *window; *window != 0 {
 		load.insistOn("id-window", fmt.Sprint(window.Seconds(), "s"), "--yes")
 	}
-	chores := []func(){load.deployBadlyAndMend, load.redoTwiceAtOnce, load.backUp}
+	chores := []func(){load.deployBadlyAndMend, load.redoTwiceAtOnce, load.backUp, load.exportAccounts}
 	if target.token != "" {
 		chores = append(chores, load.trespass)
 	}
@@ -184,6 +185,7 @@ func summarize(c *Checker) (gaps []string) {
 			codes[call.Code]++
 			count("batched answers", call.Batched && call.isFinal())
 			count("refusals by a schema", call.Code == 400)
+			count("answers of overload", call.Code == 503 && strings.Contains(call.Body, `"overloaded"`))
 			if c.Window != 0 {
 				count("ids forgotten", o.Committed && call.isExpired())
 			}
@@ -196,6 +198,7 @@ func summarize(c *Checker) (gaps []string) {
 		count("backups restored", b.Export != nil)
 	}
 	tried["backups"], tried["deploys"] = len(c.Backups), len(c.Deploys)
+	tried["rival deploys"], tried["exports of a prefix"] = len(c.Rivals), len(c.Books)
 	tried["events delivered"], tried["switches of threads"] = len(c.Deliveries), c.ThreadSwitches
 	fmt.Printf("%d jobs; calls by HTTP status %v\n", len(c.Jobs), codes)
 	for _, what := range slices.Sorted(maps.Keys(tried)) {

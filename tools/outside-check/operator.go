@@ -16,7 +16,15 @@ func module(isBad bool) string {
 	return filepath.Join(*dir, fmt.Sprintf("workflows-%v.js", isBad))
 }
 
+const rivals = 4
+
+func rivalModule(rival int) string { return filepath.Join(*dir, fmt.Sprintf("rival-%d.js", rival)) }
+
 func writeModules() {
+	for rival := range rivals {
+		code := fmt.Sprintf("%sexport const rival%d = workflow({ run: () => null });\n", workflows, rival)
+		try(os.WriteFile(rivalModule(rival), []byte(code), 0o644))
+	}
 	for _, isBad := range []bool{false, true} {
 		code := strings.Replace(workflows, "isBad = false", fmt.Sprint("isBad = ", isBad), 1)
 		try(os.WriteFile(module(isBad), []byte(code), 0o644))
@@ -25,7 +33,7 @@ func writeModules() {
 
 func (c Client) deploy(isBad bool) {
 	deploy := Deploy{IsBad: isBad, Start: now()}
-	must(fmt.Sscanf(c.insistOn("deploy", module(isBad)), "deployment %d", &deploy.Number))
+	must(fmt.Sscanf(c.insistOn("deploy", module(isBad), "--allow-removing"), "deployment %d", &deploy.Number))
 	deploy.End = now()
 	c.note(func(h *History) { h.Deploys = append(h.Deploys, deploy) })
 }
@@ -35,6 +43,32 @@ func (c Client) deployBadlyAndMend() {
 	c.deploy(true)
 	sleepMs(0, 3000)
 	c.deploy(false)
+	c.raceDeploys()
+	c.deploy(false)
+}
+
+// raceDeploys sends several at once, each of which would drop a workflow of any other.
+func (c Client) raceDeploys() {
+	inParallel(rivals, func(workflow int) {
+		if out, err := c.command("deploy", rivalModule(workflow)); err == nil {
+			rival := Rival{Workflow: workflow}
+			must(fmt.Sscanf(out, "deployment %d", &rival.Number))
+			c.note(func(h *History) { h.Rivals = append(h.Rivals, rival) })
+		}
+	})
+}
+
+// exportAccounts takes a snapshot of one prefix, unless a fault cuts it short.
+func (c Client) exportAccounts() {
+	sleepMs(2000, 8000)
+	if out, err := c.command("export", "--prefix", "account/"); err == nil {
+		export := parseExport(out)
+		books := Books{Keys: int64(len(export))}
+		for key := range export {
+			books.Total += valueIn(export, key).N
+		}
+		c.note(func(h *History) { h.Books = append(h.Books, books) })
+	}
 }
 
 func (c Client) listDeadLetters() {

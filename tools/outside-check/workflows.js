@@ -50,10 +50,14 @@ export const job = workflow({
   },
 });
 
+// Some look like those that `tx.schedule` makes up.
+const timerId = (job) =>
+  `timer-${job}${["", "-0123456789abcdef-0", "", "-0123456789abcdef-0-0123456789abcdef"][(job >> 1) % 4]}`;
+
 function post(tx, job) {
   tx.emit("posts", job);
   const timer = { job, dueMs: tx.now + (job % 3000), picky: !isBad && job % 7 === 0 };
-  const id = tx.schedule("ring", timer, { atMs: timer.dueMs, id: job % 2 ? `timer-${job}` : undefined });
+  const id = tx.schedule("ring", timer, { atMs: timer.dueMs, id: job % 2 ? timerId(job) : undefined });
   if (job % 3 === 0) scheduleAgain(tx, { job, id });
   if (job % 6 === 2) tx.schedule("later", { job, id }, { afterMs: 0 });
 }
