@@ -26,7 +26,12 @@ impl Tasks {
             tokio::select! {
                 // A last poll lets a connection send the answers that it already has.
                 biased;
-                ended = AssertUnwindSafe(task).catch_unwind() => ended.unwrap_or_else(|_| process::abort()),
+                ended = AssertUnwindSafe(task).catch_unwind() => {
+                    // That poll may find the runtime's timers gone. A stopped worker keeps no leases.
+                    if ended.is_err() && !stop.is_cancelled() {
+                        process::abort();
+                    }
+                }
                 () = stop.cancelled() => {}
             }
         });
