@@ -43,6 +43,10 @@ Probing by a quarter overshot, since delay shows only when jobs end. The step is
 Backoff bounds one request's retries, and not their sum. The clients and the generator now have [a budget](../crates/client/src/budget.rs): retries after `overloaded` that fail
 again may be a tenth of the outcomes. A request with no token waits on, and counts as infinitely late if it never gets one.
 
+The bucket first held 100 tokens at most. But a failover at 100,000 a second turns away tens of thousands, which then backed off for want of a token. After a leader and a worker were killed,
+waits were normal in 3.2, 1.1 and 2.6 s, where the program with no budget took 1.2 and 1.0. So a client now saves tokens for about 10 s, as Finagle's do. That gave 2.5, 1.0 and 1.0 s, all on a busy host.
+The figures for overload below are from before that change.
+
 On 32 cores with a peak of 190,570, for 12 s, once each. The middle row has the first three changes.
 
 | | At twice the peak | At five times | Resent, at five times | Normal after |
