@@ -5,6 +5,11 @@
 //! - A pool's blocks are threaded as they are first used, and the last empty pool is kept.
 //! - A closure is made with its shape, instead of gaining two properties in turn.
 //!
+//! It also changes what a workflow sees:
+//!
+//! - Local time is UTC, and a date's negative offset is never taken for a separator or a year.
+//! - A string that is too long passes the memory limit, and so cannot be caught.
+//!
 //! The source is `rquickjs-sys`'s, which also supplies the bindings and the other C files. The
 //! linker takes our interpreter, since it comes first and is the only one with `JS_SealRuntime`.
 //! Were it to take both, it would fail on their duplicate symbols.

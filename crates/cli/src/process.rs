@@ -17,6 +17,9 @@ const LOG_VARIABLE: &str = "LEASEFLOW_LOG";
 pub(crate) fn abort_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
+        if leaseflow_runtime::handles_panic() {
+            return;
+        }
         report(panic);
         if !leaseflow_store::handles_panic() {
             process::abort();

@@ -1,16 +1,72 @@
 //! Respelling what QuickJS would otherwise misread. Nothing here changes what code means.
 
-use oxc::allocator::{Allocator, TakeIn, Vec};
+use oxc::allocator::{Allocator, CloneIn, TakeIn, Vec};
 use oxc::ast::ast::{
-    ExportAllDeclaration, ExportFromDeclaration, Expression, ImportDeclaration, NewExpression,
-    Program,
+    ExportAllDeclaration, ExportFromDeclaration, ExportSpecifier, Expression, ImportDeclaration,
+    ImportDeclarationSpecifier, ImportOrExportKind, ModuleExportName, NewExpression, Program,
+    Statement, Str, StringLiteral,
 };
 use oxc::ast::builder::AstBuilder;
 use oxc::ast_visit::{VisitMut, walk_mut};
 use oxc::span::GetSpan;
 
-pub(super) fn adapt<'a>(allocator: &'a Allocator, program: &mut Program<'a>) {
+use super::commonjs::{NAMESPACE, NAMESPACE_SUFFIX};
+
+pub(super) fn adapt<'a>(
+    allocator: &'a Allocator,
+    program: &mut Program<'a>,
+    is_commonjs: &dyn Fn(&str) -> bool,
+) {
+    for statement in &mut program.body {
+        name_namespace(allocator, statement, is_commonjs);
+    }
     Adapter(AstBuilder::new(allocator)).visit_program(program);
+}
+
+/// A true namespace has only names that are known before anything runs. So `* as name` of a
+/// CommonJS file is made to ask its facade for an object that has them all.
+fn name_namespace<'a>(
+    allocator: &'a Allocator,
+    statement: &mut Statement<'a>,
+    is_commonjs: &dyn Fn(&str) -> bool,
+) {
+    let (ast, kind) = (AstBuilder::new(allocator), ImportOrExportKind::Value);
+    let namespace = |span| ModuleExportName::new_identifier_name(span, NAMESPACE, &ast);
+    let facade = |source: &StringLiteral<'_>| {
+        let specifier = allocator.alloc_str(&format!("{}{NAMESPACE_SUFFIX}", source.value));
+        StringLiteral::new(source.span, Str::from(specifier), None, &ast)
+    };
+    match statement {
+        Statement::ImportDeclaration(import) => {
+            let ImportDeclaration { specifiers, source, .. } = &mut **import;
+            if let Some(last) = specifiers.iter_mut().flatten().last()
+                && let ImportDeclarationSpecifier::ImportNamespaceSpecifier(all) = last
+                && is_commonjs(&source.value)
+            {
+                let (span, local) = (all.span, all.local.clone_in(allocator));
+                *last = ImportDeclarationSpecifier::new_import_specifier(
+                    span,
+                    namespace(span),
+                    local,
+                    kind,
+                    &ast,
+                );
+                *source = facade(source);
+            }
+        }
+        Statement::ExportAllDeclaration(all) => {
+            if let Some(exported) = &all.exported
+                && is_commonjs(&all.source.value)
+            {
+                let (span, exported) = (all.span, exported.clone_in(allocator));
+                let named = ExportSpecifier::new(span, namespace(span), exported, kind, &ast);
+                let source = facade(&all.source);
+                *statement =
+                    Statement::new_export_from_declaration(span, [named], source, kind, None, &ast);
+            }
+        }
+        _ => {}
+    }
 }
 
 struct Adapter<'a>(AstBuilder<'a>);

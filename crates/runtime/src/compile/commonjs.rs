@@ -4,7 +4,9 @@
 //! So `require` is as lazy as Node's, and sees the same half-made exports in a cycle.
 //!
 //! An `import` needs names that are known before anything runs. It is pointed at a *facade*: a
-//! small module that calls `__load`, and exports the names that the importer asks for.
+//! small module that calls `__load`, and exports the names that the importer asks for. For
+//! `import *` that is one object, made once the file has run. `export *` gets the names that the
+//! file's syntax shows, and fails to load if there turn out to be more.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +16,20 @@ use super::Unit;
 use super::transpile::Format;
 use super::usage::EVERY_NAME;
 use crate::bundle::{BUILT_IN_MODULE, Module};
+
+/// The export of a facade that stands for the file's namespace.
+pub(super) const NAMESPACE: &str = "__namespace";
+/// Ends the specifier that asks for it. So it has a facade of its own, which no `export *` shows.
+pub(super) const NAMESPACE_SUFFIX: &str = "?namespace";
+
+/// Declares a function that gives `object` a getter for each property of `all` that it lacks.
+const MIRROR: &str = "function __mirror(object, all) {
+  for (const name of Object.getOwnPropertyNames(all)) if (!Object.hasOwn(object, name)) {
+    const enumerable = name !== '__esModule' && {}.propertyIsEnumerable.call(all, name);
+    Object.defineProperty(object, name, { get: () => all[name], enumerable });
+  }
+  return object;
+}";
 
 type Units<'a> = BTreeMap<&'a str, &'a Unit>;
 
@@ -30,7 +46,7 @@ pub(super) fn link(units: &[Unit]) -> Vec<Module> {
             let imported = by_name[name.as_str()];
             if imported.format == Format::CommonJs {
                 *name = format!("{name}?{}", facades.len());
-                facades.push(facade(name.clone(), imported, unit, specifier));
+                facades.push(facade(name.clone(), imported, unit, specifier, &by_name));
             }
         }
         module
@@ -43,16 +59,27 @@ fn wrap(unit: &Unit, by_name: &Units<'_>) -> Module {
     let mut module = unit.module.clone();
     let (mut imports, mut cases) = (String::new(), String::new());
     for (number, specifier) in unit.usage.wanted.keys().enumerate() {
-        let member = match module.imports.get(specifier).map(|name| by_name[name.as_str()].format) {
-            Some(Format::CommonJs) => ".__load()",
-            Some(Format::Json) => ".default",
-            Some(Format::Module) => "",
-            None if specifier == BUILT_IN_MODULE => "",
+        let exports = match module.imports.get(specifier).map(|it| by_name[it.as_str()].format) {
+            Some(Format::CommonJs) => format!("__{number}.__load()"),
+            Some(Format::Json) => format!("__{number}.default"),
+            Some(Format::Module) => {
+                imports += &format!("var __marked{number};");
+                format!("__marked{number} ??= __mark(__{number})")
+            }
+            None if specifier == BUILT_IN_MODULE => format!("__{number}"),
             None => continue,
         };
         let specifier = Json::from(specifier.as_str());
         imports += &format!("import * as __{number} from {specifier};");
-        cases += &format!("case {specifier}: return __{number}{member};");
+        cases += &format!("case {specifier}: return {exports};");
+    }
+    if cases.contains("__mark(") {
+        // As in Node, so that code which was compiled from `import` finds the default export.
+        imports += &format!(
+            "{MIRROR} function __mark(all) {{
+  return 'default' in all ? __mirror(Object.create(null, {{ __esModule: {{ value: true }} }}), all) : all;
+}}"
+        );
     }
     module.origins.iter_mut().for_each(|origin| origin.line += 1);
     // Only declarations, which are hoisted, so `__load` works before this module's turn has come.
@@ -74,10 +101,28 @@ export function __load() {{
     module
 }
 
-fn facade(name: String, imported: &Unit, importer: &Unit, specifier: &str) -> Module {
+/// The names that a CommonJS file exports, as far as syntax shows.
+fn exported_names<'a>(unit: &'a Unit, by_name: &Units<'a>) -> BTreeSet<String> {
+    let (mut names, mut seen, mut left) = (BTreeSet::new(), BTreeSet::new(), vec![unit]);
+    while let Some(Unit { module, usage, .. }) = left.pop() {
+        names.extend(usage.exported.iter().cloned());
+        let files = usage.reexported.iter().filter_map(|specifier| module.imports.get(specifier));
+        left.extend(files.filter(|name| seen.insert(*name)).map(|name| by_name[name.as_str()]));
+    }
+    names
+}
+
+fn facade(
+    name: String,
+    imported: &Unit,
+    importer: &Unit,
+    specifier: &str,
+    by_name: &Units<'_>,
+) -> Module {
     let mut names: BTreeSet<String> = importer.usage.wanted[specifier].clone();
-    if names.remove(EVERY_NAME) {
-        names.extend(imported.usage.exported.iter().cloned());
+    let (wants_every_name, wants_namespace) = (names.remove(EVERY_NAME), names.remove(NAMESPACE));
+    if wants_every_name {
+        names.extend(exported_names(imported, by_name));
     }
     names.retain(|name| name != "default" && name != "__esModule");
     // As in bundlers: a file that was an ES module keeps its default, except by Node's own rules.
@@ -85,8 +130,29 @@ fn facade(name: String, imported: &Unit, importer: &Unit, specifier: &str) -> Mo
         true => "all",
         false => "all?.__esModule && 'default' in all ? all.default : all",
     };
-    let mut code =
-        format!("import {{ __load }} from 'file'; const all = __load(); export default {default};");
+    let mut code = format!(
+        "import {{ __load }} from 'file';
+const all = __load(), chosen = {default}; export default chosen;"
+    );
+    if wants_namespace {
+        code += &format!(
+            "{MIRROR} const inherited = Object.getPrototypeOf(Object(all));
+const {NAMESPACE} = Object.create(inherited === Object.prototype ? null : inherited);
+if (!all?.__esModule || 'default' in all) Object.assign({NAMESPACE}, {{ default: chosen }});
+__mirror({NAMESPACE}, Object(all)); export {{ {NAMESPACE} }};"
+        );
+    }
+    if wants_every_name {
+        let known =
+            Json::from_iter(names.iter().map(String::as_str).chain(["default", "__esModule"]));
+        let what =
+            Json::from(format!("`export * from \"{specifier}\"` in {}", importer.module.name));
+        code += &format!(
+            "const known = new Set({known});
+const missed = Object.keys(Object(all)).filter((name) => !known.has(name)).join(', ');
+if (missed) throw new Error({what} + ` would leave out ${{missed}}; export them by name`);"
+        );
+    }
     for (number, name) in names.into_iter().map(Json::from).enumerate() {
         code += &format!("const _{number} = all?.[{name}]; export {{ _{number} as {name} }};");
     }

@@ -7,22 +7,30 @@ mod adapt;
 mod commonjs;
 mod resolve;
 mod transpile;
+mod typescript;
 mod usage;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
+use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
 use std::{io, iter};
 
 use leaseflow_protocol::limits::DEPLOYMENT_BYTES_MAX;
 
+use self::commonjs::NAMESPACE_SUFFIX;
 use self::resolve::Resolver;
 use self::transpile::Format;
 use self::usage::Usage;
 use crate::bundle::{BUILT_IN_MODULE, Bundle, DecodeError, Module, PACKAGES};
 
 const ARGUMENTS_PER_CALL_MAX: usize = 1000;
+
+thread_local! {
+    static IS_COMPILING: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Why a module does not compile.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -74,7 +82,7 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
     let mut sources = vec![entry.canonicalize().map_err(unreadable)?];
     let (resolver, mut units) = (Resolver::new(), Vec::new());
     while let Some(file) = sources.get(units.len()).cloned() {
-        let unit = compile_file(&file, &resolver, &mut sources);
+        let unit = catching_panics(|| compile_file(&file, &resolver, &mut sources));
         units.push(unit.map_err(|flaw| flaw.in_file(&file, &sources))?);
     }
     let bundle = Bundle { modules: commonjs::link(&units), sources };
@@ -84,24 +92,54 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
     Ok(bundle)
 }
 
-/// Compiles one file, and adds those that it imports to `sources`.
-fn compile_file(
-    file: &Path,
-    resolver: &Resolver,
-    sources: &mut Vec<PathBuf>,
-) -> Result<Unit, Flaw> {
+/// Whether a panic on this thread, now, would become a [`CompileError`]. It is for a panic hook.
+pub fn handles_panic() -> bool {
+    IS_COMPILING.get()
+}
+
+/// A file can meet a bug in oxc. That breaks no invariant here, as nothing outlasts a compilation.
+fn catching_panics<T>(work: impl FnOnce() -> Result<T, Flaw>) -> Result<T, Flaw> {
+    IS_COMPILING.set(true);
+    let result = panic::catch_unwind(AssertUnwindSafe(work));
+    IS_COMPILING.set(false);
+    result.unwrap_or_else(|panic| {
+        let formatted = panic.downcast_ref::<String>().map(String::as_str);
+        let reason = formatted.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no reason");
+        let message = format!("meets a bug in the compiler ({reason}); write it another way");
+        Err(Flaw { line: None, message })
+    })
+}
+
+fn read(file: &Path) -> Result<String, Flaw> {
     let mut text = Vec::new();
     File::open(file)?.take(DEPLOYMENT_BYTES_MAX as u64 + 1).read_to_end(&mut text)?;
     if text.len() > DEPLOYMENT_BYTES_MAX {
         return Err(Flaw::too_large());
     }
     let text = String::from_utf8(text).map_err(io::Error::other)?;
-    let text = text.trim_start_matches('\u{feff}');
-    let transpile::Output { mut code, origins, format, usage } = transpile::transpile(file, text)?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// Compiles one file, and adds those that it imports to `sources`.
+fn compile_file(
+    file: &Path,
+    resolver: &Resolver,
+    sources: &mut Vec<PathBuf>,
+) -> Result<Unit, Flaw> {
+    let text = &read(file)?;
+    // Whatever is wrong with the other file is reported when its turn comes.
+    let is_commonjs = |specifier: &str| {
+        let other = resolver.resolve(file, specifier, Format::Module).ok();
+        let format = other.and_then(|it| transpile::format_of(&it, &read(&it).ok()?).ok());
+        specifier != BUILT_IN_MODULE && format == Some(Format::CommonJs)
+    };
+    let transpile::Output { mut code, origins, format, usage } =
+        transpile::transpile(file, text, &is_commonjs)?;
 
     let mut imports = BTreeMap::new();
     for (specifier, offset) in &usage.specifiers {
-        let imported = match resolver.resolve(file, specifier, format) {
+        let plain = specifier.strip_suffix(NAMESPACE_SUFFIX).unwrap_or(specifier);
+        let imported = match resolver.resolve(file, plain, format) {
             _ if specifier == BUILT_IN_MODULE => continue,
             Ok(imported) => imported,
             // Packages try for Node's modules and do without, so `require` throws only if called.
@@ -132,4 +170,20 @@ fn name(file: &Path, entry: &Path) -> String {
         .find_map(|(levels_up, folder)| Some((levels_up, file.strip_prefix(folder).ok()?)))
         .unwrap_or((0, file));
     iter::repeat_n("../", levels_up).chain([&*rest.to_string_lossy()]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::machine::Stack;
+
+    #[test]
+    fn a_panic_on_the_compilers_stack_is_a_flaw_of_the_file() {
+        let stack = Stack::new(1 << 20).unwrap();
+        let caught = catching_panics::<()>(|| {
+            corosensei::on_stack(&stack, || panic!("handled: {}", handles_panic()))
+        });
+        assert!(caught.err().unwrap().message.contains("(handled: true)"));
+        assert!(!handles_panic());
+    }
 }

@@ -1,19 +1,21 @@
 //! From one TypeScript, JavaScript or JSON file to one JavaScript module.
 
+use std::io;
 use std::path::Path;
 
 use corosensei::on_stack;
 use oxc::allocator::Allocator;
 use oxc::codegen::{Codegen, CodegenOptions, CommentOptions};
 use oxc::diagnostics::Diagnostics;
-use oxc::parser::{ParseOptions, Parser};
+use oxc::parser::{ParseOptions, Parser, ParserReturn};
 use oxc::semantic::SemanticBuilder;
 use oxc::span::SourceType;
-use oxc::transformer::{TransformOptions, Transformer};
+use oxc::transformer::{Module, TransformOptions, Transformer};
 use oxc::transformer_plugins::{ReplaceGlobalDefines, ReplaceGlobalDefinesConfig};
 
 use super::Flaw;
 use super::adapt::adapt;
+use super::typescript;
 use super::usage::Usage;
 use crate::bundle::Origin;
 use crate::machine::Stack;
@@ -41,9 +43,25 @@ pub(super) struct Output {
     pub usage: Usage,
 }
 
-pub(super) fn transpile(file: &Path, text: &str) -> Result<Output, Flaw> {
-    let language = match file.extension().and_then(|extension| extension.to_str()) {
-        Some("json") => return json_module(text),
+/// `is_commonjs` says that of a specifier in the file.
+pub(super) fn transpile(
+    file: &Path,
+    text: &str,
+    is_commonjs: &dyn Fn(&str) -> bool,
+) -> Result<Output, Flaw> {
+    let Some(language) = language_of(file)? else { return json_module(text) };
+    on_stack(&stack_for(text)?, || script_module(file, text, language, is_commonjs))
+}
+
+pub(super) fn format_of(file: &Path, text: &str) -> Result<Format, Flaw> {
+    let Some(language) = language_of(file)? else { return Ok(Format::Json) };
+    Ok(on_stack(&stack_for(text)?, || parse(&Allocator::default(), text, language).1))
+}
+
+/// `None` for JSON.
+fn language_of(file: &Path) -> Result<Option<SourceType>, Flaw> {
+    Ok(Some(match file.extension().and_then(|extension| extension.to_str()) {
+        Some("json") => return Ok(None),
         Some("ts" | "mts") => SourceType::ts().with_module(true),
         Some("mjs") => SourceType::mjs(),
         Some("cjs") => SourceType::cjs(),
@@ -53,9 +71,23 @@ pub(super) fn transpile(file: &Path, text: &str) -> Result<Output, Flaw> {
             let message = "is not a .ts, .mts, .js, .mjs, .cjs or .json file".to_owned();
             return Err(Flaw { line: None, message });
         }
-    };
-    let stack = Stack::new(STACK_BYTES_MIN + text.len() * STACK_BYTES_PER_SOURCE_BYTE)?;
-    on_stack(&stack, || script_module(file, text, language))
+    }))
+}
+
+fn stack_for(text: &str) -> io::Result<Stack> {
+    Stack::new(STACK_BYTES_MIN + text.len() * STACK_BYTES_PER_SOURCE_BYTE)
+}
+
+fn parse<'a>(
+    allocator: &'a Allocator,
+    text: &'a str,
+    language: SourceType,
+) -> (ParserReturn<'a>, Format) {
+    let options =
+        ParseOptions { allow_return_outside_function: !language.is_module(), ..Default::default() };
+    let parsed = Parser::new(allocator, text, language).with_options(options).parse();
+    let is_module = parsed.program.source_type.is_module();
+    (parsed, if is_module { Format::Module } else { Format::CommonJs })
 }
 
 fn json_module(text: &str) -> Result<Output, Flaw> {
@@ -67,28 +99,37 @@ fn json_module(text: &str) -> Result<Output, Flaw> {
     Ok(Output { code, origins: Vec::new(), format: Format::Json, usage: Usage::default() })
 }
 
-fn script_module(file: &Path, text: &str, language: SourceType) -> Result<Output, Flaw> {
+fn script_module(
+    file: &Path,
+    text: &str,
+    language: SourceType,
+    is_commonjs: &dyn Fn(&str) -> bool,
+) -> Result<Output, Flaw> {
     let allocator = Allocator::default();
-    let options =
-        ParseOptions { allow_return_outside_function: !language.is_module(), ..Default::default() };
-    let parsed = Parser::new(&allocator, text, language).with_options(options).parse();
+    let (parsed, format) = parse(&allocator, text, language);
     check(text, &parsed.diagnostics)?;
     let mut program = parsed.program;
-    let format = if program.source_type.is_module() { Format::Module } else { Format::CommonJs };
     program.hashbang = None;
 
     let analysis = SemanticBuilder::new_compiler().with_enum_eval(true);
     let analysed = analysis.with_check_syntax_error(true).build(&program);
     check(text, &analysed.diagnostics)?;
     let scoping = analysed.semantic.into_scoping();
+    check(text, &typescript::check(&program, &scoping))?;
 
-    let options = TransformOptions::default();
+    let mut options = TransformOptions::default();
+    if format == Format::Module {
+        options.env.module = Module::Esm;
+    }
     let transformer = Transformer::new(&allocator, file, &options);
     let transformed = transformer.build_with_scoping(scoping, &mut program);
     check(text, &transformed.diagnostics)?;
+    // The transformer leaves identifiers that its own scoping does not know.
+    let scoping = SemanticBuilder::new().build(&program).semantic.into_scoping();
     let defines = ReplaceGlobalDefinesConfig::new(&DEFINES).expect("they are well formed");
-    let _ = ReplaceGlobalDefines::new(&allocator, defines).build(transformed.scoping, &mut program);
-    adapt(&allocator, &mut program);
+    let _ = ReplaceGlobalDefines::new(&allocator, defines).build(scoping, &mut program);
+    typescript::mend_enums(&allocator, &mut program);
+    adapt(&allocator, &mut program, is_commonjs);
 
     let options = CodegenOptions {
         source_map_path: Some(file.to_owned()),
@@ -109,13 +150,14 @@ fn script_module(file: &Path, text: &str, language: SourceType) -> Result<Output
     Ok(Output { code: generated.code, origins, format, usage })
 }
 
+/// oxc warns where it goes on with code that means something else, so a warning is an error too.
 fn check(text: &str, diagnostics: &Diagnostics) -> Result<(), Flaw> {
-    let Some(error) = diagnostics.errors().next() else { return Ok(()) };
+    let Some(error) = diagnostics.errors().next().or(diagnostics.first()) else { return Ok(()) };
     let label = error.labels.iter().find(|label| label.primary()).or(error.labels.last());
     let help = error.help.as_ref().map(|help| format!(". {help}")).unwrap_or_default();
     Err(Flaw {
         line: label.map(|label| line_at(text, label.offset())),
-        message: format!("{}{help}", error.message),
+        message: format!("{}{help}", error.message.trim_end_matches('.')),
     })
 }
 

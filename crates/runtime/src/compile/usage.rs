@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::ast::ast::{
-    Argument, CallExpression, Declaration, ExportAllDeclaration, ExportFromDeclaration, Expression,
-    ImportDeclaration, ImportDeclarationSpecifier, Program, Statement, StaticMemberExpression,
-    StringLiteral,
+    Argument, AssignmentExpression, CallExpression, Declaration, ExportAllDeclaration,
+    ExportFromDeclaration, Expression, ImportDeclaration, ImportDeclarationSpecifier, Program,
+    Statement, StaticMemberExpression, StringLiteral,
 };
 use oxc::ast_visit::{Visit, walk};
 
@@ -20,11 +20,11 @@ pub(super) struct Usage {
     pub wanted: BTreeMap<String, BTreeSet<String>>,
     /// The properties of `exports` that it names, if it is CommonJS.
     pub exported: BTreeSet<String>,
+    /// The specifiers whose exports it passes on as its own, if it is CommonJS.
+    pub reexported: Vec<String>,
     /// Its top-level constants that are made by a call, as a schema is.
     pub constants: Vec<String>,
     is_commonjs: bool,
-    /// From the `name` of each `import * as name` to its specifier.
-    namespaces: BTreeMap<String, String>,
 }
 
 impl Usage {
@@ -46,6 +46,12 @@ impl Usage {
     }
 }
 
+/// The specifier, if this is a call of `require`.
+fn required(expression: &Expression<'_>) -> Option<String> {
+    let Expression::CallExpression(call) = expression else { return None };
+    Some(call.common_js_require()?.value.to_string())
+}
+
 fn constants(statement: &Statement<'_>) -> Vec<String> {
     let declaration = match statement {
         Statement::ExportDeclaration(export) => Some(&export.declaration),
@@ -59,20 +65,10 @@ fn constants(statement: &Statement<'_>) -> Vec<String> {
 
 impl<'a> Visit<'a> for Usage {
     fn visit_import_declaration(&mut self, import: &ImportDeclaration<'a>) {
-        let mut names = Vec::new();
-        for specifier in import.specifiers.iter().flatten() {
-            match specifier {
-                ImportDeclarationSpecifier::ImportSpecifier(named) => {
-                    names.push(named.imported.name().to_string());
-                }
-                ImportDeclarationSpecifier::ImportNamespaceSpecifier(all) => {
-                    names.push(EVERY_NAME.to_owned());
-                    let source = import.source.value.to_string();
-                    self.namespaces.insert(all.local.name.to_string(), source);
-                }
-                ImportDeclarationSpecifier::ImportDefaultSpecifier(_) => {}
-            }
-        }
+        let names = import.specifiers.iter().flatten().filter_map(|specifier| match specifier {
+            ImportDeclarationSpecifier::ImportSpecifier(it) => Some(it.imported.name().to_string()),
+            _ => None,
+        });
         self.add(&import.source).extend(names);
     }
 
@@ -88,13 +84,21 @@ impl<'a> Visit<'a> for Usage {
     fn visit_static_member_expression(&mut self, member: &StaticMemberExpression<'a>) {
         if self.is_exports(&member.object) {
             self.exported.insert(member.property.name.to_string());
-        } else if let Expression::Identifier(object) = &member.object
-            && let Some(specifier) = self.namespaces.get(object.name.as_str())
-        {
-            let wanted = self.wanted.entry(specifier.clone()).or_default();
-            wanted.insert(member.property.name.to_string());
         }
         walk::walk_static_member_expression(self, member);
+    }
+
+    fn visit_assignment_expression(&mut self, assignment: &AssignmentExpression<'a>) {
+        let target = assignment.left.as_member_expression().filter(|_| self.is_commonjs);
+        if target.is_some_and(|it| it.is_specific_member_access("module", "exports")) {
+            if let Expression::ObjectExpression(object) = &assignment.right {
+                let names =
+                    object.properties.iter().filter_map(|it| it.as_property()?.key.static_name());
+                self.exported.extend(names.map(String::from));
+            }
+            self.reexported.extend(required(&assignment.right));
+        }
+        walk::walk_assignment_expression(self, assignment);
     }
 
     fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
@@ -109,6 +113,10 @@ impl<'a> Visit<'a> for Usage {
                     && object.as_expression().is_some_and(|object| self.is_exports(object)) =>
             {
                 self.exported.insert(name.value.to_string());
+            }
+            // As in TypeScript's `__exportStar(require("./more"), exports)`.
+            [from, to] if to.as_expression().is_some_and(|to| self.is_exports(to)) => {
+                self.reexported.extend(from.as_expression().and_then(required));
             }
             _ => {}
         }

@@ -17,7 +17,6 @@ use super::call::{Call, Failure, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
 use super::json::{self, Purpose};
 use super::quickjs::{Context, Handle, Kind, Text, Thrown, quickjs};
 use crate::limits::Limit;
-use crate::machine::halt;
 
 /// Lines of console output from one call. Later ones are dropped.
 const LINES_LOGGED_MAX: u32 = 100;
@@ -28,7 +27,7 @@ const AMOUNT_MAX: f64 = ((1_u64 << f64::MANTISSA_DIGITS) - 1) as f64;
 type Arguments<'a> = [&'a Handle; 2];
 type Function = fn(&Call<'_>, Context, Arguments<'_>) -> Result<Handle, Thrown>;
 
-const FUNCTIONS: [(&CStr, Function); 16] = [
+const FUNCTIONS: [(&CStr, Function); 15] = [
     (c"get", get),
     (c"put", put),
     (c"delete", delete),
@@ -44,7 +43,6 @@ const FUNCTIONS: [(&CStr, Function); 16] = [
     (c"random", |call, context, _| Ok(context.number(call.random()))),
     (c"isLogging", |call, context, _| Ok(context.number(u8::from(is_logging(call)).into()))),
     (c"log", log),
-    (c"outOfMemory", |_, _, _| halt(Some(Limit::Memory))),
 ];
 
 /// An object with all these functions, for the prelude to hand out.

@@ -78,17 +78,11 @@ function show(value) {
 
 host.show = show;
 
-const STRING_TOO_LONG = ["invalid string length", "string too long"];
-
 // A thrown value that is not an Error has nowhere to keep its stack.
 let latestStack = "";
 
 Error.stackTraceLimit = 64;
-Error.prepareStackTrace = (error, frames) => {
-  // Strings are joined lazily, so one can outgrow the interpreter before it fills the heap.
-  const isBuiltIn = error instanceof RangeError || error instanceof InternalError;
-  if (isBuiltIn && STRING_TOO_LONG.includes(error.message)) host.outOfMemory();
-
+Error.prepareStackTrace = (_, frames) => {
   latestStack = "";
   for (const frame of frames) {
     // The place that matters is where a custom error was made, not its constructor.

@@ -52,6 +52,15 @@ fn the_memory_limit_holds() {
 }
 
 #[test]
+fn a_users_own_error_is_no_limit_whatever_it_says() {
+    for message in ["string too long", "invalid string length"] {
+        let throw = format!("throw new RangeError('{message}')");
+        assert!(aborted_saying(&run_body(&throw), "exception", message));
+        assert_eq!(run_body(&format!("try {{ {throw} }} catch {{ return 1 }}")), committed("1"));
+    }
+}
+
+#[test]
 fn garbage_does_not_count_as_memory() {
     let main = main_with(
         "for (let i = 0; i < 3000; i++) { const o = [new ArrayBuffer(50000)]; o.push(o) }",

@@ -8,5 +8,6 @@ mod packages;
 mod patterns;
 mod schemas;
 mod support;
+mod typescript;
 mod values;
 mod workflows;

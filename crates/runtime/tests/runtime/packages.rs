@@ -5,7 +5,7 @@ use leaseflow_runtime::{Limits, Sandbox};
 
 use crate::support::*;
 
-const PACKAGES: [(&str, &str); 14] = [
+const PACKAGES: [(&str, &str); 20] = [
     (
         "node_modules/@ours/modern/package.json",
         r#"{"exports": {
@@ -44,6 +44,16 @@ const PACKAGES: [(&str, &str); 14] = [
     ),
     ("node_modules/needy/index.mjs", "\nimport 'path'"),
     ("app/legacy.cjs", "// A comment.\n\n\nexports.fail = () => {\n  throw new Error('old') }"),
+    ("app/rates.cjs", "const usd = 100, eur = 92; module.exports = { usd, eur }"),
+    ("app/till.js", "module.exports = new (class { add(n) { this.n += n } n = 1 })()"),
+    ("app/both.mjs", "export * from './again.cjs'; export * as rates from './again.cjs'"),
+    ("app/again.cjs", "module.exports = require('./rates.cjs')"),
+    ("app/computed.cjs", "for (const name of ['usd']) exports[name] = 100"),
+    (
+        "app/compiled.cjs",
+        "const fees = require('@ours/modern/fees');
+        exports.fees = (fees.__esModule ? fees : { default: fees }).default",
+    ),
     ("app/native.mjs", "import all from 'compiled'; export default all.assigned"),
 ];
 
@@ -68,6 +78,32 @@ fn packages_are_found_and_linked_as_by_a_bundler() {
     ] {
         assert_eq!(run_with(imports, &format!("return {value}")), committed(expected), "{imports}");
     }
+}
+
+#[test]
+fn a_namespace_of_commonjs_has_all_of_its_exports() {
+    let rates = "import * as rates from './rates.cjs'";
+    for (imports, value, expected) in [
+        (rates, "['eur', 'toString'].map((name) => rates[name] ?? 0)", "[92,0]"),
+        (rates, "(({ usd }) => usd)(rates)", "100"),
+        (rates, "[rates.gbp ?? 0, ...Object.keys(rates).sort()]", r#"[0,"default","eur","usd"]"#),
+        ("import all, * as rates from './computed.cjs'", "[all.usd, rates['usd']]", "[100,100]"),
+        ("import * as till from './till'", "(till.default.add(2), till['n'])", "3"),
+        ("import { rates } from './both.mjs'", "rates.eur", "92"),
+        ("import * as both from './both.mjs'", "Object.keys(both)", r#"["eur","rates","usd"]"#),
+        ("import { fees } from './compiled.cjs'", "fees", "20"),
+    ] {
+        let ending = run_with(imports, &format!("return {value}"));
+        assert_eq!(ending, committed(expected), "{imports}: {value}");
+    }
+}
+
+#[test]
+fn a_name_that_a_star_would_leave_out_fails_the_load() {
+    let main = format!("{IMPORT}export * from './computed.cjs'; {}", main_with(""));
+    let bundle = compile_files(&[&[("app/main.ts", main.as_str())], &PACKAGES[..]].concat());
+    let error = Sandbox::load(&bundle.unwrap(), Limits::default()).err().map(|it| it.to_string());
+    assert!(error.as_ref().is_some_and(|it| it.contains("would leave out usd")), "{error:?}");
 }
 
 #[test]

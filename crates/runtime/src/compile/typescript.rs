@@ -1,0 +1,167 @@
+//! Where oxc, without a warning, would give namespaces and enums another meaning than `tsc` does.
+//!
+//! oxc compiles each block of a namespace by itself, so the blocks do not see each other's exports.
+//! That is refused. And it knows a string member of an enum only by its literals. That is mended.
+
+use std::collections::BTreeSet;
+use std::mem;
+
+use oxc::allocator::{Allocator, CloneIn, TakeIn};
+use oxc::ast::ast::{
+    AssignmentTarget, BinaryOperator, Declaration, Expression, IdentifierReference,
+    LogicalOperator, Program, Statement, TSEnumDeclaration, TSNamespaceDeclaration,
+    TSNamespaceDeclarationBody, UnaryOperator,
+};
+use oxc::ast::builder::AstBuilder;
+use oxc::ast_visit::{Visit, VisitMut, walk, walk_mut};
+use oxc::diagnostics::{Diagnostics, OxcDiagnostic};
+use oxc::semantic::{Scoping, SymbolId};
+use oxc::span::Span;
+
+/// For a program that has not been transformed.
+pub(super) fn check(program: &Program<'_>, scoping: &Scoping) -> Diagnostics {
+    let (exports, open, flaws) = Default::default();
+    let mut checker = Checker { scoping, exports, open, flaws };
+    checker.collect("", &program.body);
+    checker.visit_program(program);
+    checker.flaws
+}
+
+struct Checker<'a> {
+    scoping: &'a Scoping,
+    /// The full name of each value that a namespace exports.
+    exports: BTreeSet<String>,
+    /// The full name and the extent of each block around this point, outermost first.
+    open: Vec<(String, Span)>,
+    flaws: Diagnostics,
+}
+
+impl Checker<'_> {
+    /// `prefix` is empty at the top level, and otherwise ends in a dot.
+    fn collect(&mut self, prefix: &str, block: &[Statement<'_>]) {
+        for statement in block {
+            let (declaration, is_exported) = match statement {
+                Statement::ExportDeclaration(export) => (Some(&export.declaration), true),
+                other => (other.as_declaration(), false),
+            };
+            match declaration {
+                Some(Declaration::TSNamespaceDeclaration(namespace)) => {
+                    self.collect_namespace(prefix, namespace, is_exported);
+                }
+                Some(Declaration::VariableDeclaration(variables)) if is_exported => {
+                    let patterns = variables.declarations.iter().map(|it| &it.id);
+                    for id in patterns.flat_map(|it| it.get_binding_identifiers()) {
+                        self.add(prefix, id.symbol_id(), id.span);
+                    }
+                }
+                Some(other) if is_exported => {
+                    other.id().into_iter().for_each(|id| self.add(prefix, id.symbol_id(), id.span));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn collect_namespace(
+        &mut self,
+        prefix: &str,
+        namespace: &TSNamespaceDeclaration<'_>,
+        is_exported: bool,
+    ) {
+        if is_exported {
+            self.add(prefix, namespace.id.symbol_id(), namespace.id.span);
+        }
+        let prefix = format!("{prefix}{}.", namespace.id.name);
+        match &namespace.body {
+            TSNamespaceDeclarationBody::TSModuleBlock(block) => self.collect(&prefix, &block.body),
+            TSNamespaceDeclarationBody::TSNamespaceDeclaration(inner) => {
+                self.collect_namespace(&prefix, inner, true);
+            }
+        }
+    }
+
+    fn add(&mut self, prefix: &str, symbol: SymbolId, span: Span) {
+        let flags = self.scoping.symbol_flags(symbol);
+        if prefix.is_empty() || !flags.is_value() {
+            return;
+        }
+        let name = format!("{prefix}{}", self.scoping.symbol_name(symbol));
+        let is_first_in_block = self.scoping.symbol_span(symbol) == span;
+        if !self.exports.insert(name.clone()) && flags.is_enum() && is_first_in_block {
+            self.refuse(span, format!("{name} is in two blocks of its namespace; join them"));
+        }
+    }
+
+    fn refuse(&mut self, span: Span, message: String) {
+        self.flaws.push(OxcDiagnostic::error(message).with_label(span));
+    }
+}
+
+impl<'a> Visit<'a> for Checker<'_> {
+    fn visit_ts_namespace_declaration(&mut self, namespace: &TSNamespaceDeclaration<'a>) {
+        let outer = self.open.last().map_or("", |(prefix, _)| prefix);
+        let inside = Span::new(namespace.id.span.end, namespace.span.end);
+        self.open.push((format!("{outer}{}.", namespace.id.name), inside));
+        walk::walk_ts_namespace_declaration(self, namespace);
+        self.open.pop();
+    }
+
+    fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
+        let reference = identifier.reference_id.get().map(|id| self.scoping.get_reference(id));
+        let Some(reference) = reference.filter(|it| it.is_value()) else { return };
+        let declared = reference.symbol_id().map(|symbol| self.scoping.symbol_span(symbol));
+        let missed = (self.open.iter().rev())
+            .take_while(|(_, block)| !declared.is_some_and(|it| block.contains_inclusive(it)))
+            .map(|(prefix, _)| format!("{prefix}{}", identifier.name))
+            .find(|name| self.exports.contains(name));
+        if let Some(name) = missed {
+            let what = "is from another block of its namespace";
+            self.refuse(identifier.span, format!("{} {what}; write {name}", identifier.name));
+        }
+    }
+
+    fn visit_ts_enum_declaration(&mut self, declaration: &TSEnumDeclaration<'a>) {
+        if declaration.declare && declaration.r#const {
+            let references = self.scoping.get_resolved_references(declaration.id.symbol_id());
+            if references.into_iter().any(|it| it.is_value()) {
+                let what = "has no values, since types are removed one file at a time";
+                let message = format!("{} {what}; remove `declare`", declaration.id.name);
+                self.refuse(declaration.id.span, message);
+            }
+        }
+        walk::walk_ts_enum_declaration(self, declaration);
+    }
+}
+
+/// For a program that has been transformed.
+pub(super) fn mend_enums<'a>(allocator: &'a Allocator, program: &mut Program<'a>) {
+    EnumMender(allocator).visit_program(program);
+}
+
+struct EnumMender<'a>(&'a Allocator);
+
+impl<'a> VisitMut<'a> for EnumMender<'a> {
+    /// `E[E["A"] = x] = "A"` becomes `typeof (E["A"] = x) != "string" && (E[E["A"]] = "A")`.
+    fn visit_expression(&mut self, expression: &mut Expression<'a>) {
+        walk_mut::walk_expression(self, expression);
+        let Expression::AssignmentExpression(reverse) = expression else { return };
+        let span = reverse.span;
+        let AssignmentTarget::ComputedMemberExpression(target) = &mut reverse.left else { return };
+        let Expression::AssignmentExpression(forward) = &target.expression else { return };
+        let AssignmentTarget::ComputedMemberExpression(member) = &forward.left else { return };
+        // Only in generated code do the two have one span.
+        if forward.span != span || forward.right.is_number_literal() {
+            return;
+        }
+        let (member, ast) = (member.clone_in(self.0), AstBuilder::new(self.0));
+        let forward =
+            mem::replace(&mut target.expression, Expression::ComputedMemberExpression(member));
+        let kind = Expression::new_unary_expression(span, UnaryOperator::Typeof, forward, &ast);
+        let string = Expression::new_string_literal(span, "string", None, &ast);
+        let is_other =
+            Expression::new_binary_expression(span, kind, BinaryOperator::Inequality, string, &ast);
+        let reverse = expression.take_in(&ast);
+        *expression =
+            Expression::new_logical_expression(span, is_other, LogicalOperator::And, reverse, &ast);
+    }
+}

@@ -1,0 +1,59 @@
+//! TypeScript's own statements do what `tsc` makes of them, or fail to compile.
+
+use leaseflow_protocol::workflow::Ending;
+
+use crate::support::*;
+
+fn value_after(top: &str, value: &str) -> Ending {
+    run(&mut load(&format!("{top}\n{}", main_with(&format!("return {value}")))), "main")
+}
+
+#[test]
+fn what_would_be_compiled_to_something_else_is_an_error() {
+    for (source, expected) in [
+        ("namespace Bill {\nexport let cents = 0 }", "non-const"),
+        ("namespace A.B {\nexport var cents = 0 }", "non-const"),
+        ("\nexport = 1", "Export assignment"),
+        ("\nimport rates = require('./rates.cjs'); rates.usd", "Import assignment"),
+        (
+            "const fee = 0; namespace A { export const fee = 1 }
+            namespace A { export const total = () => fee }",
+            "write A.fee",
+        ),
+        ("namespace A { export function f() {} }\nnamespace A.B { typeof f }", "write A.f"),
+        (
+            "namespace A.B { export const { n } = { n: 1 } }
+            namespace A { export namespace B { n } }",
+            "write A.B.n",
+        ),
+        ("namespace A { export enum E { X } }\nnamespace A { export enum E { Y = 1 } }", "join"),
+        ("\ndeclare const enum Fee { Small = 1 } Fee.Small", "remove `declare`"),
+    ] {
+        let error = compile_files(&[("main.ts", source)]).err().map(|error| error.to_string());
+        let says = |part| error.as_ref().is_some_and(|error| error.contains(part));
+        assert!(says("main.ts:2: ") && says(expected), "{source}: {error:?}");
+    }
+}
+
+#[test]
+fn a_namespace_may_have_several_blocks() {
+    let top = "namespace A { export const fee = 1, tip = 2; export type Cents = number }
+        namespace A { const tip = 4; export const total = (n: Cents) => A.fee + tip + n }
+        namespace A.B { export const fee = 8, twice = fee * 2 }";
+    assert_eq!(value_after(top, "[A.total(10), A.B.twice]"), committed("[15,16]"));
+}
+
+#[test]
+fn an_enums_members_may_be_computed() {
+    let top = "const cents = 100; export enum Fee { Small = cents, Large = Small * 10, Next }";
+    assert_eq!(
+        value_after(top, "[Fee.Large, Fee.Next, Fee[100]]"),
+        committed(r#"[1000,1001,"Small"]"#)
+    );
+}
+
+#[test]
+fn a_string_member_has_no_reverse_mapping_however_it_is_spelled() {
+    let top = "const paid = 'Open'; enum State { Open = 'open', Paid = paid, Due = `${paid}!` }";
+    assert_eq!(value_after(top, "Object.values(State)"), committed(r#"["open","Open","Open!"]"#));
+}

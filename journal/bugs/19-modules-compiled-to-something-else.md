@@ -1,0 +1,36 @@
+# 19. Some modules deployed in silence, and committed other values than their code said
+
+## How it showed
+
+A namespace's `export let` kept its first value. `rates[currency]` was `undefined` after `import * as rates` from CommonJS.
+`Date.parse("Jan 5 2024 10:00:00 AM -0500")` was five hours off. A workflow's own `RangeError("string too long")` became `limit_exceeded`.
+
+Looking for more of each kind found these:
+
+- A block of a namespace did not see the exports of its other blocks, and took an outer variable of the same name.
+- A string member of an enum got a reverse mapping unless it was made of literals, so `Object.values` had too much.
+- `export *` and `export * as` from CommonJS left names out. `require` of an ES module had no `__esModule`.
+- `2024-01-05 10:00:00-05:00`, as PostgreSQL prints it, was read as five in the morning, and `Jan 5 2024 GMT-0500` as the year -500.
+
+## Cause
+
+oxc's warnings were dropped, though it warns where it goes on with code that means something else. A CommonJS file's namespace
+had only the names that syntax showed. Dates and long strings were both patched from outside the interpreter, by guessing from text:
+whether a date had a zone, and whether an error was QuickJS's own. QuickJS's parser also skipped an offset's minus as a separator.
+
+## Fix
+
+Any diagnostic fails the compilation, and `compile/typescript.rs` refuses or mends what oxc gets wrong without one.
+`* as name` of CommonJS is an object that is made once the file has run. `export *` must have static names, so it fails to load if it missed any.
+`quickjs.patch` makes local time UTC, reads offsets, and ends a call whose string is too long, so both guesses are gone.
+Of 3,803 spellings of a date that Node accepts, 3,787 now give its answer and 9 are invalid. The other 7 have an offset joined to the year, as in `Jan 5 2024-0500`.
+
+## Test
+
+In `crates/runtime/tests/runtime`: all of `typescript.rs`; `a_namespace_of_commonjs_has_all_of_its_exports` and
+`a_name_that_a_star_would_leave_out_fails_the_load`; `the_clock_is_the_invocations_and_the_zone_is_utc`; and
+`a_users_own_error_is_no_limit_whatever_it_says`. Without the fix the modules compiled, and gave the wrong values.
+
+## Cost
+
+Some modules that deployed no longer do. A deployment that is already stored keeps its compiled code, so deploy it again.
