@@ -106,6 +106,11 @@ impl Client {
         Self { _probes: Some(Arc::new(AbortOnDropHandle::new(probes))), ..self }
     }
 
+    #[cfg(test)]
+    pub(crate) fn router(&self) -> &Router {
+        &self.router
+    }
+
     /// The cluster that it is connected to. It never talks to another.
     pub fn cluster(&self) -> ClusterId {
         self.directory.cluster

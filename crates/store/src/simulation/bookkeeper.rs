@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use itertools::Itertools;
+use leaseflow_machines::Epoch;
 use leaseflow_protocol::id::{encode_date, forgettable_date_ms};
 use leaseflow_protocol::store::{
     Claimed, JournalRequest, Listing, RecordRequest, Reply, Request, Sequence, Shard, Store,
@@ -18,8 +19,11 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use super::disk::SimulatedDisk;
 use super::world::directory;
 use crate::client::Client;
+use crate::consensus::epoch_of;
+use crate::shape::Group;
 
 pub(super) const BOOKKEEPERS: u32 = 3;
 const KEYS: usize = 120;
@@ -39,11 +43,20 @@ pub(super) struct Bookkeeper {
     tenures: Vec<Tenure>,
     /// Only the first bookkeeper has ids, since they are forgotten for everyone.
     forgotten_before_ms: Option<u64>,
+    disks: Vec<SimulatedDisk>,
+    /// Each group's latest epoch, when it last confirmed the retirement of one of `tenures`.
+    retired_in: BTreeMap<Group, Epoch>,
 }
 
 impl Bookkeeper {
     /// Ends with a full audit, once `is_over`.
-    pub(super) async fn run(client: Client, number: u32, seed: u64, is_over: Rc<Cell<bool>>) {
+    pub(super) async fn run(
+        client: Client,
+        disks: Vec<SimulatedDisk>,
+        number: u32,
+        seed: u64,
+        is_over: Rc<Cell<bool>>,
+    ) {
         let prefix = format!("books-{number}/");
         let key = |index: usize| {
             let space =
@@ -51,10 +64,20 @@ impl Bookkeeper {
             Key::new(space, &format!("{prefix}{index}"))
         };
         let (keys, random) = ((0..KEYS).map(key).collect(), SmallRng::seed_from_u64(seed));
-        let (books, history, tenures) = Default::default();
+        let (books, history, tenures, retired_in) = Default::default();
         let forgotten_before_ms = (number == 0).then_some(0);
-        let mut keeper =
-            Self { client, random, prefix, keys, books, history, tenures, forgotten_before_ms };
+        let mut keeper = Self {
+            client,
+            random,
+            prefix,
+            keys,
+            books,
+            history,
+            tenures,
+            forgotten_before_ms,
+            disks,
+            retired_in,
+        };
         for tenure in (FIRST_TENURE + number..).step_by(BOOKKEEPERS as usize).map(Tenure) {
             let is_last = is_over.get();
             keeper.live(tenure, if is_last { KEYS } else { KEYS / 6 }).await;
@@ -101,11 +124,11 @@ impl Bookkeeper {
         let known =
             late.filter(|image| self.client.layout().shard_of(&image.key) == shard).collect();
         let claim = RecordRequest::claim(tenure, keys.clone(), known);
-        let mut claimed = self.claim(shard, &claim).await;
+        let mut claimed = self.claim(shard, &claim, Some(tenure)).await;
         // A key may be delayed, and its tenure must then ask again.
         while claimed.iter().any(|record| record.holder.is_none()) {
             tokio::time::sleep(Duration::from_millis(10)).await;
-            claimed = self.claim(shard, &claim).await;
+            claimed = self.claim(shard, &claim, Some(tenure)).await;
         }
 
         let mut images = Vec::new();
@@ -126,18 +149,46 @@ impl Bookkeeper {
         }
         self.ask(shard, RecordRequest::WriteBack(images.clone())).await;
         self.ask(shard, RecordRequest::Retire(tenure)).await;
+        self.note_retirement(shard);
         self.books.extend(images.iter().map(|image| (image.key.clone(), image.record.clone())));
         self.history.extend(images);
-        let late = self.claim(shard, &claim).await;
+        let late = self.claim(shard, &claim, None).await;
         assert!(late.iter().all(|record| record.holder.is_none()), "{tenure} is not retired");
     }
 
+    fn note_retirement(&mut self, shard: Shard) {
+        for disk in &self.disks {
+            for (group, leader) in disk.state().durable.last_leaders() {
+                if self.client.shape().root_of(group) == Group::Records(shard) {
+                    let epoch = self.retired_in.entry(group).or_default();
+                    *epoch = epoch_of(leader).max(*epoch);
+                }
+            }
+        }
+    }
+
     /// Asks until it gets no hint, which only a deposed leader can give of this client's keys.
-    async fn claim(&self, shard: Shard, claim: &RecordRequest) -> Vec<Record> {
+    ///
+    /// Every tenure but `live` is retired. A leader that was deposed before a retirement cannot know
+    /// of it, so its answer is passed over if it names such a holder. No other leader's is.
+    async fn claim(
+        &self,
+        shard: Shard,
+        claim: &RecordRequest,
+        live: Option<Tenure>,
+    ) -> Vec<Record> {
+        let router = self.client.router();
         loop {
+            router.take_answering_epochs();
             let Reply::Claimed(claimed) = self.ask(shard, claim.clone()).await else { panic!() };
             let record = |one| if let Claimed::Record(record) = one { Some(record) } else { None };
-            if let Some(records) = claimed.into_iter().map(record).collect() {
+            let Some(records) = claimed.into_iter().map(record).collect::<Option<Vec<_>>>() else {
+                continue;
+            };
+            let is_deposed = |(group, epoch)| Some(&epoch) < self.retired_in.get(&group);
+            let is_retired = |holder| Some(holder) != live && self.tenures.contains(&holder);
+            let names_retired = records.iter().filter_map(|record| record.holder).any(is_retired);
+            if !(names_retired && router.take_answering_epochs().into_iter().any(is_deposed)) {
                 return records;
             }
         }

@@ -12,7 +12,7 @@ use openraft::LogIdOptionExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::consensus::Entry;
+use crate::consensus::{Entry, Leadership};
 use crate::raft::log::index::Index;
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::Group;
@@ -33,6 +33,11 @@ pub(super) struct Durable {
 impl Durable {
     pub(super) fn has_a_log(&self) -> bool {
         !self.logs.is_empty()
+    }
+
+    /// The leader that wrote the last entry of each group's log.
+    pub(super) fn last_leaders(&self) -> impl Iterator<Item = (Group, Leadership)> {
+        self.logs.iter().filter_map(|(group, (header, _))| Some((*group, header.last?.leader_id)))
     }
 
     pub(super) fn apply<'a>(&mut self, writes: impl IntoIterator<Item = &'a LogWrite>) {

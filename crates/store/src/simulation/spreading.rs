@@ -31,8 +31,10 @@ pub(super) fn run(seed: u64) -> Story {
     let mut clients = Vec::new();
     for number in 0..BOOKKEEPERS {
         let (seed, is_over) = (seed << 8 | u64::from(number), is_over.clone());
+        let disks = run.world.nodes.iter().map(|node| node.disk.clone()).collect();
         clients.push(
-            run.world.add_client(move |client| Bookkeeper::run(client, number, seed, is_over)),
+            run.world
+                .add_client(move |client| Bookkeeper::run(client, disks, number, seed, is_over)),
         );
     }
     run.world.run_for(2000);

@@ -62,6 +62,8 @@ struct State {
     /// In a gateway: when the first interval began. Its links all write at the same moments, since
     /// each of its clients waits for the last of them.
     first_beat: Option<Instant>,
+    #[cfg(test)]
+    answered_in: std::collections::BTreeSet<(Group, Epoch)>,
 }
 
 struct Link {
@@ -169,7 +171,7 @@ impl Router {
     /// For a gateway, which must never conclude a replay for its clients. `None` if the client had
     /// better try the leader itself.
     pub(crate) fn forward_claim(self: &Arc<Self>, group: Group, claim: &Claim) -> Option<Sent> {
-        let State { links, groups, first_beat } = &mut *self.linked();
+        let State { links, groups, first_beat, .. } = &mut *self.linked();
         first_beat.get_or_insert_with(Instant::now);
         let (_, leader) = groups.get(&group)?.leader?;
         let link = links.get_mut(&leader).filter(|_| self.directory.detector.is_calm(leader))?;
@@ -193,8 +195,18 @@ impl Router {
     ) -> Option<Vec<SoftAnswer>> {
         let mut state = self.links.state.lock();
         let known = state.groups.entry(group).or_default();
-        self.hear_epoch(group, known, reply.epoch);
-        known.keeper.handle_reply(keys, reply)
+        let epoch = reply.epoch;
+        self.hear_epoch(group, known, epoch);
+        let answers = known.keeper.handle_reply(keys, reply)?;
+        #[cfg(test)]
+        state.answered_in.insert((group, epoch));
+        Some(answers)
+    }
+
+    /// The epochs whose leaders' answers to claims were accepted since this was last called.
+    #[cfg(test)]
+    pub(crate) fn take_answering_epochs(&self) -> std::collections::BTreeSet<(Group, Epoch)> {
+        std::mem::take(&mut self.links.state.lock().answered_in)
     }
 
     fn hear_epoch(self: &Arc<Self>, group: Group, known: &mut Known, epoch: Epoch) {
