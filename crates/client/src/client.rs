@@ -29,6 +29,8 @@ const OVERLOAD_PAUSE_MAX: Duration = Duration::from_secs(2);
 /// A request leaves an overloaded worker after this many tries. The client stays, since
 /// moving all of its keys is more work for a cluster that has too much.
 const OVERLOAD_TRIES: usize = 3;
+/// A worker notices a timeout only at its next tick.
+const EXPIRY_MARGIN: Duration = Duration::from_millis(250);
 
 /// A new id that no other client will make, first sent now. Keep all of it for retries.
 pub fn new_id() -> Id {
@@ -132,14 +134,25 @@ impl Client {
         Ok(())
     }
 
-    /// Commits one [`Operation::Import`] or [`Operation::Restore`].
+    /// Commits one [`Operation::Import`] or [`Operation::Restore`]. After an error it may have
+    /// been written, but it will not be written later.
     pub async fn load(&self, batch: Operation) -> Result<(), Error> {
-        match decided(self.submit(batch).await)? {
+        match decided(self.submit_bulk(batch).await)? {
             Outcome::Committed { .. } => Ok(()),
             Outcome::Aborted { message, .. } => {
                 Err(Error::Refused(Problem::new(Code::BadRequest, message)))
             }
         }
+    }
+
+    /// Gives up only when every copy that is still on its way would come too late to run.
+    async fn submit_bulk(&self, batch: Operation) -> Answer {
+        let deadline = Instant::now() + self.timeout;
+        let answer = self.submit(batch).await;
+        if matches!(answer, Answer::Unknown(_)) {
+            tokio::time::sleep_until((deadline + EXPIRY_MARGIN).into()).await;
+        }
+        answer
     }
 
     /// Sends `operation` to one worker after another, until it has a lasting

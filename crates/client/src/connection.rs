@@ -10,14 +10,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use leaseflow_net::wire::{Reader, Writer};
-use leaseflow_protocol::batch::{FRAME_BYTES_MAX, Return};
+use leaseflow_protocol::batch::{DatedCall, FRAME_BYTES_MAX, Return};
 use parking_lot::Mutex;
 use reqwest::Upgraded;
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
-use crate::endpoint::Endpoint;
+use crate::endpoint::{Endpoint, Stream};
 use crate::pool::Routes;
 use crate::table::{TIMEOUT_MAX, Table, Waiting};
 use crate::{Answer, Code, Credentials, Error, Operation, Problem};
@@ -70,7 +70,7 @@ impl Connection {
         Ok(Self::spawn(endpoint, Some(stream)))
     }
 
-    fn spawn(endpoint: Endpoint, stream: Option<Upgraded>) -> Self {
+    fn spawn(endpoint: Endpoint, stream: Option<Stream>) -> Self {
         let shared = Arc::new(Shared {
             endpoint,
             table: Mutex::default(),
@@ -150,7 +150,7 @@ impl Connection {
 }
 
 impl Shared {
-    async fn stay_connected(&self, first: Option<Upgraded>) -> Infallible {
+    async fn stay_connected(&self, first: Option<Stream>) -> Infallible {
         if let Some(stream) = first {
             self.exchange(stream).await;
         }
@@ -171,12 +171,12 @@ impl Shared {
     }
 
     /// Uses `stream` until it breaks. Requests that are still unsent wait for the next one.
-    async fn exchange(&self, stream: Upgraded) {
+    async fn exchange(&self, stream: Stream) {
         *self.overdue_since.lock() = None;
-        let (source, sink) = tokio::io::split(stream);
+        let (source, sink) = tokio::io::split(stream.bytes);
         let reason = tokio::select! {
             Err(error) = self.read(source) => error.to_string(),
-            Err(error) = self.write(sink) => error.to_string(),
+            Err(error) = self.write(sink, stream.opened) => error.to_string(),
             () = self.fall_silent() => "it stopped answering".to_owned(),
         };
         let message = format!("lost {} before it answered: {reason}", self.endpoint.url());
@@ -201,13 +201,22 @@ impl Shared {
         }
     }
 
-    async fn write(&self, sink: WriteHalf<Upgraded>) -> io::Result<Infallible> {
+    async fn write(
+        &self,
+        sink: WriteHalf<Upgraded>,
+        opened: Option<Instant>,
+    ) -> io::Result<Infallible> {
         let mut writer = Writer::new(sink);
         let mut calls = Vec::new();
         loop {
             self.wait_for_unsent().await;
-            self.table.lock().take_unsent(Instant::now(), WRITE_BYTES_MAX, &mut calls);
-            calls.drain(..).for_each(|call| writer.push(&call));
+            let now = Instant::now();
+            self.table.lock().take_unsent(now, WRITE_BYTES_MAX, &mut calls);
+            let sent_ms = opened.map(|opened| (now - opened).as_millis() as u64);
+            calls.drain(..).for_each(|call| match sent_ms {
+                Some(sent_ms) => writer.push(&DatedCall { sent_ms, call }),
+                None => writer.push(&call),
+            });
             writer.flush().await?;
         }
     }

@@ -1,6 +1,6 @@
 //! One worker's HTTP address, and clear words for what goes wrong there.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use leaseflow_protocol::batch;
 use reqwest::{Method, RequestBuilder, StatusCode, Upgraded, Url, header};
@@ -13,6 +13,13 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct Endpoint {
     url: Url,
     http: reqwest::Client,
+}
+
+/// A stream that speaks the batched protocol.
+pub(crate) struct Stream {
+    pub(crate) bytes: Upgraded,
+    /// What calls are dated from, if the worker takes dates.
+    pub(crate) opened: Option<Instant>,
 }
 
 impl Endpoint {
@@ -39,10 +46,10 @@ impl Endpoint {
     }
 
     /// Opens a stream that speaks the batched protocol, or says why not.
-    pub(crate) async fn upgrade(&self) -> Result<Upgraded, Problem> {
+    pub(crate) async fn upgrade(&self) -> Result<Stream, Problem> {
         let unavailable = |message| Problem::new(Code::Unavailable, message);
         let url = self.url();
-        let request = self.request(Method::GET, batch::PATH);
+        let request = self.request(Method::GET, batch::PATH).header(batch::DATED, "1");
         let request =
             request.header(header::CONNECTION, "upgrade").header(header::UPGRADE, batch::UPGRADE);
         let Ok(response) = tokio::time::timeout(CONNECT_TIMEOUT, request.send()).await else {
@@ -53,7 +60,10 @@ impl Endpoint {
         let response = response.map_err(|error| unavailable(self.explain(&error)))?;
         match response.status() {
             StatusCode::SWITCHING_PROTOCOLS => {
-                response.upgrade().await.map_err(|error| unavailable(self.explain(&error)))
+                let opened = response.headers().contains_key(batch::DATED).then(Instant::now);
+                let bytes = response.upgrade().await;
+                let bytes = bytes.map_err(|error| unavailable(self.explain(&error)))?;
+                Ok(Stream { bytes, opened })
             }
             StatusCode::UPGRADE_REQUIRED => Err(unavailable(format!(
                 "{url} does not speak {}; use a client of the same version as the cluster",

@@ -13,6 +13,8 @@ use crate::request::{Answer, Operation};
 pub const PATH: &str = "/v1/batch";
 /// The `Upgrade` header. Its version rises with any change to the frames.
 pub const UPGRADE: &str = "leaseflow-batch/4";
+/// A client that sends this header with the upgrade, and gets it back, sends [`DatedCall`]s.
+pub const DATED: &str = "leaseflow-dated-calls";
 /// The longest frame, in either direction.
 pub const FRAME_BYTES_MAX: usize = 2 << 20;
 
@@ -25,6 +27,16 @@ pub struct Call {
     pub timeout_ms: u32,
     /// What to do.
     pub operation: Operation,
+}
+
+/// A call that shows how long it was on its way, with no need for two clocks to agree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatedCall {
+    /// How long the client had had the upgrade's answer when it sent this. The worker counts from
+    /// when it gave that answer, so it can only overestimate the delay.
+    pub sent_ms: u64,
+    /// What it asks.
+    pub call: Call,
 }
 
 /// A frame from the worker.

@@ -110,6 +110,12 @@ impl Operation {
         )
     }
 
+    /// Whether it is part of an import or a restore. Nobody can look such a batch up or cancel it
+    /// once its command has ended, so it must not run after its timeout.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Import { .. } | Self::Restore { .. } | Self::RestoreQueues { .. })
+    }
+
     /// Whether it is of a kind that no client may put in a batch.
     pub fn is_internal(&self) -> bool {
         matches!(self, Self::Queue(_) | Self::RunWith { mode: Mode::Timer | Mode::DryRun, .. })

@@ -3,6 +3,9 @@
 //! Lines are partitioned by key. Partitions run in parallel, spread over the workers, and each
 //! commits one batch before it sends the next, so of two lines with one key the later wins. At a
 //! bad line, every line before it is imported and none after it.
+//!
+//! An import that fails or is interrupted sends no more, and ends only when each batch in flight
+//! has committed or run out of time. So none can land on top of what is written afterwards.
 
 mod lines;
 
@@ -12,23 +15,25 @@ use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::{mem, thread};
 
-use anyhow::{Context, Result};
-use futures::future::try_join_all;
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use leaseflow_client::{Client, Value};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::{
     IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, VALUE_BYTES_CEILING, VALUE_BYTES_MAX,
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use self::lines::{BadLine, Lines};
+use crate::process::stop_requested;
 use crate::remote::Remote;
 
 const PARTITIONS_PER_WORKER: usize = 8;
 const PARTITIONS_MAX: usize = 256;
 const PARTITION_QUEUED_BATCHES_MAX: usize = 2;
 const READ_BUFFER_BYTES: usize = 256 << 10;
+const INCOMPLETE: &str = "the import is incomplete; run it again from the start";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -65,14 +70,18 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         imported.update(|imported| imported + keys);
         progress.set_message(HumanCount(imported.get()).to_string());
     };
+    let (is_stopping, interrupted) = (watch::Sender::new(false), stop_requested()?);
     let sends = queues.into_iter().zip(0..);
-    let sent = try_join_all(
-        sends.map(|(queue, partition)| send(client.shifted(partition), queue, report)),
-    )
-    .await;
+    let sends = sends
+        .map(|(queue, partition)| send(client.shifted(partition), queue, &is_stopping, report));
+    let sent = tokio::select! {
+        sent = join_all(sends) => sent.into_iter().collect::<Result<()>>(),
+        impatient = stop_when(interrupted, &is_stopping) => impatient,
+    };
     progress.finish_and_clear();
 
-    sent.context("the import is incomplete; run it again from the start")?;
+    sent.context(INCOMPLETE)?;
+    ensure!(!*is_stopping.borrow(), INCOMPLETE);
     dealt.await??;
     eprintln!("imported {} keys in {:.1?}", imported.get(), progress.elapsed());
     Ok(())
@@ -111,14 +120,34 @@ fn deal(mut lines: Lines<impl BufRead>, mut partitions: Vec<Partition>) -> Resul
 async fn send(
     client: Client,
     mut queue: mpsc::Receiver<Batch>,
+    is_stopping: &watch::Sender<bool>,
     report: impl Fn(u64),
 ) -> Result<()> {
-    while let Some(batch) = queue.recv().await {
+    let mut watcher = is_stopping.subscribe();
+    loop {
+        let batch = tokio::select! {
+            biased;
+            _ = watcher.wait_for(|is_stopping| *is_stopping) => None,
+            batch = queue.recv() => batch,
+        };
+        let Some(batch) = batch else { return Ok(()) };
         let keys = batch.len() as u64;
-        client.import(batch).await?;
+        client.import(batch).await.inspect_err(|_| _ = is_stopping.send_replace(true))?;
         report(keys);
     }
-    Ok(())
+}
+
+/// Ends only at a second interruption.
+async fn stop_when(
+    interrupted: impl Future<Output = ()>,
+    is_stopping: &watch::Sender<bool>,
+) -> Result<()> {
+    interrupted.await;
+    let again = stop_requested()?;
+    is_stopping.send_replace(true);
+    eprintln!("stopping, once the batches in flight have committed or timed out");
+    again.await;
+    bail!("batches that are in flight may yet be written, so first let --timeout-ms pass")
 }
 
 /// The batch that is filling, and the way to the task that sends it.
@@ -145,7 +174,7 @@ impl Partition {
 
     fn flush(&mut self) {
         self.batch_bytes = 0;
-        // The queue closes only when a batch has failed, and then the process is ending.
+        // The queue closes only when the import is stopping.
         let _ = self.queue.blocking_send(mem::take(&mut self.batch));
     }
 }

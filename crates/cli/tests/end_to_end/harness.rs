@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::sync::LazyLock;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -12,6 +12,7 @@ use leaseflow_client::Credentials;
 use leaseflow_cluster::{Cluster, Guard, Spec};
 use leaseflow_harness::Ports;
 use reqwest::{Method, RequestBuilder};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -175,6 +176,14 @@ impl Api {
     pub(crate) fn command_with_input(&self, arguments: &[&str], input: &str) -> Finished {
         finish(Command::new(BINARY).args(arguments).env("LEASEFLOW_URL", &self.url), input)
     }
+
+    /// Starts a command in `dir`, and lets this thread go on.
+    pub(crate) fn spawn(&self, dir: &Path, arguments: &[&str]) -> Running {
+        let mut command = tokio::process::Command::new(BINARY);
+        command.args(arguments).env("LEASEFLOW_URL", &self.url).current_dir(dir);
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        Running(command.kill_on_drop(true).spawn().unwrap())
+    }
 }
 
 impl Reply {
@@ -204,12 +213,35 @@ impl Reply {
     }
 }
 
+/// A command that is under way.
+pub(crate) struct Running(tokio::process::Child);
+
+impl Running {
+    pub(crate) async fn end_by(self, signal: Signal) -> Finished {
+        let pid = Pid::from_raw(self.0.id().unwrap().cast_signed()).unwrap();
+        kill_process(pid, signal).unwrap();
+        self.finished().await
+    }
+
+    pub(crate) async fn finished(self) -> Finished {
+        let output = tokio::time::timeout(PATIENCE, self.0.wait_with_output()).await;
+        output.expect("the command never ended").unwrap().into()
+    }
+}
+
 /// A command that has ended, and closed its output.
 #[derive(Debug)]
 pub(crate) struct Finished {
     pub(crate) code: Option<i32>,
     pub(crate) stdout: String,
     pub(crate) stderr: String,
+}
+
+impl From<Output> for Finished {
+    fn from(Output { status, stdout, stderr }: Output) -> Self {
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        Self { code: status.code(), stdout: text(stdout), stderr: text(stderr) }
+    }
 }
 
 impl Finished {
@@ -244,12 +276,7 @@ fn finish(command: &mut Command, input: &str) -> Finished {
         scope.spawn(move || stdin.write_all(input.as_bytes()).ok());
         child.wait_with_output().unwrap()
     });
-    let text = |bytes| String::from_utf8(bytes).unwrap();
-    Finished {
-        code: output.status.code(),
-        stdout: text(output.stdout),
-        stderr: text(output.stderr),
-    }
+    output.into()
 }
 
 /// Asks until there is an answer.

@@ -16,6 +16,7 @@ mod ids;
 mod lifecycle;
 mod many_keys;
 mod operations;
+mod proxy;
 mod readme;
 mod security;
 mod settings;

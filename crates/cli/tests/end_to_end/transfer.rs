@@ -6,9 +6,11 @@ use std::thread;
 
 use futures::future::join_all;
 use reqwest::Method;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{Api, TestCluster, eventually};
+use crate::proxy::{Proxy, Way};
 
 fn line(key: &str, value: impl Into<Value>) -> String {
     format!("{}\n", json!({"key": key, "value": value.into()}))
@@ -132,4 +134,23 @@ async fn a_split_counter_is_exported_and_imported_as_one_number() {
     test.worker(0).command_with_input(&["import", "-"], &line(&key, 100)).succeeds();
     test.worker(1).run("collect", json!({"key": key, "amount": 7})).await.result();
     assert_eq!(test.worker(2).get(&key).await, Some(json!(107)));
+}
+
+#[tokio::test]
+async fn a_batch_that_is_delivered_after_its_import_has_ended_undoes_nothing() {
+    let test = TestCluster::start().await;
+    let (worker, file) = (test.worker(0), test.place.write("lines", &line("wallet", 500)));
+    for signal in [None, Some(Signal::INT)] {
+        let proxy = Proxy::holding(worker, Way::Up, "wallet").await;
+        let import = proxy.api.spawn(&test.place.path(""), &["import", &file, "--timeout-ms=1500"]);
+        proxy.wait_until_holding().await;
+        let ended = match signal {
+            Some(signal) => import.end_by(signal).await,
+            None => import.finished().await,
+        };
+        worker.put("wallet", json!(600)).await;
+        proxy.release().await;
+        assert_eq!(worker.get("wallet").await, Some(json!(600)));
+        ended.fails_saying("incomplete");
+    }
 }

@@ -3,6 +3,9 @@
 //! Every call that is read gets one return. A frame that cannot be read ends
 //! the connection, since nothing after it can be trusted. The token that opened
 //! the connection is checked again for each operation, so revoking it reaches here.
+//!
+//! A network or a proxy can deliver a frame minutes late. A batch of an import would then undo
+//! whatever has been written since, so its timeout counts from when it was sent.
 
 use std::convert::Infallible;
 use std::io;
@@ -17,7 +20,7 @@ use hyper_util::rt::TokioIo;
 use leaseflow_net::access::Caller;
 use leaseflow_net::wire::Reader;
 use leaseflow_protocol::access::Need;
-use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, UPGRADE};
+use leaseflow_protocol::batch::{Call, DATED, DatedCall, FRAME_BYTES_MAX, UPGRADE};
 use leaseflow_protocol::request::{Answer, Code};
 use tokio::io::AsyncRead;
 use tokio::sync::OwnedSemaphorePermit;
@@ -45,38 +48,70 @@ pub(super) async fn upgrade(
     }
     // The connection keeps its permit from the listener.
     let permit = request.extensions().get::<Arc<OwnedSemaphorePermit>>().cloned();
+    let opened = request.headers().contains_key(DATED).then(Instant::now);
     let upgraded = hyper::upgrade::on(request);
     shell.offload.clone().spawn(
         Stage::Intake,
         Box::pin(async move {
             let Ok(stream) = upgraded.await else { return };
             let (source, sink) = tokio::io::split(TokioIo::new(stream));
+            let calls = Calls { reader: Reader::new(source, FRAME_BYTES_MAX), opened };
             let outbox = Arc::new(Outbox::sharing(shell.backlog.clone()));
             let error = tokio::select! {
                 biased;
                 Err(error) = outbox.write_to(sink) => error,
-                Err(error) = read(&shell, &caller, source, &outbox) => error,
+                Err(error) = read(&shell, &caller, calls, &outbox) => error,
             };
             tracing::debug!("a batched connection ended: {error}");
             outbox.close();
             drop(permit);
         }),
     );
-    (StatusCode::SWITCHING_PROTOCOLS, headers).into_response()
+    (StatusCode::SWITCHING_PROTOCOLS, headers, opened.map(|_| [(DATED, "1")]), ()).into_response()
+}
+
+/// The frames of one connection.
+struct Calls<R> {
+    reader: Reader<R>,
+    /// What they are dated from, if they are.
+    opened: Option<Instant>,
+}
+
+impl<R: AsyncRead + Unpin> Calls<R> {
+    async fn next(&mut self) -> io::Result<Call> {
+        let Some(opened) = self.opened else { return self.reader.next().await };
+        in_time(self.reader.next().await?, opened)
+    }
+
+    fn buffered(&mut self) -> io::Result<Option<Call>> {
+        let Some(opened) = self.opened else { return self.reader.buffered() };
+        self.reader.buffered()?.map(|dated| in_time(dated, opened)).transpose()
+    }
+}
+
+/// A batch that is too late ends the connection. The next one has a new origin, so clocks that
+/// have drifted apart cannot make every batch seem late.
+fn in_time(DatedCall { sent_ms, mut call }: DatedCall, opened: Instant) -> io::Result<Call> {
+    if call.operation.is_bulk() {
+        let delay = opened.elapsed().saturating_sub(Duration::from_millis(sent_ms));
+        let left = Duration::from_millis(call.timeout_ms.into()).checked_sub(delay);
+        let left = left.ok_or_else(|| io::Error::other("a batch came after its timeout"))?;
+        call.timeout_ms = left.as_millis() as u32;
+    }
+    Ok(call)
 }
 
 async fn read(
     shell: &Shell,
     caller: &Caller,
-    source: impl AsyncRead + Unpin,
+    mut calls: Calls<impl AsyncRead + Unpin>,
     outbox: &Arc<Outbox>,
 ) -> io::Result<Infallible> {
-    let mut reader = Reader::new(source, FRAME_BYTES_MAX);
     loop {
         outbox.wait_for_room().await;
-        let first = reader.next().await?;
+        let first = calls.next().await?;
         // Otherwise a client that never pauses would keep its own answers from being written.
-        if submit_group(shell, caller, outbox, first, &mut reader)?.is_break() {
+        if submit_group(shell, caller, outbox, first, &mut calls)?.is_break() {
             tokio::task::yield_now().await;
         }
     }
@@ -88,7 +123,7 @@ fn submit_group(
     caller: &Caller,
     outbox: &Arc<Outbox>,
     mut call: Call,
-    reader: &mut Reader<impl AsyncRead + Unpin>,
+    calls: &mut Calls<impl AsyncRead + Unpin>,
 ) -> io::Result<ControlFlow<()>> {
     let (received, rights, mut intake) = (Instant::now(), caller.rights(), Intake::new(shell));
     let may_read = rights.allow(Need::Read);
@@ -116,7 +151,7 @@ fn submit_group(
         if received.elapsed() >= GROUP_TIME_MAX {
             return Ok(ControlFlow::Break(()));
         }
-        let Some(next) = reader.buffered()? else { return Ok(ControlFlow::Continue(())) };
+        let Some(next) = calls.buffered()? else { return Ok(ControlFlow::Continue(())) };
         call = next;
     }
 }

@@ -1,0 +1,27 @@
+# 06. A batch of an import that had failed landed later, and undid confirmed payments
+
+## How it showed
+
+The link to a worker was cut, and an import failed. It was run again elsewhere, and a top-up committed. When the link came back, the kernel
+delivered the first batch, and the wallet went back to its imported value.
+
+## Cause
+
+A call's timeout counted from when the worker read it, so a frame could wait for any time on its way. The batch's id is random and was never shown,
+so nothing could cancel it. And the command dropped its other batches in flight at the first failure, or at Ctrl-C.
+
+## Fix
+
+The Rust client dates each call from the opening of its connection, and so does the worker, so no two clocks have to agree. A batch of an import or
+a restore gets only what is left of its timeout, and one with nothing left closes the connection. `import` ends, after a failure or a signal, only
+once every batch in flight has committed or timed out. Cancelling the ids was not used: it needs the very link that has failed.
+
+After SIGKILL nothing can wait, and a batch may still land within its timeout.
+
+## Test
+
+`a_batch_that_is_delivered_after_its_import_has_ended_undoes_nothing` in `crates/cli/tests/end_to_end/transfer.rs`. Without the fix the wallet had 500, and not 600.
+
+## Cost
+
+An import whose batches are unanswered takes up to `--timeout-ms` to stop. Each call from the Rust client is a few bytes longer. The SDKs' frames are unchanged.
