@@ -1,81 +1,222 @@
-//! How far a job has got, in a file that is named after its command.
+//! The jobs that a command has left open, in a file that is named after it.
 //!
-//! It is on disk before the job's first run is sent. Losing it then would have the same command
-//! make up another id, and so do every key again.
+//! A job is on disk before its first run is sent. Losing it then would have the same command make
+//! up another id, and so do every key again. How far it has got is not kept: only the cluster's
+//! ids know that, since a restore may have taken it back.
+//!
+//! A cluster that a job has not met may have been restored from one that it has, so it gets the
+//! same id. That is harmless on any other. A job is dropped once it has ended wherever it began.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use leaseflow_client::{new_id, unix_ms};
+use anyhow::{Context, Result, bail};
+use leaseflow_client::{Client, new_id, unix_ms};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_128;
 
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Checkpoint {
+/// A cluster, known by when it took each deployment, newest first. Its address and its id may
+/// have been another's, but even a restore deploys anew.
+pub(super) struct Cluster(Vec<u64>);
+
+impl Cluster {
+    pub(super) async fn of(client: &Client) -> Result<Self> {
+        let deployments = client.deployments().await?.deployments;
+        Ok(Self(deployments.iter().map(|deployment| deployment.deployed_unix_ms).collect()))
+    }
+
+    /// Zero for all that have no code, where nothing can have run.
+    fn stamp(&self) -> u64 {
+        self.0.first().copied().unwrap_or(0)
+    }
+
+    fn has(&self, stamp: u64) -> bool {
+        stamp == self.stamp() || self.0.contains(&stamp)
+    }
+
+    fn among(&self, stamps: &[u64]) -> Option<u64> {
+        stamps.iter().copied().find(|stamp| self.has(*stamp))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Job {
     pub id: String,
     /// Every run's id counts as first sent then.
     pub began_ms: u64,
-    /// Every key before this has an outcome.
-    pub next: String,
-    pub keys: u64,
-    pub aborted: u64,
-    urls: Vec<String>,
-    #[serde(skip)]
-    path: PathBuf,
+    /// The stamps of clusters. A file from before there were any has none.
+    #[serde(default)]
+    open_on: Vec<u64>,
+    #[serde(default)]
+    ended_on: Vec<u64>,
+}
+
+/// One job, as it is being run on one cluster.
+pub(super) struct Checkpoint {
+    pub job: Job,
+    pub is_resumed: bool,
+    pub path: PathBuf,
+    stamp: u64,
+    /// Held if the id is made up. Of two runs at once, the first to end would drop the job, and
+    /// taking the other up again would then do every key twice.
+    running: Option<(PathBuf, File)>,
 }
 
 impl Checkpoint {
-    /// The job that this command left unfinished, or else a new one.
+    /// The job that this command left open, or else a new one.
     pub(super) fn open(
         dir: &Path,
         command: &impl Serialize,
         id: Option<&str>,
-        urls: &[String],
+        cluster: &Cluster,
     ) -> Result<Self> {
         let digest = xxh3_128(&serde_json::to_vec(&(command, id))?);
         let path = dir.join(format!("{digest:032x}.json"));
-        let unreadable = || format!("cannot read {}", path.display());
-        let mut job = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
+        let (job, is_resumed, stamp, running) = change(&path, |jobs| {
+            let found = choose(jobs, cluster)?;
+            if found.is_none() {
                 let id = id.map_or_else(|| new_id().name, str::to_owned);
-                Self { id, began_ms: unix_ms(), ..Self::default() }
+                jobs.push(Job { id, began_ms: unix_ms(), open_on: vec![], ended_on: vec![] });
             }
-            read => {
-                serde_json::from_slice(&read.with_context(unreadable)?).with_context(unreadable)?
+            let place = found.unwrap_or(jobs.len() - 1);
+            let job = &mut jobs[place];
+            let stamp = cluster.among(&job.open_on).unwrap_or(cluster.stamp());
+            if !job.open_on.contains(&stamp) {
+                job.open_on.push(stamp);
             }
-        };
-        // It may be another cluster. If it is not, what has been done is only replayed.
-        if job.urls != urls {
-            job.rewind();
+            let lock = path.with_extension(format!("{stamp}.lock"));
+            let running = id.is_none().then(|| hold(lock, &job.id)).transpose()?;
+            Ok((job.clone(), found.is_some(), stamp, running))
+        })?;
+        Ok(Self { job, is_resumed, path, stamp, running })
+    }
+
+    pub(super) fn is_on(&self, cluster: &Cluster) -> bool {
+        self.stamp == 0 || cluster.has(self.stamp)
+    }
+
+    /// A job with a name stays open. It keeps its time, or an id window would take it for new.
+    pub(super) fn finish(self) -> Result<()> {
+        let Some((lock, _held)) = &self.running else { return Ok(()) };
+        change(&self.path, |jobs| {
+            if let Some(place) = jobs.iter().position(|job| job.id == self.job.id) {
+                jobs[place].open_on.retain(|stamp| ![0, self.stamp].contains(stamp));
+                jobs[place].ended_on.push(self.stamp);
+                if jobs[place].open_on.is_empty() {
+                    jobs.remove(place);
+                }
+            }
+            Ok(fs::remove_file(lock)?)
+        })
+    }
+}
+
+/// The place of the job to go on with, if there is one.
+fn choose(jobs: &[Job], cluster: &Cluster) -> Result<Option<usize>> {
+    if let Some(place) = jobs.iter().position(|job| cluster.among(&job.open_on).is_some()) {
+        return Ok(Some(place));
+    }
+    let places = (0..jobs.len()).filter(|place| cluster.among(&jobs[*place].ended_on).is_none());
+    let places: Vec<_> = places.collect();
+    if places.len() > 1 {
+        let ids: Vec<_> = places.iter().map(|place| jobs[*place].id.as_str()).collect();
+        bail!(
+            "this command has left jobs open on other clusters: {}; if this cluster was restored \
+             from one of them, pass its job as --id, and if not, pass another --dir",
+            ids.join(", ")
+        );
+    }
+    Ok(places.first().copied())
+}
+
+fn hold(path: PathBuf, job: &str) -> Result<(PathBuf, File)> {
+    let file = File::create(&path).with_context(|| unwritable(&path))?;
+    match file.try_lock() {
+        Ok(()) => Ok((path, file)),
+        Err(TryLockError::WouldBlock) => {
+            bail!("job {job} is running on this cluster already; wait for it, or stop it first")
         }
-        (job.urls, job.path) = (urls.to_vec(), path);
-        job.save().map(|()| job)
+        Err(TryLockError::Error(error)) => Err(error).context(unwritable(&path)),
     }
+}
 
-    fn rewind(&mut self) {
-        (self.next, self.keys, self.aborted) = (String::new(), 0, 0);
-    }
-
-    pub(super) fn save(&self) -> Result<()> {
-        let dir = self.path.parent().expect("it was joined to a folder");
-        let write = || {
-            fs::create_dir_all(dir)?;
+/// Changes the jobs in a file durably, and with no other command in between.
+fn change<T>(path: &Path, edit: impl FnOnce(&mut Vec<Job>) -> Result<T>) -> Result<T> {
+    let dir = path.parent().expect("it was joined to a folder");
+    let folder = fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let folder = folder.and_then(|folder| folder.lock().map(|()| folder));
+    let folder = folder.with_context(|| unwritable(path))?;
+    let unreadable = || format!("cannot read {}", path.display());
+    let text = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        read => read.with_context(unreadable)?,
+    };
+    let jobs = serde_json::Deserializer::from_slice(&text).into_iter().collect::<Result<_, _>>();
+    let mut jobs = jobs.with_context(unreadable)?;
+    let edited = edit(&mut jobs)?;
+    let write = || {
+        if jobs.is_empty() {
+            fs::remove_file(path)?;
+        } else {
             let mut file = NamedTempFile::new_in(dir)?;
-            file.write_all(&serde_json::to_vec(self)?)?;
+            jobs.iter().try_for_each(|job| writeln!(file, "{}", serde_json::to_string(job)?))?;
             file.as_file().sync_all()?;
-            file.persist(&self.path)?;
-            File::open(dir)?.sync_all()
-        };
-        write()
-            .with_context(|| format!("cannot write {}; choose another --dir", self.path.display()))
+            file.persist(path)?;
+        }
+        folder.sync_all()
+    };
+    write().with_context(|| unwritable(path)).map(|()| edited)
+}
+
+fn unwritable(path: &Path) -> String {
+    format!("cannot write {}; choose another --dir", path.display())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn open(dir: &Path, deployments: &[u64]) -> Result<Checkpoint> {
+        Checkpoint::open(dir, &"command", None, &Cluster(deployments.to_vec()))
     }
 
-    /// A job that may be repeated keeps its time, or an id window would take it for a new one.
-    pub(super) fn finish(mut self, may_repeat: bool) -> Result<()> {
-        self.rewind();
-        if may_repeat { self.save() } else { Ok(fs::remove_file(&self.path)?) }
+    #[test]
+    fn a_job_stays_until_it_has_ended_on_every_cluster_where_it_began() {
+        let dir = tempfile::tempdir().unwrap();
+        let begin = |deployments: &[u64]| open(dir.path(), deployments).unwrap().job.id;
+        let complete = |deployments: &[u64]| {
+            let checkpoint = open(dir.path(), deployments).unwrap();
+            let id = checkpoint.job.id.clone();
+            checkpoint.finish().map(|()| id).unwrap()
+        };
+        let (live, redeployed, staging, restored) = ([1], [4, 1], [2], [3]);
+        let first = begin(&live);
+        assert_eq!(complete(&staging), first);
+        assert_ne!(complete(&staging), first);
+        assert_eq!(complete(&restored), first);
+        assert_ne!(begin(&staging), first);
+        assert!(open(dir.path(), &[5]).is_err(), "it may have been restored from either");
+        complete(&staging);
+        assert_eq!(complete(&redeployed), first);
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_job_is_not_run_twice_at_once_on_one_cluster() {
+        let dir = tempfile::tempdir().unwrap();
+        let _running = open(dir.path(), &[1]).unwrap();
+        assert!(open(dir.path(), &[2, 1]).is_err() && open(dir.path(), &[3]).is_ok());
+    }
+
+    #[test]
+    fn a_job_from_an_earlier_version_is_taken_up() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = open(dir.path(), &[1]).unwrap().path;
+        fs::write(path, r#"{"id":"old","began_ms":7,"next":"k","keys":1,"aborted":0,"urls":[]}"#)
+            .unwrap();
+        let Job { id, began_ms, .. } = open(dir.path(), &[2]).unwrap().job;
+        assert_eq!((id.as_str(), began_ms), ("old", 7));
     }
 }

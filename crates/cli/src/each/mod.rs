@@ -1,7 +1,8 @@
 //! `leaseflow each`: one workflow for every key with a prefix, each at most once.
 //!
 //! A key's run has an id made of the job's and the key's name, and that alone keeps it from
-//! taking effect twice. The checkpoint remembers the job's id, and saves going over old ground.
+//! taking effect twice. The checkpoint remembers the job's id. A job that is taken up again starts
+//! from its first key, and those that are done only replay.
 
 mod checkpoint;
 
@@ -12,14 +13,15 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use leaseflow_client::{Client, Id, KeyPage, Outcome};
+use leaseflow_client::{Client, Code, Error, Id, KeyPage, Outcome, Problem};
 use leaseflow_protocol::id::is_id;
 use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::xxh3_128;
 
-use self::checkpoint::Checkpoint;
+use self::checkpoint::{Checkpoint, Cluster, Job};
 use crate::remote::Remote;
 use crate::run::EXIT_ABORTED;
+use crate::terminal::time;
 
 const JOB_ID_BYTES_MAX: usize = 128;
 /// With no terminal to draw on, a line is printed after about this many keys.
@@ -42,7 +44,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "N", default_value_t = 256)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     parallel: u16,
-    /// Where to note how far it has got, so that the same command goes on from there.
+    /// Where to note the job, so that the same command goes on with it.
     #[arg(long, default_value = ".leaseflow/each")]
     dir: PathBuf,
     #[command(flatten)]
@@ -65,32 +67,53 @@ fn job_id(text: &str) -> Result<String> {
 pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     let client = args.remote.connect().await?;
     let command = [&args.prefix, &args.run, &args.args];
-    let mut job = Checkpoint::open(&args.dir, &command, args.id.as_deref(), &args.remote.urls)?;
-    match job.next.as_str() {
-        "" => eprintln!("job {} begins", job.id),
-        next => eprintln!("job {} resumes at {next:?}, after {} keys", job.id, job.keys),
+    let cluster = Cluster::of(&client).await?;
+    let checkpoint = Checkpoint::open(&args.dir, &command, args.id.as_deref(), &cluster)?;
+    let Job { id, began_ms, .. } = &checkpoint.job;
+    if checkpoint.is_resumed {
+        eprintln!("job {id} of {} resumes; keys that are done only replay", time(*began_ms));
+    } else {
+        eprintln!("job {id} begins");
     }
     let style = ProgressStyle::with_template("{spinner} {human_pos} keys, {per_sec}, at {msg}")?;
-    let progress = ProgressBar::no_length().with_style(style).with_position(job.keys);
-    progress.reset_eta();
-    let ended = run_pages(&client, &args, &mut job, &progress).await;
+    let progress = ProgressBar::no_length().with_style(style);
+    let ended = async {
+        let counts = run_pages(&client, &args, &checkpoint.job, &progress).await?;
+        // Retries could have carried it over to a cluster that took this one's place.
+        let cluster = Cluster::of(&client).await?;
+        ensure!(checkpoint.is_on(&cluster), "another cluster now answers at that address");
+        Ok(counts)
+    };
+    let ended = ended.await;
     progress.finish_and_clear();
-    ended.context("the job is incomplete; the same command goes on with it")?;
+    let (keys, aborted) = ended.map_err(|error| with_advice(error, &checkpoint))?;
 
-    let Checkpoint { id, keys, aborted, .. } = &job;
     eprintln!("job {id} is done: {} committed, {aborted} aborted", keys - aborted);
-    let code = if *aborted > 0 { ExitCode::from(EXIT_ABORTED) } else { ExitCode::SUCCESS };
-    job.finish(args.id.is_some()).map(|()| code)
+    let code = if aborted > 0 { ExitCode::from(EXIT_ABORTED) } else { ExitCode::SUCCESS };
+    checkpoint.finish().map(|()| code)
 }
 
+fn with_advice(error: anyhow::Error, checkpoint: &Checkpoint) -> anyhow::Error {
+    if let Some(Error::Refused(Problem { code: Code::IdExpired, .. })) = error.downcast_ref() {
+        let path = checkpoint.path.display();
+        return error.context(format!(
+            "the job is older than the id window, and cannot go on; only if every key may be \
+             done again, delete {path} to begin another"
+        ));
+    }
+    error.context("the job is incomplete; the same command goes on with it")
+}
+
+/// Gives how many keys there were, and how many of them aborted.
 async fn run_pages(
     client: &Client,
     args: &Args,
-    job: &mut Checkpoint,
+    job: &Job,
     progress: &ProgressBar,
-) -> Result<()> {
+) -> Result<(u64, u64)> {
     let clients: Vec<Client> = (0..args.remote.urls.len()).map(|it| client.shifted(it)).collect();
-    let mut page = client.keys(&args.prefix, &job.next).await?;
+    let mut page = client.keys(&args.prefix, "").await?;
+    let (mut done, mut aborted) = (0, 0);
     loop {
         let KeyPage { keys, next } = &page;
         let run = async |(key, client)| run_one(client, args, job, key, progress).await;
@@ -101,16 +124,14 @@ async fn run_pages(
             client.keys(&args.prefix, next).await.map(Some)
         };
         let (outcomes, following) = tokio::join!(outcomes, listing);
-        let keys_before = job.keys;
-        job.aborted += outcomes?.iter().filter(|committed| !**committed).count() as u64;
-        job.keys += keys.len() as u64;
-        let (Some(next), Some(following)) = (next, following?) else { return Ok(()) };
-        job.next.clone_from(next);
-        job.save()?;
-        if progress.is_hidden() && keys_before / KEYS_PER_LINE < job.keys / KEYS_PER_LINE {
-            eprintln!("{} keys, at {:?}", job.keys, job.next);
+        let done_before = done;
+        aborted += outcomes?.iter().filter(|committed| !**committed).count() as u64;
+        done += keys.len() as u64;
+        let (Some(next), Some(following)) = (next, following?) else { return Ok((done, aborted)) };
+        if progress.is_hidden() && done_before / KEYS_PER_LINE < done / KEYS_PER_LINE {
+            eprintln!("{done} keys, at {next:?}");
         }
-        progress.set_message(format!("{:?}", job.next));
+        progress.set_message(format!("{next:?}"));
         page = following;
     }
 }
@@ -119,7 +140,7 @@ async fn run_pages(
 async fn run_one(
     client: &Client,
     args: &Args,
-    job: &Checkpoint,
+    job: &Job,
     key: &String,
     progress: &ProgressBar,
 ) -> Result<bool> {

@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 use std::process::{Command, Stdio};
 
+use leaseflow_cluster::Cluster;
 use reqwest::Method;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::backup::small_cluster;
 use crate::harness::{Api, BINARY, TestCluster, WORKFLOWS, eventually, leaseflow};
+use crate::proxy::{Proxy, Way};
 
 const VISIT: &str = r#"
     import { workflow, abort } from "leaseflow";
@@ -18,6 +22,7 @@ const VISIT: &str = r#"
         tx.add("visits", 1);
       },
     });"#;
+const EACH: [&str; 4] = ["each", "k:", "--run", "visit"];
 
 fn lines(pairs: impl IntoIterator<Item = (String, Value)>) -> Vec<String> {
     let line = |(key, value)| format!("{{\"key\":{},\"value\":{value}}}\n", json!(key));
@@ -112,7 +117,7 @@ async fn each_does_every_key_once_though_it_is_killed() {
     eventually("a second page", is_under_way).await;
     slow.kill().and_then(|()| slow.wait()).unwrap();
     let resumed = run(&[]);
-    assert!(resumed.code == Some(3) && resumed.stderr.contains("resumes at \"k:0"), "{resumed:?}");
+    assert!(resumed.code == Some(3) && resumed.stderr.contains("resumes"), "{resumed:?}");
     assert!(resumed.stderr.contains("11999 committed, 1 aborted"), "{resumed:?}");
     let abort: Value = serde_json::from_str(&resumed.stdout).unwrap();
     assert_eq!((&abort["key"], &abort["code"]), (&json!(name(KEYS - 2)), &json!("negative")));
@@ -128,4 +133,45 @@ async fn each_does_every_key_once_though_it_is_killed() {
     run(&["--args", "[]"]).fails_saying("not an object");
     let absent = ["each", "k:", "--run", "absent", "--url", &worker.url];
     leaseflow(&place.path(""), &absent).fails_saying("no workflow named");
+}
+
+/// Gives a cluster 2,500 keys, backs them up, and kills a job without `--id` at its last key.
+async fn interrupt_a_job(test: &TestCluster, worker: &Api) -> Proxy {
+    let place = &test.place;
+    let module = place.write("visit.ts", &format!("export * from {WORKFLOWS:?};{VISIT}"));
+    worker.command(&["deploy", &module]).succeeds();
+    import(worker, &lines((0..2500).map(|n| (format!("k:{n:04}"), json!(0)))));
+    worker.spawn(&place.path(""), &["backup", "monday"]).finished().await.succeeds();
+    let proxy = Proxy::holding(worker, Way::Up, r#"{"key":"k:2499"}"#).await;
+    let job = proxy.api.spawn(&place.path(""), &EACH);
+    proxy.wait_until_holding().await;
+    job.end_by(Signal::KILL).await;
+    proxy.release().await;
+    proxy
+}
+
+#[tokio::test]
+async fn each_skips_no_key_of_a_cluster_that_was_restored_at_the_same_address() {
+    let test = TestCluster::start().await;
+    let (worker, lost, _ports) = small_cluster(&test).await;
+    let proxy = interrupt_a_job(&test, &worker).await;
+    let spec = lost.spec.clone();
+    drop(lost);
+    std::fs::remove_dir_all(&spec.dir).unwrap();
+    let _restored = Cluster::up(&spec).await.unwrap().down_on_drop();
+    for command in [&["restore", "monday"][..], &EACH] {
+        proxy.api.spawn(&test.place.path(""), command).finished().await.succeeds();
+    }
+    assert_eq!(exported(&worker, "k:").values().filter(|visits| **visits == 1).count(), 2500);
+}
+
+#[tokio::test]
+async fn each_does_no_key_twice_after_it_has_run_on_another_cluster() {
+    let test = TestCluster::start().await;
+    let proxy = interrupt_a_job(&test, test.worker(0)).await;
+    let (staging, _cluster, _ports) = small_cluster(&test).await;
+    for cluster in [&staging, &proxy.api] {
+        cluster.spawn(&test.place.path(""), &EACH).finished().await.succeeds();
+    }
+    assert_eq!(test.worker(0).get("visits").await, Some(json!(2500)));
 }

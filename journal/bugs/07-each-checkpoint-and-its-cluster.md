@@ -1,0 +1,26 @@
+# 07. `each` skipped keys, or did them twice, since its checkpoint did not know its cluster
+
+## How it showed
+
+A job stopped when its cluster was lost. After a restore at the same address, the same command exited with 0, and 2,000 of 6,000 drivers were unpaid.
+And trying a stopped job on staging deleted its checkpoint, so the live cluster got a new job, and paid twice.
+
+## Cause
+
+The checkpoint told clusters apart by their URLs, trusted its own record of how far the job had got, and was deleted wherever the job first ended.
+
+## Fix
+
+It keeps no progress: a job that is taken up starts from its first key, and the cluster's ids say what is done. It keeps the clusters where each job
+is open and where it has ended, known by the times of their deployments, which a restore does not carry over. A cluster that the job has not met gets
+the same id and the same first-sent time, since it may be a restored copy. A job is dropped only when it is open nowhere. If several jobs could be
+meant, the command refuses. It also refuses a second run at once of a job with a made-up id, and fails if its cluster was replaced while it ran.
+
+## Test
+
+`each_skips_no_key_of_a_cluster_that_was_restored_at_the_same_address` and `each_does_no_key_twice_after_it_has_run_on_another_cluster`, in
+`crates/cli/tests/end_to_end/many_keys.rs`. Without the fix the first did 500 keys of 2,500, and the second did them twice. The rules are tested in `each/checkpoint.rs`.
+
+## Cost
+
+Taking a job up replays every key that is done. A job that was open on a lost cluster stays in its file. Older checkpoints are still read.
