@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -180,6 +181,10 @@ impl Disk for SimulatedDisk {
     fn condemn(&self, reason: String) -> io::Error {
         self.state().condemned = Some(reason.clone());
         io::Error::other(reason)
+    }
+
+    fn set_aside(&self) -> &[PathBuf] {
+        &[]
     }
 }
 

@@ -11,6 +11,7 @@ pub(crate) mod rows;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -60,6 +61,9 @@ pub(crate) trait Disk: Send + Sync + 'static {
 
     /// Has the whole disk set aside at the next start. Returns the error to stop with.
     fn condemn(&self, reason: String) -> io::Error;
+
+    /// Where it had set data aside, and not yet made up for that, when it was opened.
+    fn set_aside(&self) -> &[PathBuf];
 }
 
 /// Where one group's log begins and ends, and its vote.

@@ -184,6 +184,26 @@ async fn only_the_first_and_the_last_damaged_folders_are_kept() {
     assert_eq!(notes, ["first", "last"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_wait_point_to_the_data_that_they_set_aside() {
+    for damaged in [1..3, 0..3] {
+        let mut cluster = Cluster::up(3, |_| ()).await;
+        cluster.stop(0..3);
+        for node in damaged {
+            fs::write(cluster.directory(node).join("data/condemned"), "a test").unwrap();
+            cluster.lose_marker(node);
+        }
+        cluster.start(0..3).await;
+        let advice = || cluster.status(1).groups.first()?.advice.clone();
+        cluster.until(|| advice().is_some_and(|it| !it.starts_with("waiting for"))).await;
+        let (advice, copy) = (advice().unwrap(), cluster.directory(1).join("damaged-"));
+        assert!(
+            advice.contains(copy.to_str().unwrap()) && !advice.contains("create it"),
+            "{advice}"
+        );
+    }
+}
+
 #[tokio::test]
 async fn a_marker_folder_that_a_reboot_would_not_clear_is_refused() {
     let on_disk = PathBuf::from(env!("CARGO_TARGET_TMPDIR"));

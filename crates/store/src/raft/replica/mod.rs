@@ -197,8 +197,8 @@ impl Replica {
     }
 
     pub(crate) fn status(&self) -> GroupStatus {
-        let (directory, key_range) = (&self.context.directory, self.key_range.borrow());
-        GroupStatus::new(self.group, directory, &self.startup(), &key_range, self.raft.get())
+        let key_range = self.key_range.borrow();
+        GroupStatus::new(self.group, &self.context, &self.startup(), &key_range, self.raft.get())
     }
 
     async fn hear_candidate(&self, caller: &mut Connection) -> io::Result<VoteRequest<Types>> {

@@ -1,11 +1,12 @@
 //! What one replica tells people about itself.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use itertools::Itertools;
 use openraft::async_runtime::WatchReceiver;
 
-use crate::net::directory::Directory;
+use crate::raft::context::Context;
 use crate::raft::{Raft, leader_in_touch};
 use crate::rebalance::key_range::KeyRange;
 use crate::shape::{Group, NodeIndex};
@@ -18,11 +19,12 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 impl GroupStatus {
     pub(super) fn new(
         group: Group,
-        directory: &Directory,
+        context: &Context,
         startup: &Startup,
         key_range: &KeyRange,
         raft: Option<&Raft>,
     ) -> Self {
+        let directory = &context.directory;
         let metrics = raft.map(|raft| raft.metrics().borrow_watched().clone());
         let metrics = metrics.as_ref();
         let leader = raft.and_then(|raft| leader_in_touch(raft, SILENCE_MAX));
@@ -55,12 +57,12 @@ impl GroupStatus {
                 ) => nodes.clone(),
                 Some(Obstacle::NeverCreated) | None => Vec::new(),
             },
-            advice: obstacle.and_then(advice),
+            advice: obstacle.and_then(|obstacle| advice(obstacle, context.disk.set_aside())),
         }
     }
 }
 
-fn advice(obstacle: &Obstacle) -> Option<String> {
+fn advice(obstacle: &Obstacle, set_aside: &[PathBuf]) -> Option<String> {
     let name = |nodes: &[NodeIndex]| nodes.iter().map(|node| format!("node {node}")).join(" and ");
     Some(match obstacle {
         Obstacle::Awaiting(nodes) if nodes.is_empty() => return None,
@@ -75,12 +77,20 @@ fn advice(obstacle: &Obstacle) -> Option<String> {
              its address. If it is gone for good, remove it, or tell the store to go on without it",
             name(nodes)
         ),
+        Obstacle::Lost(_) | Obstacle::NeverCreated if !set_aside.is_empty() => format!(
+            "most replicas have no data, and this node set its own aside in {}, which may hold \
+             acknowledged writes that no disk has otherwise. Keep that, and see the node's log for \
+             why. If the cause has been mended, stop the node and put that folder in the place of \
+             `data`. If not, restore a backup",
+            set_aside.iter().map(|copy| copy.display()).join(" and ")
+        ),
         Obstacle::Lost(nodes) => format!(
             "store {} may have acknowledged writes that no disk has now. Put the newest data folder back, \
              or tell the store to go on without that node's data, and lose those writes",
             name(nodes)
         ),
-        Obstacle::NeverCreated => "every replica's data folder is empty. Check the folders, or, \
+        Obstacle::NeverCreated => "every replica's data folder is empty. Check the folders, and \
+                                   look beside each for one named damaged-TIME. Or, \
                                    if this is meant to be a new cluster, create it first"
             .into(),
     })

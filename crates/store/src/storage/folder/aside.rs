@@ -30,6 +30,11 @@ pub(super) fn mark_replaced(directory: &Path) -> io::Result<()> {
     copies(directory)?.iter().try_for_each(|copy| File::create(copy.join(REPLACED)).map(drop))
 }
 
+/// The copies that the node has not caught up without.
+pub(super) fn unreplaced(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    Ok(copies(directory)?.into_iter().filter(|copy| !copy.join(REPLACED).exists()).collect())
+}
+
 /// Oldest first.
 fn copies(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let mut copies = Vec::new();

@@ -18,6 +18,7 @@ use rustix::fs::{Advice, fadvise};
 
 use super::damage::Fault;
 use super::direct::DirectWriter;
+use super::sync_directory;
 
 /// For one opening of one log. Clones are the same.
 #[derive(Clone, Default)]
@@ -50,6 +51,8 @@ impl FailStop {
     pub(super) fn over(directory: &Path) -> io::Result<Self> {
         let mut system = Self::default();
         fs::create_dir_all(directory)?;
+        // A killed process may have left names that can be seen and are not durable.
+        sync_directory(directory)?;
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
             let name = path.file_name().and_then(|name| name.to_str()?.split_once('.'));
@@ -89,6 +92,10 @@ impl FailStop {
         missed.map_or(Ok(()), |path| self.attempt(&path, || Err(io::Error::other("stat failed"))))
     }
 
+    fn sync_name(&self, path: &Path) -> io::Result<()> {
+        self.attempt(path, || path.parent().map_or(Ok(()), sync_directory))
+    }
+
     fn handle(&self, path: &Path, permission: Permission, is_new: bool) -> io::Result<Handle> {
         let mut options = File::options();
         options.read(true).write(permission == Permission::ReadWrite).create(is_new);
@@ -104,7 +111,9 @@ impl FileSystem for FailStop {
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<Handle> {
         self.check_none_was_missed()?;
-        self.handle(path.as_ref(), Permission::ReadWrite, true)
+        let handle = self.handle(path.as_ref(), Permission::ReadWrite, true)?;
+        // raft-engine never syncs the name of its first file.
+        self.sync_name(path.as_ref()).map(|()| handle)
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<Handle> {
@@ -120,8 +129,11 @@ impl FileSystem for FailStop {
         self.attempt(path.as_ref(), || fs::remove_file(&path))
     }
 
+    /// raft-engine writes over the file before it syncs the folder. A power cut in between would
+    /// leave the old name on a file with no first batch, which looks like damage.
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
-        self.attempt(from.as_ref(), || fs::rename(&from, to))
+        self.attempt(from.as_ref(), || fs::rename(&from, &to))?;
+        self.sync_name(to.as_ref())
     }
 
     fn new_reader(&self, handle: Arc<Handle>) -> io::Result<Reader> {

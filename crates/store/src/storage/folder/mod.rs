@@ -26,6 +26,8 @@ mod marker;
 mod merge;
 mod paced_deletion;
 mod placement;
+#[cfg(test)]
+mod power_cuts;
 mod reclaim;
 mod run;
 #[cfg(test)]
@@ -90,7 +92,7 @@ pub(crate) fn cluster_of(directory: &Path) -> Option<ClusterId> {
 impl Folder {
     pub(crate) fn lock(config: &NodeConfig) -> Result<Self, Error> {
         let directory = &config.directory;
-        fs::create_dir_all(directory).map_err(Error::at(directory))?;
+        create_durably(directory).map_err(Error::at(directory))?;
         let lock = lock_file(&directory.join("lock"), open_for_lock)?;
         if let Some(folder) = &config.marker_directory
             && !is_in_memory(folder).map_err(Error::at(folder))?
@@ -208,6 +210,7 @@ impl Folder {
         let disk = OpenFolder {
             data: self.data.clone(),
             placement: placement::read(&self.data)?,
+            set_aside: aside::unreplaced(&self.config.directory)?,
             logs: [open_logs(Tier::Journals)?, open_logs(Tier::Records)?],
             tables: Tables::open(&self.data, &self.config, self.suspects.clone())?,
             suspects: self.suspects.clone(),
@@ -258,6 +261,8 @@ pub(crate) struct OpenFolder {
     data: PathBuf,
     /// As it was at the opening.
     placement: PlacementMap,
+    /// The same.
+    set_aside: Vec<PathBuf>,
     /// By tier.
     logs: [Logs; 2],
     tables: Tables,
@@ -327,6 +332,10 @@ impl Disk for OpenFolder {
         fs::write(self.data.join(CONDEMNED), self.condemned.get_or_init(|| reason.clone())).ok();
         io::Error::other(reason)
     }
+
+    fn set_aside(&self) -> &[PathBuf] {
+        &self.set_aside
+    }
 }
 
 fn open_for_lock(path: &Path) -> io::Result<File> {
@@ -344,4 +353,12 @@ fn lock_file(path: &Path, open: fn(&Path) -> io::Result<File>) -> Result<File, E
 
 fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+/// Makes the folder, and any above it that are missing, so that a power cut leaves them.
+fn create_durably(directory: &Path) -> io::Result<()> {
+    let directory = std::path::absolute(directory)?;
+    let missing = directory.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&directory)?;
+    directory.ancestors().skip(1).take(missing).try_for_each(sync_directory)
 }

@@ -28,7 +28,7 @@ struct Acknowledged {
     rows: u32,
 }
 
-fn append(disk: &OpenFolder, group: Group, count: u64) -> io::Result<u64> {
+pub(super) fn append(disk: &OpenFolder, group: Group, count: u64) -> io::Result<u64> {
     let mut header = disk.header(group)?;
     let end = header.last.next_index();
     let entries: Vec<_> = (end..end + count).map(|index| entry(0, index)).collect();
