@@ -17,6 +17,8 @@ pub const WORKFLOW_KEYS_CEILING: usize = 256;
 pub const VALUE_BYTES_CEILING: usize = 256 << 10;
 /// The same for those two multiplied, since all its writes go in one journal entry.
 pub const WORKFLOW_BYTES_CEILING: usize = 16 << 20;
+/// The length of a journal entry that every store takes.
+pub const ENTRY_BYTES_MAX: usize = 96 << 20;
 /// The length of a client's id.
 pub const ID_BYTES_MAX: usize = 256;
 /// Keys in one batch of an import.

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 /// The version of all that the store puts on a disk or on the wire.
 pub(crate) const FORMAT: u32 = 16;
 /// The longest request or reply.
-pub(crate) const MESSAGE_BYTES_MAX: usize = 96 << 20;
+pub(crate) const MESSAGE_BYTES_MAX: usize = leaseflow_protocol::limits::ENTRY_BYTES_MAX;
 /// Leaves room for whatever is batched with the longest message.
 pub(crate) const FRAME_BYTES_MAX: usize = MESSAGE_BYTES_MAX + (8 << 20);
 

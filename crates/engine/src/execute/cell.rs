@@ -11,6 +11,9 @@ use super::split::Owner;
 use crate::ids::{JobId, Slot};
 use crate::submission::Submission;
 
+/// The most that an after-image of a write takes besides its key and its values.
+pub(super) const IMAGE_OVERHEAD_BYTES: usize = 48;
+
 #[derive(Debug)]
 pub(crate) struct Run {
     pub job: JobId,
@@ -59,6 +62,8 @@ pub(crate) struct Cell {
     /// What its record may add to the journal entry besides any new value: a before-image keeps
     /// the old one, and so does a key that is only read and let go. Zero once counted.
     pub record_bytes: u32,
+    /// The most that its before-image holds, if it is written while a snapshot is open.
+    pub before_image_bytes: u32,
 }
 
 /// A key that a run touched.

@@ -16,16 +16,25 @@
 use leaseflow_protocol::workflow::{NotACounter, Stop, count_of};
 use leaseflow_protocol::{Key, Space, Value};
 
+use super::cell::IMAGE_OVERHEAD_BYTES;
 use super::split::{Owner, Split, TAKES_PER_REFILL_MIN};
 use super::transaction::Transaction;
 
 /// A counter is split no further than this, which bounds the keys of a merge.
 pub(super) const ESCROWS_MAX: usize = 1024;
+/// Nor beyond where clearing its escrows, whose names are longer than its own, would take this
+/// much of a journal entry. An import may replace a thousand counters.
+const ESCROWS_BYTES_MAX: usize = 80 << 10;
 
 /// An escrow that a run has at hand.
 struct Escrow {
     key: Key,
     held: i128,
+}
+
+fn escrows_max(counter: &str) -> usize {
+    let name_bytes = 1 + Owner::PREFIX_BYTES + counter.len();
+    ESCROWS_MAX.min(ESCROWS_BYTES_MAX / (IMAGE_OVERHEAD_BYTES + name_bytes))
 }
 
 impl Transaction<'_> {
@@ -119,7 +128,7 @@ impl Transaction<'_> {
         let Some(mut split) = split.filter(|split| split.pool >= needed) else { return Ok(false) };
         split.pool += change;
         let newcomer = escrow_owner
-            .filter(|it| !split.owners.contains(it) && split.owners.len() < ESCROWS_MAX);
+            .filter(|it| !split.owners.contains(it) && split.owners.len() < escrows_max(key));
         match (short, newcomer, split.refill(needed)) {
             (Some(_), _, None) => return Ok(false),
             (Some(Escrow { key, held }), _, Some(refill)) => {

@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 
-use leaseflow_protocol::limits::{VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
+use leaseflow_protocol::limits::{ENTRY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure, Value, prefetch};
@@ -17,10 +17,15 @@ use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
 use super::reconnaissance::{Chain, reconnoitre, sequence_among};
 use super::transaction::Transaction;
+use crate::submission::Submission;
 
 /// An import has many more keys than a workflow, and may make no larger an entry with their
 /// before-images.
 const IMPORT_RECORD_BYTES_MAX: usize = WORKFLOW_KEYS_MAX * 2 * VALUE_BYTES_MAX;
+
+/// An entry that the store refused would be sent for ever, with all else waiting behind it. The
+/// rest is for the runs before this one, and for what the entry had already.
+const RUN_BYTES_MAX: usize = ENTRY_BYTES_MAX - (8 << 20);
 
 /// Workflows that one executor runs back to back.
 #[derive(Debug)]
@@ -61,7 +66,9 @@ impl Carry {
             let Some(from) = cell.carried_from else { continue };
             if let Ok(place) = self.written.binary_search_by_key(&from, |(index, _)| *index) {
                 cell.value.clone_from(&self.written[place].1);
-                cell.record_bytes += cell.value.as_ref().map_or(0, |value| value.len() as u32);
+                let value_bytes = cell.value.as_ref().map_or(0, |value| value.len() as u32);
+                cell.record_bytes += value_bytes;
+                cell.before_image_bytes = cell.before_image_bytes.max(value_bytes);
             }
         }
     }
@@ -145,6 +152,9 @@ impl Part {
                 run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
                 match answer {
                     Ok(answer) if !transaction.has_missed() => {
+                        if transaction.image_bytes(self.keeps_before_images) > RUN_BYTES_MAX {
+                            break RunEnd::Answered(too_large(&run.submission, &transaction));
+                        }
                         journaled_bytes += transaction.commit();
                         break RunEnd::Answered(answer);
                     }
@@ -181,4 +191,14 @@ impl Part {
         drop(carry);
         Executed(self)
     }
+}
+
+/// The limits keep workflows and imports within [`RUN_BYTES_MAX`]. This is for whatever they miss.
+fn too_large(submission: &Submission, transaction: &Transaction<'_>) -> Answer {
+    if transaction.image_bytes(false) > RUN_BYTES_MAX {
+        return submission.not_run(Code::TooLarge, "this writes too much for one commit; split it");
+    }
+    let reason = "this replaces too much to run during a backup or an export; \
+                  try again when that has ended";
+    submission.not_run(Code::Overloaded, reason)
 }

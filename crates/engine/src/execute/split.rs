@@ -20,6 +20,9 @@ pub(super) const TAKES_PER_REFILL_MIN: i128 = 4;
 pub(crate) struct Owner(u32);
 
 impl Owner {
+    /// What an escrow's name has before its counter's.
+    pub(super) const PREFIX_BYTES: usize = 8;
+
     pub(crate) fn named(name: &str) -> Self {
         Self(xxh3_64(name.as_bytes()) as u32)
     }
@@ -31,7 +34,7 @@ impl Owner {
     /// Whose escrow `key` is, and of which counter.
     pub(crate) fn of(key: &Key) -> Option<(Self, &str)> {
         let name = (key.space() == Space::Escrow).then(|| key.name())?;
-        let (owner, counter) = name.split_at_checked(8)?;
+        let (owner, counter) = name.split_at_checked(Self::PREFIX_BYTES)?;
         Some((Self(u32::from_str_radix(owner, 16).ok()?), counter))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use leaseflow_protocol::limits::WORKFLOW_KEYS_MAX;
+use leaseflow_protocol::limits::{IMPORT_KEYS_MAX, KEY_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::workflow::{self, NotACounter, Stop, count_of};
 use leaseflow_protocol::{Key, Space, Value};
 use proptest::collection::vec;
@@ -102,6 +102,7 @@ fn cell(key: Key, value: Option<Value>) -> Cell {
         counting: Counting::default(),
         writes: 0,
         record_bytes: 0,
+        before_image_bytes: 0,
     }
 }
 
@@ -198,4 +199,22 @@ fn one_workflow_can_merge_as_many_escrows_as_the_limits_allow() {
     let total = Value::from((7 + ESCROWS_MAX).to_string());
     counters.iter().for_each(|it| assert_eq!(transaction.merge(it), Ok(Some(total.clone()))));
     assert!(!transaction.has_missed());
+}
+
+#[test]
+fn an_import_can_replace_any_counters_within_one_entry() {
+    let name = "n".repeat(KEY_BYTES_MAX);
+    let owners = (0..ESCROWS_MAX).map(|it| Owner::named(&it.to_string()));
+    let escrow = |owner: Owner| cell(Key::new(Space::Escrow, &owner.escrow_of(&name)), None);
+    let mut cells = vec![Cell { is_contended: true, ..cell(Key::user(&name), None) }];
+    cells.extend(owners.clone().map(escrow));
+    for (owner, index) in owners.zip(1..) {
+        let indexes = [0, index];
+        let mut transaction = Transaction::new(&mut cells, &indexes, Some(owner));
+        assert_eq!(transaction.count(&name, 1), Ok(Ok(1)));
+        transaction.commit();
+    }
+    let escrows = Split::decode(cells[0].value.as_ref().unwrap()).unwrap().escrows(&name);
+    let bytes: usize = escrows.iter().map(|key| key.encoded().len()).sum();
+    assert!(IMPORT_KEYS_MAX * bytes < 80 << 20, "{} escrows", escrows.len());
 }

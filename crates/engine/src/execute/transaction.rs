@@ -11,9 +11,8 @@ use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_M
 use leaseflow_protocol::workflow::{self, NotACounter, Stop};
 use leaseflow_protocol::{Key, Space, Value};
 use smallvec::{SmallVec, smallvec};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::cell::{Cell, SequenceHint, Want};
+use super::cell::{Cell, IMAGE_OVERHEAD_BYTES, SequenceHint, Want};
 use super::split::Owner;
 use crate::ids::Map;
 
@@ -47,8 +46,8 @@ pub(crate) struct Transaction<'a> {
     places: Map<Key, usize>,
     /// Who would be given an escrow of any contended counter that it uses.
     escrow_owner: Option<Owner>,
-    /// The hashes of the keys that the workflow has named, which is what its limit counts.
-    named: SmallVec<[u64; USUAL_KEYS]>,
+    /// The keys that the workflow has named, which is what its limit counts.
+    named: SmallVec<[Key; USUAL_KEYS]>,
     /// Keys tend to be touched in the order declared, so searches start here.
     cursor: usize,
     read_ungathered: bool,
@@ -278,6 +277,17 @@ impl<'a> Transaction<'a> {
         })
     }
 
+    /// The most that the after-images of its writes will take in the journal.
+    pub(super) fn image_bytes(&self, keeps_before_images: bool) -> usize {
+        let image_bytes = |(index, access): (&usize, &Access)| {
+            let (Access::Wrote(value), cell) = (access, &self.cells[*index]) else { return 0 };
+            let kept_bytes = if keeps_before_images { cell.before_image_bytes } else { 0 };
+            let value_bytes = value.as_ref().map_or(0, |value| value.len());
+            IMAGE_OVERHEAD_BYTES + cell.key.encoded().len() + value_bytes + kept_bytes as usize
+        };
+        self.gathered.iter().zip(&self.accesses).map(image_bytes).sum()
+    }
+
     /// Shows the writes to later runs, and gives the most that the run adds to the journal.
     /// Only a key's last value goes there, however often the part writes it.
     pub(super) fn commit(self) -> usize {
@@ -326,9 +336,9 @@ impl<'a> Transaction<'a> {
 
     fn check_key(&mut self, key: &str) -> Result<(), Stop> {
         self.check("bytes in a key", key.len(), self.key_bytes_max)?;
-        let hash = xxh3_64(key.as_bytes());
-        if !self.named.contains(&hash) {
-            self.named.push(hash);
+        if !self.named.iter().any(|named| named.is(Space::User, key)) {
+            let at_hand = self.find(Space::User, key).map(|place| self.key(place).clone());
+            self.named.push(at_hand.unwrap_or_else(|| Key::user(key)));
         }
         self.check("keys in a workflow", self.named.len(), self.keys_max)
     }

@@ -107,6 +107,8 @@ impl Leases {
         let is_contended = entry.key.space() == Space::User
             && (cx.placement.is_contended(&entry.key, cx.now_ms)
                 || entry.is_borrowed() && value.as_deref().is_some_and(Split::is_split));
+        let (record_bytes, value_bytes) =
+            (entry.record.value_bytes(), value.as_ref().map_or(0, |value| value.len()));
         cells.push(Cell {
             slot,
             key: entry.key.clone(),
@@ -119,7 +121,8 @@ impl Leases {
             is_sequence_news: false,
             counting: Counting::default(),
             writes: 0,
-            record_bytes: if writable { entry.record.value_bytes() as u32 } else { 0 },
+            record_bytes: if writable { record_bytes as u32 } else { 0 },
+            before_image_bytes: value_bytes.max(record_bytes - value_bytes) as u32,
         });
         cells.len() - 1
     }

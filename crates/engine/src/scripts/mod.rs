@@ -12,6 +12,7 @@ mod gathering;
 mod hints;
 mod hot_keys;
 mod id_window;
+mod limits;
 mod links;
 mod overload;
 mod packet;

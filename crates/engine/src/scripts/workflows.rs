@@ -1,9 +1,9 @@
 //! The workflows that scripts run. Each takes a list of keys, whose values are counts.
 
-use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::VALUE_BYTES_MAX;
 use leaseflow_protocol::request::{Code, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
+use leaseflow_protocol::{Key, Value};
 
 pub(super) struct Workflows {
     pub are_deployed: bool,
@@ -40,6 +40,13 @@ impl Runner for Workflows {
                 let count = " ".repeat(VALUE_BYTES_MAX - 1) + "1";
                 let bloat = |key| transaction.set(key, Some(count.clone().into())).map(|()| 1);
                 keys.iter().map(String::as_str).map(bloat).collect()
+            }
+            "flood" => {
+                transaction.set_limits(usize::MAX, usize::MAX, usize::MAX);
+                let value = Value::from(" ".repeat(1 << 20) + "1");
+                keys.iter()
+                    .map(|key| transaction.set(key, Some(value.clone())).map(|()| 1))
+                    .collect()
             }
             "sprawl" => {
                 (0..).map(|number| transaction.set(&number.to_string(), None).map(|()| 0)).collect()

@@ -1,0 +1,42 @@
+//! Whatever a request does, its journal entry is one that the store will take.
+
+use leaseflow_protocol::limits::WORKFLOW_KEYS_MAX;
+use leaseflow_protocol::request::{Answer, Code, Outcome, Problem};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::A;
+use super::world::World;
+
+/// Each bit of `number` changes two stripes of the name, in ways that cancel out in XXH3.
+fn colliding_name(number: usize) -> String {
+    let mut name = format!("{:a<80}{:a<128}{:a<112}", "", "````!!!@", "oekfZm4~").into_bytes();
+    let bits = [0, 1, 2, 3, 8, 10, 16].into_iter().enumerate();
+    for (_, bit) in bits.filter(|(digit, _)| number >> digit & 1 == 1) {
+        [80, 208].into_iter().for_each(|stripe| name[stripe + bit / 8] ^= 1 << (bit % 8));
+    }
+    String::from_utf8(name).unwrap()
+}
+
+fn answer_to(world: &mut World, workflow: &str, names: &[String]) -> Answer {
+    let ticket = world.start(A, workflow, &Vec::from_iter(names.iter().map(String::as_str)));
+    world.answer(ticket).unwrap().clone()
+}
+
+#[test]
+fn names_that_share_a_hash_are_as_many_keys() {
+    let names: Vec<String> = (0..=WORKFLOW_KEYS_MAX).map(colliding_name).collect();
+    assert!(names.iter().all(|name| xxh3_64(name.as_bytes()) == xxh3_64(names[0].as_bytes())));
+    let answer = answer_to(&mut World::new(), "add", &names);
+    assert!(matches!(answer, Answer::Decided { outcome: Outcome::Aborted { code, .. }, .. }
+        if code == "limit_exceeded"));
+}
+
+#[test]
+fn a_run_that_would_not_fit_in_an_entry_is_refused() {
+    let names: Vec<String> = (0..100).map(|number| number.to_string()).collect();
+    let mut world = World::new();
+    let answer = answer_to(&mut world, "flood", &names);
+    assert!(matches!(answer, Answer::Refused(Problem { code: Code::TooLarge, .. })));
+    assert!(world.largest_entry_bytes < 1 << 20, "{}", world.largest_entry_bytes);
+    assert_eq!(world.run(A, "add", &["0"]), [1]);
+}
