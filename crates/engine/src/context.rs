@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::membership::View;
+use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::store::Layout;
 
+use crate::barrier::Barrier;
 use crate::calls::Pace;
 use crate::commit::Commit;
 use crate::config::Config;
@@ -26,6 +27,7 @@ pub(crate) struct Context {
     pub stats: Stats,
     pub commit: Commit,
     pub snapshots: Snapshots,
+    pub deployments: Barrier<DeploymentId>,
     pub peers: Peers,
     pub placement: Placement,
 }

@@ -35,6 +35,8 @@ pub struct Engine {
     membership: Membership,
     recoveries: Recoveries,
     forgetting: Forgetting,
+    /// The code that the shell has.
+    loaded: DeploymentId,
     current: Option<Coordinator>,
     actions: Vec<Action>,
     /// All but the current tenure's.
@@ -51,6 +53,7 @@ impl Engine {
             membership: Membership::new(seed),
             recoveries: Recoveries::default(),
             forgetting: Forgetting::new(),
+            loaded: DeploymentId::default(),
             current: None,
             actions: Vec::new(),
             stats: Stats::default(),
@@ -124,8 +127,15 @@ impl Engine {
 
     /// From now on, the shell runs this deployment's code.
     pub fn handle_deployed(&mut self, deployment: DeploymentId) {
-        self.membership.serving = deployment;
-        self.membership.hurry();
+        self.loaded = deployment;
+        if let Some(current) = &mut self.current {
+            current.handle_deployed(deployment);
+        }
+    }
+
+    /// Whether the shell's code is recent enough for this tenure. Until then, give it no requests.
+    pub fn has_code(&self) -> bool {
+        self.current.as_ref().is_none_or(Coordinator::has_code)
     }
 
     /// Changes [`Config::call_interval_ms`].
@@ -186,7 +196,9 @@ impl Engine {
         let is_rejoining = self.stats.get(Counter::TenuresBegun) > 0;
         self.stats.count(Counter::TenuresBegun);
         let (config, layout) = (self.config.clone(), self.layout.clone());
-        self.current = Some(Coordinator::new(tenure, config, layout, self.now_ms, is_rejoining));
+        let code = (self.loaded, self.membership.view.deployment);
+        self.current =
+            Some(Coordinator::new(tenure, config, layout, self.now_ms, is_rejoining, code));
     }
 
     fn spread_view(&mut self) {

@@ -29,6 +29,7 @@
 
 mod action;
 mod admission;
+mod barrier;
 mod calls;
 mod commit;
 mod config;

@@ -19,6 +19,8 @@ pub(crate) trait Renewing {
     fn tenure(&self) -> Tenure;
     /// The latest snapshot with everything before it durable.
     fn durable_snapshot(&self) -> SnapshotEpoch;
+    /// The latest deployment with all that ran on older code durable.
+    fn serving(&self) -> DeploymentId;
     /// Whether news from the membership service is expected.
     fn awaits_view(&self) -> bool;
     /// The tenures that are silent, and those that are gone.
@@ -32,7 +34,8 @@ pub(crate) struct Membership {
     is_view_amiss: bool,
     /// The last changes did not fit `view`.
     wants_whole_view: bool,
-    pub serving: DeploymentId,
+    /// The deployment that was last reported.
+    serving: DeploymentId,
     /// Names the tenure being begun, however often that has to be asked.
     pub nonce: u64,
     called_ms: Option<u64>,
@@ -104,6 +107,8 @@ impl Membership {
     ) -> Option<MetaRequest> {
         let snapshot = current.map_or(self.snapshot, Renewing::durable_snapshot);
         self.is_hurried |= mem::replace(&mut self.snapshot, snapshot) < snapshot;
+        let serving = current.map_or(self.serving, Renewing::serving);
+        self.is_hurried |= mem::replace(&mut self.serving, serving) < serving;
         let (usual_ms, workers) = (config.renew_interval_ms(), self.view.members.len() as u64);
         let interval_ms = match self.is_answered {
             true if self.is_hurried => 0,
@@ -122,7 +127,7 @@ impl Membership {
         };
         let (silent, gone) = current.complaints();
         let revision = if self.wants_whole_view { 0 } else { self.view.revision };
-        let (tenure, serving, stall) = (current.tenure(), self.serving, current.stall());
+        let (tenure, stall) = (current.tenure(), current.stall());
         Some(MetaRequest::Renew(Renewal {
             tenure,
             revision,

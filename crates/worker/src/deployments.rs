@@ -1,7 +1,8 @@
 //! Publishing code to the cluster, and following what is published.
 //!
-//! The engine hears of a deployment only once every thread here serves it, and
-//! tells the membership service in turn. So when a view says that all serve it, they do.
+//! The engine hears of a deployment only once every thread here serves it, and tells the
+//! membership service once all that ran on older code is durable. So when a view says that all
+//! serve it, no older code will commit.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -18,7 +18,7 @@ use std::{io, mem, thread};
 
 use leaseflow_engine::{Action, Engine, Ticket};
 use leaseflow_protocol::advice::Advice;
-use leaseflow_protocol::membership::{DeploymentId, Profile, View};
+use leaseflow_protocol::membership::{Profile, View};
 use leaseflow_protocol::request::{Answer, Code, Problem};
 use slab::Slab;
 use tokio::sync::mpsc;
@@ -57,10 +57,6 @@ pub(crate) struct Driver {
     executors: Executors,
     tally: Tally,
     standing: Standing,
-    serving: DeploymentId,
-    /// What was current when the tenure began. A deploy waits only for tenures
-    /// that have begun, so it may already have reported anything older as replaced.
-    required: DeploymentId,
 }
 
 impl Driver {
@@ -90,8 +86,6 @@ impl Driver {
             executors: Executors::start(&shell)?,
             tally: Tally::default(),
             standing: Standing::default(),
-            serving: DeploymentId::default(),
-            required: DeploymentId::default(),
             shell,
         })
     }
@@ -120,7 +114,7 @@ impl Driver {
             }
             // If the connections share this thread, they now write what it gave them, and read more.
             yield_now().await;
-            if self.has_code()
+            if self.engine.has_code()
                 && let Some(executed) = self.executors.run_inline()
             {
                 offload.measure(|| {
@@ -160,7 +154,7 @@ impl Driver {
     }
 
     fn handle(&mut self, now_ms: u64, input: Input) -> ControlFlow<()> {
-        let has_code = self.has_code();
+        let has_code = self.engine.has_code();
         let engine = &mut self.engine;
         match input {
             Input::Submissions(submissions) if !has_code => {
@@ -195,7 +189,6 @@ impl Driver {
                 engine.handle_executed(now_ms, executed);
             }
             Input::Deployed(deployment) => {
-                self.serving = deployment;
                 self.tally.follow(&self.shell.deployment.borrow().workflows);
                 engine.handle_deployed(deployment);
             }
@@ -235,7 +228,7 @@ impl Driver {
             // This fails only once the worker has stopped.
             drop(self.network.send(outgoing));
         }
-        if self.has_code() {
+        if self.engine.has_code() {
             self.executors.dispatch();
         }
         if shell.queues.observe(&mut self.engine) {
@@ -283,9 +276,8 @@ impl Driver {
                 );
             }
             tenure.inspect(|new| tracing::info!("began {new}"));
-            self.required = view.deployment;
         }
-        let ready = self.engine.is_ready() && self.has_code();
+        let ready = self.engine.is_ready() && self.engine.has_code();
         if (view.revision, tenure, ready) != (old.view.revision, old.tenure, old.ready) {
             self.standing = old.next(view.clone(), tenure, ready);
             self.shell.standing.send_replace(self.standing.clone());
@@ -293,11 +285,7 @@ impl Driver {
     }
 
     fn has_inline_work(&self) -> bool {
-        self.has_code() && self.executors.has_inline_work()
-    }
-
-    fn has_code(&self) -> bool {
-        self.serving >= self.required
+        self.engine.has_code() && self.executors.has_inline_work()
     }
 }
 

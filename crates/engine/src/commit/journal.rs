@@ -14,6 +14,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
+use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::store::{JournalRequest, Sequence};
 use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Tenure, Value};
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,7 @@ pub(crate) enum Waiter {
     /// A key to reconcile again, which is how a grant comes to be sent.
     Key(Slot),
     Snapshot(SnapshotEpoch),
+    Deployment(DeploymentId),
 }
 
 /// One sending of one entry.

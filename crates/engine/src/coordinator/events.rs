@@ -113,6 +113,7 @@ impl Coordinator {
                     Waiter::Send(to, message) => self.cx.send(to, *message),
                     Waiter::Key(slot) => self.leases.wake(slot),
                     Waiter::Snapshot(snapshot) => self.cx.snapshots.durable = snapshot,
+                    Waiter::Deployment(deployment) => self.cx.deployments.durable = deployment,
                 }
             }
         }

@@ -47,6 +47,7 @@ impl Coordinator {
         let open = self.cx.commit.journal.open_sequence();
         assert_eq!(open, entry, "rule 10: answers are in the entry that has their writes");
         self.leases.check_in(&mut self.cx, part.cells, part.snapshot);
+        self.cx.deployments.end_part(part.deployment, &mut self.cx.commit);
         for (job, end) in unfinished {
             match end {
                 RunEnd::Missed(wants) => self.rerun(job, wants),

@@ -47,7 +47,13 @@ impl Coordinator {
     }
 
     pub(super) fn handle_forward(&mut self, from: Tenure, job: JobId, timeout_ms: u32, task: Task) {
-        if self.forwards_open.insert((from, job)) {
+        if !self.has_code() {
+            let message = "the worker that it was sent on to is loading the deployment; try again";
+            self.reply(
+                Origin::Peer(from, job),
+                task.submission.not_run(Code::Unavailable, message),
+            );
+        } else if self.forwards_open.insert((from, job)) {
             self.admit(Origin::Peer(from, job), timeout_ms, task);
         }
     }

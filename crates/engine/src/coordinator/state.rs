@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::admin::HotKey;
-use leaseflow_protocol::membership::Stall;
+use leaseflow_protocol::membership::{DeploymentId, Stall};
 use leaseflow_protocol::store::Layout;
 use leaseflow_protocol::{Key, Record, SnapshotEpoch, Tenure};
 
 use crate::action::Action;
 use crate::admission::{Admission, Quotas};
+use crate::barrier::Barrier;
 use crate::calls::Pace;
 use crate::commit::Commit;
 use crate::config::Config;
@@ -38,6 +39,8 @@ pub(crate) struct Coordinator {
     /// When a call to the store last got no reply.
     pub(super) failed_ms: u64,
     pub(super) is_sealed: bool,
+    /// The deployment that was current when the tenure began.
+    pub(super) required: DeploymentId,
 }
 
 impl Coordinator {
@@ -47,7 +50,10 @@ impl Coordinator {
         layout: Layout,
         now_ms: u64,
         is_rejoining: bool,
+        (loaded, required): (DeploymentId, DeploymentId),
     ) -> Self {
+        let mut placement = Placement::new(tenure, &config, now_ms);
+        placement.loads.lacks_code = loaded < required;
         Self {
             admission: Admission::new(tenure, &config),
             leases: Leases::new(tenure, &layout),
@@ -60,8 +66,9 @@ impl Coordinator {
                 stats: Stats::default(),
                 commit: Commit::new(tenure, &config, &layout),
                 snapshots: Snapshots::default(),
+                deployments: Barrier::at(loaded),
                 peers: Peers::new(tenure, is_rejoining),
-                placement: Placement::new(tenure, &config, now_ms),
+                placement,
                 config,
                 layout,
             },
@@ -72,6 +79,7 @@ impl Coordinator {
             ticked_ms: now_ms,
             failed_ms: 0,
             is_sealed: false,
+            required,
         }
     }
 
@@ -133,6 +141,10 @@ impl Renewing for Coordinator {
 
     fn durable_snapshot(&self) -> SnapshotEpoch {
         self.cx.snapshots.durable
+    }
+
+    fn serving(&self) -> DeploymentId {
+        self.cx.deployments.durable
     }
 
     fn awaits_view(&self) -> bool {

@@ -8,6 +8,7 @@ use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 
 use leaseflow_protocol::limits::{ENTRY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
+use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure, Value, prefetch};
@@ -42,6 +43,8 @@ pub struct Part {
     pub(crate) snapshot: SnapshotEpoch,
     /// That snapshot is still open, so their writes keep the old values too.
     pub(crate) keeps_before_images: bool,
+    /// Its workflows run this code, or newer.
+    pub(crate) deployment: DeploymentId,
     pub(crate) id_window: IdWindow,
     pub(crate) runs: Vec<Run>,
     pub(crate) cells: Vec<Cell>,

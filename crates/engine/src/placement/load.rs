@@ -22,6 +22,8 @@ pub(crate) struct Load {
     runs_per_second: u32,
     /// It has no room for more hot keys.
     is_busy: bool,
+    /// It can run nothing, however idle it looks.
+    lacks_code: bool,
 }
 
 #[derive(Default)]
@@ -33,6 +35,7 @@ pub(crate) struct Loads {
     busy_reviews: u32,
     pub(super) busy_until_ms: u64,
     pub(super) is_leaving: bool,
+    pub(crate) lacks_code: bool,
     others: BTreeMap<Tenure, (Load, u64)>,
 }
 
@@ -40,7 +43,7 @@ impl Loads {
     pub(crate) fn own(&self, now_ms: u64) -> Load {
         let is_busy = self.is_leaving || self.busy_reviews > 0 || now_ms < self.busy_until_ms;
         let runs = if self.is_leaving { f32::INFINITY } else { self.runs_per_second };
-        Load { runs_per_second: runs as u32, is_busy }
+        Load { runs_per_second: runs as u32, is_busy, lacks_code: self.lacks_code }
     }
 
     pub(crate) fn record_run(&mut self, waited_ms: u64) {
@@ -74,6 +77,11 @@ impl Loads {
         self.others.get(&worker).is_some_and(|(load, _)| load.is_busy)
     }
 
+    pub(super) fn can_run(&self, worker: Tenure, now_ms: u64) -> bool {
+        let news = self.others.get(&worker).filter(|(_, heard_ms)| now_ms < heard_ms + NEWS_MS_MAX);
+        news.is_none_or(|(load, _)| !load.lacks_code)
+    }
+
     /// Whether a key should go to `worker`, where its work enters. That saves a hop, so it is right
     /// even if both are busy. Or hops could keep them all busy, and every key where it is.
     pub(super) fn welcomes(&self, worker: Tenure) -> bool {
@@ -86,6 +94,7 @@ impl Loads {
         let can_take = |(load, heard_ms): &(Load, u64)| {
             self.busy_reviews >= BUSY_REVIEWS_MIN
                 && !load.is_busy
+                && !load.lacks_code
                 && now_ms < heard_ms + NEWS_MS_MAX
                 && load.runs_per_second as f32 + rate <= EVEN_SHARE * (self.runs_per_second - rate)
         };

@@ -51,7 +51,10 @@ impl Placement {
     }
 
     fn shed_all(&mut self, view: &View) {
-        let others = view.live().map(|member| member.tenure).filter(|other| *other != self.tenure);
+        let others = view
+            .live()
+            .map(|member| member.tenure)
+            .filter(|other| *other != self.tenure && self.loads.can_run(*other, self.reviewed_ms));
         let (busy, roomy): (Vec<_>, Vec<_>) = others.partition(|other| self.loads.is_busy(*other));
         let successors = if roomy.is_empty() { busy } else { roomy };
         for (key, resident) in &mut self.residents {

@@ -278,6 +278,7 @@ impl Scheduler {
             has_suspects,
             snapshot,
             keeps_before_images: !cx.view.has_snapshot_ended(snapshot),
+            deployment: cx.deployments.begin_part(),
             id_window: cx.view.id_window,
             runs,
             cells,

@@ -11,6 +11,7 @@ use leaseflow_protocol::store::{
 };
 use leaseflow_protocol::{Id, Key, Record, Tenure};
 
+use super::FAILOVER_MS;
 use super::packet::{Body, Kind, Packet, message_kind, request_kind};
 use super::workflows::Workflows;
 use crate::config::TICK_MS;
@@ -214,6 +215,20 @@ impl World {
         self.wait(1000);
     }
 
+    /// Kills the worker, and starts one with this name and no code in its place.
+    pub(super) fn replace(&mut self, worker: usize, name: &str) {
+        let (name, url, peer_address) = (name.into(), String::new(), worker.to_string());
+        let config = Config::new(Profile { name, url, peer_address, lease_timeout_ms: 2000 });
+        self.engines[worker] = Engine::new(config, self.store.layout().clone(), self.now_ms);
+        self.packets.retain(|packet| packet.worker != worker);
+        self.wait(FAILOVER_MS);
+    }
+
+    /// Whether the store's view says that some worker does not serve the latest deployment.
+    pub(super) fn is_deploying(&self) -> bool {
+        self.store.meta().view().is_deploying()
+    }
+
     pub(super) fn leave(&mut self, worker: usize) {
         self.engines[worker].handle_leaving(self.now_ms);
     }
@@ -317,7 +332,7 @@ impl World {
                 Action::Send(envelope) => {
                     let member = self.engines[worker].view().member(envelope.to).unwrap();
                     let (to, kind) =
-                        (member.profile.name.parse().unwrap(), message_kind(&envelope));
+                        (member.profile.peer_address.parse().unwrap(), message_kind(&envelope));
                     if !self.broken_links.contains(&(worker, to)) {
                         self.packets.push(Packet { worker: to, kind, body: Body::Peer(envelope) });
                     }
