@@ -56,6 +56,12 @@ pub trait Transaction {
     /// Replaces the default limits on the number of keys, and the sizes of names and values.
     fn set_limits(&mut self, _keys: usize, _key_bytes: usize, _value_bytes: usize) {}
 
+    /// How many calls so far did work whose amount the workflow has no say in, such as finding or
+    /// merging a counter's escrows. They do not count towards its CPU limit, so there are few for each key.
+    fn chores(&self) -> usize {
+        0
+    }
+
     /// The id of the request, if it has one.
     fn id(&self) -> Option<&str> {
         None

@@ -25,6 +25,8 @@ pub(super) const ESCROWS_MAX: usize = 1024;
 /// Nor beyond where clearing its escrows, whose names are longer than its own, would take this
 /// much of a journal entry. An import may replace a thousand counters.
 const ESCROWS_BYTES_MAX: usize = 80 << 10;
+/// More than one, so that a list shrinks after a cluster has. The newcomer waits for their claims.
+const FOLDS_PER_NEWCOMER_MAX: usize = 4;
 
 /// An escrow that a run has at hand.
 struct Escrow {
@@ -42,17 +44,38 @@ impl Transaction<'_> {
     pub(super) fn merge(&mut self, key: &str) -> Result<Option<Value>, Stop> {
         let value = self.read(Space::User, key)?;
         let Some(split) = value.as_deref().and_then(Split::decode) else { return Ok(value) };
-        // Every escrow is touched before any miss stops the run, so all are gathered at once.
-        let escrows: Vec<_> = (split.escrows(key).iter())
-            .map(|escrow| {
-                let value = self.read(Space::Escrow, escrow.name());
-                self.write(Space::Escrow, escrow.name(), None);
-                value
-            })
-            .collect();
-        let total = Some(split.total(escrows.into_iter().collect::<Result<Vec<_>, Stop>>()?));
+        if self.peek(Space::User, key).is_none() {
+            // It is a guess, and so would these escrows be.
+            return Ok(Some(split.total([])));
+        }
+        // One escrow may be this run's own doing, over and over.
+        self.chores += usize::from(split.owners.len() > 1);
+        let total = Some(split.total(self.drain(&split.escrows(key))?));
         self.write(Space::User, key, total.clone());
         Ok(total)
+    }
+
+    /// Clears the escrows, and gives what they held. Every one is touched before any miss stops the
+    /// run, so all are gathered at once. A run that speculates goes on, to find other counters' too.
+    fn drain(&mut self, escrows: &[Key]) -> Result<Vec<Option<Value>>, Stop> {
+        let drain_one = |escrow: &Key| {
+            let value = self.read(Space::Escrow, escrow.name());
+            self.write(Space::Escrow, escrow.name(), None);
+            value
+        };
+        let values: Vec<_> = escrows.iter().map(drain_one).collect();
+        values.into_iter().filter(|value| value.is_ok() || !self.speculates()).collect()
+    }
+
+    /// Returns to the pool a few escrows whose workers have gone. Every newcomer does this, so a
+    /// counter has about as many escrows as it has had users at once, however their names change.
+    fn fold_departed(&mut self, key: &str, split: &mut Split) -> Result<(), Stop> {
+        let departed = split.owners.extract_if(.., |owner| self.has_departed(*owner));
+        let escrows: Vec<Key> = (departed.take(FOLDS_PER_NEWCOMER_MAX))
+            .map(|owner| Key::new(Space::Escrow, &owner.escrow_of(key)))
+            .collect();
+        split.pool = split.count(self.drain(&escrows)?);
+        Ok(())
     }
 
     /// Writes a user's key, whatever it held.
@@ -99,7 +122,11 @@ impl Transaction<'_> {
             return Ok(None);
         }
         let is_escrow = |key: &&Key| Owner::of(key).is_some_and(|(_, of)| of == counter);
-        let is_open = |key: &&Key| self.peek(Space::Escrow, key.name()).flatten().is_some();
+        // One that was gathered to be folded would otherwise be used instead, and so never go.
+        let is_open = |key: &&Key| {
+            self.peek(Space::Escrow, key.name()).flatten().is_some()
+                && (whole.is_none() || Owner::of(key).is_some_and(|(it, _)| !self.has_departed(it)))
+        };
         let Some(key) = self.gathered_keys().filter(is_escrow).find(is_open).cloned() else {
             let is_ungathered = whole.is_none() && !self.gathered_keys().any(|key| is_escrow(&key));
             return if is_ungathered { Err(self.miss_counter(counter)) } else { Ok(None) };
@@ -127,6 +154,9 @@ impl Transaction<'_> {
         });
         let Some(mut split) = split.filter(|split| split.pool >= needed) else { return Ok(false) };
         split.pool += change;
+        if short.is_none() && escrow_owner.is_some_and(|it| !split.owners.contains(&it)) {
+            self.fold_departed(key, &mut split)?;
+        }
         let newcomer = escrow_owner
             .filter(|it| !split.owners.contains(it) && split.owners.len() < escrows_max(key));
         match (short, newcomer, split.refill(needed)) {

@@ -63,6 +63,10 @@ impl Transaction for Recorder<'_> {
         self.transaction.set(key, value)
     }
 
+    fn chores(&self) -> usize {
+        self.transaction.chores()
+    }
+
     fn set_limits(&mut self, keys: usize, key_bytes: usize, value_bytes: usize) {
         self.transaction.set_limits(keys, key_bytes, value_bytes);
     }

@@ -8,10 +8,10 @@ use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 
 use leaseflow_protocol::limits::{ENTRY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
-use leaseflow_protocol::membership::DeploymentId;
+use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::workflow::Runner;
-use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure, Value, prefetch};
+use leaseflow_protocol::{SnapshotEpoch, Tenure, Value, prefetch};
 
 use super::cell::{Cell, Run, RunEnd};
 use super::neighbours::Neighbours;
@@ -45,7 +45,7 @@ pub struct Part {
     pub(crate) keeps_before_images: bool,
     /// Its workflows run this code, or newer.
     pub(crate) deployment: DeploymentId,
-    pub(crate) id_window: IdWindow,
+    pub(crate) view: Arc<View>,
     pub(crate) runs: Vec<Run>,
     pub(crate) cells: Vec<Cell>,
     /// Indexes into `cells`. Each run owns a range of them.
@@ -128,7 +128,7 @@ impl Part {
         self.prefetch();
         let mut carry = self.carry.lock().expect("a panic stops the process");
         carry.pass_to(self.number, &mut self.cells);
-        let (mut journaled_bytes, setting) = (0, (self.tenure, self.id_window));
+        let (mut journaled_bytes, setting) = (0, (self.tenure, self.view.id_window));
         let mut neighbours = Neighbours::default();
         let mut chain = Chain::new();
         for run in &mut self.runs {
@@ -150,7 +150,8 @@ impl Part {
             let mut indexes = Cow::Borrowed(indexes);
             run.end = loop {
                 let mut transaction = Transaction::new(&mut self.cells, &indexes, run.escrow_owner)
-                    .speculating(run.speculates, None);
+                    .speculating(run.speculates, None)
+                    .among(&self.view);
                 let answer = perform(&run.submission, setting, &mut transaction, runner);
                 run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
                 match answer {

@@ -16,7 +16,7 @@ const REFILLS_IN_POOL_MIN: i128 = 32;
 pub(super) const TAKES_PER_REFILL_MIN: i128 = 4;
 
 /// Names a worker's escrows. It comes from the worker's name, so it outlasts tenures.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Owner(u32);
 
 impl Owner {
@@ -73,8 +73,13 @@ impl Split {
 
     /// The count as JSON, given the values of those keys.
     pub fn total(&self, escrows: impl IntoIterator<Item = Option<Value>>) -> Value {
+        self.count(escrows).to_string().into()
+    }
+
+    /// The pool and these escrows together.
+    pub(super) fn count(&self, escrows: impl IntoIterator<Item = Option<Value>>) -> i128 {
         let counts = escrows.into_iter().filter_map(|value| count_of(value.as_deref()).ok());
-        counts.fold(self.pool, i128::saturating_add).to_string().into()
+        counts.fold(self.pool, i128::saturating_add)
     }
 
     /// What a write did to a counter, if it did more than count.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_protocol::limits::{IMPORT_KEYS_MAX, KEY_BYTES_MAX, WORKFLOW_KEYS_MAX};
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::workflow::{self, NotACounter, Stop, count_of};
 use leaseflow_protocol::{Key, Space, Value};
 use proptest::collection::vec;
@@ -34,6 +35,8 @@ struct Turn {
     hints: [(bool, bool); 2],
     is_contended: bool,
     aborts: bool,
+    /// Its view has no members, so it folds escrows back.
+    folds: bool,
 }
 
 fn turn() -> impl Strategy<Value = Turn> {
@@ -50,14 +53,15 @@ fn turn() -> impl Strategy<Value = Turn> {
         1 => value.prop_map(Step::Set),
     ];
     let steps = vec((prop::sample::select(&COUNTERS), step), 1..5);
-    ([0..4_u8, 0..4], steps, any::<[(bool, bool); 2]>(), any::<bool>(), prop::bool::weighted(0.2))
-        .prop_map(|([worker, escrow_owner], steps, hints, is_contended, aborts)| Turn {
-            worker,
-            escrow_owner,
-            steps,
-            hints,
-            is_contended,
-            aborts,
+    (
+        [0..4_u8, 0..4],
+        steps,
+        any::<[(bool, bool); 2]>(),
+        any::<bool>(),
+        [prop::bool::weighted(0.2); 2],
+    )
+        .prop_map(|([worker, escrow_owner], steps, hints, is_contended, [aborts, folds])| {
+            Turn { worker, escrow_owner, steps, hints, is_contended, aborts, folds }
         })
 }
 
@@ -123,7 +127,7 @@ impl Keys {
             [whole.then(|| Key::user(counter)), own.then(|| escrow(counter))]
         });
         let declared: BTreeSet<Key> = hints.flatten().collect();
-        let mut gathered = declared.clone();
+        let (mut gathered, nobody) = (declared.clone(), View::default());
         for _ in 0..RUNS_MAX {
             let cell = |key: &Key| Cell {
                 is_contended: turn.is_contended,
@@ -132,6 +136,9 @@ impl Keys {
             let mut cells: Vec<Cell> = gathered.iter().map(cell).collect();
             let indexes: Vec<usize> = (0..cells.len()).collect();
             let mut transaction = Transaction::new(&mut cells, &indexes, Some(escrow_owner));
+            if turn.folds {
+                transaction = transaction.among(&nobody);
+            }
             let seen = perform(turn, &mut transaction);
             if seen.is_ok() && turn.aborts {
                 transaction.discard_writes();
@@ -199,6 +206,8 @@ fn one_workflow_can_merge_as_many_escrows_as_the_limits_allow() {
     let total = Value::from((7 + ESCROWS_MAX).to_string());
     counters.iter().for_each(|it| assert_eq!(transaction.merge(it), Ok(Some(total.clone()))));
     assert!(!transaction.has_missed());
+    counters.iter().for_each(|it| drop(transaction.merge(it)));
+    assert_eq!(transaction.chores, counters.len(), "only the merges are not the workflow's work");
 }
 
 #[test]

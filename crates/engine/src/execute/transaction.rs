@@ -4,17 +4,19 @@
 //! keys would find one at each try. A run that *speculates* is given a guess instead, and goes on. It
 //! has no effects, so a wrong guess costs only a key that is gathered in vain.
 
+use std::cell::OnceCell;
 use std::mem;
 use std::sync::Arc;
 
 use leaseflow_protocol::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::workflow::{self, NotACounter, Stop};
 use leaseflow_protocol::{Key, Space, Value};
 use smallvec::{SmallVec, smallvec};
 
 use super::cell::{Cell, IMAGE_OVERHEAD_BYTES, SequenceHint, Want};
 use super::split::Owner;
-use crate::ids::Map;
+use crate::ids::{Map, Set};
 
 /// A run with no more keys than this allocates nothing here.
 const USUAL_KEYS: usize = 10;
@@ -46,6 +48,12 @@ pub(crate) struct Transaction<'a> {
     places: Map<Key, usize>,
     /// Who would be given an escrow of any contended counter that it uses.
     escrow_owner: Option<Owner>,
+    /// Who is in the cluster, if escrows of those who are not may be closed.
+    view: Option<&'a View>,
+    /// The same as owners, once that has been needed.
+    members: OnceCell<Set<Owner>>,
+    /// See [`workflow::Transaction::chores`].
+    pub(super) chores: usize,
     /// The keys that the workflow has named, which is what its limit counts.
     named: SmallVec<[Key; USUAL_KEYS]>,
     /// Keys tend to be touched in the order declared, so searches start here.
@@ -75,6 +83,9 @@ impl<'a> Transaction<'a> {
             accesses: smallvec![Access::Untouched; gathered.len()],
             places: Map::default(),
             escrow_owner,
+            view: None,
+            members: OnceCell::new(),
+            chores: 0,
             named: SmallVec::new(),
             cursor: 0,
             read_ungathered: false,
@@ -96,6 +107,22 @@ impl<'a> Transaction<'a> {
         sequence_hint: Option<&'a SequenceHint>,
     ) -> Self {
         Self { guesses_left: if speculates { GUESSES_MAX } else { 0 }, sequence_hint, ..self }
+    }
+
+    pub(super) fn among(self, view: &'a View) -> Self {
+        Self { view: Some(view), ..self }
+    }
+
+    pub(super) fn has_departed(&self, owner: Owner) -> bool {
+        let Some(view) = self.view else { return false };
+        !self
+            .members
+            .get_or_init(|| view.members.iter().map(Owner::from).collect())
+            .contains(&owner)
+    }
+
+    pub(super) fn speculates(&self) -> bool {
+        self.guesses_left > 0
     }
 
     fn index_new_keys(&mut self) {
@@ -339,6 +366,7 @@ impl<'a> Transaction<'a> {
         if !self.named.iter().any(|named| named.is(Space::User, key)) {
             let at_hand = self.find(Space::User, key).map(|place| self.key(place).clone());
             self.named.push(at_hand.unwrap_or_else(|| Key::user(key)));
+            self.chores += 1;
         }
         self.check("keys in a workflow", self.named.len(), self.keys_max)
     }
@@ -368,6 +396,10 @@ impl workflow::Transaction for Transaction<'_> {
 
     fn set_limits(&mut self, keys: usize, key_bytes: usize, value_bytes: usize) {
         (self.keys_max, self.key_bytes_max, self.value_bytes_max) = (keys, key_bytes, value_bytes);
+    }
+
+    fn chores(&self) -> usize {
+        self.chores
     }
 
     fn add(&mut self, key: &str, amount: u64) -> Result<Result<(), NotACounter>, Stop> {

@@ -91,6 +91,10 @@ impl workflow::Transaction for Posting<'_, '_> {
         self.transaction.take(key, amount)
     }
 
+    fn chores(&self) -> usize {
+        self.transaction.chores()
+    }
+
     fn set_limits(&mut self, keys: usize, key_bytes: usize, value_bytes: usize) {
         self.transaction.set_limits(keys, key_bytes, value_bytes);
     }

@@ -279,7 +279,7 @@ impl Scheduler {
             snapshot,
             keeps_before_images: !cx.view.has_snapshot_ended(snapshot),
             deployment: cx.deployments.begin_part(),
-            id_window: cx.view.id_window,
+            view: Arc::clone(&cx.view),
             runs,
             cells,
             cell_indexes,

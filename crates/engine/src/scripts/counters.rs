@@ -5,7 +5,7 @@ use leaseflow_protocol::request::Answer;
 
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
-use crate::Counter;
+use crate::{Counter, Split};
 
 fn add_everywhere(world: &mut World) {
     for worker in [A, B, C] {
@@ -119,4 +119,34 @@ fn a_budget_is_spent_exactly_and_mostly_where_the_work_is() {
     assert!(taken[..30_000].iter().all(|taken| *taken == 100));
     assert_eq!(taken[30_000..30_003], [1, 0, 0]);
     assert!(world.count(Counter::Forwards) < 3000);
+}
+
+#[test]
+fn the_escrows_of_workers_that_have_gone_are_folded_back() {
+    let mut world = World::new();
+    for generation in 0..8 {
+        world.replace(C, &format!("pod-{generation}"));
+        for _ in 0..100 {
+            [A, A, B, C].into_iter().for_each(|it| drop(world.run(it, "count", &["budget"])));
+            world.wait(10);
+        }
+    }
+    assert!(world.count(Counter::Escrows) > 8 && world.count(Counter::Merges) == 0);
+    let split = Split::decode(&world.record(Key::user("budget")).value.unwrap()).unwrap();
+    assert!(split.owners.len() <= 3, "{split:?}");
+    assert_eq!(world.run(A, "read", &["budget"]), [32_000_000]);
+}
+
+#[test]
+fn a_read_of_many_counters_finds_all_their_escrows_together() {
+    let names: Vec<String> = (0..20).map(|number| format!("fees:{number}")).collect();
+    let (names, mut world) = (Vec::from_iter(names.iter().map(String::as_str)), World::new());
+    for _ in 0..100 {
+        [A, B, C].into_iter().for_each(|worker| drop(world.run(worker, "count", &names)));
+        world.wait(10);
+    }
+    let reruns = world.count(Counter::Reruns);
+    assert_eq!(world.run(A, "read", &names), [3_000_000; 20]);
+    assert_eq!(world.count(Counter::Merges), 20);
+    assert_eq!(world.count(Counter::Reruns) - reruns, 2);
 }

@@ -37,6 +37,8 @@ use crate::limits::{Limit, Limits, MEMORY_BYTES_CEILING};
 /// The densest 1 MiB of JSON takes a few hundred milliseconds to parse.
 const INPUT_CPU_MS_MAX: u32 = 2000;
 
+const NOT_HOLDING: u32 = u32::MAX;
+
 thread_local! {
     static RUNNING: AtomicPtr<Running<'static>> = const { AtomicPtr::new(ptr::null_mut()) };
 }
@@ -97,6 +99,7 @@ impl Machine {
             trap: coroutine.trap_handler(),
             // The first tick may come at once, so it does not count.
             ticks_left: AtomicU32::new(cpu_ms.div_ceil(signals::TICK_MS) + 1),
+            ticks_held: AtomicU32::new(NOT_HOLDING),
             overflowed: AtomicBool::new(false),
         };
         let result = running.during(|| coroutine.resume(()));
@@ -129,6 +132,23 @@ pub(crate) fn allow_tick() {
     Running::with(|running| running.ticks_left.fetch_update(Relaxed, Relaxed, add));
 }
 
+/// Does the host's `work`, and counts its time only afterwards, unless it says that it is exempt.
+pub(crate) fn meter_unless<T>(work: impl FnOnce() -> (T, bool)) -> T {
+    let held = |running: &Running<'_>| {
+        running.ticks_held.store(0, Relaxed);
+        compiler_fence(SeqCst);
+        let (result, is_exempt) = work();
+        compiler_fence(SeqCst);
+        // Still holding, so that no signal spends the last tick in the middle of this.
+        let ticks = if is_exempt { 0 } else { running.ticks_held.load(Relaxed) };
+        (0..ticks).for_each(|_| running.spend_tick());
+        compiler_fence(SeqCst);
+        running.ticks_held.store(NOT_HOLDING, Relaxed);
+        result
+    };
+    Running::with(held).expect("only a guest is metered")
+}
+
 /// Does a call's first `work` without counting the time and memory that it takes. The
 /// rest of the call may use `memory_bytes`.
 pub(crate) fn take_input<T>(memory_bytes: usize, work: impl FnOnce() -> T) -> T {
@@ -149,6 +169,8 @@ struct Running<'a> {
     yielder: &'a Cell<*const Yielder<(), Option<Limit>>>,
     trap: CoroutineTrapHandler<()>,
     ticks_left: AtomicU32,
+    /// Those that have come during [`meter_unless`].
+    ticks_held: AtomicU32,
     overflowed: AtomicBool,
 }
 
@@ -200,6 +222,13 @@ impl Running<'_> {
     /// Ticks are counted, and the clock never read, so that a clock that leaps
     /// when a virtual machine resumes costs a workflow one tick at most.
     fn tick(&self) {
+        match self.ticks_held.load(Relaxed) {
+            NOT_HOLDING => self.spend_tick(),
+            held => self.ticks_held.store(held + 1, Relaxed),
+        }
+    }
+
+    fn spend_tick(&self) {
         if self.revoked_for().is_none() && self.ticks_left.fetch_sub(1, Relaxed) == 1 {
             self.machine.heap.revoke();
         }

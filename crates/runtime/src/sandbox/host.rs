@@ -17,6 +17,7 @@ use super::call::{Call, Failure, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
 use super::json::{self, Purpose};
 use super::quickjs::{Context, Handle, Kind, Text, Thrown, quickjs};
 use crate::limits::Limit;
+use crate::machine::meter_unless;
 
 /// Lines of console output from one call. Later ones are dropped.
 const LINES_LOGGED_MAX: u32 = 100;
@@ -238,8 +239,11 @@ fn access<T>(
     let Some(transaction) = transaction.as_deref_mut() else {
         call.fail(Failure::Misused("tx was used after run had returned; remove async and await"))
     };
-    Ok(operation(transaction, key, &buffers.json)
-        .unwrap_or_else(|Stop| call.fail(Failure::Stopped)))
+    let done = meter_unless(|| {
+        let chores = transaction.chores();
+        (operation(transaction, key, &buffers.json), transaction.chores() > chores)
+    });
+    Ok(done.unwrap_or_else(|Stop| call.fail(Failure::Stopped)))
 }
 
 fn step(call: &Call<'_>, context: Context, [name, body]: Arguments<'_>) -> Result<Handle, Thrown> {

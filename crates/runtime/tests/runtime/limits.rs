@@ -185,6 +185,42 @@ fn time_spent_paused_does_not_count() {
     assert_eq!(ending, committed("1"));
 }
 
+/// Takes 2 ms of CPU over each read, and calls the first hundred its chores.
+struct Laborious(usize);
+
+impl Transaction for Laborious {
+    fn get(&mut self, _: &str) -> Result<Option<Value>, Stop> {
+        let until = cpu_time() + Duration::from_millis(2);
+        while cpu_time() < until {}
+        self.0 += 1;
+        Ok(None)
+    }
+
+    fn set(&mut self, _: &str, _: Option<Value>) -> Result<(), Stop> {
+        Ok(())
+    }
+
+    fn chores(&self) -> usize {
+        self.0.min(100)
+    }
+}
+
+fn cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the pointer is to a live value.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+#[test]
+fn time_spent_on_a_transactions_chores_does_not_count_and_its_other_time_does() {
+    let main = bundle(&main_with("for (let i = 0; i < a; i++) tx.get('k')"));
+    let mut sandbox = Sandbox::load(&main, Limits { cpu_ms: 20, ..Limits::default() }).unwrap();
+    let mut read = |count| sandbox.run(invocation("main", count), &mut Laborious(0));
+    assert_eq!(read("100"), committed("null"));
+    assert!(aborted_saying(&read("1000"), "limit_exceeded", "CPU"));
+}
+
 #[test]
 fn a_transaction_is_never_abandoned_halfway() {
     for body in ["for (;;) tx.get('k')", "const f = () => { tx.get('k'); f() }; f()"] {
