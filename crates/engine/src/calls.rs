@@ -137,6 +137,11 @@ impl RetriedCalls {
         self.queues.get(&shard).is_none_or(|queue| queue.calls.len() < self.in_flight_max)
     }
 
+    /// The calls to `shard` that have yet to succeed.
+    pub(crate) fn requests(&self, shard: Option<Shard>) -> impl Iterator<Item = &Request> {
+        self.queues.get(&shard).into_iter().flat_map(|queue| &queue.calls).map(|it| &it.request)
+    }
+
     pub(crate) fn push(&mut self, request: Request) -> CallId {
         let shard = if let Request::Records(shard, _) = request { Some(shard) } else { None };
         self.pushed += 1;

@@ -58,7 +58,7 @@ mod submission;
 pub use action::{Action, Call};
 pub use admission::Quotas;
 pub use calls::CallId;
-pub use commit::Entry;
+pub use commit::{Entry, Scan};
 pub use config::Config;
 pub use engine::Engine;
 pub use execute::{Executed, Part, Split};

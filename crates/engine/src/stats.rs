@@ -62,6 +62,7 @@ counters! {
     Appends "appends" "Appends sent to the journal",
     AppendBytes "append_bytes" "Bytes sent to the journal",
     AppendsRewound "appends_rewound" "Times that appends were sent again",
+    RecordsCarried "records_carried" "After-images journaled again, as their shard was out of reach",
     RecordsWrittenBack "records_written_back" "After-images copied from the journal to records",
     StoreCalls "store_calls" "Calls to the store",
     PeerMessages "peer_messages" "Messages to other workers",

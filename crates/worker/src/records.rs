@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
-use leaseflow_engine::{Entry, Redo};
+use leaseflow_engine::{Redo, Scan};
 use leaseflow_protocol::admin::Lease;
 use leaseflow_protocol::request::Problem;
-use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Sequence};
+use leaseflow_protocol::store::{RecordRequest, Reply, Request};
 use leaseflow_protocol::{Key, Record, Tenure};
 
 use crate::shell::{Shell, misfit};
@@ -51,21 +51,15 @@ pub(crate) async fn read(shell: &Shell, key: &Key) -> Result<Record, Problem> {
 
 /// The default record if the journal's tail does not mention `key`.
 async fn last_journaled(shell: &Shell, tenure: Tenure, key: &Key) -> Result<Record, Problem> {
-    let (mut last, mut after, mut first_end) = (Record::default(), Sequence::default(), None);
-    while first_end.is_none_or(|end| after < end) {
-        let request = Request::Journal(tenure, JournalRequest::Read { after });
-        let Reply::Entries { entries, end } = shell.ask_store(request).await else {
+    let (mut last, mut scan) = (Record::default(), Scan::default());
+    while let Some(read) = scan.request() {
+        let Reply::Entries { entries, end } = shell.ask_store(Request::Journal(tenure, read)).await
+        else {
             return Err(misfit());
         };
-        first_end.get_or_insert(end);
-        after = entries.last().map_or(end, |(sequence, _)| *sequence);
-        for (_, entry) in entries {
-            let images = Entry::decode(&entry).ok_or_else(misfit)?.into_images();
-            last = images
-                .into_iter()
-                .rfind(|image| image.key == *key)
-                .map_or(last, |image| image.record);
-        }
+        let images = scan.take(&entries, end).ok_or_else(misfit)?.into_iter();
+        let records = images.filter(|image| image.key == *key).map(|image| image.record);
+        last = records.fold(last, |last, record| std::cmp::max_by_key(last, record, Record::stamp));
     }
     Ok(last)
 }

@@ -122,6 +122,10 @@ impl Ledger {
                 if self.ends.insert(*tenure, *end).unwrap_or_default() < *end {
                     require!(!is_sealed, Fencing, "the sealed journal of {tenure} took {end:?}");
                     let entry = Entry::decode(entry).expect("the engine wrote it");
+                    if let Entry::Carried(images) = &entry {
+                        tally.add("images_carried", images.len() as u64);
+                        return images.iter().try_for_each(|image| self.check_durable(image));
+                    }
                     for image in entry.into_images() {
                         self.check_revoked(&image, workers)?;
                         self.journaled(*tenure, image)?;

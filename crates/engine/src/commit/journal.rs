@@ -13,6 +13,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::RangeInclusive;
 
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::store::{JournalRequest, Sequence};
@@ -35,6 +36,8 @@ const RELEASE_BYTES_MIN: usize = 16 << 10;
 pub enum Entry {
     /// After-images that take effect together or not at all.
     AfterImages(Vec<AfterImage>),
+    /// Copies of earlier ones that are not yet written back, so that their entries can be trimmed.
+    Carried(Vec<AfterImage>),
 }
 
 impl Entry {
@@ -43,9 +46,9 @@ impl Entry {
         postcard::from_bytes(bytes).ok()
     }
 
-    /// Its after-images. Those about one key are in order.
+    /// Its after-images, whether new or carried.
     pub fn into_images(self) -> Vec<AfterImage> {
-        let Self::AfterImages(images) = self;
+        let (Self::AfterImages(images) | Self::Carried(images)) = self;
         images
     }
 }
@@ -193,14 +196,42 @@ impl Journal {
         let next = Batch { images: Vec::with_capacity(self.open.images.len()), ..Batch::default() };
         let mut batch = mem::replace(&mut self.open, next);
         let entry = Entry::AfterImages(batch.images);
-        self.buffer.clear();
-        postcard::to_io(&entry, &mut self.buffer).expect("after-images can be encoded");
+        let encoded = self.encode(&entry);
         batch.images = entry.into_images();
         self.replaceable.clear();
         self.closed_bytes += batch.bytes;
         let next = Vec::with_capacity(self.waiters.len());
         let waiters = mem::replace(&mut self.waiters, next);
-        self.closed.push_back(Closed { batch, waiters, encoded: self.buffer.as_slice().into() });
+        self.closed.push_back(Closed { batch, waiters, encoded });
+    }
+
+    fn encode(&mut self, entry: &Entry) -> Value {
+        self.buffer.clear();
+        postcard::to_io(entry, &mut self.buffer).expect("after-images can be encoded");
+        self.buffer.as_slice().into()
+    }
+
+    pub(super) fn undurable_images(&self) -> impl Iterator<Item = &AfterImage> {
+        self.closed.iter().flat_map(|entry| &entry.batch.images).chain(&self.open.images)
+    }
+
+    /// Appends `images` again, in entries of their own, which give write-back nothing more to do.
+    pub(super) fn carry(&mut self, images: Vec<AfterImage>) -> RangeInclusive<Sequence> {
+        self.close();
+        let (first, mut images) = (self.open_sequence(), images.into_iter().peekable());
+        while images.peek().is_some() {
+            let (mut carried, mut bytes) = (Vec::new(), 0);
+            let bytes_max = self.entry_bytes_max.max(RELEASE_BYTES_MIN);
+            while let Some(image) = images.next_if(|_| bytes < bytes_max) {
+                bytes += image_bytes(&image);
+                carried.push(image);
+            }
+            let batch = Batch { bytes, ..Batch::default() };
+            let encoded = self.encode(&Entry::Carried(carried));
+            self.closed_bytes += bytes;
+            self.closed.push_back(Closed { batch, waiters: Vec::new(), encoded });
+        }
+        first..=Sequence(self.open_sequence().0 - 1)
     }
 
     /// The next append to send, if the pipeline has room.

@@ -4,13 +4,15 @@
 //! once: no key is held across a disk write. Only what leaves this worker waits. Entries become
 //! durable in order, so nothing that leaves can depend on a write that is later lost.
 //! [`write_back`] is the checkpointer: it copies durable after-images to their records, and trims
-//! the journal.
+//! the journal's [`tail`].
 //!
 //! ```text
 //!   trimmed  <=  written back  <=  durable  <=  sent  <  open
 //! ```
 
 mod journal;
+mod scan;
+mod tail;
 mod write_back;
 
 use leaseflow_protocol::Tenure;
@@ -19,9 +21,14 @@ use leaseflow_protocol::store::Layout;
 pub use self::journal::Entry;
 use self::journal::Journal;
 pub(crate) use self::journal::{Append, Waiter, image_bytes};
+pub use self::scan::Scan;
+use self::tail::Carry;
 use self::write_back::WriteBack;
 pub(crate) use self::write_back::{CALL_BYTES_MAX, CALL_KEYS_MAX};
 use crate::config::Config;
+
+/// What waits for stuck shards may come to this part of the journal's bound, beside it.
+const STUCK_SHARE: usize = 4;
 
 pub(crate) struct Commit {
     pub journal: Journal,
@@ -40,12 +47,36 @@ impl Commit {
 
     /// The part of the journal that is not written back.
     pub(crate) fn bytes(&self) -> usize {
-        self.journal.undurable_bytes() + self.write_back.backlog_bytes()
+        self.journal.undurable_bytes() + self.write_back.tail.bytes()
     }
 
-    /// Whether more work would only wait for the store, or make recovery long.
+    /// Whether more work would only wait for the store, or make recovery long. What waits for a
+    /// stuck shard has a bound of its own, or it would hold up work that does not need that shard.
     pub(crate) fn is_behind(&self) -> bool {
-        self.journal.is_congested() || self.bytes() >= self.bytes_max
+        self.journal.is_congested()
+            || self.bytes() >= self.bytes_max + self.write_back.excused_bytes()
+    }
+
+    /// Whether work that needs a stuck shard is turned away.
+    pub(crate) fn is_full_for_stuck_shards(&self) -> bool {
+        self.write_back.stuck_bytes() >= self.bytes_max.div_ceil(STUCK_SHARE)
+    }
+
+    /// Appends again all that stuck shards lack, if the entries that it pins have grown large.
+    /// Says how many after-images that was.
+    pub(crate) fn carry_if_due(&mut self, layout: &Layout) -> usize {
+        let write_back = &mut self.write_back;
+        let stuck_bytes = write_back.stuck_bytes();
+        if stuck_bytes == 0 || !write_back.tail.is_carry_due(stuck_bytes, self.bytes_max) {
+            return 0;
+        }
+        let shards: Vec<_> = layout.shards().filter(|it| write_back.is_stuck(*it)).collect();
+        let mut images: Vec<_> = shards.iter().flat_map(|it| write_back.lacked_by(*it)).collect();
+        let undurable = self.journal.undurable_images();
+        images.extend(undurable.filter(|it| shards.contains(&layout.shard_of(&it.key))).cloned());
+        let (count, bytes) = (images.len(), images.iter().map(image_bytes).sum());
+        write_back.tail.carry = Some(Carry { shards, entries: self.journal.carry(images), bytes });
+        count
     }
 
     /// Passes the oldest entry on to write-back if it has become durable, and gives its waiters.

@@ -9,15 +9,18 @@
 //!
 //! - Only durable after-images come here (rule 5).
 //! - [`WriteBack::through`] never falls, and passes an entry only when the store has acknowledged
-//!   each of its after-images, or a later one about the same key. Nothing beyond it is trimmed.
+//!   each of its after-images, or a later one about the same key. Nothing beyond it is trimmed,
+//!   unless it has been [carried](super::tail) forward.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::min;
+use std::collections::BTreeMap;
 use std::mem;
 
 use leaseflow_protocol::store::{JournalRequest, Layout, RecordRequest, Request, Sequence, Shard};
-use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
+use leaseflow_protocol::{AfterImage, Key, Tenure};
 
 use super::journal::{Batch, image_bytes};
+use super::tail::Tail;
 use crate::calls::{CallId, RetriedCalls};
 use crate::config::Config;
 use crate::ids::Map;
@@ -32,22 +35,26 @@ const IN_FLIGHT_MAX: usize = 8;
 /// an after-image has waited as long as it may.
 const INTERVAL_MS: u64 = 50;
 const INTERVAL_BYTES_MIN: usize = 64 << 10;
-/// A trim only shortens recovery, so it waits until there is this much, or for this long.
-const TRIM_BYTES: usize = 2 << 20;
-const TRIM_INTERVAL_MS: u64 = 1000;
+/// A shard is stuck, and not just behind or failing over, once it has taken no call for this long.
+const STUCK_MS: u64 = 2000;
 
 /// What waits to go to one shard.
 #[derive(Default)]
 struct Outbox {
     images: Vec<AfterImage>,
     bytes: usize,
-    rewrites: Map<Key, Record>,
+    rewrites: Map<Key, AfterImage>,
     /// The oldest entry that `images` stand for, and the same for `rewrites`.
     oldest: Option<Sequence>,
     oldest_rewrite: Option<Sequence>,
     /// When the oldest after-image of this interval came, and what has been journaled since.
     since_ms: Option<u64>,
     journaled_bytes: usize,
+    /// All that the shard has yet to acknowledge, here or in calls.
+    lacked_bytes: usize,
+    /// When it last acknowledged a call, or had none.
+    heard_ms: u64,
+    is_stuck: bool,
 }
 
 pub(crate) struct WriteBack {
@@ -57,15 +64,13 @@ pub(crate) struct WriteBack {
     call_keys: usize,
     outboxes: Vec<Outbox>,
     calls: RetriedCalls,
-    /// The oldest entry that each unacknowledged call stands for.
-    unacknowledged: BTreeMap<CallId, Sequence>,
+    /// The oldest entry that each unacknowledged call stands for, and the call's size.
+    unacknowledged: BTreeMap<CallId, (Sequence, usize)>,
+    /// The oldest entry that each shard may lack some of.
+    lacked: Vec<Sequence>,
     through: Sequence,
-    /// The sizes of the durable entries after that.
-    entry_bytes: VecDeque<usize>,
-    backlog_bytes: usize,
-    /// What is written back and not trimmed, and when it will be at the latest.
-    trimmable_bytes: usize,
-    trim_due_ms: Option<u64>,
+    stuck_bytes: usize,
+    pub(super) tail: Tail,
 }
 
 impl WriteBack {
@@ -78,11 +83,10 @@ impl WriteBack {
             outboxes: layout.shards().map(|_| Outbox::default()).collect(),
             calls: RetriedCalls::new(IN_FLIGHT_MAX),
             unacknowledged: BTreeMap::new(),
+            lacked: layout.shards().map(|_| Sequence::default().next()).collect(),
             through: Sequence::default(),
-            entry_bytes: VecDeque::new(),
-            backlog_bytes: 0,
-            trimmable_bytes: 0,
-            trim_due_ms: None,
+            stuck_bytes: 0,
+            tail: Tail::default(),
         }
     }
 
@@ -91,33 +95,59 @@ impl WriteBack {
         self.through
     }
 
-    pub(super) fn backlog_bytes(&self) -> usize {
-        self.backlog_bytes
+    /// The same, for only the after-images of one shard's keys.
+    pub(crate) fn through_for(&self, shard: Shard) -> Sequence {
+        Sequence(self.lacked[usize::from(shard.0)].0 - 1)
     }
 
-    fn durable(&self) -> Sequence {
-        Sequence(self.through.0 + self.entry_bytes.len() as u64)
+    pub(crate) fn is_stuck(&self, shard: Shard) -> bool {
+        self.outboxes[usize::from(shard.0)].is_stuck
+    }
+
+    pub(super) fn stuck_bytes(&self) -> usize {
+        self.stuck_bytes
+    }
+
+    /// How much of the journal is there only for stuck shards.
+    pub(super) fn excused_bytes(&self) -> usize {
+        self.stuck_bytes + self.tail.carry.as_ref().map_or(0, |carry| carry.bytes)
+    }
+
+    /// Every durable after-image that `shard` has yet to acknowledge.
+    pub(super) fn lacked_by(&self, shard: Shard) -> impl Iterator<Item = AfterImage> {
+        let Outbox { images, rewrites, .. } = &self.outboxes[usize::from(shard.0)];
+        let called = self.calls.requests(Some(shard)).flat_map(|request| match request {
+            Request::Records(_, RecordRequest::WriteBack(images)) => images.as_slice(),
+            _ => unreachable!("a record shard is sent only write-backs from here"),
+        });
+        called.chain(images).chain(rewrites.values()).cloned()
     }
 
     /// Takes the after-images of the next entry, which must be durable (rule 5).
     pub(super) fn push(&mut self, sequence: Sequence, batch: Batch, layout: &Layout, now_ms: u64) {
-        assert_eq!(sequence, self.durable().next(), "rule 5: only the next durable entry goes");
-        self.entry_bytes.push_back(batch.bytes);
-        self.backlog_bytes += batch.bytes;
+        assert_eq!(
+            sequence,
+            self.tail.durable().next(),
+            "rule 5: only the next durable entry goes"
+        );
+        let may_advance = self.tail.push(batch.bytes);
         let mut rewrites = batch.rewrites.into_iter().peekable();
         for (place, image) in batch.images.into_iter().enumerate() {
             let shard = layout.shard_of(&image.key);
             let outbox = self.outbox(shard);
             outbox.since_ms.get_or_insert(now_ms);
-            outbox.journaled_bytes += image_bytes(&image);
+            let bytes = image_bytes(&image);
+            outbox.journaled_bytes += bytes;
+            outbox.lacked_bytes += bytes;
             if rewrites.next_if_eq(&place).is_some() {
                 outbox.oldest_rewrite.get_or_insert(sequence);
-                outbox.rewrites.insert(image.key, image.record);
+                let replaced = outbox.rewrites.insert(image.key.clone(), image);
+                outbox.lacked_bytes -= replaced.as_ref().map_or(0, image_bytes);
             } else {
                 self.add(shard, image, sequence);
             }
         }
-        if self.entry_bytes.len() == 1 {
+        if may_advance {
             self.advance(now_ms);
         }
     }
@@ -159,16 +189,32 @@ impl WriteBack {
         let Some(oldest) = outbox.oldest.take() else { return };
         let next = Vec::with_capacity(outbox.images.len());
         let images = mem::replace(&mut outbox.images, next);
-        outbox.bytes = 0;
+        let bytes = mem::take(&mut outbox.bytes);
         let call = self.calls.push(Request::Records(shard, RecordRequest::WriteBack(images)));
-        self.unacknowledged.insert(call, oldest);
+        self.unacknowledged.insert(call, (oldest, bytes));
+    }
+
+    fn find_stuck(&mut self, now_ms: u64) {
+        self.stuck_bytes = 0;
+        for (shard, outbox) in (0..).map(Shard).zip(&mut self.outboxes) {
+            if self.calls.requests(Some(shard)).next().is_none() {
+                outbox.heard_ms = now_ms;
+            }
+            outbox.is_stuck = now_ms >= outbox.heard_ms + STUCK_MS;
+            if outbox.is_stuck {
+                self.stuck_bytes += outbox.lacked_bytes;
+                // The checkpoint would never reach a carry that left this shard out.
+                self.tail.carry.take_if(|carry| !carry.shards.contains(&shard));
+            }
+        }
     }
 
     /// Queues what has waited long enough.
     pub(crate) fn flush_due(&mut self, now_ms: u64) {
+        self.find_stuck(now_ms);
         // No job starts until the backlog shrinks, so there is nothing more to wait for.
-        let is_stalled =
-            self.backlog_bytes >= self.backlog_bytes_max && self.unacknowledged.is_empty();
+        let is_stalled = self.tail.bytes() >= self.backlog_bytes_max + self.excused_bytes()
+            && self.unacknowledged.keys().flat_map(|call| call.shard).all(|it| self.is_stuck(it));
         for shard in (0..self.outboxes.len() as u16).map(Shard) {
             if !(is_stalled || self.is_due(shard, now_ms)) || !self.calls.has_room(Some(shard)) {
                 continue;
@@ -177,21 +223,15 @@ impl WriteBack {
             (outbox.since_ms, outbox.journaled_bytes) = (None, 0);
             if let Some(oldest) = outbox.oldest_rewrite.take() {
                 let mut rewrites = mem::take(&mut outbox.rewrites);
-                rewrites
-                    .drain()
-                    .for_each(|(key, record)| self.add(shard, AfterImage { key, record }, oldest));
+                rewrites.drain().for_each(|(_, image)| self.add(shard, image, oldest));
                 self.outbox(shard).rewrites = rewrites;
             }
             self.flush(shard);
         }
-        let is_trim_due =
-            |due_ms: &mut u64| now_ms >= *due_ms || self.trimmable_bytes >= TRIM_BYTES;
-        if self.calls.has_room(None) && self.trim_due_ms.take_if(is_trim_due).is_some() {
-            self.trimmable_bytes = 0;
-            self.calls.push(Request::Journal(
-                self.tenure,
-                JournalRequest::Trim { through: self.through },
-            ));
+        if self.calls.has_room(None)
+            && let Some(through) = self.tail.poll_trim(now_ms)
+        {
+            self.calls.push(Request::Journal(self.tenure, JournalRequest::Trim { through }));
         }
     }
 
@@ -201,25 +241,30 @@ impl WriteBack {
 
     pub(crate) fn handle_reply(&mut self, call: CallId, succeeded: bool, now_ms: u64) {
         self.calls.finish(call, succeeded, now_ms);
-        if succeeded && self.unacknowledged.remove(&call).is_some() {
+        if succeeded
+            && let Some(((_, bytes), shard)) = self.unacknowledged.remove(&call).zip(call.shard)
+        {
+            let outbox = self.outbox(shard);
+            (outbox.lacked_bytes, outbox.heard_ms) = (outbox.lacked_bytes - bytes, now_ms);
             self.advance(now_ms);
         }
     }
 
     fn advance(&mut self, now_ms: u64) {
-        let unsent = self.outboxes.iter().flat_map(|outbox| [outbox.oldest, outbox.oldest_rewrite]);
-        let oldest = unsent.flatten().chain(self.unacknowledged.values().copied()).min();
-        let oldest = oldest.unwrap_or(self.durable().next());
+        let next = self.tail.durable().next();
+        for (lacked, outbox) in self.lacked.iter_mut().zip(&self.outboxes) {
+            *lacked = [outbox.oldest, outbox.oldest_rewrite].into_iter().flatten().fold(next, min);
+        }
+        for (call, (oldest, _)) in &self.unacknowledged {
+            let lacked = &mut self.lacked[usize::from(call.shard.expect("it is a write-back").0)];
+            *lacked = min(*lacked, *oldest);
+        }
+        let oldest = self.lacked.iter().copied().fold(next, min);
         assert!(
             oldest > self.through,
             "an entry was trimmable before its after-images were written back"
         );
-        while self.through.next() < oldest {
-            let bytes = self.entry_bytes.pop_front().expect("each durable entry has a size");
-            self.through = self.through.next();
-            self.backlog_bytes -= bytes;
-            self.trimmable_bytes += bytes;
-            self.trim_due_ms.get_or_insert(now_ms + TRIM_INTERVAL_MS);
-        }
+        self.through = Sequence(oldest.0 - 1);
+        self.tail.advance(&self.lacked, now_ms);
     }
 }

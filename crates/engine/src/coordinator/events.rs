@@ -148,6 +148,8 @@ impl Coordinator {
         self.leases.poll_claims(cx, |claim, request| {
             actions.push(call(OwnPurpose::Claim(claim), request))
         });
+        cx.commit.write_back.flush_due(now_ms);
+        cx.stats.add(Counter::RecordsCarried, cx.commit.carry_if_due(&cx.layout));
         while let Some((append, request)) = cx.commit.journal.poll(cx.pace, now_ms) {
             cx.stats.count(Counter::Appends);
             if let JournalRequest::Append { entry, .. } = &request {
@@ -158,7 +160,6 @@ impl Coordinator {
         if actions.len() > earlier {
             cx.pace.record_calls(now_ms);
         }
-        cx.commit.write_back.flush_due(now_ms);
         while let Some((id, request)) = cx.commit.write_back.poll(now_ms) {
             if let Request::Records(_, images) = &request {
                 cx.stats.add(Counter::RecordsWrittenBack, images.keys().count());

@@ -161,6 +161,11 @@ impl Coordinator {
             (Operation::Get { .. } | Operation::Outcome { .. }, _) => Weight::NONE,
             (_, hottest) => hottest.as_ref().map_or(Weight::COLD, |hottest| hottest.weight),
         };
+        let is_stuck = |(key, _)| cx.commit.write_back.is_stuck(cx.layout.shard_of(key));
+        if cx.commit.is_full_for_stuck_shards() && task.wants(&cx.placement).any(is_stuck) {
+            let message = "the store's group for one of its keys is out of reach; try again later";
+            return self.give_up(id, Code::Unavailable, message);
+        }
         let is_store_behind = self.is_store_behind();
         let job = &mut self.jobs[id];
         if only.is_some() {

@@ -64,6 +64,10 @@ impl Leases {
     }
 
     fn evict(&mut self, cx: &mut Context, slot: Slot) {
+        // It could not be forgotten, nor claimed again, and its value would fill the journal.
+        if cx.commit.write_back.is_stuck(cx.layout.shard_of(&self.cache[slot].key)) {
+            return;
+        }
         cx.stats.count(Counter::Evictions);
         if self.cache[slot].lease == Lease::Held {
             self.release(cx, slot);
@@ -96,22 +100,29 @@ impl Leases {
     /// back (rule 8), and never during an attempt to acquire it (rule 9).
     pub(super) fn forget_if_done(&mut self, cx: &Context, slot: Slot) {
         let entry = &mut self.cache[slot];
-        let is_written_back = entry.journaled_at <= cx.commit.write_back.through();
+        let written_back = cx.commit.write_back.through_for(cx.layout.shard_of(&entry.key));
+        let is_written_back = entry.journaled_at <= written_back;
         entry.shrink_if_idle();
         if entry.is_at_rest() && entry.lease == Lease::None && is_written_back {
-            self.cache.remove(slot, cx.commit.write_back.through());
+            self.cache.remove(slot, written_back);
         }
     }
 
     pub(crate) fn forget_departed(&mut self, cx: &Context) {
-        let through = cx.commit.write_back.through();
-        let due =
-            self.departed.iter().take(FORGOTTEN_PER_POLL_MAX).take_while(|(at, _)| *at <= through);
-        self.cache.prefetch_removal(due.clone().map(|(_, slot)| *slot));
-        for _ in 0..due.count() {
-            let (_, slot) = self.departed.pop_front().expect("it was just counted");
-            if self.cache.get(slot).is_some() {
-                self.forget_if_done(cx, slot);
+        let mut budget = FORGOTTEN_PER_POLL_MAX;
+        for (place, shard) in cx.layout.shards().enumerate() {
+            let through = cx.commit.write_back.through_for(shard);
+            let due = self.departed[place].iter().take(budget).take_while(|(at, _)| *at <= through);
+            let count = due.clone().count();
+            if count > 0 {
+                self.cache.prefetch_removal(due.map(|(_, slot)| *slot));
+            }
+            budget -= count;
+            for _ in 0..count {
+                let (_, slot) = self.departed[place].pop_front().expect("it was just counted");
+                if self.cache.get(slot).is_some() {
+                    self.forget_if_done(cx, slot);
+                }
             }
         }
     }

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::cache::Cache;
 use super::claims::Claims;
-use super::entry::{Lease, Quantum};
+use super::entry::{Entry, Lease, Quantum};
 use crate::commit::Waiter;
 use crate::context::Context;
 use crate::ids::{JobId, Priority, Slot};
@@ -32,8 +32,8 @@ pub(crate) struct Leases {
     pub(super) claims: Claims,
     pub(super) dirty: VecDeque<Slot>,
     pub(super) timers: BinaryHeap<Reverse<(u64, Slot)>>,
-    /// Keys that were given away, to be forgotten once that is written back.
-    pub(super) departed: VecDeque<(Sequence, Slot)>,
+    /// Keys that were given away, by shard, to be forgotten once that is written back.
+    pub(super) departed: Vec<VecDeque<(Sequence, Slot)>>,
     pub(super) attempts: u64,
     /// How many jobs have become ready so far.
     pub(super) turns: u64,
@@ -96,7 +96,7 @@ impl Leases {
             claims: Claims::new(layout),
             dirty: VecDeque::new(),
             timers: BinaryHeap::new(),
-            departed: VecDeque::new(),
+            departed: layout.shards().map(|_| VecDeque::new()).collect(),
             attempts: 0,
             turns: 0,
             youngest: Priority::default(),
@@ -194,7 +194,8 @@ impl Leases {
             contention.revocation = None;
         }
         self.journal(cx, slot, |record| record.pass_to(holder));
-        self.departed.push_back((self.cache[slot].journaled_at, slot));
+        let Entry { key, journaled_at, .. } = &self.cache[slot];
+        self.departed[usize::from(cx.layout.shard_of(key).0)].push_back((*journaled_at, slot));
     }
 
     pub(super) fn is_durable(&self, cx: &Context, slot: Slot) -> bool {

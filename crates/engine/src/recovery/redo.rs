@@ -1,7 +1,7 @@
 //! Failover: redo recovery of another tenure's journal.
 //!
 //! 1. Seal it, which fences its worker. Where it ends is now final.
-//! 2. Read its untrimmed tail, and write the last after-image of each key back to its record.
+//! 2. Read its untrimmed tail, and write the newest after-image of each key back to its record.
 //! 3. Retire the tenure at each record shard, which frees its keys there.
 //! 4. Trim the journal, and retire the tenure in the membership service.
 //!
@@ -18,16 +18,13 @@ use leaseflow_protocol::store::{
 };
 
 use crate::calls::{CallId, RetriedCalls};
-use crate::commit::{CALL_BYTES_MAX, CALL_KEYS_MAX, Entry, image_bytes};
+use crate::commit::{CALL_BYTES_MAX, CALL_KEYS_MAX, Scan, image_bytes};
 use crate::ids::Map;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
     Sealing,
-    /// The journal's `end` is as it was when first seen.
-    Reading {
-        end: Option<Sequence>,
-    },
+    Reading,
     WritingBack {
         end: Sequence,
     },
@@ -44,7 +41,8 @@ pub struct Redo {
     layout: Layout,
     retires: bool,
     step: Step,
-    /// The last after-image about each key, of those read so far.
+    scan: Scan,
+    /// The newest after-image about each key, of those read so far.
     images: Map<Key, Record>,
     calls: RetriedCalls,
 }
@@ -53,7 +51,7 @@ impl Redo {
     /// Leaves the tenure undisturbed.
     pub fn new(tenure: Tenure, layout: Layout) -> Self {
         let first = JournalRequest::Read { after: Sequence::default() };
-        Self::starting_with(first, Step::Reading { end: None }, tenure, layout)
+        Self::starting_with(first, Step::Reading, tenure, layout)
     }
 
     /// Seals the journal first, and retires the tenure afterwards.
@@ -67,7 +65,7 @@ impl Redo {
         let mut calls = RetriedCalls::new(1);
         calls.push(Request::Journal(tenure, first));
         let retires = step == Step::Sealing;
-        Self { tenure, layout, retires, step, images: Map::default(), calls }
+        Self { tenure, layout, retires, step, scan: Scan::default(), images: Map::default(), calls }
     }
 
     /// Whether there is nothing left to do.
@@ -101,19 +99,15 @@ impl Redo {
     /// format, which must be left for a worker that can read it.
     fn advance(&mut self, reply: Reply) -> Option<()> {
         match (self.step, reply) {
-            (Step::Sealing, Reply::Journal { end, sealed: true }) => {
-                self.read_on(Sequence::default(), end);
-            }
-            (Step::Reading { end: first_end }, Reply::Entries { entries, end }) => {
-                let end = first_end.unwrap_or(end);
-                let read = entries.last().map_or(end, |(sequence, _)| *sequence);
-                let entries = entries.iter().map(|(_, entry)| Entry::decode(entry));
-                for entry in entries.collect::<Option<Vec<_>>>()? {
-                    self.images.extend(
-                        entry.into_images().into_iter().map(|image| (image.key, image.record)),
-                    );
+            (Step::Sealing, Reply::Journal { sealed: true, .. }) => self.read_on(),
+            (Step::Reading, Reply::Entries { entries, end }) => {
+                for AfterImage { key, record } in self.scan.take(&entries, end)? {
+                    let newest = self.images.entry(key).or_default();
+                    if record.stamp() > newest.stamp() {
+                        *newest = record;
+                    }
                 }
-                self.read_on(read, end);
+                self.read_on();
             }
             (Step::WritingBack { .. } | Step::Leaving, Reply::Done) => {}
             _ => return None,
@@ -121,13 +115,13 @@ impl Redo {
         Some(())
     }
 
-    fn read_on(&mut self, after: Sequence, end: Sequence) {
-        if after < end {
-            self.step = Step::Reading { end: Some(end) };
-            self.calls.push(Request::Journal(self.tenure, JournalRequest::Read { after }));
+    fn read_on(&mut self) {
+        if let Some(read) = self.scan.request() {
+            self.step = Step::Reading;
+            self.calls.push(Request::Journal(self.tenure, read));
             return;
         }
-        self.step = Step::WritingBack { end };
+        self.step = Step::WritingBack { end: self.scan.position() };
         self.write_back();
         if self.retires {
             assert!(self.images.is_empty(), "rule 4: write-backs are queued ahead of retirements");

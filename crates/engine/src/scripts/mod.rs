@@ -14,6 +14,7 @@ mod hot_keys;
 mod id_window;
 mod limits;
 mod links;
+mod lost_shard;
 mod overload;
 mod packet;
 mod pipeline;

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request};
+use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Shard};
 
 use crate::message::{LeaseReply, Message};
 use crate::{Call, Envelope, Executed};
@@ -38,6 +38,10 @@ pub(super) struct Packet {
 }
 
 impl Packet {
+    pub(super) fn is_call_to(&self, shard: Shard) -> bool {
+        matches!(&self.body, Body::Call(_, Request::Records(to, _)) if *to == shard)
+    }
+
     /// The same envelope, with another message in it.
     pub(super) fn carrying(self, message: Message) -> Self {
         let Body::Peer(envelope) = self.body else { panic!("this packet is not from a peer") };

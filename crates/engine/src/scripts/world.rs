@@ -7,7 +7,7 @@ use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use leaseflow_protocol::store::{
-    JournalRequest, Layout, MetaRequest, RecordRequest, Reply, Request,
+    JournalRequest, Layout, MetaRequest, RecordRequest, Reply, Request, Shard,
 };
 use leaseflow_protocol::{Id, Key, Record, Tenure};
 
@@ -15,7 +15,7 @@ use super::FAILOVER_MS;
 use super::packet::{Body, Kind, Packet, message_kind, request_kind};
 use super::workflows::Workflows;
 use crate::config::TICK_MS;
-use crate::{Action, Config, Counter, Engine, Quotas, Submission, Ticket};
+use crate::{Action, Config, Counter, Engine, Gauges, Quotas, Submission, Ticket};
 
 pub(super) struct World {
     /// Makes claims arrive without their *leads*: the `known` records, which are only a shortcut.
@@ -26,6 +26,8 @@ pub(super) struct World {
     pub lacks_code: bool,
     /// Messages from the first worker of each pair to the second are lost.
     pub broken_links: Vec<(usize, usize)>,
+    /// Calls to this record shard wait in the network.
+    pub lost_shard: Option<Shard>,
     store: MemoryStore,
     engines: Vec<Engine>,
     paused: Vec<usize>,
@@ -61,6 +63,7 @@ impl World {
             ties_priorities: false,
             lacks_code: false,
             broken_links: Vec::new(),
+            lost_shard: None,
             engines: (0..3).map(engine).collect(),
             store: MemoryStore::new(layout),
             paused: Vec::new(),
@@ -176,6 +179,10 @@ impl World {
     /// A counter's sum over all workers.
     pub(super) fn count(&self, counter: Counter) -> u64 {
         self.engines.iter().map(|engine| engine.stats().get(counter)).sum()
+    }
+
+    pub(super) fn gauges(&self, worker: usize) -> Gauges {
+        self.engines[worker].gauges()
     }
 
     pub(super) fn links_reported_by(&self, worker: usize) -> Vec<String> {
@@ -303,6 +310,7 @@ impl World {
             let is_free = |packet: &Packet| {
                 !self.held.contains(&(packet.worker, packet.kind))
                     && !self.paused.contains(&packet.worker)
+                    && !self.lost_shard.is_some_and(|shard| packet.is_call_to(shard))
             };
             let Some(place) = self.packets.iter().position(is_free) else { return };
             let packet = self.packets.remove(place);

@@ -1,0 +1,127 @@
+//! A record shard that takes no calls for a long time, while the other one does.
+
+use leaseflow_protocol::Key;
+use leaseflow_protocol::request::{Answer, Code};
+use leaseflow_protocol::store::{JournalRequest, Layout, Reply, Request, Sequence, Shard};
+
+use super::world::World;
+use super::{A, B, FAILOVER_MS};
+use crate::{Counter, Redo};
+
+const LOST: Shard = Shard(0);
+const SOUND: Shard = Shard(1);
+const JOURNAL_BYTES_MAX: usize = 1 << 20;
+
+fn names_in(shard: Shard) -> impl Iterator<Item = String> {
+    let names = (0..).map(|number| format!("key-{number}"));
+    names.filter(move |name| Layout::even(2).shard_of(&Key::user(name)) == shard)
+}
+
+/// Has A hold `count` keys of a shard that is then lost.
+fn lose_a_shard(count: usize, journal_bytes_max: usize) -> (World, Vec<String>) {
+    let mut world = World::with(|config| config.journal_bytes_max = journal_bytes_max);
+    let held: Vec<_> = names_in(LOST).take(count).collect();
+    held.iter().for_each(|key| world.place(A, key));
+    world.lost_shard = Some(LOST);
+    (world, held)
+}
+
+/// Journals 64 KiB so many times, about keys of the sound shard.
+fn work_on(world: &mut World, count: usize) {
+    for key in names_in(SOUND).take(8).collect::<Vec<_>>().iter().cycle().take(count) {
+        assert_eq!(world.run(A, "bloat", &[key]), [1]);
+        world.wait(20);
+    }
+}
+
+fn journal_bytes(world: &mut World) -> usize {
+    let (tenure, mut after, mut bytes) = (world.tenure(A), Sequence::default(), 0);
+    loop {
+        let read = Request::Journal(tenure, JournalRequest::Read { after });
+        let Reply::Entries { entries, .. } = world.ask(read) else { unreachable!() };
+        let Some((last, _)) = entries.last() else { return bytes };
+        (after, bytes) = (*last, bytes + entries.iter().map(|(_, it)| it.len()).sum::<usize>());
+    }
+}
+
+#[test]
+fn work_on_other_shards_goes_on_and_the_journal_stays_short() {
+    let (mut world, held) = lose_a_shard(1, JOURNAL_BYTES_MAX);
+    assert_eq!(world.run(A, "add", &[&held[0]]), [2]);
+    world.wait(3000);
+    work_on(&mut world, 200);
+    world.wait(1500);
+    assert!(journal_bytes(&mut world) < JOURNAL_BYTES_MAX);
+    assert_eq!(world.run(A, "add", &[&held[0]]), [3]);
+    world.lost_shard = None;
+    world.wait(2000);
+    assert_eq!((world.stored(&held[0]), journal_bytes(&mut world)), (3, 0));
+}
+
+#[test]
+fn what_was_carried_forward_outlives_its_worker() {
+    let (mut world, held) = lose_a_shard(3, JOURNAL_BYTES_MAX);
+    for round in 2..6 {
+        held.iter().for_each(|key| assert_eq!(world.run(A, "add", &[key]), [round]));
+        world.wait(3000);
+        work_on(&mut world, 20);
+    }
+    world.wait(1500);
+    world.pause(A);
+    world.lost_shard = None;
+    world.wait(FAILOVER_MS);
+    held.iter().for_each(|key| assert_eq!(world.run(B, "read", &[key]), [5]));
+}
+
+#[test]
+fn a_backup_finds_what_was_carried_past_the_end_that_it_first_saw() {
+    let (mut world, held) = lose_a_shard(41, 32 << 20);
+    work_on(&mut world, 1);
+    world.wait(1500);
+    for key in &held[1..] {
+        world.run(A, "bloat", &[key]);
+    }
+    assert_eq!(world.run(A, "add", &[&held[0]]), [2]);
+    let mut redo = Redo::new(world.tenure(A), Layout::even(2));
+    let mut step = |world: &mut World| {
+        let (call, request) = redo.poll(0)?;
+        redo.handle(0, call, Ok(world.ask(request)));
+        Some(())
+    };
+    step(&mut world);
+    world.wait(3000);
+    work_on(&mut world, 100);
+    world.wait(1500);
+    assert!(journal_bytes(&mut world) < 7 << 20);
+    while step(&mut world).is_some() {}
+    assert_eq!(world.stored(&held[0]), 2);
+}
+
+#[test]
+fn only_the_lost_shards_work_is_turned_away_once_much_waits_for_it() {
+    let (mut world, held) = lose_a_shard(6, JOURNAL_BYTES_MAX);
+    for key in &held {
+        world.run(A, "bloat", &[key]);
+    }
+    world.wait(3000);
+    let add = world.start(A, "add", &[&held[0]]);
+    assert!(
+        matches!(world.answer(add), Some(Answer::Refused(why)) if why.code == Code::Unavailable)
+    );
+    work_on(&mut world, 50);
+    world.lost_shard = None;
+    world.wait(500);
+    assert_eq!(world.run(A, "add", &[&held[0]]), [2]);
+}
+
+#[test]
+fn keys_that_leave_are_forgotten_if_their_own_shard_has_them() {
+    let (mut world, held) = lose_a_shard(1, JOURNAL_BYTES_MAX);
+    world.run(A, "add", &[&held[0]]);
+    world.wait(3000);
+    for key in names_in(SOUND).skip(8).take(100) {
+        world.run(A, "read", &[&key]);
+    }
+    work_on(&mut world, 20);
+    assert!(world.count(Counter::Releases) >= 100 && world.gauges(A).cached_keys < 20);
+}
