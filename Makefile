@@ -51,6 +51,7 @@ test-python: program-for-tests $(PYTHON_READY)
 
 test-go: program-for-tests
 	cd sdk/go && ! gofmt -l . | grep . && go vet ./... && go test -race -count=1 ./...
+	cd tools/outside-check && ! gofmt -l . | grep . && go vet . && go test -count=1 .
 
 # Built as `cargo test` builds it, so that nothing is compiled twice.
 program-for-tests: setup

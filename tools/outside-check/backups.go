@@ -10,6 +10,9 @@ import (
 // commits: all that were acknowledged before the backup began, and with each, all whose writes it saw.
 func (c *Checker) checkBackup(b *Backup) {
 	has := func(number int) bool {
+		if number < 1 || number > len(c.Jobs) { // a value may name a writer that never was
+			return false
+		}
 		receipt := c.Jobs[number-1].receipt().Key
 		return b.Export[receipt] != "" || c.outcomes[number].Committed && c.Export[receipt] == "" // as those that open accounts
 	}

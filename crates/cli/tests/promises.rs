@@ -63,11 +63,11 @@ async fn others_take_over_in(faults: &str, flags: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_fault_that_was_not_named_begins_once_the_time_is_up() {
+async fn one_fault_happens_and_no_more_if_the_time_is_up_at_once() {
     let _turn = CLUSTERS.acquire().await.unwrap();
-    let flags = ["verify", "--seconds", "0", "--binary", env!("CARGO_BIN_EXE_leaseflow")];
+    let flags = ["verify", "--seconds=0", "--seed=1", "--binary", env!("CARGO_BIN_EXE_leaseflow")];
     let report = examine(&Args::try_parse_from(flags).unwrap()).await.unwrap();
-    assert!(report.passed() && report.impacts.is_empty(), "{report}");
+    assert!(report.passed() && report.impacts.len() == 1, "{report}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

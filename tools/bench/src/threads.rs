@@ -137,8 +137,13 @@ mod tests {
     fn a_thread_that_lives_between_two_samples_is_counted() {
         let mut watch = ThreadWatch::default();
         watch.sample([("tests", process::id())]);
-        let cpu_s = || read_thread(Path::new("/proc/thread-self")).unwrap().2.cpu_s;
-        thread::spawn(move || while cpu_s() < 0.2 {}).join().unwrap();
+        let own = || read_thread(Path::new("/proc/thread-self")).unwrap();
+        let spin = move || std::iter::repeat_with(own).find(|(_, _, times)| times.cpu_s >= 0.2);
+        let (id, ..) = thread::spawn(spin).join().unwrap().unwrap();
+        // The kernel lists a thread for a moment after it has been joined.
+        while Path::new(&format!("/proc/self/task/{id}")).exists() {
+            thread::yield_now();
+        }
         watch.sample([("tests", process::id())]);
         let summary = watch.summary(1, 1);
         assert!(summary.iter().any(|it| it.name == ENDED && it.cpu_us > 1e5), "{summary:?}");

@@ -34,7 +34,7 @@ pub use run::examine;
 /// The command line of `leaseflow verify`.
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Args {
-    /// How long to go on beginning faults. Any that --faults names happens once at least
+    /// How long to go on beginning faults. One happens at least, as does each that --faults names
     /// [default: until each has happened, and 60 at least]
     #[arg(long)]
     seconds: Option<u64>,

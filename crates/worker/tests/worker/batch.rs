@@ -72,9 +72,8 @@ async fn a_client_that_does_not_read_holds_bounded_memory() {
     let mut numbers = Vec::new();
     for _ in 0..CALLS {
         let Return { number, answer, .. } = reader.next().await.unwrap();
-        assert!(
-            matches!(answer, Answer::Unknown(_)) || answer == Answer::Found(Some(value.clone()))
-        );
+        let is_turned_away = matches!(answer, Answer::Unknown(_)) || answer.is_overloaded();
+        assert!(is_turned_away || answer == Answer::Found(Some(value.clone())), "{answer:?}");
         numbers.push(number);
     }
     numbers.sort_unstable();
@@ -104,18 +103,21 @@ async fn clients_that_retry_at_once_are_slowed_while_nothing_is_served() {
     const CALLS: usize = 5_000;
     const CLIENTS: usize = 20;
     const LENGTH: Duration = Duration::from_secs(2);
+    const OVER_A_REVIEW: Duration = Duration::from_millis(150);
     let (store, [node]) = cluster().await;
     let connection = Connection::open(node.worker.url()).await.unwrap();
     store.journals_stuck.store(true, SeqCst);
     let add = Operation::Run { workflow: "add".into(), arguments: r#"["x"]"#.into(), id: None };
-    // A worker may refuse some of a flood and then find room. It is full once it takes none.
-    let (mut floods, mut had, mut had_before) = (Vec::new(), [0.0; 2], [-1.0; 2]);
-    while had != had_before {
+    // A worker may refuse some of a flood and then find room, since admission's next review of
+    // the jobs that ran may raise its limit. It is full once it takes none either side of a review.
+    let (mut floods, mut looks) = (Vec::new(), Vec::new());
+    while !matches!(looks[..], [.., first, second, third] if first == second && second == third) {
+        tokio::time::sleep(OVER_A_REVIEW).await;
         floods.extend((0..CALLS).map(|_| connection.call(add.clone(), PATIENCE)));
         let taken = async || node.metric("leaseflow_jobs").await;
         let refused = async || node.metric("leaseflow_overloaded_total").await;
         eventually(async || taken().await + refused().await >= floods.len() as f64).await;
-        (had_before, had) = (had, [taken().await, node.metric("leaseflow_finished_total").await]);
+        looks.push([taken().await, node.metric("leaseflow_finished_total").await]);
     }
 
     let until = Instant::now() + LENGTH;

@@ -79,7 +79,9 @@ impl Nemesis<'_> {
         while !faults.is_empty() {
             faults.shuffle(&mut self.random);
             for (place, &fault) in faults.iter().enumerate() {
-                if !(is_first_round && is_each_due) && Instant::now() >= deadline {
+                // With no fault at all, a pass would say nothing of the promises.
+                let is_due = is_first_round && (is_each_due || place == 0);
+                if !is_due && Instant::now() >= deadline {
                     if is_first_round {
                         eprintln!(
                             "the time is up, and these were not tried: {:?}",

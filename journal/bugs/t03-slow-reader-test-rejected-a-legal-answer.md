@@ -1,0 +1,21 @@
+# T3. The test of a client that does not read rejected a legal answer
+
+## How it showed
+
+`a_client_that_does_not_read_holds_bounded_memory` failed in 1 of 133 runs.
+
+## Cause
+
+The test was wrong. Of 2,000 reads of one key at once, admission may refuse some as `overloaded`, and the test allowed only the value or `unknown`.
+
+## Fix
+
+It allows that one refusal too. It still requires that some answers were dropped for lack of room, that a bystander is served, and one answer for each call.
+
+## Test
+
+That test, in `crates/worker/tests/worker/batch.rs`.
+
+## Cost
+
+None.
