@@ -17,7 +17,7 @@ So a full store was sent everything, and every job timed out with its keys claim
 by itself when nothing commits. A slow job leaves it only once that is far slower than the rest.
 
 A measured baseline, as in Vegas, was ruled out on paper: under shared congestion it creeps up. The target is not lower because 300 healthy workers on a slow network
-take 50 to 130 ms. **It costs waits**: through a full link, the longest in our script was 230 ms with the old target of 125, and is 380 now. The script bounds both.
+take 50 to 130 ms. **It costs waits**: through a full link, the longest in our script was 230 ms with the old target of 125, and is 380 now. The script bounds both. (It has since been [lowered to 175](bugs/t09-congestion-bound-was-loosened.md).)
 
 ## 2. Pings fed the congestion
 

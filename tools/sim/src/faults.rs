@@ -103,6 +103,14 @@ impl Faults {
         self.seal_delay_us = 3000 * MS;
     }
 
+    /// From now on, most faults take a record shard away.
+    #[cfg(test)]
+    pub(crate) fn dwell_on_lost_shards(&mut self) {
+        let is_loss = |fault: &Fault| matches!(fault, Fault::ShardOutage | Fault::CutFromShard);
+        let faults = FAULTS.iter().filter(|(fault, _)| is_loss(fault));
+        self.mix.extend(faults.cycle().take(3 * self.mix.len()));
+    }
+
     /// Widens the races that a request to the store is part of. Returns how long it is held up.
     pub(crate) fn meddle(&self, dice: &mut Dice, order: &mut Order) -> u64 {
         match order {

@@ -81,6 +81,11 @@ impl Network {
         (self.peer_noise, self.store_noise) = (noise(), noise());
     }
 
+    /// On average, since each way takes from half of the delay to twice it.
+    pub(crate) fn claim_round_trip_us(&self) -> u64 {
+        self.record_delay_us * 5 / 2
+    }
+
     pub(crate) fn cut(&mut self, cut: Cut) {
         self.cuts.push(cut);
     }

@@ -29,6 +29,8 @@ const PATIENCE_US: u64 = 30_000 * MS;
 /// A second in which fewer requests than this end is *slow*. With one append in flight
 /// and one workflow in each, the slowest network still allows about 50.
 const ENDINGS_PER_SECOND_MIN: u64 = 20;
+/// A tiny window may allow fewer. With no cache and no hints, a job has so many claims in turn.
+const CLAIMS_IN_TURN: u64 = 4;
 /// A wait for clients may outlast the patience only if no more of its seconds were slow.
 const SLOW_SECONDS_MAX: u64 = 10;
 /// How often a wait looks at whether it is over.
@@ -172,10 +174,17 @@ impl World {
             if (self.now_us() - began_us).is_multiple_of(1000 * MS) {
                 let ended =
                     self.clients.ended - mem::replace(&mut ended_before, self.clients.ended);
-                slow_seconds += u64::from(ended < ENDINGS_PER_SECOND_MIN);
+                slow_seconds += u64::from(ended < self.endings_per_second_min());
             }
         }
         Ok(())
+    }
+
+    fn endings_per_second_min(&self) -> u64 {
+        // One flow may have half of a worker's window.
+        let jobs: usize = self.workers.iter().map(|it| it.config.window_jobs.div_ceil(2)).sum();
+        let job_us = CLAIMS_IN_TURN * self.network.claim_round_trip_us();
+        ENDINGS_PER_SECOND_MIN.min(jobs as u64 * 1000 * MS / job_us)
     }
 
     pub(crate) fn await_membership(&mut self) -> Checked {

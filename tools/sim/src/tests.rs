@@ -57,6 +57,13 @@ fn a_few_hundred_seeds_keep_the_promises_and_reach_every_rare_branch() {
     for tally in threads.into_iter().flat_map(|thread| thread.join().unwrap()) {
         total.merge(&tally);
     }
+    // Few of those seeds lose a shard for long enough, while there is much to journal.
+    for seed in 0..60 {
+        let mut world = World::new(seed);
+        world.workers.iter_mut().for_each(|worker| worker.config.journal_bytes_max = 4000);
+        world.faults.dwell_on_lost_shards();
+        total.merge(&world.run().unwrap_or_else(|it| panic!("seed {seed}, with losses: {it}")).1);
+    }
     for name in Counter::ALL.iter().map(|counter| counter.name()).chain(RARE_EVENTS) {
         assert!(total.0.get(name).is_some_and(|count| *count > 0), "no seed reached {name}");
     }
@@ -131,4 +138,11 @@ fn a_stall_gets_no_more_time_than_the_patience() {
     (0..100).for_each(|_| world.plan_new_request(0));
     assert_eq!(world.await_clients().unwrap_err().property, Property::Progress);
     assert_eq!(world.now_us() - began_us, 30_000 * MS);
+}
+
+#[test]
+fn seeds_that_once_failed_on_progress_pass() {
+    for seed in [7310049228, 9200005126, 9200014563, 7310048260] {
+        simulate(seed).unwrap_or_else(|violation| panic!("seed {seed} {violation}"));
+    }
 }

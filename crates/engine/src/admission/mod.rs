@@ -20,3 +20,4 @@ mod window;
 
 pub(crate) use self::flows::{Admission, Arrival, Place};
 pub use self::quotas::Quotas;
+pub(crate) use self::quotas::TOO_SLOW;

@@ -23,6 +23,8 @@ const STRAGGLER_ROUNDS: f32 = 4.0;
 /// What is usual is an average over about this many jobs, which fades in about this time.
 const ROUNDS_AVERAGED: f32 = 16.0;
 const ROUND_MEMORY_MS: f32 = 1000.0;
+/// One commit fades to this in three target times.
+const RECENT_COMMITS_MIN: f32 = 0.05;
 
 pub(crate) struct Window {
     jobs_max: usize,
@@ -79,6 +81,11 @@ impl Window {
         if round_ms > 0 {
             self.round_ms += (round_ms as f32 - self.round_ms) / ROUNDS_AVERAGED;
         }
+    }
+
+    /// Whether a job has committed lately, so that a queue is work ahead and not a stall.
+    pub(crate) fn is_committing(&self) -> bool {
+        self.commits >= RECENT_COMMITS_MIN
     }
 
     pub(crate) fn record_commit(&mut self) {

@@ -7,6 +7,7 @@ use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 
 use super::state::Coordinator;
 use crate::action::Action;
+use crate::admission::TOO_SLOW;
 use crate::commit::Waiter;
 use crate::execute::{Part, RunEnd};
 use crate::ids::{JobId, Ticket};
@@ -19,6 +20,8 @@ use crate::submission::Submission;
 
 /// A forwarded job is routed again after this many peer timeouts without an answer.
 const FORWARD_TIMEOUTS: u64 = 4;
+/// A job that is still queued when only this part of its time is left is refused.
+const LAST_SHARE: u32 = 4;
 /// How often deadlines are looked at.
 const REVIEW_INTERVAL_MS: u64 = 40;
 
@@ -146,6 +149,15 @@ impl Coordinator {
                 _ if now_ms >= job.deadline_ms => {
                     self.cx.stats.count(Counter::TimedOut);
                     self.give_up(id, Code::Timeout, "there was no outcome in the time allowed");
+                }
+                // A burst is admitted before its pace is known, and may have been too long.
+                (Phase::Queued, _)
+                    if self.admission.window.is_committing()
+                        && job.deadline_ms - now_ms
+                            < u64::from(job.task.submission.timeout_ms / LAST_SHARE) =>
+                {
+                    self.cx.stats.count(Counter::Overloaded);
+                    self.give_up(id, Code::Overloaded, TOO_SLOW);
                 }
                 // Otherwise a slow shard or a lost worker would leave the executors idle behind it.
                 (_, Some(Stage::Gathering { .. }))

@@ -1,6 +1,6 @@
 //! Too much work is turned away, a stall is waited out, and neither harms bystanders.
 
-use leaseflow_protocol::request::Operation;
+use leaseflow_protocol::request::{Answer, Operation};
 use leaseflow_protocol::store::Reply;
 
 use super::packet::{Body, Kind};
@@ -248,7 +248,7 @@ fn offer_through_a_bottleneck(world: &mut World, ticks: usize, count: usize) -> 
 
 #[test]
 fn a_congested_network_is_kept_busy_and_is_given_no_backlog() {
-    for (target_ms, wait_ms_max) in [(None, 425), (Some(125), 300)] {
+    for target_ms in [None, Some(125)] {
         // As if it were one of hundreds.
         let mut world = World::with(|config| {
             config.cluster_jobs_min = 0;
@@ -257,7 +257,7 @@ fn a_congested_network_is_kept_busy_and_is_given_no_backlog() {
         offer_through_a_bottleneck(&mut world, 500, 20);
         let waits_ms = offer_through_a_bottleneck(&mut world, 200, 20);
         let (served, longest_ms) = (waits_ms.len(), waits_ms.into_iter().max().unwrap_or(u64::MAX));
-        assert!(served >= 1700 && longest_ms <= wait_ms_max, "{served} within {longest_ms} ms");
+        assert!(served >= 1700 && longest_ms <= 300, "{served} within {longest_ms} ms");
 
         offer_through_a_bottleneck(&mut world, 100, 5);
         assert_eq!(offer_through_a_bottleneck(&mut world, 100, 5).len(), 500);
@@ -338,4 +338,20 @@ fn a_flood_that_waits_for_a_lost_worker_leaves_memory_for_other_keys() {
     let [flood, other] =
         offer(&mut world, Kind::Pong, 100, [(entry, "hot", 20), (entry, "free", 1)]);
     assert!(flood.refused > 1500 && other.served == 100, "{flood:?} {other:?}");
+}
+
+#[test]
+fn a_burst_that_drains_too_slowly_is_refused_and_does_not_time_out() {
+    let mut world = World::with(|config| config.window_jobs = 2);
+    world.hold(A, Kind::ClaimReply);
+    let burst: Vec<_> =
+        (0..1000).map(|index| world.submit(A, "add", &[&index.to_string()], None)).collect();
+    for _ in 0..110 {
+        world.wait(100);
+        world.let_through(A, Kind::ClaimReply);
+    }
+    let (refused, served): (Vec<_>, Vec<_>) =
+        burst.into_iter().partition(|it| world.answer(*it).is_some_and(Answer::is_overloaded));
+    assert!(!refused.is_empty() && served.len() >= 70, "{} were served", served.len());
+    served.into_iter().for_each(|ticket| assert_eq!(world.result(ticket), [1]));
 }
