@@ -5,18 +5,20 @@
 //! checked as it passes, and only the exit status says that it was whole.
 
 use std::fs::File;
-use std::io::{self, BufReader, IsTerminal, Read, Write};
+use std::io::{self, IsTerminal, PipeReader, Write};
 use std::path::{Path, PathBuf};
-use std::{fmt, thread};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
-use leaseflow_protocol::backup::{self, Ending, Reader, Section};
+use leaseflow_client::Download;
 use tempfile::NamedTempFile;
 
 use crate::remote::Remote;
-use crate::terminal::time;
+use crate::restore::Contents;
+
+const UNFIT: &str = "the backup cannot be restored";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -42,7 +44,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         progress.inc(chunk.len() as u64);
     }
     partial.as_file().sync_all().with_context(unwritable)?;
-    let contents = Contents::check(partial.path())?;
+    let contents = Contents::check(partial.reopen()?).context(UNFIT)?;
     partial.persist(&path).with_context(unwritable)?;
     File::open(folder).and_then(|folder| folder.sync_all()).with_context(unwritable)?;
     progress.finish_and_clear();
@@ -52,60 +54,28 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 
 async fn stream(remote: Remote) -> Result<()> {
     ensure!(!io::stdout().is_terminal(), "a backup is not text; pipe it, or name a file");
-    let mut chunks = remote.connect().await?.backup().await?;
+    let chunks = remote.connect().await?.backup().await?;
+    let write = |chunk: &[u8]| io::stdout().write_all(chunk).context("cannot write the backup");
+    let contents = relay(chunks, write, |copy| Contents::check(copy).context(UNFIT)).await?;
+    io::stdout().flush().context("cannot write the backup")?;
+    eprintln!("wrote {contents}");
+    Ok(())
+}
+
+/// Gives each chunk to `write`, and all of them to `read`, which may stop early.
+pub(crate) async fn relay<T: Send + 'static>(
+    mut chunks: Download,
+    mut write: impl FnMut(&[u8]) -> Result<()>,
+    read: impl FnOnce(PipeReader) -> Result<T> + Send + 'static,
+) -> Result<T> {
     let (copy, mut copier) = io::pipe()?;
-    let checking = thread::spawn(|| Contents::of(Reader::new(BufReader::new(copy))?));
+    let reading = thread::spawn(|| read(copy));
     while let Some(chunk) = chunks.try_next().await? {
-        io::stdout().write_all(&chunk).context("cannot write the backup")?;
+        write(&chunk)?;
         if copier.write_all(&chunk).is_err() {
             break;
         }
     }
     drop(copier);
-    io::stdout().flush().context("cannot write the backup")?;
-    let contents = checking.join().expect("a panic stops the process");
-    eprintln!("wrote {}", contents.context("the backup cannot be restored")?);
-    Ok(())
-}
-
-/// What is in a backup that is whole.
-pub(crate) struct Contents {
-    pub(crate) keys: usize,
-    pub(crate) ids: usize,
-    pub(crate) ending: Ending,
-}
-
-impl Contents {
-    /// Reads the file from end to end.
-    pub(crate) fn check(path: &Path) -> Result<Self> {
-        Self::of(open(path)?).with_context(|| unusable(path))
-    }
-
-    fn of(mut reader: Reader<impl Read>) -> Result<Self, backup::Error> {
-        let (mut keys, mut ids) = (0, 0);
-        loop {
-            match reader.section()? {
-                Section::Keys(pairs) => keys += pairs.len(),
-                Section::Ids(pairs) => ids += pairs.len(),
-                Section::Queues(_) => {}
-                Section::End(ending) => return Ok(Self { keys, ids, ending }),
-            }
-        }
-    }
-}
-
-impl fmt::Display for Contents {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { keys, ids, ending } = self;
-        write!(formatter, "{keys} keys and {ids} ids as of {}", time(ending.taken_unix_ms))
-    }
-}
-
-pub(crate) fn open(path: &Path) -> Result<Reader<BufReader<File>>> {
-    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Reader::new(BufReader::new(file)).with_context(|| unusable(path))
-}
-
-fn unusable(path: &Path) -> String {
-    format!("{} cannot be restored", path.display())
+    reading.join().expect("a panic stops the process")
 }

@@ -12,6 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::import_batches;
+use leaseflow_protocol::restore::{Mark, Step};
 
 use crate::table::TIMEOUT_MAX;
 use crate::{
@@ -142,6 +143,17 @@ impl Client {
             Outcome::Aborted { message, .. } => {
                 Err(Error::Refused(Problem::new(Code::BadRequest, message)))
             }
+        }
+    }
+
+    /// Takes one step in the restore of a backup, and gives the cluster's mark, if it has one.
+    pub async fn restore(&self, step: Step) -> Result<Option<Mark>, Error> {
+        match self.submit_bulk(Operation::RestoreStep(step)).await {
+            Answer::Found(None) => Ok(None),
+            Answer::Found(Some(mark)) => {
+                Mark::decode(&mark).map(Some).ok_or_else(|| failure(Answer::Found(Some(mark))))
+            }
+            other => Err(failure(other)),
         }
     }
 

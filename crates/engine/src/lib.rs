@@ -64,7 +64,9 @@ pub use engine::Engine;
 pub use execute::{Executed, Part, Split};
 pub use ids::Ticket;
 pub use message::Envelope;
-pub use queues::{Event, Host, Queues, Receive, Waiting, is_backed_up, messages_in};
+pub use queues::{
+    Event, Host, Queues, Receive, Waiting, batches_of_queues, is_backed_up, messages_in,
+};
 pub use recovery::Redo;
 pub use stats::{Counter, Gauges, Stats};
-pub use submission::Submission;
+pub use submission::{Submission, check_restorable};

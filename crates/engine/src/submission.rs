@@ -6,12 +6,14 @@ use leaseflow_protocol::limits::{
     VALUE_BYTES_CEILING, WORKFLOW_KEYS_CEILING,
 };
 use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Problem};
+use leaseflow_protocol::restore::{self, Batch, Kind};
 use leaseflow_protocol::workflow::{Invocation, Runner};
 use leaseflow_protocol::{Fingerprint, Key, Value, check_json, prefetch};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::decision::Decision;
+use crate::execute::keys_of_restore;
 use crate::ids::Priority;
 use crate::queues::{self, Step};
 
@@ -89,11 +91,11 @@ impl Submission {
                 fingerprint = Some(Fingerprint::of_pairs(pairs));
                 keys.extend(pairs.iter().map(|(name, _)| Key::id(name)));
             }
-            Operation::RestoreQueues { pairs, .. } => {
-                check_batch(pairs)?;
-                let unfit = pairs.iter().find(|(name, value)| !queues::check_restored(name, value));
-                unfit.map_or(Ok(()), |(name, _)| Err(damaged(&format!("the key {name:?}"))))?;
-                fingerprint = Some(Fingerprint::of_pairs(pairs));
+            Operation::RestoreStep(step) => {
+                if let restore::Step::Load { batch, .. } = step {
+                    check_restorable(batch)?;
+                }
+                keys = keys_of_restore(step);
             }
             Operation::Queue(step) => {
                 keys = Step::decode(step).ok_or_else(|| damaged("the step"))?.keys();
@@ -165,7 +167,7 @@ pub(crate) fn workflow_hash(operation: &Operation) -> u64 {
             xxh3_64(workflow.as_bytes())
         }
         Operation::Get { .. } | Operation::Outcome { .. } | Operation::Cancel { .. } => 1,
-        Operation::Import { .. } | Operation::Restore { .. } | Operation::RestoreQueues { .. } => 2,
+        Operation::Import { .. } | Operation::Restore { .. } | Operation::RestoreStep(_) => 2,
         Operation::Queue(_) => 3,
     }
 }
@@ -176,6 +178,21 @@ fn shape_hash(workflow: u64, operation: &Operation) -> u16 {
     let Operation::Run { arguments, .. } = operation else { return workflow as u16 };
     let members = arguments.windows(2).filter(|pair| pair == b"\":").take(MEMBERS_MAX).count();
     xxh3_64_with_seed(&[members as u8], workflow) as u16
+}
+
+/// Whether a worker would take this batch of a backup.
+pub fn check_restorable(Batch { kind, pairs }: &Batch) -> Result<(), Problem> {
+    check_batch(pairs)?;
+    let prefix = match kind {
+        Kind::Keys => return check_import(pairs),
+        Kind::Ids => return pairs.iter().try_for_each(|(id, outcome)| check_outcome(id, outcome)),
+        Kind::Markers => "t/",
+        Kind::Chunks => "c/",
+    };
+    let is_fit =
+        |name: &str, value| name.starts_with(prefix) && queues::check_restored(name, value);
+    let unfit = pairs.iter().find(|(name, value)| !is_fit(name, value));
+    unfit.map_or(Ok(()), |(name, _)| Err(damaged(&format!("the key {name:?}"))))
 }
 
 fn check_outcome(id: &str, stored: &[u8]) -> Result<(), Problem> {

@@ -73,7 +73,7 @@ impl<'a> Need<'a> {
             Operation::Cancel { .. } => Self::Cancel,
             Operation::Import { .. }
             | Operation::Restore { .. }
-            | Operation::RestoreQueues { .. }
+            | Operation::RestoreStep(_)
             | Operation::Queue(_) => Self::Admin,
         }
     }

@@ -22,6 +22,7 @@ pub mod overview;
 mod prefetch;
 mod record;
 pub mod request;
+pub mod restore;
 pub mod store;
 mod value;
 pub mod workflow;

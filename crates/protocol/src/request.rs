@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{IMPORT_BYTES_MAX, IMPORT_KEYS_MAX};
-use crate::{Id, Value};
+use crate::{Id, Value, restore};
 
 /// One strictly serializable transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,13 +48,8 @@ pub enum Operation {
         /// Ids and their values, from a backup.
         pairs: Vec<(String, Value)>,
     },
-    /// And for events and timers.
-    RestoreQueues {
-        /// The batch's own id.
-        id: Id,
-        /// The queues' keys and their values, from a backup.
-        pairs: Vec<(String, Value)>,
-    },
+    /// One step in the restore of a backup. Answered by [`Answer::Found`].
+    RestoreStep(restore::Step),
     /// One step in the delivery of events and timers, which only a worker itself asks for.
     /// Answered by [`Answer::Found`].
     Queue(Value),
@@ -93,12 +88,11 @@ impl Operation {
     pub fn dated_id(&self) -> Option<&Id> {
         match self {
             Self::Run { id, .. } | Self::RunWith { id, .. } => id.as_ref(),
-            Self::Get { .. } | Self::Queue(_) => None,
+            Self::Get { .. } | Self::Queue(_) | Self::RestoreStep(_) => None,
             Self::Outcome { id }
             | Self::Cancel { id }
             | Self::Import { id, .. }
-            | Self::Restore { id, .. }
-            | Self::RestoreQueues { id, .. } => Some(id),
+            | Self::Restore { id, .. } => Some(id),
         }
     }
 
@@ -113,7 +107,7 @@ impl Operation {
     /// Whether it is part of an import or a restore. Nobody can look such a batch up or cancel it
     /// once its command has ended, so it must not run after its timeout.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Import { .. } | Self::Restore { .. } | Self::RestoreQueues { .. })
+        matches!(self, Self::Import { .. } | Self::Restore { .. } | Self::RestoreStep(_))
     }
 
     /// Whether it is of a kind that no client may put in a batch.
@@ -136,9 +130,10 @@ impl Operation {
             Self::Outcome { .. } | Self::Cancel { .. } => 0,
             Self::Import { pairs, .. }
             | Self::Restore { pairs, .. }
-            | Self::RestoreQueues { pairs, .. } => {
-                pairs.iter().map(|(key, value)| OVERHEAD_BYTES + key.len() + value.len()).sum()
-            }
+            | Self::RestoreStep(restore::Step::Load {
+                batch: restore::Batch { pairs, .. }, ..
+            }) => pairs.iter().map(|(key, value)| OVERHEAD_BYTES + key.len() + value.len()).sum(),
+            Self::RestoreStep(_) => 0,
         };
         OVERHEAD_BYTES + contents + self.id().map_or(0, str::len)
     }

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use leaseflow_cluster::{Cluster, Guard, Spec};
 use leaseflow_harness::Ports;
 use leaseflow_protocol::backup::{Reader, Section};
+use leaseflow_protocol::restore::{Batch, Kind, Step};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -128,9 +129,9 @@ async fn a_restore_harms_no_data_and_goes_on_where_it_stopped() {
         }
     };
     let client = leaseflow_client::Client::connect([&restored.url]).await.unwrap();
-    client.cancel(format!("restore-{nonce:016x}-start")).await.unwrap();
-    let id = format!("restore-{nonce:016x}-0").into();
-    client.load(leaseflow_client::Operation::Import { id, pairs }).await.unwrap();
+    client.restore(Step::Begin { nonce, deployment: Default::default() }).await.unwrap();
+    let batch = Batch { kind: Kind::Keys, pairs };
+    client.restore(Step::Load { nonce, number: 0, batch }).await.unwrap();
 
     restored.command(&["restore", &file]).succeeds();
     assert_eq!(restored.command(&["export"]).succeeds().lines().count(), 5000);

@@ -18,6 +18,7 @@ mod many_keys;
 mod operations;
 mod proxy;
 mod readme;
+mod restore;
 mod security;
 mod settings;
 mod transactions;

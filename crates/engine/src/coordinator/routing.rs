@@ -138,12 +138,7 @@ impl Coordinator {
         let (task, cx) = (&self.jobs[id].task, &self.cx);
         let mut only = None;
         let weight = match (&task.submission.operation, &hottest) {
-            (
-                Operation::Import { .. }
-                | Operation::Restore { .. }
-                | Operation::RestoreQueues { .. },
-                _,
-            ) => Weight::FIXED,
+            (operation, _) if operation.is_bulk() => Weight::FIXED,
             _ if task.hops.saturating_add(task.restarts) >= DETOURS_MAX => {
                 Weight::escalated_at(cx.tenure)
             }

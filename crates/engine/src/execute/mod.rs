@@ -12,6 +12,7 @@ mod neighbours;
 mod part;
 mod perform;
 mod reconnaissance;
+mod restore;
 mod split;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ mod transaction;
 pub(crate) use self::cell::{Cell, Counting, Run, RunEnd, SequenceHint, Want};
 pub(crate) use self::part::Carry;
 pub use self::part::{Executed, Part};
+pub(crate) use self::restore::keys_of_restore;
 pub(crate) use self::split::Owner;
 pub use self::split::Split;
 pub(crate) use self::transaction::Transaction;

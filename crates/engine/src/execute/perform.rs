@@ -7,6 +7,7 @@ use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
 
 use super::dry_run::Effects;
 use super::failure::record_if_failure;
+use super::restore;
 use super::transaction::Transaction;
 use crate::decision::Decision;
 use crate::ids::Priority;
@@ -81,9 +82,8 @@ pub(super) fn perform(
             restore_ids(transaction, pairs)?;
             Outcome::Committed { result: "null".into() }
         }
-        Operation::RestoreQueues { pairs, .. } => {
-            has_room = queues::restore(transaction, tenure, submission.priority, pairs)?;
-            Outcome::Committed { result: "null".into() }
+        Operation::RestoreStep(step) => {
+            return restore::perform(step, submission, tenure, transaction);
         }
         Operation::Run { workflow, arguments, .. }
         | Operation::RunWith { workflow, arguments, .. } => {

@@ -39,6 +39,12 @@ impl Names {
         Self(xxh3_128(name.as_bytes()))
     }
 
+    /// For the timers of an outbox in a backup. Its key's name may have been used in the cluster
+    /// that this one was restored from, but its contents have not.
+    pub(super) fn of_contents(value: &[u8]) -> Self {
+        Self(xxh3_128(value))
+    }
+
     pub(super) fn next(&mut self) -> Name {
         self.0 = self.0.wrapping_add(1);
         self.0

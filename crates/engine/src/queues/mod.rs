@@ -48,5 +48,5 @@ pub use self::format::is_backed_up;
 pub(crate) use self::format::{OUTBOXES, is_index, is_marker, marker_key, outbox_key, outbox_of};
 pub(crate) use self::posting::{Posting, check_restored, is_timer, restore};
 pub use self::relay::{Host, Queues};
-pub use self::sorting::{Waiting, messages_in};
+pub use self::sorting::{Waiting, batches_of_queues, messages_in};
 pub(crate) use self::steps::Step;

@@ -9,9 +9,12 @@
 use std::collections::BTreeMap;
 
 use leaseflow_protocol::Value;
+use leaseflow_protocol::request::import_batches;
+use leaseflow_protocol::restore::{Batch, Kind};
 
 use super::format::{
-    FORMAT, Link, Message, Names, Post, TIMERS, event_id, next_post, parse_chunk, push, try_decode,
+    FORMAT, Link, Message, Names, Post, TIMERS, chunk_key, encode, event_id, next_post,
+    parse_chunk, push, try_decode,
 };
 use super::index::Name;
 
@@ -191,8 +194,35 @@ pub fn messages_in<'a>(name: &'a str, value: &'a [u8]) -> Option<Vec<Waiting<'a>
     Some(sorting.into_chunks(&mut Names::default()).into_iter().flat_map(waiting).collect())
 }
 
+/// The batches that restore some of a backup's queue keys. `None` if an outbox is damaged.
+///
+/// An outbox becomes the chunks that it would have, so its events keep their ids. Its links are
+/// to chunks that the backup has too, and it may have any number of them, so they are left out.
+pub fn batches_of_queues(pairs: Vec<(String, Value)>) -> Option<Vec<Batch>> {
+    let (mut markers, mut chunks) = (Vec::new(), Vec::new());
+    for (name, value) in pairs {
+        if name.starts_with("o/") {
+            let mut sorting = Sorting::default();
+            sorting.take_all(&name, &value)?;
+            let sorted = sorting.into_chunks(&mut Names::of_contents(&value));
+            chunks.extend(sorted.into_iter().map(|Chunk { queue, name, messages }| {
+                (chunk_key(queue, name).name().to_owned(), encode(&messages))
+            }));
+        } else if name.starts_with("t/") {
+            markers.push((name, value));
+        } else {
+            chunks.push((name, value));
+        }
+    }
+    let cut = |kind, pairs| import_batches(pairs).map(move |pairs| Batch { kind, pairs });
+    Some(cut(Kind::Markers, markers).chain(cut(Kind::Chunks, chunks)).collect())
+}
+
 #[cfg(test)]
 mod tests {
+    use leaseflow_protocol::limits::IMPORT_BYTES_MAX;
+
+    use super::super::index::{Due, Pointer};
     use super::*;
 
     fn posts(numbers: std::ops::Range<usize>) -> Vec<u8> {
@@ -221,5 +251,22 @@ mod tests {
         assert!((1..3000).contains(&rest.len()));
         assert!(ids(&early).iter().chain(&rest).all(|(body, id)| all[body] == *id));
         assert_eq!(all.values().collect::<std::collections::BTreeSet<_>>().len(), 3000);
+    }
+
+    #[test]
+    fn an_outbox_with_any_number_of_links_is_restored_within_the_limits_and_keeps_its_ids() {
+        let (mut rest, pointer) =
+            (Vec::new(), Pointer { due: Due::At(0), name: !0, height: 0, count: 1 });
+        (0..60_100).for_each(|_| push(&mut rest, &Post::Link(("topic".into(), pointer))));
+        rest.extend(posts(0..6000));
+        let outbox = Outbox { names: Names::default(), rest: &rest }.encode();
+        assert!(outbox.len() > IMPORT_BYTES_MAX);
+        let mut restored = BTreeMap::new();
+        for batch in batches_of_queues(vec![("o/1/0".into(), outbox.clone())]).unwrap() {
+            crate::check_restorable(&batch).unwrap();
+            let messages = batch.pairs.iter().flat_map(|(name, it)| messages_in(name, it).unwrap());
+            restored.extend(messages.map(|it| (it.body.to_vec(), it.id)));
+        }
+        assert!(restored == ids(&outbox));
     }
 }

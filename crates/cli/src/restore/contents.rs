@@ -1,0 +1,81 @@
+//! A backup, as the batches that a restore sends.
+//!
+//! A backup is checked by making those very batches, so one that passes can be restored.
+
+use std::collections::{HashSet, VecDeque};
+use std::fmt;
+use std::io::{BufReader, Read};
+
+use anyhow::{Context, Result};
+use leaseflow_engine::{batches_of_queues, check_restorable};
+use leaseflow_protocol::backup::{Ending, Reader, Section};
+use leaseflow_protocol::restore::{Batch, Kind};
+
+use crate::terminal::time;
+
+/// In the order of the file, which has keys and ids before the rest.
+pub(super) struct Batches<R> {
+    reader: Reader<BufReader<R>>,
+    ready: VecDeque<Batch>,
+    ending: Option<Ending>,
+}
+
+impl<R: Read> Batches<R> {
+    pub(super) fn new(source: R) -> Result<Self> {
+        let reader = Reader::new(BufReader::new(source))?;
+        Ok(Self { reader, ready: VecDeque::new(), ending: None })
+    }
+
+    pub(super) fn next(&mut self) -> Result<Option<Batch>> {
+        while self.ready.is_empty() && self.ending.is_none() {
+            match self.reader.section()? {
+                Section::Keys(pairs) => self.ready.push_back(Batch { kind: Kind::Keys, pairs }),
+                Section::Ids(pairs) => self.ready.push_back(Batch { kind: Kind::Ids, pairs }),
+                Section::Queues(pairs) => {
+                    self.ready.extend(batches_of_queues(pairs).context("an outbox is damaged")?);
+                }
+                Section::End(ending) => self.ending = Some(ending),
+            }
+            self.ready.retain(|batch| !batch.pairs.is_empty());
+        }
+        Ok(self.ready.pop_front())
+    }
+
+    /// For when there is no next batch.
+    pub(super) fn into_ending(self) -> Ending {
+        self.ending.expect("the batches stop only at the end")
+    }
+}
+
+/// What is in a backup that is whole.
+pub(crate) struct Contents {
+    pub(super) keys: usize,
+    pub(super) ids: usize,
+    pub(super) kinds: HashSet<Kind>,
+    pub(super) ending: Ending,
+}
+
+impl Contents {
+    /// Reads it from end to end.
+    pub(crate) fn check(source: impl Read) -> Result<Self> {
+        let (mut batches, mut kinds) = (Batches::new(source)?, HashSet::new());
+        let (mut keys, mut ids) = (0, 0);
+        while let Some(batch) = batches.next()? {
+            check_restorable(&batch).map_err(|problem| anyhow::anyhow!(problem.message))?;
+            match batch.kind {
+                Kind::Keys => keys += batch.pairs.len(),
+                Kind::Ids => ids += batch.pairs.len(),
+                Kind::Markers | Kind::Chunks => {}
+            }
+            kinds.insert(batch.kind);
+        }
+        Ok(Self { keys, ids, kinds, ending: batches.into_ending() })
+    }
+}
+
+impl fmt::Display for Contents {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { keys, ids, ending, .. } = self;
+        write!(formatter, "{keys} keys and {ids} ids as of {}", time(ending.taken_unix_ms))
+    }
+}

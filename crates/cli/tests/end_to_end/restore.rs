@@ -1,0 +1,222 @@
+//! A `restore` that is interrupted, repeated, or aimed at a cluster in use.
+
+use std::fs;
+use std::time::Duration;
+
+use leaseflow_client::{Client, Id, Value, unix_ms};
+use leaseflow_cluster::{Cluster, Guard, Spec};
+use leaseflow_harness::Ports;
+use leaseflow_protocol::backup::{Reader, Section, Writer};
+use reqwest::Method;
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{Api, BINARY, Finished, Place, WORKFLOWS, eventually};
+use crate::proxy::{Proxy, Way};
+
+const TIMERS: &str = r#"
+    import { workflow } from "leaseflow";
+    export const close = workflow({ run: (tx) => tx.put("closed", true) });
+    export const review = workflow({
+      run: (tx, { afterMs = 0 }) => tx.schedule("close", {}, { afterMs, id: "close" }),
+    });"#;
+
+/// One worker and one store node.
+struct Small<'a> {
+    api: Api,
+    place: &'a Place,
+    _held: (Guard, Ports),
+}
+
+impl<'a> Small<'a> {
+    async fn new(place: &'a Place) -> Self {
+        let ports = Ports::reserve(Spec::port_count(1, 1)).unwrap();
+        let dir = place.path(&leaseflow_client::new_id().name);
+        let cluster = Cluster::up(&Spec::new(BINARY, dir, 1, 1, ports.base())).await.unwrap();
+        let api = Api::new(cluster.worker_urls().remove(0));
+        Self { api, place, _held: (cluster.down_on_drop(), ports) }
+    }
+
+    /// With code, a wallet and the id that made it, all of which are saved as `monday`.
+    async fn backed_up(place: &'a Place) -> Self {
+        let small = Self::new(place).await;
+        small.deploy().await;
+        small.api.run_as("first-id", "put", r#"{"key":"wallet","value":100}"#).await.result();
+        small.run(&["backup", "monday"]).await.succeeds();
+        small
+    }
+
+    async fn deploy(&self) {
+        let module = self.place.write("code.ts", &format!("export * from {WORKFLOWS:?};{TIMERS}"));
+        self.run(&["deploy", &module]).await.succeeds();
+    }
+
+    async fn run(&self, arguments: &[&str]) -> Finished {
+        self.api.spawn(&self.place.path(""), arguments).finished().await
+    }
+
+    /// Kills a restore as it sends `trigger`, which never arrives.
+    async fn abandon_restore(&self, file: &str, trigger: &str) {
+        let proxy = Proxy::holding(&self.api, Way::Up, trigger).await;
+        let restore = proxy.api.spawn(&self.place.path(""), &["restore", file, "--parallel=1"]);
+        proxy.wait_until_holding().await;
+        restore.end_by(Signal::KILL).await;
+    }
+}
+
+/// Adds sections to `monday`, just before its end.
+fn amend(place: &Place, sections: impl IntoIterator<Item = Section>) {
+    let old = fs::read(place.path("monday")).unwrap();
+    let (mut reader, mut writer) = (Reader::new(&old[..]).unwrap(), Writer::default());
+    let mut new = Vec::new();
+    let end = loop {
+        match reader.section().unwrap() {
+            end @ Section::End(_) => break end,
+            section => writer.write(&section, &mut new),
+        }
+    };
+    sections.into_iter().chain([end]).for_each(|section| writer.write(&section, &mut new));
+    fs::write(place.path("monday"), new).unwrap();
+}
+
+/// Its value is spelled out, as the first version of the queues' format has it.
+fn queue_key(name: &str, value: &[u8]) -> Section {
+    Section::Queues(vec![(name.to_owned(), Value::from(value))])
+}
+
+#[tokio::test]
+async fn a_used_cluster_is_refused_though_it_has_no_keys_left() {
+    let place = Place::new().await;
+    let used = Small::backed_up(&place).await;
+    used.api.run("remove", json!({"key": "wallet"})).await.result();
+    assert_eq!(used.run(&["export"]).await.succeeds(), "");
+    used.run(&["restore", "monday"]).await.fails_saying("has data");
+    assert_eq!(used.api.get("wallet").await, None);
+}
+
+#[tokio::test]
+async fn an_abandoned_restore_does_not_go_on_once_its_cluster_has_been_used() {
+    let place = Place::new().await;
+    drop(Small::backed_up(&place).await);
+    // Before the wallet is loaded, and after. With no id, a change of value is the only trace.
+    for trigger in ["wallet", "first-id"] {
+        let new = Small::new(&place).await;
+        new.abandon_restore("monday", trigger).await;
+        new.deploy().await;
+        let put = new.api.request(Method::POST, "/v1/workflows/put");
+        new.api.settle(put.body(r#"{"key":"wallet","value":300}"#)).await.result();
+        let again = new.run(&["restore", "monday"]).await;
+        assert_eq!(new.api.get("wallet").await, Some(json!(300)));
+        again.fails_saying("has data");
+    }
+}
+
+#[tokio::test]
+async fn a_restore_that_wakes_in_a_cluster_in_use_overwrites_nothing() {
+    let place = Place::new().await;
+    drop(Small::backed_up(&place).await);
+    let new = Small::new(&place).await;
+    new.deploy().await;
+    let proxy = Proxy::holding(&new.api, Way::Up, "wallet").await;
+    let restore = proxy.api.spawn(&place.path(""), &["restore", "monday"]);
+    proxy.wait_until_holding().await;
+    new.api.put("wallet", json!(300)).await;
+    proxy.release().await;
+    assert_eq!(new.api.get("wallet").await, Some(json!(300)));
+    restore.finished().await.fails_saying("a client has written");
+}
+
+#[tokio::test]
+async fn of_restores_at_once_those_of_just_one_backup_succeed() {
+    let place = Place::new().await;
+    let old = Small::backed_up(&place).await;
+    old.api.put("wallet", json!(200)).await;
+    old.run(&["backup", "tuesday"]).await.succeeds();
+    let new = Small::new(&place).await;
+    new.abandon_restore("monday", "wallet").await;
+    let restores = ["monday", "tuesday", "tuesday"]
+        .map(|day| new.api.spawn(&place.path(""), &["restore", day]));
+    let mut codes = Vec::new();
+    for restore in restores {
+        codes.push(restore.finished().await.code.unwrap());
+    }
+    let wallet = new.api.get("wallet").await.unwrap();
+    assert!(
+        codes == [0, 1, 1] && wallet == 100 || codes == [1, 0, 0] && wallet == 200,
+        "{codes:?}"
+    );
+}
+
+#[tokio::test]
+async fn a_backup_is_restored_from_a_pipe_that_is_named() {
+    let place = Place::new().await;
+    drop(Small::backed_up(&place).await);
+    let new = Small::new(&place).await;
+    let mut shell = std::process::Command::new("bash");
+    shell.args(["-c", r#""$0" restore <(cat monday) --url "$1""#, BINARY, &new.api.url]);
+    assert!(shell.current_dir(place.path("")).status().unwrap().success());
+    assert_eq!(new.api.get("wallet").await, Some(json!(100)));
+}
+
+#[tokio::test]
+async fn no_timer_runs_before_the_markers_of_the_others_are_back() {
+    let place = Place::new().await;
+    drop(Small::backed_up(&place).await);
+    // One timer that is due, with the id "due" and the workflow "review".
+    let chunk = b"\x01\x01\x00\x00\x11\x01\x03due\x00\x00\x06review\x02{}";
+    amend(&place, [queue_key("c/#timers/1", chunk), queue_key("t/close", b"\x01\x7f")]);
+    let new = Small::new(&place).await;
+    let proxy = Proxy::holding(&new.api, Way::Up, "t/close").await;
+    let restore = proxy.api.spawn(&place.path(""), &["restore", "monday", "--parallel=1"]);
+    proxy.wait_until_holding().await;
+    // Time enough for a timer to run too soon, on most machines.
+    let pause = || tokio::time::sleep(Duration::from_millis(700));
+    pause().await;
+    proxy.release().await;
+    restore.finished().await.succeeds();
+    let status = async |id| new.api.call(Method::GET, &format!("/v1/outcomes/{id}")).await.status;
+    eventually("the timer", async || (status("due").await == 200).then_some(())).await;
+    pause().await;
+    assert_eq!(status("close").await, 404);
+}
+
+#[tokio::test]
+async fn a_restore_goes_on_after_an_id_window_and_keeps_what_was_set_since() {
+    let place = Place::new().await;
+    let old = Small::backed_up(&place).await;
+    old.api.run("review", json!({"afterMs": 3_600_000})).await.result();
+    old.run(&["id-window", "1h", "--yes"]).await.succeeds();
+    old.run(&["backup", "monday"]).await.succeeds();
+    let new = Small::new(&place).await;
+    new.abandon_restore("monday", "#timers").await;
+    new.deploy().await;
+    new.run(&["id-window", "1s", "--yes"]).await.succeeds();
+    let client = Client::connect([&new.api.url]).await.unwrap();
+    client.cancel(Id { name: "latest".into(), first_sent_ms: Some(unix_ms() + 1000) }).await.ok();
+    let is_forgotten = async || client.outcome("latest").await.ok()?.is_none().then_some(());
+    eventually("every id is forgotten", is_forgotten).await;
+
+    new.run(&["restore", "monday"]).await.succeeds();
+    new.run(&["backup", "tuesday"]).await.succeeds();
+    assert!(String::from_utf8_lossy(&fs::read(place.path("tuesday")).unwrap()).contains("#timers"));
+    assert!(new.run(&["id-window"]).await.succeeds().contains("kept for 1s"));
+    assert_eq!(client.deployments().await.unwrap().deployments.len(), 2);
+}
+
+#[tokio::test]
+async fn a_backup_passes_its_check_only_if_it_can_be_restored() {
+    let place = Place::new().await;
+    drop(Small::backed_up(&place).await);
+    // Over a mebibyte of links, as a restore once left them, and then the event 7 for topic "t".
+    let (link, event) = (b"\x01\x01t\x01\x00\x05\x00\x01", b"\x00\x01t\x00\x017");
+    amend(&place, [queue_key("o/1/0", &[b"\x01", &link.repeat(140_000)[..], event].concat())]);
+    let new = Small::new(&place).await;
+    new.run(&["restore", "monday"]).await.succeeds();
+    let receive = new.api.request(Method::POST, "/v1/topics/t/receive").body(r#"{"waitMs":100}"#);
+    let received =
+        async || new.api.settle(receive.try_clone()?).await.body["events"].get(0).cloned();
+    assert_eq!(eventually("the event", received).await["value"], 7);
+
+    amend(&place, [Section::Keys(vec![("key".into(), "not JSON".into())])]);
+    new.run(&["restore", "--check", "monday"]).await.fails_saying("cannot be restored");
+}
