@@ -48,12 +48,6 @@ impl MemberState {
         }
     }
 
-    /// A worker that could not reach it has done so after all.
-    pub(super) fn hear_refutation(&mut self, clock_ms: u64) {
-        self.accused_ms = clock_ms;
-        self.earn_grace(self.lease_ms() / 4);
-    }
-
     fn earn_grace(&mut self, late_ms: u64) {
         let earned_ms = (GRACE_PER_LATE_MS * late_ms).min(GRACE_LEASES_MAX * self.lease_ms());
         self.grace_ms = self.grace_ms.max(earned_ms);
@@ -82,6 +76,17 @@ impl Membership {
         {
             self.give_up_on(tenure, ExpiryReason::Unreachable);
             self.next_unreachable_ms = self.clock_ms + UNREACHABLE_GAP_MS;
+        }
+    }
+
+    /// A worker that could not reach `accused` has done so after all. The wait begins again only if
+    /// most now can, or one flapping link would put the expiry off for ever.
+    pub(super) fn hear_refutation(&mut self, accused: Tenure) {
+        let is_unreachable = self.is_unreachable(accused);
+        let Some(state) = self.members.get_mut(&accused) else { return };
+        state.earn_grace(state.lease_ms() / 4);
+        if !is_unreachable {
+            state.accused_ms = self.clock_ms;
         }
     }
 

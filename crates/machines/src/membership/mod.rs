@@ -64,7 +64,7 @@ struct MemberState {
     silent: Vec<Tenure>,
     /// How many members have this one in `silent`.
     accusers: usize,
-    /// Since when it has had some, and none has taken it back.
+    /// Since when it has had some, and no withdrawal has left them a minority of its probers.
     accused_ms: u64,
 }
 
@@ -228,10 +228,8 @@ impl Membership {
         silent.sort_unstable();
         silent.dedup();
         for accused in self.replace_accusations(tenure, silent.clone()) {
-            if let Some(state) =
-                self.members.get_mut(&accused).filter(|_| !silent.contains(&accused))
-            {
-                state.hear_refutation(self.clock_ms);
+            if !silent.contains(&accused) {
+                self.hear_refutation(accused);
             }
         }
     }

@@ -381,6 +381,17 @@ fn a_stall_that_ended_earns_grace_for_the_next() {
 }
 
 #[test]
+fn one_flapping_link_does_not_save_a_tenure_that_most_cannot_reach() {
+    let mut cluster = Cluster::of(6);
+    for _ in 0..20 {
+        cluster.report(6, &[1], &[]);
+        cluster.report(6, &[], &[]);
+        cluster.pass(200, &[1, 2, 3, 4, 5], &[1]);
+    }
+    assert_eq!(cluster.failure_detector(), [(1, ExpiryReason::Unreachable)]);
+}
+
+#[test]
 fn an_accusation_that_was_withdrawn_earns_grace_for_the_next() {
     let mut cluster = Cluster::of(3);
     cluster.report(2, &[1], &[]);
