@@ -42,7 +42,7 @@ for one only when it misses a leader. A chart can be behind, but it cannot be wr
 - **The nodes that a group has left can look like the whole of it.** So before a replica
   trusts a floor with no leader behind it, it [asks every other node](#nodes-that-a-group-has-left).
 
-A replica that has moved away idles until its node next starts, and is erased then.
+A replica that has moved away [serves nobody](bugs/11-removed-nodes-form-a-second-store.md) until its node next starts, and is erased then.
 Stopping one Raft among many would have been a second way to stop, and seldom run.
 
 ## Stopping

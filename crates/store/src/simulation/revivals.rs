@@ -5,6 +5,13 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
+
+use leaseflow_protocol::store::{
+    JournalRequest, MetaRequest, RecordRequest, Request, Sequence, Store,
+};
+use leaseflow_protocol::{Key, Tenure};
+use tokio::time::sleep;
 
 use super::disk::Durable;
 use super::faults::Run;
@@ -115,4 +122,54 @@ fn a_reboot_waits_for_a_node_with_no_replicas_until_that_is_removed() {
     });
     run.world.run_until("removed it", |_| is_removed.get());
     run.audit(0);
+}
+
+/// Boots the initial nodes from before the move, with a client of their own. Gives a count of the
+/// replies that it gets.
+fn boot_from_old_images() -> (Run, Rc<Cell<u64>>) {
+    let (mut run, disks) = leave_the_founders();
+    restore(&run.world, &disks, true);
+    (0..3).for_each(|node| run.world.start(node));
+    let replies = Rc::new(Cell::new(0));
+    let count = replies.clone();
+    let client = run.world.add_client(async move |client| {
+        for number in 1.. {
+            let (tenure, key) = (Tenure(99), Key::user(&format!("old/{number}")));
+            let append = JournalRequest::Append { sequence: Sequence(1), entry: "entry".into() };
+            let shard = client.layout().shard_of(&key);
+            let calls = [
+                Request::Meta(MetaRequest::View),
+                Request::Journal(tenure, append),
+                Request::Records(shard, RecordRequest::claim(tenure, vec![key], Vec::new())),
+            ];
+            for call in calls.map(|request| client.call(request)) {
+                count.set(count.get() + u64::from(call.await.is_ok()));
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+    });
+    (3..6).for_each(|newcomer| run.world.cut(client, newcomer));
+    run.world.run_for(3000);
+    (run, replies)
+}
+
+#[test]
+fn nodes_that_went_on_by_themselves_serve_nothing_once_they_hear_of_the_move() {
+    let (mut run, replies) = boot_from_old_images();
+    (3..6).for_each(|node| run.world.start(node));
+    run.world.run_until("heard of the move", |world| {
+        (0..3).all(|node| world.status(node).unwrap().groups.is_empty())
+    });
+    run.world.run_for(200);
+    let before = replies.get();
+    run.world.run_for(3000);
+    assert_eq!(replies.get(), before, "the removed nodes are still a store");
+}
+
+/// They cannot be told from a store that never grew, and has rebooted.
+#[test]
+#[should_panic(expected = "known issue")]
+fn old_disks_revive_no_group_while_cut_off_from_all_who_know_of_the_move() {
+    let (_, replies) = boot_from_old_images();
+    assert_eq!(replies.get(), 0, "known issue: the removed nodes are a second store");
 }

@@ -4,8 +4,8 @@
 //! simulation gives it false ones.
 //!
 //! Any node may come to have any group. A replica is opened once the placement map makes
-//! the node a member, or a peer asks after it. One that has moved away idles, as a
-//! Raft node that nobody counts, and is erased at the next start.
+//! the node a member, or a peer asks after it. One that has moved away serves nobody,
+//! and is erased at the next start.
 
 mod claims;
 

@@ -55,6 +55,7 @@ impl Replica {
             tokio::select! {
                 biased;
                 deposed = server.wait_until(|server| server.vote != vote) => drop(deposed),
+                () = self.until_moved_away() => {}
                 never = self.lead_in(latest, raft) => match never {},
             }
             self.machine.end_leading();

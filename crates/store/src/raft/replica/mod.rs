@@ -64,6 +64,8 @@ pub(crate) struct Replica {
     requests: Queue,
     submitted: tokio::sync::Mutex<Submitted>,
     upkeep_wanted: Notify,
+    /// Told again and again, for as long as the placement map has the group elsewhere.
+    moved_away: Notify,
     receiving_snapshot: tokio::sync::Mutex<()>,
     seeking_leader: tokio::sync::Mutex<()>,
     ignored_leader: watch::Sender<Option<Vote>>,
@@ -109,6 +111,7 @@ impl Replica {
             requests,
             submitted: submitted.into(),
             upkeep_wanted: Notify::new(),
+            moved_away: Notify::new(),
             receiving_snapshot: tokio::sync::Mutex::default(),
             seeking_leader: tokio::sync::Mutex::default(),
             ignored_leader: watch::Sender::default(),
@@ -135,7 +138,19 @@ impl Replica {
         }
     }
 
-    pub(crate) async fn serve(&self, mut caller: Connection, service: Service) -> io::Result<()> {
+    /// A replica that has moved away only reports. Its log may not show the move, and with others
+    /// like it, it could otherwise be a second group.
+    pub(crate) async fn serve(&self, caller: Connection, service: Service) -> io::Result<()> {
+        tokio::select! {
+            biased;
+            () = self.until_moved_away(), if !matches!(service, Service::Report) => {
+                Err(io::Error::other("this replica has moved to another node"))
+            }
+            served = self.provide(caller, service) => served,
+        }
+    }
+
+    async fn provide(&self, mut caller: Connection, service: Service) -> io::Result<()> {
         match (service, self.raft.get()) {
             (Service::Report, _) => caller.send(&self.report().await?).await,
             (_, None) => Err(io::Error::other("this replica is waiting to start")),
@@ -221,6 +236,12 @@ impl Replica {
 
     fn is_member(&self, node: NodeIndex) -> bool {
         self.context.directory.membership(self.group).nodes().contains(&node)
+    }
+
+    async fn until_moved_away(&self) {
+        while self.is_member(self.context.identity.index) {
+            self.moved_away.notified().await;
+        }
     }
 
     fn is_stopping(&self) -> bool {

@@ -1,7 +1,7 @@
 //! A replica's chores: keeping its log short, its group's leader where it belongs, and
 //! its node's placement map up to date.
 //!
-//! None affects what is correct.
+//! None affects what is correct, but for telling a replica that it has moved away.
 
 use std::convert::Infallible;
 use std::io;
@@ -126,6 +126,11 @@ impl Replica {
             if *committed.log_id() > self.context.directory.membership(self.group).since {
                 let moved = PlacementMap::of_group(self.group, Membership::of(&committed));
                 self.context.learn(moved).await?;
+            }
+            let is_member = self.is_member(self.context.identity.index);
+            raft.runtime_config().heartbeat(is_member);
+            if !is_member {
+                self.moved_away.notify_waiters();
             }
             let key_range = self.machine.key_range();
             if key_range.revision != self.key_range.borrow().revision {

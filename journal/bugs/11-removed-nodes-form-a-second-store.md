@@ -1,0 +1,52 @@
+# 11. Removed nodes that booted from old images went on committing after they had learned of the move
+
+## How it showed
+
+Three founders were replaced. Their old images then booted, with an old worker, while the real store was out of reach. They elected
+leaders. Back in touch, each said "ready, has no replicas", and still acknowledged commits that the real store never saw.
+
+## Cause
+
+A replica that had moved away was only kept from campaigning. That is enough when a majority of its old peers have the move in their
+logs. Here none had, so one that led went on leading.
+
+## Fix
+
+Once its node's placement map shows a committed membership without it, a replica only gives reports. It refuses requests, entries,
+votes and moves, closes the connections that it has, sends no heartbeats, and drops its soft grants. The map holds only what
+is committed, and a learner gets a vote only after its own map names it, so no replica that a group needs is turned off.
+
+The workers of such nodes start afresh, as after any change of the store's incarnation: a group that starts with no leader and
+no markers draws one, which the real store does not accept.
+
+## Test
+
+`nodes_that_went_on_by_themselves_serve_nothing_once_they_hear_of_the_move`, in `crates/store/src/simulation/revivals.rs`. Without the fix, the replies kept coming.
+
+## What is left
+
+While the old nodes are cut off from all who know, they serve, and those commits are lost. No rule can prevent that. Compare two runs:
+
+1. Three nodes are switched off, and later on again. Nothing else ever happened.
+2. They are switched off and imaged at the same point. They start, are replaced, and are destroyed. The images then boot, with their
+   old settings, at the same time as in the first run. Nothing reaches them from any process that ran in between.
+
+From the boot on, each node has the same disk, settings, clock and messages in both runs, so it acts alike in both. In the first, it must
+serve: a store comes back from a full restart by itself. So it serves in the second.
+
+Each way out changes one of those premises, and we weighed three:
+
+| Way | Why not |
+|---|---|
+| Refuse a disk that has been idle too long | A young image passes, and a store that was off for long does not. No promise may rest on clocks. |
+| Ask an operator after every full reboot | Every power cut becomes an outage until somebody wakes. |
+| Ask a witness that is never rolled back | It must be outside the images, and then its loss stops every restart. An up-to-date `--stores` already is one, for those who keep it outside. |
+
+`old_disks_revive_no_group_while_cut_off_from_all_who_know_of_the_move`, in the same file, shows it and is expected to fail.
+
+A node that the group has *not* left, and that booted from an image along with the others, is not stopped by this rule. Its log may then
+differ from the real one. It sets its data aside only if a leader's entry contradicts what it has applied.
+
+## Cost
+
+None.
