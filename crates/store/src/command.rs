@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::membership::Membership;
 use crate::membership::Nodes;
 use crate::rebalance::key_range::{KeyRange, Place};
+use crate::rebalance::placement::Aim;
 use crate::shape::Group;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub(crate) enum Step {
     Adopt(Box<Chunk>),
     /// Ends the handover to this child. → [`Outcome::KeyRange`]
     Settle(Group),
+    /// From now on, creates children only on these nodes. → [`Outcome::KeyRange`]
+    Aim(Aim),
 }
 
 /// All that a parent knows about some places that it has released.
@@ -92,5 +95,18 @@ pub(crate) fn is_for_whole_shard(request: &RecordRequest) -> bool {
     }
 }
 
-/// The group's committed membership after a step, or why no step can be taken yet.
-pub(crate) type Stepped = Result<Membership, String>;
+/// The group's committed membership after a step of a move, or why none was taken.
+pub(crate) type Stepped = Result<Membership, NoStep>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum NoStep {
+    NotYet(String),
+    /// The leader knows of a later aim than the caller's.
+    TakenOver,
+}
+
+impl From<std::io::Error> for NoStep {
+    fn from(error: std::io::Error) -> Self {
+        Self::NotYet(error.to_string())
+    }
+}

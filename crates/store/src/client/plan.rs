@@ -12,7 +12,7 @@ use crate::membership::Nodes;
 use crate::shape::{Group, NodeIndex};
 
 pub(super) type Placement = BTreeMap<Group, Nodes>;
-/// The nodes that are to have replicas, and the zone of each.
+/// The nodes that may be given replicas, and the zone of each.
 pub(super) type Zones = BTreeMap<NodeIndex, Option<String>>;
 
 #[derive(Clone, Copy, Debug)]
@@ -38,17 +38,18 @@ struct Gain {
     evens_its_kind: isize,
 }
 
-/// All the moves from `placement` to the best that single moves reach.
-pub(super) fn moves(mut placement: Placement, zones: &Zones) -> Vec<Move> {
+/// All the moves from `placement` to the best that single moves reach. Nodes that are `down` keep
+/// what they have, and get no more.
+pub(super) fn moves(mut placement: Placement, zones: &Zones, down: &Nodes) -> Vec<Move> {
     let mut moves = Vec::new();
-    while let Some(next) = best_move(&placement, zones) {
+    while let Some(next) = best_move(&placement, zones, down) {
         placement.insert(next.group, next.applied_to(&placement[&next.group]));
         moves.push(next);
     }
     moves
 }
 
-fn best_move(placement: &Placement, zones: &Zones) -> Option<Move> {
+fn best_move(placement: &Placement, zones: &Zones, down: &Nodes) -> Option<Move> {
     let replicas = placement.values().flatten().copied().counts();
     let of_kind = placement
         .iter()
@@ -58,7 +59,8 @@ fn best_move(placement: &Placement, zones: &Zones) -> Option<Move> {
         from.map_or(0, |count| *count as isize) - to.map_or(0, |count| *count as isize) - 1
     };
     let candidates = placement.iter().flat_map(|(&group, voters)| {
-        let pairs = iproduct!(voters, zones.keys()).filter(|(_, to)| !voters.contains(to));
+        let pairs =
+            iproduct!(voters.difference(down), zones.keys()).filter(|(_, to)| !voters.contains(to));
         pairs.map(move |(&from, &to)| Move { group, from, to })
     });
     let gain = |candidate @ Move { group, from, to }: Move| {
@@ -109,7 +111,7 @@ mod tests {
         let shape = Shape { journal_groups: 3, ..Shape::for_nodes(3) };
         let founding = |group| (group, shape.replicas_of(group).into_iter().collect());
         let mut placement: Placement = shape.groups().map(founding).collect();
-        let moves = moves(placement.clone(), zones);
+        let moves = moves(placement.clone(), zones, &Nodes::new());
         for next in &moves {
             placement.insert(next.group, next.applied_to(&placement[&next.group]));
         }

@@ -2,19 +2,24 @@
 //!
 //! One replica moves at a time. Nothing is remembered here, and no step leaves a
 //! group with fewer voters, so this can be stopped at any moment and run again.
+//!
+//! Each command has an [`Aim`], and leaders take no step for an earlier one. Before it succeeds, a
+//! command has its aim in every group's log, so no new group can land on a node that it removed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::select_ok;
+use itertools::Itertools;
 use leaseflow_protocol::store::Unavailable;
 use tokio::time::sleep;
 
 use super::Client;
 use super::plan::{self, Move, Placement, Zones};
-use crate::command::Stepped;
+use crate::command::{NoStep, Step, Stepped};
 use crate::membership::Nodes;
 use crate::net::{Purpose, Service};
-use crate::rebalance::placement::PlacementMap;
+use crate::rebalance::placement::{Aim, PlacementMap};
 use crate::shape::{Group, NodeIndex};
 use crate::status::Handover;
 
@@ -30,13 +35,28 @@ pub enum Progress {
     /// Why a group is waiting. Given again only when that changes.
     #[display("    waiting for {_0}")]
     Waiting(String),
+    /// A node is left as it is.
+    #[display(
+        "store node {_0} does not answer, and keeps its replicas; replace it, or start it and run \
+         `stores balance`"
+    )]
+    Down(NodeIndex),
+}
+
+/// The nodes that are to have replicas, as they are now.
+pub(super) struct Roll {
+    pub zones: Zones,
+    /// The others, and what to say of each if it is needed.
+    pub down: BTreeMap<NodeIndex, Unavailable>,
 }
 
 impl Client {
     /// Spreads the replicas evenly, and across zones, over the nodes that have some now,
-    /// with `added` and without `removed`. All but the removed must be running.
+    /// with `added` and without `removed`. The added must be running. Any other that is down
+    /// keeps what it has, unless it is removed.
     ///
     /// It waits for as long as a move takes. Once it returns, the removed can be stopped.
+    /// It fails if a command with another aim begins meanwhile.
     pub async fn rearrange(
         &self,
         added: &[NodeIndex],
@@ -44,33 +64,45 @@ impl Client {
         mut report: impl FnMut(Progress),
     ) -> Result<(), Unavailable> {
         self.directory.survey().await;
-        let placement = self.placement();
-        let nodes = placement.values().flatten().chain(added).copied();
-        let zones = self.zones(&nodes.filter(|node| !removed.contains(node)).collect()).await?;
+        let nodes = self.placement().into_values().flatten().chain(added.iter().copied());
+        let nodes: Nodes = nodes.filter(|node| !removed.contains(node)).collect();
+        let aim = self.directory.placement().aim.followed_by(nodes);
+        let roll = self.call_roll(&aim.nodes).await?;
+        if let Some(refusal) = added.iter().find_map(|node| roll.down.get(node)) {
+            return Err(refusal.clone());
+        }
+        // A command that is refused must change nothing.
+        roll.moves(self.placement())?;
+        roll.down.keys().for_each(|node| report(Progress::Down(*node)));
         self.directory.learn(PlacementMap {
+            aim: aim.clone(),
             dismissed: removed.iter().copied().collect(),
             ..PlacementMap::default()
         });
         self.directory.survey().await;
         loop {
             let mut placement = self.placement();
-            let moves = plan::moves(placement.clone(), &zones);
+            let moves = roll.moves(placement.clone())?;
             for (number, next) in (1..).zip(&moves) {
                 let (count, Move { group, from, to }) = (moves.len(), next);
                 let news =
                     format!("[{number}/{count}] moving {group} from node {from} to node {to}");
                 report(Progress::Moving(news));
                 let target = next.applied_to(&placement[&next.group]);
-                self.with_membership(next.group, &target, &mut report).await;
+                self.with_membership(&aim, next.group, &target, &mut report).await?;
                 placement.insert(next.group, target);
             }
             if moves.is_empty() {
                 // The placement map may be behind, and an earlier run may have left a move half
                 // done.
                 for (group, voters) in &placement {
-                    self.with_membership(*group, voters, &mut report).await;
+                    self.with_membership(&aim, *group, voters, &mut report).await?;
+                    self.log_aim(&aim, *group).await?;
                 }
-                return Ok(());
+                // Each group has now shown all the children that it made under earlier aims.
+                if self.placement() == placement {
+                    return Ok(());
+                }
             }
         }
     }
@@ -80,39 +112,54 @@ impl Client {
         groups.map(|group| (group, self.directory.membership(group).voters)).collect()
     }
 
-    pub(super) async fn zones(&self, nodes: &Nodes) -> Result<Zones, Unavailable> {
+    pub(super) async fn call_roll(&self, nodes: &Nodes) -> Result<Roll, Unavailable> {
         let replicas = self.directory.shape.replicas;
         if nodes.len() < usize::from(replicas) {
             let advice = "add another node in its place";
             return Err(Unavailable(format!("{replicas} replicas need as many nodes; {advice}")));
         }
         let mut statuses = self.status().await;
-        let zone = |node: &NodeIndex| match statuses.remove(node) {
-            Some(Ok(status)) => Ok((*node, status.zone)),
-            Some(Err(Unavailable(why))) => Err(format!("{why}; start that node, or remove it")),
-            None => Err(format!("cannot reach store node {node}; start it first")),
+        let zone = |node: NodeIndex| match statuses.remove(&node) {
+            Some(Ok(status)) => Ok((node, status.zone)),
+            Some(Err(Unavailable(why))) => {
+                Err((node, Unavailable(format!("{why}; start that node, or replace it"))))
+            }
+            None => {
+                Err((node, Unavailable(format!("cannot reach store node {node}; start it first"))))
+            }
         };
-        nodes.iter().map(zone).collect::<Result<_, _>>().map_err(Unavailable)
+        let (zones, down) = nodes.iter().copied().map(zone).partition_result();
+        Ok(Roll { zones, down })
+    }
+
+    /// Returns once `group` can create no child on a node outside `aim`.
+    async fn log_aim(&self, aim: &Aim, group: Group) -> Result<(), Unavailable> {
+        while self.show_after(group, Step::Aim(aim.clone())).await.is_err() {
+            sleep(RETRY_PAUSE).await;
+        }
+        if self.directory.placement().aim > *aim { Err(taken_over()) } else { Ok(()) }
     }
 
     /// Returns once the group's leader says that it has these voters, and no other replica.
     async fn with_membership(
         &self,
+        aim: &Aim,
         group: Group,
         target: &Nodes,
         report: &mut impl FnMut(Progress),
-    ) {
+    ) -> Result<(), Unavailable> {
         let mut reported = String::new();
         loop {
-            match self.step(group, target).await {
+            match self.step(aim, group, target).await {
                 Ok(membership) => {
                     let is_done = membership.voters == *target && membership.nodes() == *target;
                     self.directory.learn(PlacementMap::of_group(group, membership));
                     if is_done {
-                        return;
+                        return Ok(());
                     }
                 }
-                Err(reason) => {
+                Err(NoStep::TakenOver) => return Err(taken_over()),
+                Err(NoStep::NotYet(reason)) => {
                     if reason != reported {
                         report(Progress::Waiting(format!("{group}: {reason}")));
                         reported = reason;
@@ -123,15 +170,41 @@ impl Client {
         }
     }
 
-    async fn step(&self, group: Group, target: &Nodes) -> Stepped {
+    async fn step(&self, aim: &Aim, group: Group, target: &Nodes) -> Stepped {
         let purpose = Purpose::Replica(group, Service::Move);
         let nodes = &self.directory.membership(group).nodes() | target;
+        let request = (aim, target);
         let asking =
-            nodes.iter().map(|node| Box::pin(self.directory.converse(*node, purpose, target)));
+            nodes.iter().map(|node| Box::pin(self.directory.converse(*node, purpose, &request)));
         if let Ok((stepped, _)) = select_ok(asking).await {
             return stepped;
         }
         self.directory.survey().await;
-        Err("it has no leader".into())
+        Err(NoStep::NotYet("it has no leader".into()))
     }
+}
+
+impl Roll {
+    /// Fails if a group cannot do without the nodes that are down.
+    fn moves(&self, mut placement: Placement) -> Result<Vec<Move>, Unavailable> {
+        let down: Nodes = self.down.keys().copied().collect();
+        let has_majority = |voters: &Nodes| 2 * voters.difference(&down).count() > voters.len();
+        let can_move = placement.values().all(has_majority);
+        let moves = plan::moves(placement.clone(), &self.zones, &down);
+        for next in &moves {
+            placement.insert(next.group, next.applied_to(&placement[&next.group]));
+        }
+        let is_kept = |node| self.zones.contains_key(node) || down.contains(node);
+        match self.down.values().next() {
+            Some(refusal) if !can_move || !placement.values().flatten().all(is_kept) => {
+                Err(refusal.clone())
+            }
+            _ => Ok(moves),
+        }
+    }
+}
+
+fn taken_over() -> Unavailable {
+    let advice = "once it has ended, run this one again if it is still wanted";
+    Unavailable(format!("a later `stores` command has taken over; {advice}"))
 }

@@ -6,15 +6,18 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_protocol::store::{Shard, Unavailable};
 use tokio::time::{Instant, sleep};
 
+use super::plan::Zones;
+use super::rearrange::Roll;
 use super::router::misfit;
 use super::{Client, Progress, plan};
 use crate::command::{Command, Outcome, Step};
 use crate::rebalance::key_range::{KeyRange, Place};
 use crate::rebalance::lineage::SPREAD_GROUPS_MAX;
+use crate::rebalance::placement::Aim;
 use crate::shape::Group;
 use crate::status::Handover;
 
@@ -29,6 +32,9 @@ pub struct GroupCounts {
     pub records: u16,
 }
 
+/// A parent has heard of a later aim, so the groups that are left must be placed afresh.
+struct NodesChanged;
+
 impl Client {
     /// As far as this client has heard. Those that are still being filled count too.
     pub fn group_counts(&self) -> GroupCounts {
@@ -41,7 +47,7 @@ impl Client {
     }
 
     /// Adds groups, on the nodes that have fewest, until there are as many as `wanted`. Every
-    /// node that has a replica must be running.
+    /// node that has a replica must be running. None goes to a node that is being removed.
     ///
     /// If this is stopped, the store still finishes the groups that it has begun.
     pub async fn spread(
@@ -49,7 +55,7 @@ impl Client {
         wanted: GroupCounts,
         report: impl Fn(Progress),
     ) -> Result<(), Unavailable> {
-        let (shape, now) = (self.shape(), self.group_counts());
+        let now = self.group_counts();
         if wanted.journals < now.journals || wanted.records < now.records {
             let GroupCounts { journals, records } = now;
             let has = format!("the store has {journals} journal and {records} record groups");
@@ -59,32 +65,65 @@ impl Client {
         if too_many(wanted.journals, now.journals) || too_many(wanted.records, now.records) {
             return Err(Unavailable(format!("ask for at most {SPREAD_GROUPS_MAX} of each kind")));
         }
-        self.directory.survey().await;
-        let zones = self.zones(&self.placement().into_values().flatten().collect()).await?;
+        loop {
+            self.directory.survey().await;
+            let mut aim = self.directory.placement().aim.clone();
+            if aim.revision == 0 {
+                aim.nodes = self.placement().into_values().flatten().collect();
+            }
+            let Roll { zones, down } = self.call_roll(&aim.nodes).await?;
+            if let Some(refusal) = down.into_values().next() {
+                return Err(refusal);
+            }
+            if self.add_groups(wanted, &aim, &zones, &report).await.is_ok() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn add_groups(
+        &self,
+        wanted: GroupCounts,
+        aim: &Aim,
+        zones: &Zones,
+        report: &impl Fn(Progress),
+    ) -> Result<(), NodesChanged> {
+        let shape = self.shape();
         let journals = (shape.journal_groups..wanted.journals).map(Group::Journals);
         let records = (shape.record_groups..wanted.records).map(Shard).map(Group::Records);
         let mut placement = self.placement();
         let mut add = |child| {
-            let nodes = plan::initial_nodes(&placement, &zones, child, shape.replicas.into());
+            let nodes = plan::initial_nodes(&placement, zones, child, shape.replicas.into());
             placement.entry(child).or_insert(nodes.clone());
-            self.await_settled(child, Step::CreateChild(child, nodes), &report)
+            self.await_settled(aim, child, Step::CreateChild(child, nodes), report)
         };
-        stream::iter(journals).for_each(&mut add).await;
+        stream::iter(journals).then(&mut add).try_collect::<()>().await?;
         // A page waits for two logs in turn, so about one group for each node is filled at a time.
         // That many in a row are all of different shards.
         let at_once = shape.nodes.min(shape.record_groups).into();
-        stream::iter(records).map(add).buffered(at_once).collect::<()>().await;
-        Ok(())
+        stream::iter(records).map(add).buffered(at_once).try_collect().await
     }
 
-    async fn await_settled(&self, child: Group, create_child: Step, report: &impl Fn(Progress)) {
+    async fn await_settled(
+        &self,
+        aim: &Aim,
+        child: Group,
+        create_child: Step,
+        report: &impl Fn(Progress),
+    ) -> Result<(), NodesChanged> {
         let shape = self.shape();
         let parent = shape.parent_of(child).expect("it is not a founding group");
         let mut reported = None;
         loop {
             let progress = match self.show_after(parent, create_child.clone()).await {
                 Ok(key_range) => match key_range.children.iter().find(|had| had.group == child) {
-                    Some(child) if child.is_settled() => return,
+                    Some(child) if child.is_settled() => return Ok(()),
+                    None if key_range.aim > *aim => return Err(NodesChanged),
+                    // The command that set this aim may not have got as far as this group.
+                    None if key_range.aim < *aim && aim.revision > 0 => {
+                        self.show_after(parent, Step::Aim(aim.clone())).await.ok();
+                        None
+                    }
                     _ => Handover::of(shape, parent, &key_range).map(Progress::Spreading),
                 },
                 Err(Unavailable(why)) => Some(Progress::Waiting(format!("{parent}: {why}"))),
@@ -99,8 +138,9 @@ impl Client {
 
     /// Hands `child` all that is its due. Any number of callers may do so at once.
     pub(crate) async fn hand_down(&self, parent: Group, child: Group) -> Result<(), Unavailable> {
-        // Nothing is released until the child has shown that it serves.
-        let mut held = self.show_after(child, Step::Show).await?.places.end;
+        // Nothing is released until the child has shown that it serves, and has its parent's aim.
+        let aim = Step::Aim(self.directory.placement().aim.clone());
+        let mut held = self.show_after(child, aim).await?.places.end;
         // A page has no group while it is held.
         let (mut keys, mut longest_hold) = (0, Duration::ZERO);
         let measure = async |start: Place| match self.take(parent, Step::Measure(start)).await? {

@@ -122,6 +122,7 @@ impl State {
             (Step::CreateChild(child, initial_nodes), _) => {
                 key_range.create_child(shape, group, *child, initial_nodes)
             }
+            (Step::Aim(aim), _) => key_range.take_aim(aim),
             (Step::Measure(start), Shard::Records(_)) => {
                 if let Some(child) = key_range.unsettled_child() {
                     let end = Place::of_slot(shape.slots_of(child.group).end);

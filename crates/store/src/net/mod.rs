@@ -104,7 +104,7 @@ pub(crate) enum Service {
     PreVote,
     Snapshot,
     TransferLeader,
-    /// The caller names the voters that it wants, and a leader takes one step towards them.
+    /// The caller names its aim and the voters that it wants, and a leader takes one step towards them.
     Move,
 }
 

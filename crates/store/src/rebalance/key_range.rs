@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode};
 use crate::membership::Nodes;
+use crate::rebalance::placement::Aim;
 use crate::shape::{Group, Shape};
 
 /// A point in the order of records.
@@ -69,6 +70,8 @@ pub(crate) struct KeyRange {
     pub places: Range<Place>,
     /// The eldest first. All but the last are settled.
     pub children: Vec<Child>,
+    /// The latest in this group's log. No child is created on other nodes.
+    pub aim: Aim,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -144,6 +147,13 @@ impl KeyRange {
         settled.map_or(0, |child| shape.slots_of(child.group).end)
     }
 
+    pub(crate) fn take_aim(&mut self, aim: &Aim) {
+        if self.aim < *aim {
+            self.aim = aim.clone();
+            self.revision += 1;
+        }
+    }
+
     /// Takes on `child` if it is the next, and no other handover to or from `group` is unfinished.
     pub(crate) fn create_child(
         &mut self,
@@ -154,8 +164,9 @@ impl KeyRange {
     ) {
         let is_whole = self.places.end == Place::of_slot(shape.slots_of(group).end);
         let is_next = shape.children_of(group).nth(self.children.len()) == Some(child);
-        let is_member = initial_nodes.len() == usize::from(shape.replicas);
-        if is_whole && is_next && is_member && self.unsettled_child().is_none() {
+        let is_placed =
+            initial_nodes.len() == usize::from(shape.replicas) && self.aim.admits(initial_nodes);
+        if is_whole && is_next && is_placed && self.unsettled_child().is_none() {
             let initial_nodes = initial_nodes.clone();
             self.children.push(Child { group: child, initial_nodes, stage: Stage::Founding });
             self.revision += 1;

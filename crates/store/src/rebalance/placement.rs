@@ -28,8 +28,29 @@ pub(crate) struct Founding {
     pub initial_nodes: Nodes,
 }
 
+/// The nodes that an operator's latest command wants replicas on. A later aim fences off the commands
+/// of earlier ones, as a fencing token does. The nodes break a tie between two that begin together.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Aim {
+    /// Zero until the first command, and any node will then do.
+    pub revision: u64,
+    pub nodes: Nodes,
+}
+
+impl Aim {
+    pub(crate) fn admits(&self, nodes: &Nodes) -> bool {
+        self.revision == 0 || nodes.is_subset(&self.nodes)
+    }
+
+    /// A command that is run again has the aim that it had.
+    pub(crate) fn followed_by(&self, nodes: Nodes) -> Self {
+        Self { revision: self.revision.saturating_add((nodes != self.nodes).into()), nodes }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PlacementMap {
+    pub aim: Aim,
     pub addresses: BTreeMap<NodeIndex, Address>,
     /// The groups that the store's shape does not have.
     pub added: BTreeMap<Group, Founding>,
@@ -50,13 +71,16 @@ impl PlacementMap {
                 (child.stage != Stage::Founding, child.initial_nodes.clone());
             (child.group, Founding { is_over, initial_nodes })
         });
-        Self { added: added.collect(), ..Self::default() }
+        Self { aim: key_range.aim.clone(), added: added.collect(), ..Self::default() }
     }
 
     /// Says whether there was any news in `other`.
     pub(crate) fn merge(&mut self, other: Self) -> bool {
         let mut is_news = !other.dismissed.is_subset(&self.dismissed);
         self.dismissed.extend(other.dismissed);
+        if self.aim < other.aim {
+            (self.aim, is_news) = (other.aim, true);
+        }
         for (node, address) in other.addresses {
             if self.addresses.get(&node) < Some(&address) {
                 self.addresses.insert(node, address);

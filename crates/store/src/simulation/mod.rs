@@ -15,6 +15,7 @@ mod garbage;
 mod gray_failures;
 mod laggards;
 mod moves;
+mod operators;
 mod restarts;
 mod revivals;
 mod rivals;

@@ -14,11 +14,12 @@ use openraft::{EntryPayload, Precondition};
 use tokio::time::{sleep, timeout};
 
 use super::Replica;
+use crate::command::{NoStep, Stepped};
 use crate::consensus::LogId;
 use crate::membership::{Membership, Nodes};
 use crate::net::{Connection, Purpose, Service};
 use crate::raft::{Raft, leader_in_touch};
-use crate::rebalance::placement::PlacementMap;
+use crate::rebalance::placement::{Aim, PlacementMap};
 use crate::shape::NodeIndex;
 use crate::startup::Report;
 
@@ -30,23 +31,28 @@ const SILENCE_MAX: Duration = Duration::from_millis(500);
 
 impl Replica {
     pub(super) async fn serve_move(&self, mut caller: Connection, raft: &Raft) -> io::Result<()> {
-        let target: Nodes = caller.receive().await?;
+        let (aim, target): (Aim, Nodes) = caller.receive().await?;
         if leader_in_touch(raft, SILENCE_MAX) != Some(self.context.identity.index) {
             return Err(io::Error::other("this replica does not lead"));
         }
-        let stepped = self.step_towards(target, raft).await;
-        caller.send(&stepped.map_err(|error| error.to_string())).await
+        self.context.learn(PlacementMap { aim: aim.clone(), ..PlacementMap::default() }).await?;
+        caller.send(&self.step_towards(&aim, target, raft).await).await
     }
 
-    async fn step_towards(&self, target: Nodes, raft: &Raft) -> io::Result<Membership> {
+    fn check_aim(&self, aim: &Aim) -> Result<(), NoStep> {
+        if self.context.directory.placement().aim > *aim { Err(NoStep::TakenOver) } else { Ok(()) }
+    }
+
+    async fn step_towards(&self, aim: &Aim, target: Nodes, raft: &Raft) -> Stepped {
+        self.check_aim(aim)?;
         let is_known = target.is_subset(&self.context.directory.nodes());
         if !is_known || target.len() != usize::from(self.context.identity.shape.replicas) {
-            return Err(io::Error::other("its leader has not heard of all those nodes"));
+            return Err(NoStep::NotYet("its leader has not heard of all those nodes".into()));
         }
         let metrics = raft.metrics().borrow_watched().clone();
         let now = Membership::of(&metrics.committed_membership_config);
         if now.since != *metrics.membership_config.log_id() {
-            return Err(io::Error::other("its last step has not reached a majority"));
+            return Err(NoStep::NotYet("its last step has not reached a majority".into()));
         }
         self.context.learn(PlacementMap::of_group(self.group, now.clone())).await?;
 
@@ -65,6 +71,8 @@ impl Replica {
             self.check_fit_to_vote(&now, &target, raft).await?;
             Membership { voters: target, outgoing: now.voters, learners: Nodes::new(), ..now }
         };
+        // Choosing the step may have taken a while.
+        self.check_aim(aim)?;
         let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: next.since };
         let written = raft.append_membership(next.to_raft(), EntryPayload::Blank, [unchanged]);
         let written = written.await.map_err(|error| match error.forward_to_leader() {

@@ -1,0 +1,122 @@
+//! Scripts in which operators' commands meet each other, or dead nodes.
+
+use std::cell::Cell;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use leaseflow_protocol::store::Unavailable;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use super::faults::Run;
+use super::moves::{JOINERS, rearrange};
+use super::scripts::SHAPE;
+use super::world::{World, directory};
+use crate::client::{Client, GroupCounts, Progress};
+use crate::shape::NodeIndex;
+
+const NEWCOMERS: &[NodeIndex] = &[3, 4, 5];
+const MORE_GROUPS: GroupCounts = GroupCounts { journals: 4, records: 4 };
+
+fn six_nodes() -> World {
+    let mut world = World::with_joiners(1, SHAPE, 1 << 20, JOINERS);
+    world.run_until("started", World::is_ready);
+    world
+}
+
+fn play(world: &mut World, script: impl AsyncFnOnce(Client) + 'static) {
+    let is_over = Rc::new(Cell::new(false));
+    let over = is_over.clone();
+    world.add_informed_client(async move |client| {
+        script(client).await;
+        over.set(true);
+    });
+    world.run_until("ended the script", |_| is_over.get());
+    world.run_for(1500);
+}
+
+/// Suspends `command` at its first report, for as long as it takes to remove the newcomers.
+async fn interrupt_to_remove(
+    command: impl AsyncFnOnce(&dyn Fn(Progress)) -> Result<(), Unavailable>,
+) -> Result<(), Unavailable> {
+    let reported = Notify::new();
+    let report = |_| reported.notify_one();
+    let mut running = pin!(command(&report));
+    let first = select(&mut running, Box::pin(reported.notified())).await;
+    assert!(matches!(first, Either::Right(_)), "it had nothing to do");
+    sleep(Duration::from_secs(1)).await;
+    Client::over(directory(SHAPE)).rearrange(&[], NEWCOMERS, drop).await.unwrap();
+    running.await
+}
+
+fn assert_empty(world: &World, nodes: &[NodeIndex]) {
+    for group in world.statuses().flat_map(|status| status.groups) {
+        let mut members = group.replicas.iter().chain(&group.joining).chain(&group.leaving);
+        assert!(!members.any(|node| nodes.contains(node)), "a removed node has {group:?}");
+    }
+}
+
+#[test]
+fn a_spread_that_is_under_way_puts_no_group_on_a_node_that_was_removed_meanwhile() {
+    let mut world = six_nodes();
+    rearrange(&mut world, NEWCOMERS, &[]);
+    play(&mut world, async |client| {
+        interrupt_to_remove(async |report| client.spread(MORE_GROUPS, report).await).await.ok();
+        client.spread(MORE_GROUPS, drop).await.unwrap();
+    });
+    assert_empty(&world, NEWCOMERS);
+}
+
+#[test]
+fn a_spread_that_begins_amid_a_removal_keeps_off_those_nodes() {
+    let mut world = six_nodes();
+    rearrange(&mut world, NEWCOMERS, &[]);
+    play(&mut world, async |client| {
+        let reported = Notify::new();
+        let removing = client.rearrange(&[], NEWCOMERS, |_| reported.notify_one());
+        select(Box::pin(removing), Box::pin(reported.notified())).await;
+        Client::over(directory(SHAPE)).spread(MORE_GROUPS, drop).await.unwrap();
+    });
+    for group in world.statuses().skip(3).flat_map(|status| status.groups) {
+        let is_old = SHAPE.groups().any(|old| old.to_string() == group.name);
+        assert!(is_old, "a node that is being removed was given {}", group.name);
+    }
+}
+
+#[test]
+fn of_two_commands_with_opposed_aims_the_later_wins_and_the_earlier_says_so() {
+    let mut world = six_nodes();
+    play(&mut world, async |client| {
+        let adding =
+            interrupt_to_remove(async |report| client.rearrange(NEWCOMERS, &[], report).await);
+        assert!(adding.await.unwrap_err().0.contains("has taken over"));
+    });
+    assert_empty(&world, NEWCOMERS);
+}
+
+#[test]
+fn two_dead_nodes_of_five_are_replaced_in_turn() {
+    let mut run = Run::with_replicas(1, SmallRng::seed_from_u64(1), 5, 2);
+    run.world.kill(&[3, 4]);
+    rearrange(&mut run.world, &[5], &[3]);
+    rearrange(&mut run.world, &[6], &[4]);
+    run.world.run_for(1500);
+    assert_empty(&run.world, &[3, 4]);
+    run.audit(0);
+}
+
+#[test]
+fn a_removal_that_only_a_dead_node_has_room_for_is_refused() {
+    let mut world = six_nodes();
+    rearrange(&mut world, &[3], &[]);
+    world.kill(&[3]);
+    play(&mut world, async |client| {
+        // Of three groups on four nodes, one is on nodes 0, 1 and 2.
+        let refusal = client.rearrange(&[], &[0], |_| panic!("it began")).await.unwrap_err();
+        assert!(refusal.0.contains("start that node"), "{refusal}");
+    });
+}
