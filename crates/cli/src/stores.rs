@@ -55,7 +55,7 @@ pub(crate) enum Command {
 /// How an operator reaches the store itself, with no worker between.
 #[derive(Debug, clap::Args)]
 pub(crate) struct Access {
-    /// The store nodes' peer addresses, separated by commas. One is enough.
+    /// The store nodes' peer addresses, separated by commas, in any order. One is enough.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
     pub stores: Vec<String>,
     /// For a secured store, a node's folder from `leaseflow certs`. No token will do.
@@ -66,7 +66,7 @@ pub(crate) struct Access {
 impl Access {
     pub(crate) async fn connect(&self) -> Result<Client> {
         let transport = self.tls_dir.as_deref().map(Transport::secured).transpose()?;
-        Ok(Client::connect_over(&transport.unwrap_or_default(), &self.stores).await?)
+        Ok(Client::connect_as_operator(&transport.unwrap_or_default(), &self.stores).await?)
     }
 }
 

@@ -4,6 +4,7 @@
 //! claims go by links, one to each node. The [`router`] knows which group has what.
 
 mod compression;
+mod operator;
 mod plan;
 mod rearrange;
 mod router;
@@ -86,7 +87,9 @@ impl Client {
                 return Err(Unavailable(format!("{address} is store node {index}; {advice}")));
             }
             let (cluster, shape) = (identity.cluster, identity.shape);
-            let is_complete = is_in_order && addresses.len() >= usize::from(shape.nodes);
+            let is_complete = is_in_order
+                && addresses.len() >= usize::from(shape.nodes)
+                && !is_any_misplaced(addresses, &peers);
             let given = if is_complete { addresses.into() } else { peers.into() };
             let directory = Directory::new(network, cluster, shape, given);
             directory.learn(placement);
@@ -177,6 +180,12 @@ impl Store for Client {
     fn health(&self) -> PendingHealth<'_> {
         Box::pin(async { health(&self.status().await, |node| self.address(node)) })
     }
+}
+
+/// As in a list of the nodes that are left after a removal.
+fn is_any_misplaced(addresses: &[String], peers: &[String]) -> bool {
+    let mut places = addresses.iter().enumerate();
+    places.any(|(place, address)| peers.get(place) != Some(address) && peers.contains(address))
 }
 
 async fn introduce(network: &dyn Network, address: &str) -> io::Result<Introduction> {

@@ -4,7 +4,7 @@ use std::io::ErrorKind::AddrInUse;
 
 use leaseflow_protocol::Key;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Request, Shard, Store};
-use leaseflow_store::{Client, ClusterId, Error, Node, NodeConfig, NodeStatus};
+use leaseflow_store::{Client, ClusterId, Error, Node, NodeConfig, NodeStatus, Shape};
 
 use crate::cluster::Cluster;
 
@@ -72,5 +72,36 @@ async fn a_key_is_refused_by_every_shard_but_its_own() {
     for shard in (0..3).map(Shard) {
         let reply = client.call(Request::Records(shard, RecordRequest::Read(vec![key.clone()])));
         assert_eq!(reply.await.is_ok(), shard == client.layout().shard_of(&key));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_with_a_gap_is_not_taken_for_the_order_of_indexes() {
+    let mut cluster = Cluster::plan(5, |config| config.shape = Shape::for_nodes(3));
+    cluster.start([0]).await;
+    let mut peers = cluster.configs[0].peers.clone();
+    peers.remove(2);
+    let client = Client::connect(&peers).await.unwrap();
+    assert_eq!(client.address(3).as_ref(), Some(&cluster.configs[0].peers[3]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_may_list_any_nodes_in_any_order_and_by_any_name() {
+    let mut cluster = Cluster::plan(5, |config| config.shape = Shape::for_nodes(3));
+    cluster.start([0, 3]).await;
+    let peers = &cluster.configs[0].peers;
+    // The same address, but not the same text.
+    let renamed = |node: usize| peers[node].replace(':', ":0");
+    for listed in [vec![0, 1, 3, 4], vec![4, 3, 2, 1, 0]] {
+        let listed: Vec<_> = listed.into_iter().map(renamed).collect();
+        let client = loop {
+            let met = Client::connect_as_operator(&Default::default(), &listed).await;
+            if let Ok(client) = met {
+                break client;
+            }
+        };
+        for (node, peer) in (0..).zip(peers) {
+            assert_eq!(&client.address(node).unwrap().replace(":0", ":"), peer);
+        }
     }
 }
