@@ -28,10 +28,11 @@ spec:
   # Never lower this before `leaseflow stores remove` has emptied the last node.
   replicas: 3
   serviceName: leaseflow-store
-  # After a full restart no node is ready until all have started. Updates still go one at a time.
+  # After a full restart no node is ready until all have started.
   podManagementPolicy: Parallel
-  # A new pod has a new address. This lets cached names expire before the next node stops.
-  minReadySeconds: 30
+  # A rolling update would delete the last pod even while another is down, and stop the store.
+  # So an apply restarts no store node: docs/operations/containers.md has the steps that do.
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels: &store { app.kubernetes.io/name: leaseflow, app.kubernetes.io/component: store }
   template:
