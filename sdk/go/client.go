@@ -153,7 +153,7 @@ func WithTraceparent(traceparent string) RunOption {
 // Run runs a workflow on the JSON of args. Once it has committed, what it returned is decoded
 // into result, unless that is nil. The end of ctx ends the wait, and does not cancel the work.
 func (c *Client) Run(ctx context.Context, workflow string, args, result any, options ...RunOption) error {
-	encoded, err := json.Marshal(args)
+	encoded, err := encodeArguments(args)
 	if err != nil {
 		return &RefusedError{Code: "bad_request", Message: err.Error(), cause: err}
 	}

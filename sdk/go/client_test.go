@@ -23,6 +23,7 @@ func TestCalls(t *testing.T) {
 		client := connect(t, config)
 		t.Run("a result, an abort and a refusal are told apart", func(t *testing.T) { testAnswers(t, client) })
 		t.Run("a large integer is refused or exact", func(t *testing.T) { testLargeIntegers(t, client) })
+		t.Run("text that is not UTF-8 is refused", func(t *testing.T) { testBrokenText(t, client) })
 		t.Run("an id replays, and can be looked up or cancelled", func(t *testing.T) { testIDs(t, client) })
 		t.Run("any key and any value can be read", func(t *testing.T) { testKeys(t, client) })
 		t.Run("keys are listed over several pages", func(t *testing.T) { testListing(t, client) })
@@ -61,6 +62,16 @@ func testLargeIntegers(t *testing.T, client *leaseflow.Client) {
 	_, err := client.Get(ctx, "large", &value)
 	ok(t, err)
 	equal(t, value, json.Number("9007199254740993"))
+}
+
+func testBrokenText(t *testing.T, client *leaseflow.Client) {
+	type account struct{ Name *string }
+	broken := "Zo\xeb"
+	for _, value := range []any{broken, []string{broken}, object{broken: 1}, account{&broken}} {
+		equal(t, refusal(t, client.Run(ctx, "put", object{"key": "text", "value": value}, nil)), "bad_request")
+	}
+	sound := []any{"\ufffd", `\ufffd`, json.RawMessage(`"\ufffd"`), []byte(broken)}
+	ok(t, client.Run(ctx, "put", object{"key": "text", "value": sound}, nil))
 }
 
 func testIDs(t *testing.T, client *leaseflow.Client) {

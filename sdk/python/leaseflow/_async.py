@@ -105,7 +105,7 @@ class AsyncClient:
         """
         if id is None:
             id = os.urandom(16).hex()
-        elif not VISIBLE_ASCII.fullmatch(id):
+        elif not VISIBLE_ASCII.fullmatch(_checked("an id", id)):
             raise RefusedError("bad_request", "an id must be made of visible ASCII characters")
         first_sent_ms = first_sent_ms or time.time_ns() // 1_000_000
         traceparent = traceparent if traceparent and TRACEPARENT.fullmatch(traceparent) else None
@@ -203,7 +203,7 @@ class AsyncClient:
 
     async def ack(self, topic: str, ids: Iterable[str], *, timeout_s: float | None = None) -> None:
         """Removes events for good. A repeat or an unknown id is no error."""
-        await self._settle(_to_topic(topic, "ack", {"ids": list(ids)}), timeout_s)
+        await self._settle(_to_topic(topic, "ack", {"ids": listed_ids(ids)}), timeout_s)
 
     async def close(self) -> None:
         """Closes the connections. Another call would open them again."""
@@ -218,7 +218,8 @@ class AsyncClient:
 
     async def _page(self, listing: Listing, timeout_s: float | None) -> list[Any]:
         """Takes the next keys, or keys and values, off the front of `listing`."""
-        query = {"prefix": listing.prefix, "limit": min(listing.limit or PAGE_KEYS, PAGE_KEYS)}
+        prefix = _checked("a prefix", listing.prefix)
+        query = {"prefix": prefix, "limit": min(listing.limit or PAGE_KEYS, PAGE_KEYS)}
         query |= {} if listing.start is None else {"start": listing.start}
         query |= {"reverse": "true"} if listing.reverse else {}
         query |= {"values": "true"} if listing.values else {}
@@ -231,6 +232,8 @@ class AsyncClient:
         return list(zip(page["keys"], page["values"]) if listing.values else page["keys"])
 
     def _settle(self, request: Operation | Request, timeout_s: float | None) -> Awaitable[Body]:
+        if isinstance(request, Operation):
+            _checked("a workflow's name, a key or an id", request.subject)
         timeout_s = self._timeout_s if timeout_s is None else timeout_s
         return self._own_workers().settle(request, timeout_s)
 
@@ -252,6 +255,19 @@ async def outlast(call: Coroutine[Any, Any, T]) -> T | None:
     return None
 
 
+def listed_ids(ids: Iterable[str]) -> list[str]:
+    """One id is iterable too, and each of its letters would pass for an unknown id."""
+    if isinstance(ids, str):
+        raise RefusedError("bad_request", "ids must be a list; for one event, pass [event.id]")
+    return list(ids)
+
+
+def _checked(what: str, name: object) -> str:
+    if not isinstance(name, str):
+        raise RefusedError("bad_request", f"{what} must be a string, and not {name!r}")
+    return name
+
+
 def _to_topic(topic: str, verb: str, body: Body) -> Request:
-    path = f"/v1/topics/{quote(topic, safe='')}/{verb}"
+    path = f"/v1/topics/{quote(_checked('a topic', topic), safe='')}/{verb}"
     return Request("POST", path, {"content-type": "application/json"}, json.dumps(body).encode())

@@ -20,6 +20,7 @@ from ._async import (
     Listing,
     T,
     Urls,
+    listed_ids,
     outlast,
 )
 
@@ -192,7 +193,7 @@ class Client:
 
     def ack(self, topic: str, ids: Iterable[str], *, timeout_s: float | None = None) -> None:
         """Removes events for good. A repeat or an unknown id is no error."""
-        _thread.wait(self._client.ack(topic, list(ids), timeout_s=timeout_s))
+        _thread.wait(self._client.ack(topic, listed_ids(ids), timeout_s=timeout_s))
 
     def close(self) -> None:
         """Closes the connections. Another call would open them again."""

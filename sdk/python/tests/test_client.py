@@ -71,6 +71,19 @@ def test_a_result_an_abort_and_a_refusal_are_told_apart(client):
     assert client.get("told") == 1
 
 
+def test_a_mistaken_type_is_refused_and_not_taken_for_something_else(client):
+    for call in [
+        lambda: client.ack("news", "one-id"),
+        lambda: list(client.keys(None)),
+        lambda: client.get(None),
+        lambda: client.outcome(None),
+        lambda: client.cancel(None),
+        lambda: client.run("increment", {"keys": []}, id=17),
+    ]:
+        with pytest.raises(RefusedError, match="bad_request"):
+            call()
+
+
 def test_an_abort_has_the_id_that_the_client_made(client):
     with pytest.raises(AbortedError) as aborted:
         client.run("decline", {"key": "a"})

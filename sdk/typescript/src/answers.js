@@ -3,6 +3,16 @@
 "use strict";
 
 const { randomUUID } = require("node:crypto");
+const { inspect, types } = require("node:util");
+
+/** JSON sees nothing of what these hold. */
+const OPAQUE_KINDS = [
+  types.isMap,
+  types.isSet,
+  types.isPromise,
+  types.isRegExp,
+  types.isAnyArrayBuffer,
+];
 
 class LeaseflowError extends Error {
   /** @param {string} code @param {string} message @param {object} [details] */
@@ -40,21 +50,57 @@ function resultOf({ status, result, code, message, original }, id) {
 }
 
 /**
+ * Otherwise a missing name would be sent as "null", which every such caller would share.
+ * @param {string} what @param {unknown} name
+ */
+function checkName(what, name) {
+  if (typeof name === "string") return;
+  throw new RefusedError("bad_request", `${what} must be a string, and not ${inspect(name)}`);
+}
+
+/** HTTP would trim or refuse what a worker must never be left to guess at. @param {string} id */
+function checkId(id) {
+  checkName("an id", id);
+  if (/^[!-~]+$/.test(id)) return;
+  throw new RefusedError("bad_request", "an id must be made of visible ASCII characters");
+}
+
+/** @param {string} what @param {unknown} number */
+function checkNumber(what, number) {
+  if (typeof number === "number" && !Number.isNaN(number)) return;
+  throw new RefusedError("bad_request", `${what} must be a number, and not ${inspect(number)}`);
+}
+
+/**
  * `JSON.stringify`, but what it would silently turn into something else is an error.
  * @param {unknown} value
  */
 function toJson(value) {
-  return JSON.stringify(value ?? null, (name, member) => {
-    const isLost =
-      typeof member === "number"
-        ? !Number.isFinite(member)
-        : member instanceof Map || member instanceof Set;
-    if (isLost) throw new TypeError(`JSON cannot carry ${member}${name && `, at "${name}"`}`);
-    if (typeof member === "number" && Math.abs(member) > 2 ** 53 && Math.abs(member) < 1e21) {
-      throw new TypeError(`${member} is beyond 2^53, and may have been rounded; use a string`);
-    }
-    return member;
-  });
+  const text = JSON.stringify(value ?? null, checkMember);
+  if (text === undefined) throw new TypeError(`JSON cannot carry ${inspect(value)}`);
+  return text;
+}
+
+/** @this {any} what holds it @param {string} name @param {unknown} member after its `toJSON` */
+function checkMember(name, member) {
+  if (typeof member === "object" && types.isNumberObject(member)) member = Number(member);
+  if (isLost(this, name, member)) {
+    const shown = inspect(this[name], { depth: -1 });
+    throw new TypeError(`JSON cannot carry ${shown}${name && `, at "${name}"`}`);
+  }
+  if (typeof member === "number" && Math.abs(member) > 2 ** 53 && Math.abs(member) < 1e21) {
+    throw new TypeError(`${member} is beyond 2^53, and may have been rounded; use a string`);
+  }
+  return member;
+}
+
+/** Whether it would become `null` or `{}`. @param {any} holder @param {string} name @param {unknown} member */
+function isLost(holder, name, member) {
+  if (typeof member === "number") return !Number.isFinite(member);
+  if (member === null) return types.isDate(holder[name]);
+  if (typeof member === "object") return OPAQUE_KINDS.some((isOfKind) => isOfKind(member));
+  // An object only leaves such a member out.
+  return Array.isArray(holder) && ["undefined", "function", "symbol"].includes(typeof member);
 }
 
 /**
@@ -85,6 +131,9 @@ module.exports = {
   UnknownError,
   silence,
   resultOf,
+  checkName,
+  checkId,
+  checkNumber,
   toJson,
   fromJson,
 };

@@ -9,6 +9,7 @@ const { readFileSync } = require("node:fs");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { AbortedError, AddressError, LeaseflowError } = require("./answers.js");
 const { RefusedError, UnknownError, resultOf, toJson } = require("./answers.js");
+const { checkId, checkName, checkNumber } = require("./answers.js");
 const { Worker } = require("./worker.js");
 const { PASSING_CODES, Workers } = require("./workers.js");
 
@@ -46,10 +47,9 @@ class Client {
   /** @param {string} name @param {unknown} args @param {import("../client.js").RunOptions} options */
   async run(name, args, options = {}) {
     const { id = randomUUID(), firstSentMs = Date.now(), timeoutMs = this.#timeoutMs } = options;
-    // HTTP would trim or refuse what a worker must never be left to guess at.
-    if (!/^[!-~]+$/.test(id)) {
-      throw new RefusedError("bad_request", "an id must be made of visible ASCII characters");
-    }
+    checkName("a workflow's name", name);
+    checkId(id);
+    checkNumber("firstSentMs", firstSentMs);
     const traceparent = options.traceparent?.match(TRACEPARENT)?.[0];
     const run = { verb: "run", subject: name, args: toJson(args), id, firstSentMs, traceparent };
     return resultOf(await this.#workers.settle(run, timeoutMs), id);
@@ -57,6 +57,7 @@ class Client {
 
   /** @param {string} key @param {CallOptions} options */
   async get(key, { timeoutMs = this.#timeoutMs } = {}) {
+    checkName("a key", key);
     return (await this.#workers.settle({ verb: "get", subject: key }, timeoutMs)).value;
   }
 
@@ -74,6 +75,9 @@ class Client {
 
   /** @param {Record<string, string>} listing @param {ListOptions} options */
   async *#pages(listing, { start, reverse, limit = Infinity, timeoutMs = this.#timeoutMs }) {
+    checkName("a prefix", listing.prefix);
+    if (start !== undefined) checkName("start", start);
+    checkNumber("limit", limit);
     while (start !== null && limit > 0) {
       const query = new URLSearchParams({ ...listing, limit: `${Math.min(limit, PAGE_KEYS)}` });
       if (start !== undefined) query.set("start", start);
@@ -126,13 +130,16 @@ class Client {
 
   /** @param {string} topic @param {string} verb @param {object} body */
   #callTopic(topic, verb, body, timeoutMs = this.#timeoutMs) {
+    checkName("a topic", topic);
     const path = `/v1/topics/${encodeURIComponent(topic)}/${verb}`;
     const headers = { "content-type": "application/json" };
     return this.#workers.settle({ method: "POST", path, headers, body: toJson(body) }, timeoutMs);
   }
 
   /** @param {string} verb @param {string} id @param {IdOptions} options */
-  #callId(verb, id, { firstSentMs, timeoutMs = this.#timeoutMs } = {}) {
+  #callId(verb, id, { firstSentMs = 0, timeoutMs = this.#timeoutMs } = {}) {
+    checkName("an id", id);
+    checkNumber("firstSentMs", firstSentMs);
     const operation = { verb, subject: id, id, firstSentMs: firstSentMs || undefined };
     return this.#workers.settle(operation, timeoutMs);
   }

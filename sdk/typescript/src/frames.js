@@ -47,6 +47,7 @@ function fitsFrame({ subject, args = "", id = "", firstSentMs = 0 }) {
   return (
     typeof subject === "string" &&
     typeof id === "string" &&
+    typeof firstSentMs === "number" &&
     subject.length + args.length + id.length <= CALL_CHARACTERS_MAX &&
     !/\p{Surrogate}/u.test(subject) &&
     firstSentMs >= 0 &&

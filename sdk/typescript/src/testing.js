@@ -8,7 +8,7 @@
 const { spawn } = require("node:child_process");
 const { createInterface } = require("node:readline");
 const { fileURLToPath } = require("node:url");
-const { fromJson, resultOf, toJson } = require("./answers.js");
+const { checkId, checkName, fromJson, resultOf, toJson } = require("./answers.js");
 
 class Testbed {
   now = Date.now();
@@ -45,12 +45,15 @@ class Testbed {
 
   /** @param {string} workflow @param {unknown} args @param {{ id?: string }} options */
   async run(workflow, args, { id = `testbed-${++this.#idsMade}` } = {}) {
+    checkName("a workflow's name", workflow);
+    checkId(id);
     const run = { workflow, arguments: toJson(args), id, now: Math.floor(this.now) };
     return JSON.parse(resultOf(await this.#ask({ run }), id));
   }
 
   /** @param {string} key */
   async get(key) {
+    checkName("a key", key);
     const body = await this.#ask({ get: { key } });
     return body.status ? resultOf(body) : body.value && fromJson(body.value);
   }
@@ -64,6 +67,7 @@ class Testbed {
 
   /** @param {string} topic */
   async events(topic) {
+    checkName("a topic", topic);
     /** @type {{ events: { id: string, value: string }[] }} */
     const { events } = await this.#ask({ events: { topic } });
     return events.map(({ id, value }) => ({ id, value: fromJson(value) }));
