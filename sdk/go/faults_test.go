@@ -106,6 +106,25 @@ func TestTheWayToAWorker(t *testing.T) {
 		as[*leaseflow.UnknownError](t, err)
 	})
 
+	t.Run("a proxy that switches protocols unasked does not hold a call", func(t *testing.T) {
+		var runs atomic.Int32
+		hungUp := make(chan error, 1)
+		client := connect(t, at(newProxy(t, c.urls[0], func(w http.ResponseWriter, _ *http.Request) bool {
+			if runs.Add(1) > 1 {
+				return false
+			}
+			socket, _, _ := w.(http.Hijacker).Hijack()
+			defer socket.Close()
+			_ = socket.SetDeadline(time.Now().Add(patience))
+			_, _ = io.WriteString(socket, "HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: h2c\r\n\r\n")
+			_, err := io.Copy(io.Discard, socket)
+			hungUp <- err
+			return true
+		})))
+		counts(t, 1, client, "switched")
+		ok(t, <-hungUp)
+	})
+
 	t.Run("overload moves a request to another worker, but not its client", func(t *testing.T) {
 		hosts := make(chan string, 100)
 		var proxies []string

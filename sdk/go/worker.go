@@ -210,6 +210,10 @@ func (w *worker) send(ctx context.Context, r *request, timeout time.Duration) (a
 		return a, hasConnected.Load(), err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusSwitchingProtocols {
+		// Its body is the bare connection, whose reads no context ends.
+		return a, true, fmt.Errorf("%w (it answered %d)", errNotAWorker, response.StatusCode)
+	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, bodyBytesMax))
 	if err == nil && (json.Unmarshal(body, &a) != nil || !isFromWorker(response.StatusCode, &a)) {
 		err = fmt.Errorf("%w (it answered %d)", errNotAWorker, response.StatusCode)

@@ -145,6 +145,11 @@ class Worker {
         signal,
       );
       const response = await new Promise((resolve, reject) => {
+        // With no listener, Node drops the socket and reports neither an answer nor an error.
+        sending.on("upgrade", (_, socket) => {
+          socket.destroy();
+          reject(new Error(`${NOT_A_WORKER} (it answered 101)`));
+        });
         sending.on("response", resolve).on("error", reject).end(request.body);
       });
       return { body: await read(response) };

@@ -1,0 +1,33 @@
+// The client against what is not a sound worker. No cluster is needed.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import http from "node:http";
+import test from "node:test";
+import { Client, UnknownError } from "leaseflow/client";
+import { PATIENCE_MS } from "./cluster.js";
+
+const patient = { timeout: PATIENCE_MS };
+
+/**
+ * Passes for a worker, and leaves each POST to `answer`.
+ * @param {import("node:test").TestContext} t @param {http.RequestListener} answer
+ */
+async function impostor(t, answer) {
+  const server = http.createServer((request, response) => {
+    if (request.method === "POST") return answer(request, response);
+    response.writeHead(404).end('{"status": "refused", "code": "not_found", "message": ""}');
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
+}
+
+test("a proxy that switches protocols unasked does not hold a call", patient, async (t) => {
+  const urls = await impostor(t, ({ socket }) => {
+    socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: h2c\r\n\r\n");
+  });
+  const client = new Client({ urls, timeoutMs: PATIENCE_MS });
+  await client.get("greeting").catch(() => {});
+  await assert.rejects(client.run("pay", {}, { timeoutMs: 300 }), UnknownError);
+});
