@@ -1,7 +1,12 @@
-"""One socket in plain HTTP, which carries one request at a time."""
+"""One socket in plain HTTP, which carries one request at a time.
+
+Nothing here uses `asyncio.wait_for`. Before Python 3.12, that swallows a cancellation which
+comes in the same turn of the event loop as the result.
+"""
 
 import asyncio
 import json
+import ssl
 from typing import NamedTuple, cast
 from urllib.parse import quote
 
@@ -44,6 +49,21 @@ class Link(asyncio.Protocol):
         self.idle_since = 0.0
         self._http = h11.Connection(h11.CLIENT)
         self._arrived = asyncio.Event()
+        self._is_late = False
+
+    @staticmethod
+    async def open(host: str, port: int, tls: ssl.SSLContext | None, timeout_s: float) -> "Link":
+        loop = asyncio.get_running_loop()
+        connecting = loop.create_task(loop.create_connection(Link, host, port, ssl=tls))
+        try:
+            await asyncio.wait([connecting], timeout=timeout_s)
+            if not connecting.done():
+                raise TimeoutError
+            return connecting.result()[1]
+        except BaseException:
+            connecting.cancel()
+            connecting.add_done_callback(_close_unwanted)
+            raise
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -55,8 +75,22 @@ class Link(asyncio.Protocol):
     def connection_lost(self, error: Exception | None) -> None:
         self.data_received(b"")
 
-    async def exchange(self, request: Request) -> Body:
+    async def exchange(self, request: Request, timeout_s: float) -> Body:
         """The answer's body, which is empty after an upgrade. Whatever goes wrong is an `OSError`."""
+        if timeout_s <= 0:
+            raise TimeoutError
+        self._is_late = False
+        timer = asyncio.get_running_loop().call_later(timeout_s, self._expire)
+        try:
+            return await self._exchange(request)
+        finally:
+            timer.cancel()
+
+    def _expire(self) -> None:
+        self._is_late = True
+        self._arrived.set()
+
+    async def _exchange(self, request: Request) -> Body:
         headers = [*request.headers.items(), ("content-length", str(len(request.body)))]
         head = h11.Request(method=request.method, target=request.path, headers=headers)
         sending = (head, h11.Data(request.body), h11.EndOfMessage())
@@ -93,6 +127,8 @@ class Link(asyncio.Protocol):
     async def _next_event(self) -> object:
         try:
             while (event := self._http.next_event()) is h11.NEED_DATA:
+                if self._is_late:
+                    raise TimeoutError
                 self._arrived.clear()
                 await self._arrived.wait()
             return event
@@ -100,6 +136,11 @@ class Link(asyncio.Protocol):
             is_closed = self.transport.is_closing()
             reason = "it closed the connection" if is_closed else "it does not speak HTTP"
             raise ConnectionError(reason) from None
+
+
+def _close_unwanted(connecting: "asyncio.Task[tuple[asyncio.Transport, Link]]") -> None:
+    if not connecting.cancelled() and not connecting.exception():
+        connecting.result()[1].close()
 
 
 def _parse(status: int, text: bytearray) -> Body:

@@ -24,8 +24,6 @@ UPGRADE_PAUSE_S = 1.0
 # A worker is asked to give up at this share of our patience, so that we hear why.
 WORKER_SHARE = 0.9
 IDLE_LINKS_MAX = 256
-# Before Python 3.11, asyncio's timeout is not an OSError.
-FAILURES = (OSError, asyncio.TimeoutError)
 
 
 class Address(NamedTuple):
@@ -128,7 +126,7 @@ class Worker:
                 self._connection, link = Connection(link.transport), None
                 self.has_answered, self._retry_at = True, None
                 return
-        except FAILURES:
+        except OSError:
             pass
         finally:
             if link:
@@ -139,11 +137,11 @@ class Worker:
         """One request in plain HTTP."""
         try:
             link = await self._take_link(deadline)
-        except FAILURES as error:
+        except OSError as error:
             return self._silence("refused", error)
         try:
             return await self._send(link, request, deadline)
-        except FAILURES as error:
+        except OSError as error:
             # If the worker has restarted unseen, each of the others would waste an attempt.
             self._close_idle()
             return self._silence("unknown", error)
@@ -160,23 +158,21 @@ class Worker:
             if monotonic() - link.idle_since < IDLE_TIMEOUT_S and not link.transport.is_closing():
                 return link
             link.close()
-        loop, address = asyncio.get_running_loop(), self._address
-        connecting = loop.create_connection(Link, address.host, address.port, ssl=self._tls)
-        return (await asyncio.wait_for(connecting, deadline - monotonic()))[1]
+        address = self._address
+        return await Link.open(address.host, address.port, self._tls, deadline - monotonic())
 
     async def _send(self, link: Link, request: Request, deadline: float) -> Body:
         timeout_s = deadline - monotonic()
         told = {"leaseflow-timeout-ms": str(_told_ms(timeout_s))}
         path, headers = self._address.root + request.path, self._headers | request.headers | told
-        sending = link.exchange(request._replace(path=path, headers=headers))
-        return await asyncio.wait_for(sending, timeout_s)
+        return await link.exchange(request._replace(path=path, headers=headers), timeout_s)
 
     def _close_idle(self) -> None:
         while self._idle:
             self._idle.pop().close()
 
     def _silence(self, status: str, error: Exception) -> Body:
-        is_late = isinstance(error, TimeoutError | asyncio.TimeoutError)
+        is_late = isinstance(error, TimeoutError)
         reason = "it did not answer in time" if is_late else error
         code = "timeout" if is_late else "unavailable"
         return {

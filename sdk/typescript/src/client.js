@@ -5,6 +5,7 @@
 "use strict";
 
 const { randomUUID } = require("node:crypto");
+const { once } = require("node:events");
 const { readFileSync } = require("node:fs");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { AbortedError, AddressError, LeaseflowError } = require("./answers.js");
@@ -20,6 +21,8 @@ const TRACEPARENT = /^[!-~]{1,256}$/;
 const PAGE_KEYS = 1000;
 /** Within the time that a worker is given to answer. */
 const RECEIVE_WAIT_MS = 500;
+/** How long a loop's last acknowledgement may outlast its signal. */
+const PARTING_ACK_MS = 750;
 
 /** @typedef {import("../client.js").CallOptions} CallOptions */
 /** @typedef {import("../client.js").IdOptions} IdOptions */
@@ -103,24 +106,35 @@ class Client {
   /** @param {string} topic @param {import("../client.js").EventsOptions} options */
   async *events(topic, { signal, ...options } = {}) {
     while (!signal?.aborted) {
+      /** @type {string[]} */
       const done = [];
       try {
-        for (const event of (await this.receive(topic, options).catch(outlast)) ?? []) {
+        const events = await outlast(signal, 0, (stop) => this.#receive(topic, options, stop));
+        for (const event of events ?? []) {
           if (signal?.aborted) break;
           yield event;
           done.push(event.id);
         }
       } finally {
         // If this is lost, they are only offered again.
-        if (done.length > 0) await this.ack(topic, done, options).catch(outlast);
+        if (done.length > 0) {
+          await outlast(signal, PARTING_ACK_MS, (stop) =>
+            this.#callTopic(topic, "ack", { ids: done }, options.timeoutMs, stop),
+          );
+        }
       }
     }
   }
 
   /** @param {string} topic @param {import("../client.js").ReceiveOptions} options */
-  async receive(topic, { max, leaseMs, timeoutMs } = {}) {
+  async receive(topic, options = {}) {
+    return this.#receive(topic, options);
+  }
+
+  /** @param {string} topic @param {import("../client.js").ReceiveOptions} options @param {AbortSignal} [signal] */
+  async #receive(topic, { max, leaseMs, timeoutMs }, signal) {
     const body = { max, leaseMs, waitMs: RECEIVE_WAIT_MS };
-    return (await this.#callTopic(topic, "receive", body, timeoutMs)).events;
+    return (await this.#callTopic(topic, "receive", body, timeoutMs, signal)).events;
   }
 
   /** @param {string} topic @param {readonly string[]} ids @param {CallOptions} options */
@@ -128,12 +142,13 @@ class Client {
     await this.#callTopic(topic, "ack", { ids }, timeoutMs);
   }
 
-  /** @param {string} topic @param {string} verb @param {object} body */
-  #callTopic(topic, verb, body, timeoutMs = this.#timeoutMs) {
+  /** @param {string} topic @param {string} verb @param {object} body @param {AbortSignal} [signal] */
+  #callTopic(topic, verb, body, timeoutMs = this.#timeoutMs, signal) {
     checkName("a topic", topic);
     const path = `/v1/topics/${encodeURIComponent(topic)}/${verb}`;
     const headers = { "content-type": "application/json" };
-    return this.#workers.settle({ method: "POST", path, headers, body: toJson(body) }, timeoutMs);
+    const request = { method: "POST", path, headers, body: toJson(body), signal };
+    return this.#workers.settle(request, timeoutMs);
   }
 
   /** @param {string} verb @param {string} id @param {IdOptions} options */
@@ -145,10 +160,33 @@ class Client {
   }
 }
 
-/** Pauses after an error that will pass, and throws any other. @param {any} error */
-async function outlast(error) {
-  if (!(error instanceof UnknownError || PASSING_CODES.includes(error.code))) throw error;
-  await sleep(RECEIVE_WAIT_MS);
+/**
+ * Makes a call, and gives it up `graceMs` after `signal`. It pauses after an error that will
+ * pass, and throws any other.
+ * @param {AbortSignal | undefined} signal @param {number} graceMs
+ * @param {(stop: AbortSignal) => Promise<any>} call
+ */
+async function outlast(signal, graceMs, call) {
+  const stop = new AbortController();
+  /** @type {NodeJS.Timeout | undefined} */
+  let timer;
+  const beginGrace = () => (timer = setTimeout(() => stop.abort(), graceMs));
+  const pause = (/** @type {any} */ error) => {
+    if (!(error instanceof UnknownError || PASSING_CODES.includes(error.code))) throw error;
+    return sleep(RECEIVE_WAIT_MS, undefined, { signal: stop.signal });
+  };
+  if (signal?.aborted) beginGrace();
+  signal?.addEventListener("abort", beginGrace);
+  try {
+    // The call may be waiting for a greeting, which others share and so cannot be stopped.
+    const stopped = once(stop.signal, "abort").then(() => {});
+    return await Promise.race([stopped, call(stop.signal).catch(pause)]);
+  } catch (error) {
+    if (!stop.signal.aborted) throw error;
+  } finally {
+    signal?.removeEventListener("abort", beginGrace);
+    clearTimeout(timer);
+  }
 }
 
 module.exports = { AbortedError, AddressError, Client, LeaseflowError, RefusedError, UnknownError };

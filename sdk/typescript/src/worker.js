@@ -24,7 +24,7 @@ const WORKER_SHARE = 0.9;
 const BODY_BYTES_MAX = 8 << 20;
 const NOT_A_WORKER = "it is not a Leaseflow worker";
 
-/** @typedef {{ method: string, path: string, headers?: Record<string, string>, body?: string }} Request */
+/** @typedef {{ method: string, path: string, headers?: Record<string, string>, body?: string, signal?: AbortSignal }} Request */
 
 /** @typedef {import("./frames.js").Operation} Operation */
 /** @typedef {import("./frames.js").Reply} Reply */
@@ -138,12 +138,16 @@ class Worker {
   async #exchange(request, timeoutMs, isShared = false) {
     const signal = AbortSignal.timeout(Math.ceil(timeoutMs));
     const told = { "leaseflow-timeout-ms": String(Math.ceil(timeoutMs * WORKER_SHARE)) };
+    let hangUp = () => {};
     try {
+      request.signal?.throwIfAborted();
       const sending = this.#open(
         { ...request, headers: { ...request.headers, ...told } },
         isShared,
         signal,
       );
+      hangUp = () => void sending.destroy();
+      request.signal?.addEventListener("abort", hangUp);
       const response = await new Promise((resolve, reject) => {
         // With no listener, Node drops the socket and reports neither an answer nor an error.
         sending.on("upgrade", (_, socket) => {
@@ -157,6 +161,8 @@ class Worker {
       const { code, message } = /** @type {NodeJS.ErrnoException} */ (error);
       const reason = signal.aborted ? undefined : message.trim() || `${code}`;
       return silence(code === "ECONNREFUSED" ? "refused" : "unknown", this.url, reason);
+    } finally {
+      request.signal?.removeEventListener("abort", hangUp);
     }
   }
 

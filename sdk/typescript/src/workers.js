@@ -54,6 +54,7 @@ class Workers {
     const deadline = performance.now() + timeoutMs;
     let [patienceMs, pauseMs, isInDoubt] = [PATIENCE_FIRST_MS, PAUSE_FIRST_MS, false];
     let overloads = 0;
+    const signal = "signal" in request ? request.signal : undefined;
     let routed = "verb" in request ? this.#routes.choose(request) : undefined;
     /** @type {Map<Worker, string> | undefined} */
     let failures;
@@ -66,6 +67,7 @@ class Workers {
       const isSent = overloads === 0 || this.#addTokens(-1);
       if (isSent) {
         const answer = await worker.attempt(request, patienceMs, deadline);
+        signal?.throwIfAborted();
         if (answer.advice) this.#routes.learn(answer.advice);
         body = answer.body;
       }
@@ -99,7 +101,7 @@ class Workers {
       }
       // A worker that has not been tried is no reason to wait.
       if (failures.size < this.#all.length && !worker.hasAnswered) continue;
-      await sleep(jitteredMs);
+      await sleep(jitteredMs, undefined, { signal });
       pauseMs *= 2;
       if (code === "timeout") patienceMs *= 2;
     }

@@ -31,3 +31,21 @@ test("a proxy that switches protocols unasked does not hold a call", patient, as
   await client.get("greeting").catch(() => {});
   await assert.rejects(client.run("pay", {}, { timeoutMs: 300 }), UnknownError);
 });
+
+// The client's own timeout is longer than the test's, so only the signal can end these.
+for (const stuck of ["receive", "ack"]) {
+  test(`a signal ends a loop whose ${stuck} is never answered`, patient, async (t) => {
+    const stop = new AbortController();
+    /** @type {Promise<unknown>[]} */
+    const hangUps = [];
+    const urls = await impostor(t, (request, response) => {
+      if (!request.url?.endsWith(stuck)) return response.end('{"events":[{"id":"a","value":1}]}');
+      hangUps.push(once(response, "close"));
+      stop.abort();
+    });
+    const client = new Client({ urls, timeoutMs: 2 * PATIENCE_MS });
+    await client.get("greeting").catch(() => {});
+    for await (const event of client.events("news", { signal: stop.signal })) assert.ok(event);
+    await Promise.all(hangUps);
+  });
+}
