@@ -29,9 +29,6 @@ class LoopThread:
     """An event loop, which is started when it is first needed."""
 
     def __init__(self) -> None:
-        self.reset()
-
-    def reset(self) -> None:
         self._lock = threading.Lock()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._thread: threading.Thread | None = None
@@ -57,9 +54,23 @@ class LoopThread:
         return threading.current_thread() is not self._thread and not sys.is_finalizing()
 
 
-_thread = LoopThread()
+_threads: dict[int, LoopThread] = {}
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_thread.reset)
+    os.register_at_fork(after_in_child=_threads.clear)
+
+
+def _thread() -> LoopThread:
+    """This process's own. A fork made in C, as by uWSGI, runs none of Python's hooks.
+
+    No lock is taken, since a thread that did not survive the fork may hold it.
+    """
+    pid = os.getpid()
+    if pid not in _threads:
+        # An ancestor's pid may be given out again.
+        for ancestor in set(_threads) - {pid}:
+            _threads.pop(ancestor, None)
+        _threads.setdefault(pid, LoopThread())
+    return _threads[pid]
 
 
 class Client:
@@ -97,7 +108,7 @@ class Client:
 
         Otherwise it raises `AbortedError`, `RefusedError` or `UnknownError`.
         """
-        return _thread.wait(
+        return _thread().wait(
             self._client.run(
                 name,
                 args,
@@ -110,7 +121,7 @@ class Client:
 
     def get(self, key: str, default: Any = None, *, timeout_s: float | None = None) -> Any:
         """A key's value, or `default`. The read is strictly serializable."""
-        return _thread.wait(self._client.get(key, default, timeout_s=timeout_s))
+        return _thread().wait(self._client.get(key, default, timeout_s=timeout_s))
 
     def keys(
         self,
@@ -143,7 +154,7 @@ class Client:
 
         With `first_sent_ms`, an id that may have been forgotten is refused as `id_expired`.
         """
-        return _thread.wait(
+        return _thread().wait(
             self._client.outcome(id, first_sent_ms=first_sent_ms, timeout_s=timeout_s)
         )
 
@@ -154,7 +165,7 @@ class Client:
 
         A cluster with an id window needs `first_sent_ms`.
         """
-        return _thread.wait(
+        return _thread().wait(
             self._client.cancel(id, first_sent_ms=first_sent_ms, timeout_s=timeout_s)
         )
 
@@ -170,13 +181,13 @@ class Client:
             done: list[str] = []
             try:
                 receiving = outlast(self._client.receive(topic, max=max, lease_s=lease_s))
-                for event in _thread.wait(receiving) or []:
+                for event in _thread().wait(receiving) or []:
                     yield event
                     done.append(event.id)
             finally:
                 # If this is lost, they are only offered again.
-                if done and _thread.can_wait():
-                    _thread.wait(outlast(self._client.ack(topic, done)))
+                if done and _thread().can_wait():
+                    _thread().wait(outlast(self._client.ack(topic, done)))
 
     def receive(
         self,
@@ -187,18 +198,18 @@ class Client:
         timeout_s: float | None = None,
     ) -> list[Event]:
         """Leases some events. If there are none, it first waits for up to half a second."""
-        return _thread.wait(
+        return _thread().wait(
             self._client.receive(topic, max=max, lease_s=lease_s, timeout_s=timeout_s)
         )
 
     def ack(self, topic: str, ids: Iterable[str], *, timeout_s: float | None = None) -> None:
         """Removes events for good. A repeat or an unknown id is no error."""
-        _thread.wait(self._client.ack(topic, listed_ids(ids), timeout_s=timeout_s))
+        _thread().wait(self._client.ack(topic, listed_ids(ids), timeout_s=timeout_s))
 
     def close(self) -> None:
         """Closes the connections. Another call would open them again."""
-        if _thread.can_wait():
-            _thread.wait(self._client.close())
+        if _thread().can_wait():
+            _thread().wait(self._client.close())
 
     def __enter__(self) -> "Client":
         return self
@@ -208,4 +219,4 @@ class Client:
 
     def _list(self, listing: Listing, timeout_s: float | None) -> Iterator[Any]:
         while listing.limit != 0:
-            yield from _thread.wait(self._client._page(listing, timeout_s))
+            yield from _thread().wait(self._client._page(listing, timeout_s))

@@ -1,0 +1,21 @@
+# 44. Python's blocking client hung for ever after a fork made in C
+
+## How it showed
+
+If an application made one call while uWSGI loaded it, every call in every child waited for ever, past its timeout.
+
+## Cause
+
+The client learned of a fork only from `os.register_at_fork`, whose hooks C code need not run. So the child handed its calls to a thread that it did not have.
+
+## Fix
+
+The thread is looked up by the process's id at each call, with no lock.
+
+## Test
+
+`test_a_client_outlives_a_fork_that_python_is_not_told_of` in `sdk/python/tests/test_processes.py`. Without the fix the child printed nothing, and was ended by its alarm.
+
+## Cost
+
+One `getpid` for each blocking call.

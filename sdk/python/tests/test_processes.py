@@ -1,0 +1,52 @@
+"""The blocking client, at the ends of a process's life."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from conftest import CLONE, PATIENCE_S, Cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("processes")) as cluster:
+        yield cluster
+
+
+def printed_by(script, url):
+    return subprocess.run(
+        [sys.executable, "-c", script],
+        cwd=CLONE / "sdk/python",
+        env=os.environ | {"LEASEFLOW_URL": url, "PATIENCE_S": str(PATIENCE_S)},
+        stdout=subprocess.PIPE,
+        text=True,
+        timeout=2 * PATIENCE_S,
+        check=True,
+    ).stdout
+
+
+FORKED_IN_C = """
+import ctypes, leaseflow, os, signal, threading, time
+
+def is_polling(thread):
+    with open(f"/proc/self/task/{thread.native_id}/wchan") as file:
+        return "poll" in file.read()
+
+client = leaseflow.Client(timeout_s=int(os.environ["PATIENCE_S"]))
+client.run("increment", {"keys": ["forked"]})
+# A thread that wanted the interpreter's lock at the fork would wedge any child.
+deadline = time.monotonic() + 5
+while not all(map(is_polling, threading.enumerate()[1:])) and time.monotonic() < deadline:
+    time.sleep(0.01)
+if ctypes.PyDLL(None).fork() == 0:
+    signal.alarm(int(os.environ["PATIENCE_S"]))
+    print(*client.run("increment", {"keys": ["forked"]}), flush=True)
+    os._exit(0)
+os.wait()
+print(*client.run("increment", {"keys": ["forked"]}))
+"""
+
+
+def test_a_client_outlives_a_fork_that_python_is_not_told_of(cluster):
+    assert printed_by(FORKED_IN_C, cluster.urls[0]) == "2\n3\n"
