@@ -59,11 +59,15 @@ class Link(asyncio.Protocol):
             await asyncio.wait([connecting], timeout=timeout_s)
             if not connecting.done():
                 raise TimeoutError
-            return connecting.result()[1]
         except BaseException:
             connecting.cancel()
             connecting.add_done_callback(_close_unwanted)
             raise
+        try:
+            return connecting.result()[1]
+        except RuntimeError as error:
+            # Names are looked up in a pool of threads, which closes when the main thread ends.
+            raise ConnectionError(f"{error}; join your threads, or use an IP address") from error
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -146,7 +150,7 @@ def _close_unwanted(connecting: "asyncio.Task[tuple[asyncio.Transport, Link]]") 
 def _parse(status: int, text: bytearray) -> Body:
     try:
         body = json.loads(text)
-    except ValueError:
+    except (ValueError, RecursionError):
         body = None
     if isinstance(body, dict) and _is_from_worker(status, body):
         return body
@@ -159,4 +163,4 @@ def _is_from_worker(status: int, body: Body) -> bool:
         return body.get("status") == "committed" or bool(body.keys() & {"value", "keys", "events"})
     if "status" not in body:
         return status == 404 and body.get("code") == "not_found"
-    return body["status"] in ("aborted", "refused", "unknown")
+    return body["status"] in ("aborted", "refused", "unknown") and {"code", "message"} <= set(body)

@@ -54,7 +54,12 @@ class Workers:
             # With no token the last answer stands, for another pause.
             is_sent = overloads == 0 or self._add_tokens(-1)
             if is_sent:
-                body = await worker.attempt(request, patience_s, deadline)
+                try:
+                    body = await worker.attempt(request, patience_s, deadline)
+                except Exception as error:
+                    if not is_in_doubt:
+                        raise
+                    raise _unknown(request, "unavailable", f"a retry failed: {error!r}") from error
             if "advice" in body:
                 self._routes.learn(body["advice"])
             if body.get("status") not in ("refused", "unknown"):
@@ -85,9 +90,7 @@ class Workers:
             if is_out_of_time or not is_passing:
                 if not is_in_doubt:
                     raise RefusedError(code, message)
-                if isinstance(request, Operation):
-                    raise UnknownError(code, message, request.id, request.first_sent_ms)
-                raise UnknownError(code, message)
+                raise _unknown(request, code, message)
             # A worker that has not been tried is no reason to wait.
             if len(failures) < len(self.all) and not worker.has_answered:
                 continue
@@ -111,3 +114,9 @@ class Workers:
             places = ", or at ".join(failures.values())
             advice = "check the address, and that the worker is running"
             raise AddressError("bad_address", f"cannot reach a worker at {places}; {advice}")
+
+
+def _unknown(request: Operation | Request, code: str, message: str) -> UnknownError:
+    if isinstance(request, Operation):
+        return UnknownError(code, message, request.id, request.first_sent_ms)
+    return UnknownError(code, message)

@@ -1,5 +1,6 @@
 """Both clients against a real cluster. The last test kills workers."""
 
+import asyncio
 import os
 import signal
 import ssl
@@ -176,6 +177,23 @@ def test_a_refusal_that_follows_a_lost_answer_is_unknown(cluster, connect, relay
     client = connect(relay(cluster.urls[0], lambda *_: next(answers)))
     with pytest.raises(UnknownError):
         client.run("increment", {"keys": ["doubt"]})
+
+
+@pytest.mark.parametrize("error", [RuntimeError, MemoryError])
+def test_any_exception_that_follows_a_lost_answer_is_unknown(
+    cluster, connect, relay, monkeypatch, error
+):
+    async def fail(*_, **__):
+        raise error
+
+    def lose_and_break(*_):
+        monkeypatch.setattr(asyncio.BaseEventLoop, "create_connection", fail)
+
+    client = connect(relay(cluster.urls[0], lose_and_break))
+    client.get("greeting")
+    with pytest.raises(UnknownError) as unknown:
+        client.run("increment", {"keys": []}, id=error.__name__, timeout_s=2)
+    assert unknown.value.id == error.__name__
 
 
 def test_overload_moves_a_request_to_another_worker_but_not_its_client(cluster, connect, relay):

@@ -50,3 +50,23 @@ print(*client.run("increment", {"keys": ["forked"]}))
 
 def test_a_client_outlives_a_fork_that_python_is_not_told_of(cluster):
     assert printed_by(FORKED_IN_C, cluster.urls[0]) == "2\n3\n"
+
+
+AFTER_THE_MAIN_THREAD = """
+import leaseflow, threading
+
+def finish():
+    threading.main_thread().join()
+    try:
+        leaseflow.Client().run("increment", {"keys": []})
+    except leaseflow.RefusedError:
+        print("refused")
+
+import concurrent.futures.thread
+threading.Thread(target=finish).start()
+"""
+
+
+def test_a_name_that_cannot_be_looked_up_at_exit_is_a_refusal(cluster):
+    url = cluster.urls[0].replace("127.0.0.1", "localhost")
+    assert printed_by(AFTER_THE_MAIN_THREAD, url) == "refused\n"
