@@ -37,7 +37,7 @@ type Config struct {
 	// URLs are the workers'. The default is LEASEFLOW_URL, separated by commas,
 	// or else http://127.0.0.1:7400.
 	URLs []string
-	// Token is sent as a bearer token. The default is LEASEFLOW_TOKEN.
+	// Token is sent as a bearer token, and only to https URLs. The default is LEASEFLOW_TOKEN.
 	Token string
 	// CAFile is a PEM file of the only authorities to trust. The default is LEASEFLOW_CA,
 	// or else the system's.

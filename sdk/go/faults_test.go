@@ -125,6 +125,16 @@ func TestTheWayToAWorker(t *testing.T) {
 		ok(t, <-hungUp)
 	})
 
+	t.Run("a token is never sent in the clear", func(t *testing.T) {
+		t.Setenv("LEASEFLOW_TOKEN", "secret")
+		seen := make(chan string, 100)
+		counts(t, 1, connect(t, at(newProxy(t, c.urls[0], func(_ http.ResponseWriter, r *http.Request) bool {
+			seen <- r.Header.Get("Authorization")
+			return false
+		}))), "clear")
+		equal(t, <-seen, "")
+	})
+
 	t.Run("overload moves a request to another worker, but not its client", func(t *testing.T) {
 		hosts := make(chan string, 100)
 		var proxies []string

@@ -77,6 +77,10 @@ func newWorker(life context.Context, address string, transport *http.Transport, 
 		return nil, &RefusedError{Code: "bad_address", Message: message}
 	}
 	root := parsed.Scheme + "://" + parsed.Host + strings.TrimSuffix(parsed.EscapedPath(), "/")
+	if parsed.Scheme != "https" {
+		// Only a secured worker takes a token, so one sent in the clear could only be stolen.
+		config.Token = ""
+	}
 	return &worker{url: root, token: config.Token, isBatching: !config.DisableBatching, transport: transport, life: life}, nil
 }
 

@@ -23,7 +23,7 @@ export type Outcome =
 export interface ClientOptions {
   /** Workers' URLs. The default is `LEASEFLOW_URL`, or else `http://127.0.0.1:7400`. */
   urls?: string | readonly string[];
-  /** Sent as a bearer token. The default is `LEASEFLOW_TOKEN`. */
+  /** Sent as a bearer token, and only to `https` URLs. The default is `LEASEFLOW_TOKEN`. */
   token?: string;
   /** A PEM file of the only authorities to trust. The default is `LEASEFLOW_CA`. */
   caFile?: string;

@@ -56,7 +56,8 @@ class Worker:
         self._address = address
         self._tls = tls if address.scheme == "https" else None
         self._headers = {"host": address.authority}
-        self._headers |= {"authorization": f"Bearer {token}"} if token else {}
+        # Only a secured worker takes a token, so one sent in the clear could only be stolen.
+        self._headers |= {"authorization": f"Bearer {token}"} if token and self._tls else {}
         self._idle: list[Link] = []
         self._connection: Connection | None = None
         self._greeting: asyncio.Task[Body] | None = None

@@ -154,7 +154,7 @@ def test_a_lost_answer_is_asked_for_at_another_worker(cluster, connect, relay, m
 
     first, second, *_ = seen
     assert first["host"] != second["host"]
-    assert first["authorization"] == "Bearer secret"
+    assert "authorization" not in first, "a token is never sent in the clear"
     for name in ["idempotency-key", "leaseflow-first-sent"]:
         assert first[name] and first[name] == second[name]
 

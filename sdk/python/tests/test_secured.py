@@ -27,6 +27,11 @@ def test_a_token_does_what_its_scopes_allow_and_no_more(connect, cluster, kind):
     assert (reused.code, reused.original) == ("id_reused", None)
 
 
+def test_the_token_may_come_from_the_environment(connect, cluster, monkeypatch):
+    monkeypatch.setenv("LEASEFLOW_TOKEN", (cluster.dir / "admin.token").read_text().strip())
+    assert connect(cluster.urls, ca_file=cluster.dir / "certs/ca.pem").get("absent") is None
+
+
 @pytest.mark.parametrize("token", [None, "wrong"])
 def test_a_missing_or_wrong_token_is_refused(connect, cluster, token):
     client = connect(cluster.urls, token=token, ca_file=cluster.dir / "certs/ca.pem")

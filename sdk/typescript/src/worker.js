@@ -55,7 +55,8 @@ class Worker {
     this.#retryAt = batching ? undefined : Infinity;
     this.#transport = this.#url.protocol === "https:" ? https : http;
     this.#agent = new this.#transport.Agent({ keepAlive: true, timeout: IDLE_TIMEOUT_MS, ca });
-    this.#headers = token ? { authorization: `Bearer ${token}` } : {};
+    // Only a secured worker takes a token, so one sent in the clear could only be stolen.
+    this.#headers = token && this.#transport === https ? { authorization: `Bearer ${token}` } : {};
     // Node's own complaint would come with each attempt, and look like a lost answer.
     if (token) http.validateHeaderValue("authorization", token);
   }

@@ -158,7 +158,7 @@ test("a lost answer is asked for at another worker, under the same id", async (t
 
   const [first, second] = seen;
   assert.notEqual(first.host, second.host);
-  assert.equal(first.authorization, "Bearer secret");
+  assert.equal(first.authorization, undefined, "a token is never sent in the clear");
   for (const name of ["idempotency-key", "leaseflow-first-sent"]) {
     assert.ok(first[name] && first[name] === second[name]);
   }
