@@ -1,12 +1,20 @@
-//! Whether a primary's settings let a commit mean what Leaseflow promises.
+//! Whether a primary's settings and standbys let a commit mean what Leaseflow promises.
+
+use tokio_postgres::Row;
+use tokio_postgres::types::PgLsn;
 
 use crate::Error;
 
-/// Gives the arguments of [`Durability::check`].
-/// A server that allows no standbys waits for none, whichever it names.
-pub(crate) const SETTINGS: &str = "select current_setting('fsync')::boolean, \
+/// Gives the row for [`Durability::check`].
+/// A server that allows no standbys waits for none, whichever it names. The function is the one
+/// behind `pg_stat_replication`, which would also copy the state of every session.
+pub(crate) const STANDING: &str = "select current_setting('fsync')::boolean as fsync, \
     case when current_setting('max_wal_senders') = '0' then '' \
-    else current_setting('synchronous_standby_names') end, current_setting('cluster_name')";
+    else current_setting('synchronous_standby_names') end as standbys, \
+    current_setting('cluster_name') as own_name, \
+    pg_has_role('pg_read_all_stats', 'usage') as sees_standbys, \
+    array(select flush_lsn from pg_stat_get_wal_senders() \
+        where sync_priority > 0 and flush_lsn is not null) as flushed";
 
 /// What the database must promise of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,26 +26,54 @@ pub enum Durability {
 }
 
 impl Durability {
-    pub(crate) fn check(self, fsync: bool, standbys: &str, own_name: &str) -> Result<(), Error> {
-        let fault = match self {
-            Self::AsConfigured => return Ok(()),
-            Self::Majority if !fsync => "fsync is off; turn it on".to_owned(),
-            Self::Majority if awaits_majority(standbys, own_name) => return Ok(()),
-            Self::Majority => format!(
-                "a commit waits for the standbys '{standbys}', which may be no majority; name \
-                 each in synchronous_standby_names, as in 'ANY 1 (first, second)'"
-            ),
-        };
-        Err(Error::Refused(format!(
-            "{fault}, or pass --accept-weaker-durability and risk losing acknowledged commits"
-        )))
+    /// Fails unless the log is durable up to `barrier`, by what [`STANDING`] gave after it.
+    ///
+    /// That the barrier returned proves nothing. Commits wait only while a flag is up, which the
+    /// checkpointer raises when it gets round to a reload, however long sessions have had the setting.
+    pub(crate) fn check(self, barrier: PgLsn, standing: &Row) -> Result<(), Error> {
+        if self == Self::AsConfigured {
+            return Ok(());
+        }
+        let (standbys, own_name) = (standing.try_get("standbys")?, standing.try_get("own_name")?);
+        let awaited = awaited_standbys(standing.try_get("fsync")?, standbys, own_name)?;
+        if !standing.try_get::<_, bool>("sees_standbys")? {
+            return Err(too_weak(
+                "this user cannot see what the standbys have; run `grant pg_read_all_stats to USER`",
+            ));
+        }
+        let flushed: Vec<PgLsn> = standing.try_get("flushed")?;
+        if flushed.into_iter().filter(|flushed| *flushed >= barrier).count() < awaited {
+            let reason = "a commit ended before enough standbys had it; check the standbys, \
+                          and let a checkpoint that is under way finish";
+            return Err(Error::Unavailable(reason.to_owned()));
+        }
+        Ok(())
     }
+}
+
+/// How many standbys a commit must reach, if the settings are strong enough.
+fn awaited_standbys(fsync: bool, standbys: &str, own_name: &str) -> Result<usize, Error> {
+    if !fsync {
+        return Err(too_weak("fsync is off; turn it on"));
+    }
+    awaited_majority(standbys, own_name).ok_or_else(|| {
+        too_weak(&format!(
+            "a commit waits for the standbys '{standbys}', which may be no majority; name \
+             each in synchronous_standby_names, as in 'ANY 1 (first, second)'"
+        ))
+    })
+}
+
+fn too_weak(fault: &str) -> Error {
+    Error::Refused(format!(
+        "{fault}, or pass --accept-weaker-durability and risk losing acknowledged commits"
+    ))
 }
 
 /// The setting is `ANY n (names)`, `FIRST n (names)`, `n (names)`, or just names.
 /// Servers often share one list, so the primary's own name does not count.
 /// A `*` may stand for any number, even of standbys that are not connected now.
-fn awaits_majority(standbys: &str, own_name: &str) -> bool {
+fn awaited_majority(standbys: &str, own_name: &str) -> Option<usize> {
     let (awaited, names) = match standbys.split_once('(') {
         Some((method, names)) => {
             let count = method.trim_matches(|letter: char| !letter.is_ascii_digit());
@@ -48,12 +84,16 @@ fn awaits_majority(standbys: &str, own_name: &str) -> bool {
     let names = names.split(',').map(|name| name.trim().trim_matches('"'));
     let has_wildcard = names.clone().any(|name| name == "*");
     let named = names.filter(|name| !name.eq_ignore_ascii_case(own_name)).count();
-    !has_wildcard && awaited > 0 && awaited >= named.div_ceil(2)
+    (!has_wildcard && awaited > 0 && awaited >= named.div_ceil(2)).then_some(awaited)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn awaits_majority(standbys: &str, own_name: &str) -> bool {
+        awaited_majority(standbys, own_name).is_some()
+    }
 
     #[test]
     fn a_commit_must_reach_a_majority_of_the_servers_named() {
@@ -75,9 +115,8 @@ mod tests {
     }
 
     #[test]
-    fn fsync_must_be_on_unless_the_operator_accepts_less() {
-        assert!(Durability::Majority.check(true, "ANY 1 (a, b)", "").is_ok());
-        assert!(Durability::Majority.check(false, "ANY 1 (a, b)", "").is_err());
-        assert!(Durability::AsConfigured.check(false, "", "").is_ok());
+    fn fsync_must_be_on() {
+        assert_eq!(awaited_standbys(true, "ANY 2 (a, b)", ""), Ok(2));
+        assert!(awaited_standbys(false, "ANY 1 (a, b)", "").is_err());
     }
 }

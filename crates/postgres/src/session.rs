@@ -7,7 +7,8 @@
 //!
 //! 1. A *barrier*: a commit that waits for the standbys. The log is replicated in
 //!    order, so they then have all that the statement wrote or saw (rule 11).
-//! 2. A look at the settings, since turning replication off ends a wait silently.
+//! 2. A look at the settings and at how far the standbys have flushed, since a commit
+//!    silently skips its wait while replication is off, and for a while after.
 //!
 //! A cancelled wait reports success, with only a warning, so any warning fails the
 //! call. The statements' own commits wait for nothing, which keeps locks brief.
@@ -52,7 +53,7 @@ const END_ABANDONED_WAITS: &str = "select pg_terminate_backend(pid) from pg_stat
 
 /// A commit waits only if its transaction has logged something. A message takes no lock.
 const BARRIER: &str = "select set_config('synchronous_commit', 'on', true), \
-    pg_logical_emit_message(true, 'leaseflow', '')";
+    pg_logical_emit_message(true, 'leaseflow', '') as position";
 
 /// After an error it may be in any state, and should be dropped.
 pub(crate) struct Session {
@@ -111,22 +112,22 @@ impl Session {
     ) -> Result<Vec<Row>, Error> {
         let statement = self.prepare(sql).await?;
         let barrier = self.prepare(BARRIER).await?;
-        let settings = self.prepare(durability::SETTINGS).await?;
+        let standing = self.prepare(durability::STANDING).await?;
         self.warning.lock().take();
         let turn = self.turn.take();
         // A prepared statement is sent when first polled, and this macro polls in order.
-        let (rows, _, settings) = in_time(async {
+        let (rows, barrier, standing) = in_time(async {
             Ok(futures::try_join!(
                 self.client.query(&statement, arguments).inspect_ok(|_| drop(turn)),
-                self.client.execute(&barrier, &[]),
-                self.client.query_one(&settings, &[]),
+                self.client.query_one(&barrier, &[]),
+                self.client.query_one(&standing, &[]),
             )?)
         })
         .await?;
         if let Some(warning) = self.warning.lock().take() {
             return Err(Error::Unavailable(format!("{warning}; check the standbys")));
         }
-        self.durability.check(settings.try_get(0)?, settings.try_get(1)?, settings.try_get(2)?)?;
+        self.durability.check(barrier.try_get("position")?, &standing)?;
         Ok(rows)
     }
 

@@ -7,6 +7,7 @@ use leaseflow_protocol::store::{
     JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence, Store,
 };
 use leaseflow_protocol::{Key, Space, Tenure};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::servers::{Servers, WAITING, append, claim, records, until};
 
@@ -90,6 +91,28 @@ async fn turning_replication_off_does_not_confirm_a_waiting_commit() {
     assert!(unconfirmed.await.is_err());
     let refusal = store.call(append(2)).await.unwrap_err();
     assert!(refusal.0.contains("synchronous_standby_names"), "{refusal}");
+}
+
+/// Only the checkpointer makes commits wait, and a long checkpoint keeps it from a reload.
+#[tokio::test]
+async fn turning_replication_back_on_confirms_nothing_until_the_standbys_have_it() {
+    let servers = Servers::start().await;
+    let primary = servers.primary();
+    let names = primary.sql("show synchronous_standby_names").await.unwrap().unwrap();
+    let store = servers.connected(&append(1)).await;
+    servers.shard().detach_standbys().await.unwrap();
+    servers.set("synchronous_standby_names", "").await;
+    // This returns only once commits have stopped waiting.
+    primary.sql("select pg_logical_emit_message(true, 'test', '')").await.unwrap();
+    let pid = primary.sql("select pid from pg_stat_activity where backend_type = 'checkpointer'");
+    let checkpointer = Pid::from_raw(pid.await.unwrap().unwrap().parse().unwrap()).unwrap();
+    kill_process(checkpointer, Signal::STOP).unwrap();
+    servers.set("synchronous_standby_names", &names).await;
+
+    // The first is made on a session from before the change, and the second on a new one.
+    let replies = [store.call(append(2)).await, store.call(append(2)).await];
+    kill_process(checkpointer, Signal::CONT).unwrap();
+    assert!(replies.iter().all(Result::is_err), "{replies:?}");
 }
 
 #[tokio::test]
