@@ -59,27 +59,36 @@ impl Database {
 
     /// Tries every server at once, and takes the first that can pass a barrier. Asking
     /// each in turn whether it is the primary would stop at a deposed one.
+    ///
+    /// A refusal is the shard's only if no server that failed to answer can be the primary.
     pub(crate) async fn connect(&self) -> Result<Session, Error> {
         let mut attempts = FuturesUnordered::new();
         for (host, port) in &self.servers {
             attempts.push(async move {
-                let opened = in_time(self.connect_to(host, *port)).await;
-                opened.map_err(|error| error.at(&format!("{host}:{port}")))
+                (format!("{host}:{port}"), in_time(self.connect_to(host, *port)).await)
             });
         }
-        let (mut reasons, mut refusal) = (Vec::new(), None);
-        while let Some(opened) = attempts.next().await {
-            match opened {
-                Ok(session) => return Ok(session),
-                Err(Error::Unavailable(reason)) => reasons.push(reason),
-                Err(refused) => refusal = Some(refused),
+        let (mut reasons, mut refusal, mut have_all_answered) = (Vec::new(), None, true);
+        while let Some((server, opened)) = attempts.next().await {
+            match opened.map_err(|error| error.at(&server)) {
+                Ok(Some(session)) => return Ok(session),
+                Ok(None) => reasons.push(format!("{server}: it is a standby")),
+                Err(Error::Unavailable(reason)) => {
+                    reasons.push(reason);
+                    have_all_answered = false;
+                }
+                Err(refused) => {
+                    reasons.push(refused.to_string());
+                    refusal = Some(refused);
+                }
             }
         }
         reasons.sort();
+        let refusal = refusal.filter(|_| have_all_answered);
         Err(refusal.unwrap_or_else(|| Error::Unavailable(reasons.join("; "))))
     }
 
-    async fn connect_to(&self, host: &str, port: u16) -> Result<Session, Error> {
+    async fn connect_to(&self, host: &str, port: u16) -> Result<Option<Session>, Error> {
         let socket = TcpStream::connect((host, port))
             .await
             .and_then(|socket| socket.set_nodelay(true).map(|()| socket))

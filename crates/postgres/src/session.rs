@@ -68,12 +68,12 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    /// Fails unless the server is a primary that can get a commit confirmed.
+    /// `None` if the server is a standby. Fails unless it can get a commit confirmed.
     pub(crate) async fn begin(
         client: Client,
         mut connection: Connection<TcpStream, impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
         durability: Durability,
-    ) -> Result<Self, Error> {
+    ) -> Result<Option<Self>, Error> {
         let warning = Arc::new(Mutex::new(None));
         let (mut task, last_warning) = (JoinSet::new(), warning.clone());
         task.spawn(async move {
@@ -86,17 +86,18 @@ impl Session {
                 }
             }
         });
-        if client.query_typed_one("select pg_is_in_recovery()", &[]).await?.try_get(0)? {
-            return Err(Error::Unavailable("it is a standby".to_owned()));
-        }
+        // First, since a standby refuses every query while the isolation is serializable.
         client.batch_execute(SET_UP).await?;
+        if client.query_typed_one("select pg_is_in_recovery()", &[]).await?.try_get(0)? {
+            return Ok(None);
+        }
         let patience = REPLY_TIMEOUT.as_secs_f64();
         client.query_typed(END_ABANDONED_WAITS, &[(&patience, Type::FLOAT8)]).await?;
         let prepared = HashMap::new();
         let mut session =
             Self { client, durability, prepared, warning, turn: None, _connection: task };
         session.call("select", &[]).await?;
-        Ok(session)
+        Ok(Some(session))
     }
 
     /// Keeps `turn` until the next statement has run, but not while its barrier waits.

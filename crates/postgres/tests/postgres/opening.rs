@@ -6,12 +6,12 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use futures::future::join_all;
 use leaseflow_contract::insist;
 use leaseflow_contract::records::put;
-use leaseflow_postgres::{Config, Durability, PostgresStore};
+use leaseflow_postgres::{Config, Durability, Error, PostgresStore};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{MetaRequest, Request};
 
-use crate::servers::{Servers, append, claim, open};
+use crate::servers::{Servers, append, claim, open, until};
 
 async fn assert_refused(config: &Config, reason: &str) {
     let refusal = open(config).await.err().expect("it should have been refused");
@@ -27,18 +27,55 @@ async fn weak_settings_are_refused_unless_accepted() {
     servers.set("synchronous_standby_names", "").await;
     assert_refused(&servers.config(), "synchronous_standby_names").await;
 
+    servers.set("fsync", "off").await;
     let accepting = Config { durability: Durability::AsConfigured, ..servers.config() };
     insist(&open(&accepting).await.unwrap(), append(1)).await;
 }
 
 #[tokio::test]
-async fn owning_the_database_is_the_only_right_needed() {
+async fn owning_the_database_and_reading_statistics_are_the_only_rights_needed() {
     let servers = Servers::start().await;
     let url = servers.database("owned").await.replacen("postgres@", "modest@", 1);
     assert_refused(&Config::new(vec![url.clone()]), "modest").await;
     let grant = "create user modest; alter database owned owner to modest";
     servers.primary().sql(grant).await.unwrap();
+    let config = Config::new(vec![url.clone()]);
+    assert_refused(&config, "grant pg_read_all_stats").await;
+    let accepting = Config { durability: Durability::AsConfigured, ..config };
+    insist(&open(&accepting).await.unwrap(), append(1)).await;
+    servers.primary().sql("grant pg_read_all_stats to modest").await.unwrap();
     insist(&open(&Config::new(vec![url])).await.unwrap(), append(1)).await;
+}
+
+/// What a worker that starts now would be told, once every standby has `setting`.
+async fn error_with_the_primary_down(servers: &Servers, config: &Config, setting: &str) -> Error {
+    for standby in servers.shard().standbys() {
+        until(standby, setting).await;
+    }
+    servers.primary().kill().unwrap();
+    PostgresStore::connect(config).await.err().expect("there is no primary")
+}
+
+#[tokio::test]
+async fn a_standby_is_known_for_one_whatever_the_default_isolation() {
+    let servers = Servers::start().await;
+    let config = Config::new(vec![servers.database("strict").await]);
+    let strict = "alter database strict set default_transaction_isolation = serializable";
+    servers.primary().sql(strict).await.unwrap();
+    let setting = "select 1 from pg_db_role_setting";
+    let error = error_with_the_primary_down(&servers, &config, setting).await;
+    assert!(
+        matches!(&error, Error::Unavailable(why) if why.contains("it is a standby")),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn others_refusals_are_not_the_shards_while_its_primary_may_come_back() {
+    let servers = Servers::start().await;
+    let config = Config::new(vec![servers.shard().url().replacen("postgres@", "unknown@", 1)]);
+    let error = error_with_the_primary_down(&servers, &config, "select 1").await;
+    assert!(matches!(&error, Error::Unavailable(why) if why.contains("\"unknown\"")), "{error}");
 }
 
 #[tokio::test]
