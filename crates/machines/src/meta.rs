@@ -39,6 +39,16 @@ impl Meta {
     /// Carries out a request. Every replica must be given the same `wall_ms`
     /// for it, but that clock may jump either way.
     pub fn apply(&mut self, request: MetaRequest, wall_ms: u64) -> Reply {
+        self.apply_with(request, wall_ms, xxh3_64)
+    }
+
+    /// Like [`Meta::apply`], for a store that keeps code elsewhere, and deploys references to it.
+    pub fn apply_with(
+        &mut self,
+        request: MetaRequest,
+        wall_ms: u64,
+        digest_of: fn(&[u8]) -> u64,
+    ) -> Reply {
         // That the store can reach itself does not show that any worker could have renewed.
         if !matches!(request, MetaRequest::Await { .. }) {
             self.membership.advance_clock(wall_ms);
@@ -79,7 +89,9 @@ impl Meta {
                 match self.deployments.iter().find(|known| known.nonce == nonce) {
                     Some(repeated) => Reply::Deployed(repeated.id),
                     None if replaces.is_some_and(|id| id != current) => Reply::Done,
-                    None => Reply::Deployed(self.deploy(code, nonce, note, wall_ms)),
+                    None => {
+                        Reply::Deployed(self.deploy(digest_of(&code), code, nonce, note, wall_ms))
+                    }
                 }
             }
             MetaRequest::Code(id) => self.code(id),
@@ -123,9 +135,20 @@ impl Meta {
         self.membership.view()
     }
 
-    fn deploy(&mut self, code: Value, nonce: u64, note: Note, wall_ms: u64) -> DeploymentId {
+    /// The code of each deployment that still has it.
+    pub fn codes(&self) -> impl Iterator<Item = &Value> {
+        self.deployments.iter().filter_map(|deployment| deployment.code.as_ref())
+    }
+
+    fn deploy(
+        &mut self,
+        digest: u64,
+        code: Value,
+        nonce: u64,
+        note: Note,
+        wall_ms: u64,
+    ) -> DeploymentId {
         let id = self.membership.next_deployment();
-        let digest = xxh3_64(&code);
         self.deployments.push_front(Deployment {
             id,
             nonce,

@@ -15,10 +15,14 @@ create table leaseflow.meta_log (
 create table leaseflow.meta_checkpoint (number bigint not null, trimmed bigint not null, state bytea);
 insert into leaseflow.meta_checkpoint values (0, 0, null);
 
--- Logs `requests`. Gives all that follows `applied`, which ends with them, or else
--- the checkpoint and all that follows that.
+-- Deployed code, which the log only refers to. It is not compressed, so a slice is read alone.
+create table leaseflow.code (key bigint primary key, logged_at bigint not null, bytes bytea not null);
+alter table leaseflow.code alter bytes set storage external;
+
+-- Logs `requests`, with the code that they refer to. Gives all that follows `applied`, which ends with
+-- them, or else the checkpoint and all that follows that.
 create procedure leaseflow.log_meta(
-    requests bytea[], applied bigint,
+    requests bytea[], code_keys bigint[], codes bytea[], applied bigint,
     out ends_at bigint, out checkpoint bytea, out times_ms bigint[], out logged bytea[]
 ) language plpgsql as $$
 begin
@@ -26,6 +30,9 @@ begin
     insert into leaseflow.meta_log
     select ends_at - cardinality(requests) + place, extract(epoch from clock_timestamp()) * 1000, request
     from unnest(requests) with ordinality as given (request, place);
+    if cardinality(codes) > 0 then
+        insert into leaseflow.code select key, ends_at, bytes from unnest(code_keys, codes) as given (key, bytes);
+    end if;
 
     select case when applied < saved.trimmed then saved.state end, news.times, news.all_requests
     into checkpoint, times_ms, logged

@@ -71,7 +71,7 @@ impl Batch {
         replay: &mut Replay,
     ) -> Result<Vec<Reply>, Error> {
         Ok(match self {
-            Self::Meta(requests) => replay.call(session, &requests).await?,
+            Self::Meta(requests) => replay.call(session, requests).await?,
             Self::Appends { tenure, first, entries } => {
                 vec![journals::append(session, tenure, first, &entries).await?; entries.len()]
             }

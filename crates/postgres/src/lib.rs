@@ -12,6 +12,7 @@
 
 mod batch;
 mod claims;
+mod code;
 mod database;
 mod durability;
 mod error;

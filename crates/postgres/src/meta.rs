@@ -5,16 +5,19 @@
 //! swap the whole state would starve one another's renewals.
 
 use leaseflow_machines::Meta;
+use leaseflow_protocol::Value;
 use leaseflow_protocol::store::{MetaRequest, Reply};
 
 use crate::Error;
+use crate::code::{self, Reference};
 use crate::error::unsigned;
 use crate::session::Session;
 
 /// Whoever logs a request whose number is a multiple of this saves a checkpoint.
 const CHECKPOINT_INTERVAL: i64 = 1024;
 
-/// One connection's copy of the state. After an error it must be dropped.
+/// One connection's copy of the state, with a [`Reference`] in place of each deployment's code.
+/// After an error it must be dropped.
 #[derive(Default)]
 pub(crate) struct Replay {
     meta: Meta,
@@ -27,19 +30,37 @@ impl Replay {
     pub(crate) async fn call(
         &mut self,
         session: &mut Session,
-        requests: &[MetaRequest],
+        mut requests: Vec<MetaRequest>,
     ) -> Result<Vec<Reply>, Error> {
+        let mut codes = Vec::new();
+        for request in &mut requests {
+            if let MetaRequest::Deploy { code, .. } = request {
+                let reference = Reference::to(code);
+                codes.push((reference.key, std::mem::replace(code, reference.encode())));
+            }
+        }
         let changes = requests.iter().filter(|request| self.meta.query(request).is_none());
         let encode = |request| postcard::to_stdvec(request).expect("a request can be encoded");
         let changes: Vec<_> = changes.map(encode).collect();
-        let mut replies = self.log(session, &changes).await?.into_iter();
+        let mut replies = self.log(session, &changes, &codes).await?.into_iter();
 
         if self.applied % CHECKPOINT_INTERVAL < changes.len() as i64 {
             let state = postcard::to_stdvec(&self.meta).expect("the state can be encoded");
             session.call("call leaseflow.save_meta($1, $2)", &[&self.applied, &state]).await?;
         }
-        let reply = |request| self.meta.query(request).or_else(|| replies.next());
-        requests.iter().map(reply).collect::<Option<_>>().ok_or_else(malformed)
+        if !codes.is_empty() {
+            code::delete_unused(session, &self.meta, self.applied).await?;
+        }
+        let mut all = Vec::new();
+        for request in &requests {
+            all.push(match self.meta.query(request).or_else(|| replies.next()) {
+                Some(Reply::Code(Some(reference))) => {
+                    Reply::Code(code::read(session, &reference).await?)
+                }
+                reply => reply.ok_or_else(malformed)?,
+            });
+        }
+        Ok(all)
     }
 
     /// Catches up with the log, which then ends with `changes`, and gives their replies.
@@ -47,9 +68,12 @@ impl Replay {
         &mut self,
         session: &mut Session,
         changes: &[Vec<u8>],
+        codes: &[(i64, Value)],
     ) -> Result<Vec<Reply>, Error> {
-        let sql = "call leaseflow.log_meta($1, $2, null, null, null, null)";
-        let row = session.call_for_row(sql, &[&changes, &self.applied]).await?;
+        let sql = "call leaseflow.log_meta($1, $2, $3, $4, null, null, null, null)";
+        let (keys, codes): (Vec<i64>, Vec<&[u8]>) =
+            codes.iter().map(|(key, code)| (*key, &**code)).unzip();
+        let row = session.call_for_row(sql, &[&changes, &keys, &codes, &self.applied]).await?;
         if let Some(state) = row.try_get("checkpoint")? {
             self.meta = postcard::from_bytes(state).map_err(|_| malformed())?;
         }
@@ -59,7 +83,7 @@ impl Replay {
         let mut replies = Vec::new();
         for (index, (request, wall_ms)) in logged.into_iter().zip(times_ms).enumerate() {
             let request = postcard::from_bytes(request).map_err(|_| malformed())?;
-            let reply = self.meta.apply(request, unsigned(wall_ms)?);
+            let reply = self.meta.apply_with(request, unsigned(wall_ms)?, code::digest);
             replies.extend((index >= others).then_some(reply));
         }
         self.applied = row.try_get("ends_at")?;

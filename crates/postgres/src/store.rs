@@ -10,7 +10,8 @@ use futures::TryFutureExt;
 use futures::future::try_join_all;
 use leaseflow_protocol::AfterImage;
 use leaseflow_protocol::store::{
-    JournalRequest, Layout, PendingReply, RecordRequest, Reply, Request, Store, Unavailable,
+    JournalRequest, Layout, MetaRequest, PendingReply, RecordRequest, Reply, Request, Store,
+    Unavailable,
 };
 
 use crate::batch::Batch;
@@ -99,6 +100,10 @@ impl PostgresStore {
 
     fn pool_for(&self, request: &Request) -> Option<&Pool> {
         Some(match request {
+            // Code may take seconds to cross, which renewals cannot wait for.
+            Request::Meta(MetaRequest::Deploy { .. } | MetaRequest::Code(_)) => {
+                &self.shards[0].background
+            }
             Request::Meta(_) => &self.meta,
             Request::Journal(tenure, request) => {
                 let pools = &self.shards[tenure.0 as usize % self.shards.len()];

@@ -1,5 +1,6 @@
 //! The PostgreSQL store, against real servers: a primary and two standbys for each test.
 
+mod code;
 mod concurrency;
 mod durability;
 mod opening;
