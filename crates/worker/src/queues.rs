@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use leaseflow_engine::Host;
+use leaseflow_net::access::Caller;
 use leaseflow_protocol::request::{Answer, Code, Operation, Problem};
 use leaseflow_protocol::store::{Reply, Request};
 use tokio::sync::oneshot;
@@ -58,8 +59,14 @@ impl Host for Shell {
                     _ => ReplyTo::Http(sender),
                 };
                 let received = Instant::now();
-                let responder =
-                    Responder { reply_to, received, timeout_ms, reservation, may_read: true };
+                let responder = Responder {
+                    reply_to,
+                    received,
+                    timeout_ms,
+                    reservation,
+                    caller: Caller::default(),
+                    may_read: true,
+                };
                 intake.submit(operation, responder);
                 Ok(receiver)
             };

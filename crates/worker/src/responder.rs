@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use leaseflow_net::access::Caller;
+use leaseflow_protocol::access::Need;
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::batch::Return;
 use leaseflow_protocol::request::{Answer, Code, Problem};
@@ -18,6 +20,7 @@ pub(crate) struct Responder {
     pub(crate) received: Instant,
     pub(crate) timeout_ms: u32,
     pub(crate) reservation: Reservation,
+    pub(crate) caller: Caller,
     /// Whether the client may see the outcomes of requests other than its own.
     pub(crate) may_read: bool,
 }
@@ -33,12 +36,18 @@ pub(crate) enum ReplyTo {
 }
 
 impl Responder {
-    /// Whether the client has hung up.
+    /// Whether the client has hung up, or its token has been revoked.
     pub(crate) fn is_abandoned(&self) -> bool {
-        match &self.reply_to {
+        let has_hung_up = match &self.reply_to {
             ReplyTo::Http(sender) | ReplyTo::Step(sender) => sender.is_closed(),
             ReplyTo::Batch { outbox, .. } => outbox.is_closed(),
-        }
+        };
+        has_hung_up || self.revocation().is_some()
+    }
+
+    /// What to tell a client whose token has been revoked since it asked.
+    pub(crate) fn revocation(&self) -> Option<Problem> {
+        self.caller.rights().check(Need::Token).err()
     }
 }
 

@@ -114,6 +114,13 @@ impl Responder {
         if !self.may_read && matches!(answer, Answer::IdReused { .. }) {
             answer = Answer::Refused(Problem::id_reused());
         }
+        // The engine takes every request that is abandoned for one that has run out of time.
+        if let Answer::Refused(problem) | Answer::Unknown(problem) = &mut answer
+            && problem.code == Code::Timeout
+            && let Some(revocation) = self.revocation()
+        {
+            *problem = revocation;
+        }
         if answer.is_overloaded() && !matches!(self.reply_to, ReplyTo::Step(_)) {
             let Self { reply_to, received, timeout_ms, .. } = self;
             shell.refusals.send(reply_to, answer, received, timeout_ms, &shell.metrics);

@@ -1,8 +1,12 @@
 //! Checking each call's credential before its handler sees it.
 //!
+//! A call can be kept waiting after that, by its sender or by the store, so its handler asks
+//! the [`Caller`] again after each wait.
+//!
 //! Whatever a refusal says, it never repeats the credential.
 
-use std::future::ready;
+use std::future::{poll_fn, ready};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +20,7 @@ use futures::StreamExt;
 use leaseflow_protocol::access::{Need, TokenHash};
 use leaseflow_protocol::request::{Code, Problem};
 
-use crate::access::keyring::Basis;
+use crate::access::keyring::{Basis, cannot_check};
 use crate::access::{Failure, Keyring, Rights, tokens};
 
 /// How long a refused call's body is read for. Closing a socket on unread bytes
@@ -30,14 +34,46 @@ const NO_TOKEN: TokenHash = [0; 32];
 #[derive(Clone, Copy)]
 pub(crate) struct FromNode;
 
-/// Whoever made a call. A handler takes it as an argument.
+/// Whoever made a call. A handler takes it as an argument. The default may do anything.
+#[derive(Clone, Default)]
+pub struct Caller(Option<Bearer>);
+
 #[derive(Clone)]
-pub struct Caller(Option<(Arc<Keyring>, TokenHash)>);
+struct Bearer {
+    keyring: Arc<Keyring>,
+    hash: TokenHash,
+    /// Whether a keyring that is out of date can allow its call.
+    only_monitors: bool,
+}
 
 impl Caller {
     /// What it may do now. Ask again for later work, since its token may be revoked.
     pub fn rights(&self) -> Rights {
-        self.0.as_ref().map_or(Rights(Basis::Everything), |(keyring, hash)| keyring.rights(hash))
+        self.0.as_ref().map_or(Rights(Basis::Everything), |it| it.keyring.rights(&it.hash))
+    }
+
+    /// Fails unless its call would still be let in. A token's scopes never change.
+    pub fn confirm(&self) -> Result<(), Problem> {
+        let rights = self.rights();
+        match rights.0 {
+            Basis::Stale(_) if self.0.as_ref().is_some_and(|it| !it.only_monitors) => {
+                Err(cannot_check())
+            }
+            _ => rights.check(Need::Token),
+        }
+    }
+
+    /// Lets `work` take each of its steps only while [`Caller::confirm`] passes.
+    pub async fn while_allowed<T>(
+        &self,
+        work: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        let mut work = pin!(work);
+        poll_fn(|context| {
+            self.confirm()?;
+            work.as_mut().poll(context)
+        })
+        .await
     }
 
     /// Fails unless the call in `head` has a credential that meets `need`.
@@ -54,7 +90,8 @@ impl Caller {
             keyring.catch_up().await?;
             rights = keyring.rights(&hash);
         }
-        rights.check(need).map(|()| Self(Some((keyring, hash))))
+        let only_monitors = matches!(need, Need::Token | Need::Monitor);
+        rights.check(need).map(|()| Self(Some(Bearer { keyring, hash, only_monitors })))
     }
 }
 
@@ -80,7 +117,8 @@ pub fn guard(
             let (mut head, body) = request.into_parts();
             let path = percent_encoding::percent_decode_str(head.uri.path()).decode_utf8_lossy();
             let Some(need) = need_of(&head, &path) else {
-                head.extensions.insert(Caller(Some((keyring, NO_TOKEN))));
+                let nobody = Bearer { keyring, hash: NO_TOKEN, only_monitors: true };
+                head.extensions.insert(Caller(Some(nobody)));
                 return next.run(Request::from_parts(head, body)).await;
             };
             match Caller::of(&head, keyring, need).await {

@@ -130,7 +130,7 @@ impl Rights {
     }
 }
 
-fn cannot_check() -> Problem {
+pub(crate) fn cannot_check() -> Problem {
     Problem::new(
         Code::Unavailable,
         "this node cannot reach the store to check the token; try again",

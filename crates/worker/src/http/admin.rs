@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use leaseflow_net::access::tokens;
+use leaseflow_net::access::{Caller, tokens};
 use leaseflow_protocol::access::{Need, NewToken, TokenSpecs};
 use leaseflow_protocol::admin::{DeployOptions, Deployed, Deployments, KeyQuery, Lease, Status};
 use leaseflow_protocol::limits::{
@@ -123,8 +123,12 @@ pub(super) async fn tokens(call: Call) -> Reply<TokenSpecs> {
     Ok(Json(call.ask(async { Ok(tokens::list(&*call.shell.store).await) }).await?))
 }
 
-pub(super) async fn revoke_token(call: Call) -> Reply<TokenSpecs> {
+pub(super) async fn revoke_token(mut call: Call) -> Reply<TokenSpecs> {
     let name = call.subject("")?;
+    if call.caller.rights().token_name() == Some(&name) {
+        // Otherwise its own success could cut it short.
+        call.caller = Caller::default();
+    }
     call.change(TOKENS_ARE_LATE, tokens::revoke(&*call.shell.store, &name)).await.map(Json)
 }
 

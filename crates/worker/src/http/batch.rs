@@ -133,7 +133,9 @@ fn submit_group(
         let allowed = rights.check(Need::of(&operation));
         match allowed.and_then(|()| shell.memory.reserve(operation.size_bytes())) {
             Ok(reservation) => {
-                let responder = Responder { reply_to, received, timeout_ms, reservation, may_read };
+                let caller = caller.clone();
+                let responder =
+                    Responder { reply_to, received, timeout_ms, reservation, caller, may_read };
                 intake.submit(operation, responder);
             }
             Err(problem) if matches!(problem.code, Code::Unauthenticated | Code::Forbidden) => {

@@ -88,6 +88,7 @@ impl Call {
 
     /// Reads a body of at most `bytes_max`. Only bytes that have arrived are
     /// charged to the worker's memory, so announcing a large body reserves nothing.
+    /// Its sender may have held it back until its token was revoked.
     pub(super) async fn read(
         &self,
         body: Body,
@@ -117,7 +118,8 @@ impl Call {
             kept
         };
         let late = |_| Err(malformed(format!("the body did not arrive within {BODY_TIMEOUT:?}")));
-        timeout(BODY_TIMEOUT, reading).await.unwrap_or_else(late)
+        let read = timeout(BODY_TIMEOUT, reading).await.unwrap_or_else(late)?;
+        self.caller.confirm().map(|()| read)
     }
 
     /// An empty body stands for `{}`.
@@ -131,14 +133,15 @@ impl Call {
         parsed.map_err(|error| malformed(format!("the body is refused: {error}")))
     }
 
-    /// Bounds work that does not pass through the engine, and has no effects, by the call's timeout.
+    /// Bounds work that does not pass through the engine, and has no effects, by the call's
+    /// timeout and by its token's life.
     pub(super) async fn within<T>(
         &self,
         if_late: &str,
         work: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Problem> {
         let deadline = self.received + Duration::from_millis(self.timeout_ms()?.into());
-        timeout_at(deadline, work)
+        timeout_at(deadline, self.caller.while_allowed(work))
             .await
             .unwrap_or_else(|_| Err(Problem::new(Code::Timeout, if_late)))
     }
@@ -157,6 +160,7 @@ impl Call {
         if_late: &str,
         work: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Failure> {
+        self.caller.confirm()?;
         self.within(if_late, work).await.map_err(|problem| match problem.code {
             Code::BadRequest => Failure::Refused(problem),
             _ => Failure::Unknown(problem),

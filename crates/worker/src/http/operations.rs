@@ -22,7 +22,12 @@ pub(super) async fn run(call: Call, body: Body) -> Result<Response, Failure> {
     let id = call.header("idempotency-key")?.map(|name| call.id(name.into())).transpose()?;
     let (arguments, reservation) = match body {
         Ok((arguments, reservation)) => (arguments.into(), reservation),
-        Err(problem) if matches!(problem.code, Code::BadRequest | Code::TooLarge) => {
+        Err(problem)
+            if matches!(
+                problem.code,
+                Code::BadRequest | Code::TooLarge | Code::Unauthenticated
+            ) =>
+        {
             return Err(problem.into());
         }
         Err(problem) => return Ok(turn_away(&call, id.is_some(), problem)),
@@ -83,7 +88,8 @@ async fn perform(
     let (timeout_ms, may_read) = (call.timeout_ms()?, call.caller.rights().allow(Need::Read));
     let (sender, receiver) = oneshot::channel();
     let (reply_to, received) = (ReplyTo::Http(sender), Instant::now());
-    let responder = Responder { reply_to, received, timeout_ms, reservation, may_read };
+    let caller = call.caller.clone();
+    let responder = Responder { reply_to, received, timeout_ms, reservation, caller, may_read };
     Intake::new(&call.shell).submit(operation, responder);
     let stopped = |_| Problem::new(Code::Unavailable, "this worker stopped; ask another");
     Ok(receiver.await.map_err(stopped).unwrap_or_else(Answer::Unknown))

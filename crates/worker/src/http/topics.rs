@@ -74,6 +74,7 @@ pub(super) async fn receive(
     let (ask, line) = (Receive { max: max as usize, lease_ms }, waiting.line(&topic));
     let mut turn = None;
     let events = loop {
+        call.caller.confirm()?;
         let (events, has_more) =
             shell.queues.receive(shell, &topic, ask).await.map_err(Failure::Unknown)?;
         if !events.is_empty() {

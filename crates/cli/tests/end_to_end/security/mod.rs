@@ -2,6 +2,7 @@
 
 mod data;
 mod endpoints;
+mod held;
 mod ports;
 mod tokens;
 
@@ -23,7 +24,11 @@ impl Secured {
         let place = Place::new().await;
         let flags = vec!["--log=debug,openraft=off".to_owned()];
         let spec = Spec::new(BINARY, place.path("cluster"), 2, STORES, place.base_port);
-        let spec = Spec { secured: true, worker_flags: flags.clone(), store_flags: flags, ..spec };
+        Self::of(Spec { worker_flags: flags.clone(), store_flags: flags, ..spec }, place).await
+    }
+
+    async fn of(spec: Spec, place: Place) -> Self {
+        let spec = Spec { secured: true, ..spec };
         let secured = Self { cluster: Cluster::up(&spec).await.unwrap().down_on_drop(), place };
         secured.operate(&["deploy", WORKFLOWS]).succeeds();
         secured

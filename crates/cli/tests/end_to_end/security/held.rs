@@ -1,0 +1,104 @@
+//! A request that is kept waiting does nothing once its token has been revoked.
+
+use std::io;
+
+use futures::future::join_all;
+use futures::{FutureExt, stream};
+use leaseflow_client::{Answer, Code, Operation};
+use leaseflow_cluster::{Role, Spec};
+use reqwest::{Body, Method};
+use serde_json::json;
+use tempfile::TempDir;
+use tokio::sync::oneshot;
+
+use super::Secured;
+use crate::harness::{Api, BINARY, Place, Reply, eventually};
+
+/// A token that its worker already knows, so that a request is let in as soon as it arrives.
+async fn steal(test: &Secured) -> (Api, String) {
+    let token = test.token("stolen", "admin");
+    let thief = test.api("worker-1", Some(&token));
+    thief.call(Method::GET, "/v1/tokens").await;
+    (thief, token)
+}
+
+/// Returns once `thief`'s worker has heard.
+async fn revoke(test: &Secured, thief: &Api) {
+    // A round trip, in which the requests that were begun before it are let in.
+    thief.call(Method::GET, "/v1/tokens").await;
+    test.operate(&["tokens", "revoke", "stolen"]).succeeds();
+    let is_refused = async || thief.call(Method::GET, "/v1/status").await.status == 401;
+    eventually("the revocation", async || is_refused().await.then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_that_comes_after_the_revocation_is_refused() {
+    let test = Secured::start().await;
+    let (thief, _) = steal(&test).await;
+    let (release, released) = oneshot::channel();
+    let released = released.shared();
+    let calls = [
+        (Method::POST, "/v1/workflows/put", r#"{"key": "loot", "value": 1}"#),
+        (Method::POST, "/v1/dry-runs/put", r#"{"key": "loot", "value": 1}"#),
+        (Method::POST, "/v1/tokens", r#"{"name": "successor", "scopes": ["admin"]}"#),
+        (Method::POST, "/v1/topics/news/ack", r#"{"ids": []}"#),
+        (Method::POST, "/v1/topics/news/receive", "{}"),
+        (Method::POST, "/v1/deployments", "code"),
+        (Method::PUT, "/v1/id-window", "{}"),
+    ];
+    let held = calls.map(|(method, path, body)| {
+        let late = stream::once(released.clone().map(move |_| io::Result::Ok(body)));
+        tokio::spawn(Reply::to(thief.request(method, path).body(Body::wrap_stream(late))))
+    });
+    revoke(&test, &thief).await;
+    release.send(()).unwrap();
+    for reply in join_all(held).await {
+        reply.unwrap().message(401, "refused", "unauthenticated");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_consumer_that_is_waiting_is_turned_away() {
+    let test = Secured::start().await;
+    let (thief, _) = steal(&test).await;
+    let receive = || thief.request(Method::POST, "/v1/topics/news/receive");
+    let held = [(); 2].map(|()| tokio::spawn(Reply::to(receive().body(r#"{"waitMs": 60000}"#))));
+    revoke(&test, &thief).await;
+    for reply in join_all(held).await {
+        reply.unwrap().message(401, "refused", "unauthenticated");
+    }
+}
+
+/// On PostgreSQL one shard can be stopped, while the other goes on keeping the tokens.
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_that_wait_for_the_store_are_given_up() {
+    // The servers may run as `nobody`, who cannot reach every clone.
+    let (dir, place) = (TempDir::new().unwrap(), Place::with_ports(Spec::port_count(2, 6)).await);
+    let spec = Spec::new(BINARY, dir.path(), 2, 0, place.base_port);
+    let test = Secured::of(spec.on_postgres(Some(2)), place).await;
+    let (thief, token) = steal(&test).await;
+    let client = test.client(&token).await.unwrap();
+    let servers = test.cluster.nodes().iter().filter(|node| node.role == Role::Store);
+    servers.skip(3).for_each(|server| server.kill().unwrap());
+
+    let keys: Vec<_> = (0..40).map(|number| number.to_string()).collect();
+    let arguments = json!({ "keys": keys }).to_string();
+    let requests = [
+        thief.request(Method::POST, "/v1/workflows/increment").body(arguments.clone()),
+        thief.request(Method::GET, "/v1/export"),
+        thief.request(Method::GET, "/v1/keys"),
+    ];
+    let patient = |request: reqwest::RequestBuilder| request.header("leaseflow-timeout-ms", 60_000);
+    let held = requests.map(|request| tokio::spawn(Reply::to(patient(request))));
+    let (workflow, arguments) = ("increment".into(), arguments.as_str().into());
+    let run = Operation::Run { workflow, arguments, id: None };
+    let batched = tokio::spawn(async move { client.submit(run).await });
+    revoke(&test, &thief).await;
+    for reply in join_all(held).await {
+        assert_eq!(reply.unwrap().body["code"], "unauthenticated");
+    }
+    let (Answer::Refused(problem) | Answer::Unknown(problem)) = batched.await.unwrap() else {
+        panic!("it ran");
+    };
+    assert_eq!(problem.code, Code::Unauthenticated);
+}
