@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use crate::tls::{Port, Stream, Transport};
+use crate::tls::{Exposure, Port, Stream, Transport};
 use axum::Router;
 use axum::response::Response;
 use futures::StreamExt;
@@ -26,15 +26,15 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// What each request of one connection passes through.
 pub struct Entrance {
     router: TowerToHyperService<Router>,
-    is_exposed: bool,
+    exposure: Exposure,
     is_node: bool,
 }
 
 impl Entrance {
     /// The way from `stream` to `router`.
     pub fn new(router: Router, transport: &Transport, stream: &Stream) -> Self {
-        let (is_exposed, is_node) = (transport.is_exposed, stream.is_node());
-        Self { router: TowerToHyperService::new(router), is_exposed, is_node }
+        let (exposure, is_node) = (transport.exposure, stream.is_node());
+        Self { router: TowerToHyperService::new(router), exposure, is_node }
     }
 
     /// Answers `request`.
@@ -42,7 +42,7 @@ impl Entrance {
         &self,
         mut request: hyper::Request<Incoming>,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
-        if let Some(refusal) = turn_away_other_origins(&request, self.is_exposed) {
+        if let Some(refusal) = turn_away_other_origins(&request, self.exposure) {
             return Either::Left(ok(refusal));
         }
         if self.is_node {

@@ -9,7 +9,8 @@
 //! | `revoked.pem` | Certificates whose keys it no longer trusts |
 //!
 //! A *node's certificate* is one that a trusted authority signed, that has the name
-//! [`NODE_NAME`], and that is not revoked. Only the holder of one can be at either
+//! [`NODE_NAME`], and that is neither expired nor revoked.
+//! Only the holder of one can be at either
 //! end of a peer connection, and that stays true while the connection is open.
 //! What a client may do once connected is left to `access`.
 
@@ -24,6 +25,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 pub use authority::Authority;
+pub(crate) use transport::Exposure;
 pub use transport::{Port, Stream, Transport};
 pub use trust::client_config;
 

@@ -1,7 +1,7 @@
 //! Who gets through a peer port, over real sockets.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, KeyPair};
@@ -108,6 +108,25 @@ async fn revoking_cuts_a_nodes_open_connections_and_no_others() {
     assert!(carries(&mut kept).await);
     assert_shut_out(&stolen, &own).await;
     assert!(carries(&mut link(&node(&issue(&authority, "c")), &own).await).await);
+}
+
+#[tokio::test]
+async fn a_connection_ends_when_its_certificate_expires() {
+    let (authority, _dir) = authority();
+    let (own, other) = (node(&issue(&authority, "a")), issue(&authority, "b"));
+    let (mut open, mut lifetime) = (None, Duration::from_secs(2));
+    // On a slow machine it may expire before it has been used.
+    until(async || {
+        let mut parameters = CertificateParams::new([NODE_NAME.to_owned()]).unwrap();
+        parameters.not_after = (SystemTime::now() + lifetime).into();
+        lifetime *= 2;
+        let key = KeyPair::generate().unwrap();
+        let certificate = parameters.signed_by(&key, &authority.issuer().unwrap()).unwrap();
+        fs::write(other.join(NODE_FILE), certificate.pem() + &key.serialize_pem()).unwrap();
+        carries(open.insert(link(&node(&other), &own).await)).await
+    })
+    .await;
+    until(async || !carries(open.as_mut().unwrap()).await).await;
 }
 
 #[tokio::test]

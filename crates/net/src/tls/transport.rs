@@ -1,7 +1,7 @@
 //! A node's connections, in the clear or in TLS.
 //!
-//! The node's folder is read again every second. After it changes, no byte passes
-//! over a connection whose other end showed a certificate that is no longer good.
+//! The node's folder is read again every second. No byte passes over a connection whose
+//! other end showed a certificate that is no longer good, by those files or by the clock.
 //! Every other connection stays open, so changing certificates costs no outage.
 
 use std::os::fd::AsFd;
@@ -14,6 +14,7 @@ use std::time::Duration;
 use std::{fmt, io, thread};
 
 use parking_lot::RwLock;
+use rustls::pki_types::UnixTime;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -22,7 +23,7 @@ use tokio_util::either::Either;
 
 use crate::tls::Error;
 use crate::tls::listener::{Probation, outside_reserve};
-use crate::tls::trust::{Files, Trust, node_name};
+use crate::tls::trust::{Files, Trust, first_expiry_seconds, node_name};
 
 const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,8 +32,16 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, Default)]
 pub struct Transport {
     folder: Option<Arc<Folder>>,
-    /// Whether other machines may call, by any name: a certificate vouches for it, or the operator.
-    pub(crate) is_exposed: bool,
+    pub(crate) exposure: Exposure,
+}
+
+/// Whether other machines may call a node, and what vouches for the name that they use.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Exposure {
+    #[default]
+    Loopback,
+    Insecure,
+    Secured,
 }
 
 /// The kinds of port that a node has.
@@ -60,6 +69,8 @@ struct Secured {
     stream: TlsStream<TcpStream>,
     folder: Arc<Folder>,
     checked_generation: Option<u64>,
+    /// When the other end's certificate expires, in Unix seconds, if it showed one.
+    expiry_seconds: Option<u64>,
 }
 
 impl Transport {
@@ -71,12 +82,12 @@ impl Transport {
         let (followed, path) = (Arc::downgrade(&folder), dir.to_owned());
         let thread = thread::Builder::new().name("certificates".into());
         thread.spawn(move || follow(followed, path, files)).map_err(Error::at(dir))?;
-        Ok(Self { folder: Some(folder), is_exposed: true })
+        Ok(Self { folder: Some(folder), exposure: Exposure::Secured })
     }
 
     /// In the clear, and yet open to other machines.
     pub fn insecure() -> Self {
-        Self { folder: None, is_exposed: true }
+        Self { folder: None, exposure: Exposure::Insecure }
     }
 
     /// Whether it uses TLS.
@@ -154,7 +165,9 @@ impl Stream {
     }
 
     fn secured(stream: TlsStream<TcpStream>, folder: &Arc<Folder>) -> io::Result<Self> {
-        let mut secured = Secured { stream, folder: folder.clone(), checked_generation: None };
+        let expiry_seconds = stream.get_ref().1.peer_certificates().and_then(first_expiry_seconds);
+        let folder = folder.clone();
+        let mut secured = Secured { stream, folder, checked_generation: None, expiry_seconds };
         secured.checked()?;
         Ok(Self { socket: Either::Right(Box::new(secured)), probation: None })
     }
@@ -187,7 +200,8 @@ impl Stream {
 impl Secured {
     fn checked(&mut self) -> io::Result<&mut TlsStream<TcpStream>> {
         let generation = Some(self.folder.generation.load(Ordering::Acquire));
-        if self.checked_generation != generation {
+        let is_past = |expiry_seconds| UnixTime::now().as_secs() > expiry_seconds;
+        if self.checked_generation != generation || self.expiry_seconds.is_some_and(is_past) {
             if let Some(chain) = self.stream.get_ref().1.peer_certificates() {
                 self.folder.trust().check_node(chain)?;
             }

@@ -75,7 +75,7 @@ impl Trust {
             for_peers: serving(verifier.clone(), key.clone()),
             for_clients: serving(lenient.map_err(Error::at(&authorities.path))?, key.clone()),
             for_dialing: Arc::new(dialing(roots, Some(key))),
-            expiry_seconds: node.certificates()?.iter().filter_map(expiry_seconds).min(),
+            expiry_seconds: first_expiry_seconds(&node.certificates()?),
             verifier,
             revoked: revoked.certificates()?.iter().map(public_key).collect::<Result<_, _>>()?,
         })
@@ -110,6 +110,11 @@ pub fn client_config(ca: Option<&Path>, node_dir: Option<&Path>) -> Result<Clien
     };
     let key = node_dir.map(|dir| Pem::read(&dir.join(NODE_FILE))?.certified_key());
     Ok(dialing(Arc::new(roots), key.transpose()?))
+}
+
+/// When the first certificate of `chain` to expire does so, in Unix seconds.
+pub(crate) fn first_expiry_seconds(chain: &[CertificateDer<'_>]) -> Option<u64> {
+    chain.iter().filter_map(expiry_seconds).min()
 }
 
 fn expiry_seconds(certificate: &CertificateDer<'_>) -> Option<u64> {
