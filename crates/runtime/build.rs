@@ -3,6 +3,7 @@
 //! - `JS_SealRuntime` makes every object immortal and every pool full, so that a call writes to
 //!   few pages of the snapshot.
 //! - A pool's blocks are threaded as they are first used, and the last empty pool is kept.
+//! - The table of shapes grows for shapes that are cloned too, or objects of many would be quadratic.
 //! - A closure is made with its shape, instead of gaining two properties in turn.
 //!
 //! It also changes what a workflow sees:

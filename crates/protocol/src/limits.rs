@@ -10,6 +10,8 @@ pub const VALUE_BYTES_MAX: usize = 64 << 10;
 pub const ARGUMENTS_BYTES_MAX: usize = 1 << 20;
 /// The length of a workflow's result, as JSON.
 pub const RESULT_BYTES_MAX: usize = 64 << 10;
+/// Arguments up to this length parse in a few milliseconds, however dense they are.
+pub const SMALL_ARGUMENTS_BYTES_MAX: usize = 64 << 10;
 /// How far a workflow may raise its own limit on keys.
 pub const WORKFLOW_KEYS_CEILING: usize = 256;
 /// The same for values and its result. A claim of 128 such keys, with their before-images, must

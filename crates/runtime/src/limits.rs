@@ -31,6 +31,10 @@ pub struct Limits {
     pub result_bytes: usize,
     /// The interpreter's stack.
     pub stack_bytes: usize,
+    /// CPU time for parsing its arguments. The densest 1 MiB takes a few hundred milliseconds.
+    pub input_cpu_ms: u32,
+    /// The same for `keys`, and for small arguments. Those calls may be on the thread that renews.
+    pub quick_input_cpu_ms: u32,
     /// CPU time for parsing a bundle and running its top-level code.
     pub load_cpu_ms: u32,
     /// Memory for the same.
@@ -48,6 +52,8 @@ impl Default for Limits {
             arguments_bytes: ARGUMENTS_BYTES_MAX,
             result_bytes: RESULT_BYTES_MAX,
             stack_bytes: 4 << 20,
+            input_cpu_ms: 2_000,
+            quick_input_cpu_ms: 200,
             load_cpu_ms: 2_000,
             load_memory_bytes: 64 << 20,
         }

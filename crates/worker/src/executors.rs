@@ -1,7 +1,8 @@
 //! Running the parts that the engine gives out, inline or on executor threads.
 //!
 //! Parts for one executor run one at a time, in the order given. So a part runs inline only
-//! when that executor's thread has none, and never waits for the thread to finish.
+//! when that executor's thread has none, and never waits for the thread to finish. A large
+//! part never runs inline, since the CPU limit does not bound it.
 
 use std::io;
 use std::sync::{Arc, mpsc};
@@ -54,7 +55,8 @@ impl Executors {
     pub(crate) fn dispatch(&mut self) {
         let is_offloaded = self.shell.offload.is_on(Stage::Engine);
         for (index, thread) in self.threads.iter_mut().enumerate() {
-            if is_offloaded || thread.unfinished_parts > 0 {
+            let is_large = |part: &Part| part.executor() == index && part.is_large();
+            if is_offloaded || thread.unfinished_parts > 0 || self.waiting.iter().any(is_large) {
                 for part in self.waiting.extract_if(.., |part| part.executor() == index) {
                     thread.unfinished_parts += 1;
                     thread.queue.send(part).expect("a thread that panics stops the process");

@@ -7,7 +7,10 @@
 use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 
-use leaseflow_protocol::limits::{ENTRY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_MAX};
+use leaseflow_protocol::limits::{
+    ENTRY_BYTES_MAX, SMALL_ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_CEILING,
+    WORKFLOW_KEYS_MAX,
+};
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::workflow::Runner;
@@ -95,6 +98,15 @@ impl Part {
         self.executor
     }
 
+    /// Whether a run may take far longer than its CPU limit, to parse its arguments or to merge
+    /// counters. Such a part must not run on a thread that has anything urgent to do.
+    pub fn is_large(&self) -> bool {
+        self.runs.iter().any(|run| {
+            run.submission.bytes as usize > SMALL_ARGUMENTS_BYTES_MAX
+                || run.cells.len() > 2 * WORKFLOW_KEYS_CEILING
+        })
+    }
+
     /// Fetches it from whichever core had it last.
     pub(crate) fn prefetch(&self) {
         prefetch(&self.runs[..]);
@@ -169,8 +181,8 @@ impl Part {
                         }
                         let wants = transaction.wants();
                         match neighbours.supply(&wants, &self.cells, &indexes) {
-                            Some(more) => indexes.to_mut().extend(more),
-                            None => break RunEnd::Missed(wants),
+                            Some(more) if goes_on() => indexes.to_mut().extend(more),
+                            _ => break RunEnd::Missed(wants),
                         }
                     }
                 }
@@ -189,7 +201,7 @@ impl Part {
             }
         }
         if !chain.is_empty() {
-            reconnoitre(chain, &self.cells, setting, runner);
+            reconnoitre(chain, &self.cells, setting, runner, goes_on);
         }
         carry.take_from(self.number, &self.cells);
         drop(carry);

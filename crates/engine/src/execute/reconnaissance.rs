@@ -28,9 +28,13 @@ pub(super) fn reconnoitre(
     cells: &[Cell],
     setting: (Tenure, IdWindow),
     runner: &mut dyn Runner,
+    mut goes_on: impl FnMut() -> bool,
 ) {
     let mut copies = cells.to_vec();
-    for (run, indexes) in chain {
+    for (place, (run, indexes)) in chain.into_iter().enumerate() {
+        if place > 0 && !goes_on() {
+            return;
+        }
         let sequence_hint = sequence_among(cells, &indexes);
         let mut transaction = Transaction::new(&mut copies, &indexes, run.escrow_owner)
             .speculating(true, sequence_hint);

@@ -1,4 +1,4 @@
-//! Whatever a request does, its journal entry is one that the store will take.
+//! Whatever a request does, its journal entry is one that the store will take, and its part ends in time.
 
 use leaseflow_protocol::limits::WORKFLOW_KEYS_MAX;
 use leaseflow_protocol::request::{Answer, Code, Outcome, Problem};
@@ -39,4 +39,14 @@ fn a_run_that_would_not_fit_in_an_entry_is_refused() {
     assert!(matches!(answer, Answer::Refused(Problem { code: Code::TooLarge, .. })));
     assert!(world.largest_entry_bytes < 1 << 20, "{}", world.largest_entry_bytes);
     assert_eq!(world.run(A, "add", &["0"]), [1]);
+}
+
+#[test]
+fn a_part_whose_time_is_up_does_not_start_a_run_over() {
+    let (keys, mut world) = (["a", "b", "c", "d"], World::with(|config| config.executors = 1));
+    keys.iter().for_each(|key| world.place(A, key));
+    world.has_no_time = true;
+    let finder = world.submit(A, "add_existing_undeclared", &keys, None);
+    world.start(A, "read", &keys);
+    assert_eq!((world.result(finder), world.runs_in_a_part_max), (vec![2; 4], 1));
 }

@@ -7,6 +7,7 @@ use leaseflow_protocol::{Key, Value};
 
 pub(super) struct Workflows {
     pub are_deployed: bool,
+    pub runs: usize,
 }
 
 impl Runner for Workflows {
@@ -17,6 +18,7 @@ impl Runner for Workflows {
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
+        self.runs += 1;
         let keys: Vec<String> = serde_json::from_slice(invocation.arguments).unwrap();
         let counts: Result<Vec<u64>, Stop> = match invocation.workflow {
             _ if !self.are_deployed => return Ending::UnknownWorkflow,

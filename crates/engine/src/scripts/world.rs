@@ -24,6 +24,10 @@ pub(super) struct World {
     pub ties_priorities: bool,
     /// No workflow is deployed, though `keys` still gives its hints.
     pub lacks_code: bool,
+    /// Every part has used up its time slice as soon as it has begun.
+    pub has_no_time: bool,
+    /// The most runs that one part has made.
+    pub runs_in_a_part_max: usize,
     /// Messages from the first worker of each pair to the second are lost.
     pub broken_links: Vec<(usize, usize)>,
     /// Calls to this record shard wait in the network.
@@ -62,6 +66,8 @@ impl World {
             drops_leads: false,
             ties_priorities: false,
             lacks_code: false,
+            has_no_time: false,
+            runs_in_a_part_max: 0,
             broken_links: Vec::new(),
             lost_shard: None,
             engines: (0..3).map(engine).collect(),
@@ -116,7 +122,7 @@ impl World {
             10_000,
             self.now_ms,
             seed,
-            &mut Workflows { are_deployed: true },
+            &mut Workflows { are_deployed: true, runs: 0 },
         );
         self.engines[worker].handle_request(self.now_ms, Ticket(self.tickets), submission.unwrap());
         Ticket(self.tickets)
@@ -329,8 +335,10 @@ impl World {
                 }
                 Action::Advise(..) => self.advice_count += 1,
                 Action::Execute(part) => {
-                    let mut workflows = Workflows { are_deployed: !self.lacks_code };
-                    let body = Body::Results(Rc::new(Some(part.execute(&mut workflows)).into()));
+                    let mut workflows = Workflows { are_deployed: !self.lacks_code, runs: 0 };
+                    let executed = part.execute_while(&mut workflows, || !self.has_no_time);
+                    self.runs_in_a_part_max = self.runs_in_a_part_max.max(workflows.runs);
+                    let body = Body::Results(Rc::new(Some(executed).into()));
                     self.packets.push(Packet { worker, kind: Kind::Results, body });
                 }
                 Action::Store(call, request) => {

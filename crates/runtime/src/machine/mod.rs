@@ -34,9 +34,6 @@ use self::mapping::Access;
 pub(crate) use self::stack::Stack;
 use crate::limits::{Limit, Limits, MEMORY_BYTES_CEILING};
 
-/// The densest 1 MiB of JSON takes a few hundred milliseconds to parse.
-const INPUT_CPU_MS_MAX: u32 = 2000;
-
 const NOT_HOLDING: u32 = u32::MAX;
 
 thread_local! {
@@ -97,8 +94,7 @@ impl Machine {
             machine: self,
             yielder: &yielder,
             trap: coroutine.trap_handler(),
-            // The first tick may come at once, so it does not count.
-            ticks_left: AtomicU32::new(cpu_ms.div_ceil(signals::TICK_MS) + 1),
+            ticks_left: AtomicU32::new(ticks_for(cpu_ms)),
             ticks_held: AtomicU32::new(NOT_HOLDING),
             overflowed: AtomicBool::new(false),
         };
@@ -117,6 +113,11 @@ impl Machine {
             CoroutineResult::Return(()) => None,
         }
     }
+}
+
+/// The first tick may come at once, so it does not count.
+fn ticks_for(cpu_ms: u32) -> u32 {
+    cpu_ms.div_ceil(signals::TICK_MS) + 1
 }
 
 /// Abandons the guest that calls this, with the limit that it passed if that is why.
@@ -149,11 +150,11 @@ pub(crate) fn meter_unless<T>(work: impl FnOnce() -> (T, bool)) -> T {
     Running::with(held).expect("only a guest is metered")
 }
 
-/// Does a call's first `work` without counting the time and memory that it takes. The
-/// rest of the call may use `memory_bytes`.
-pub(crate) fn take_input<T>(memory_bytes: usize, work: impl FnOnce() -> T) -> T {
+/// Does a call's first `work` within `cpu_ms` of its own, and without counting the memory
+/// that it takes. The rest of the call may use `memory_bytes`.
+pub(crate) fn take_input<T>(cpu_ms: u32, memory_bytes: usize, work: impl FnOnce() -> T) -> T {
     let unmetered = |running: &Running<'_>| {
-        let ticks = running.set_ticks(INPUT_CPU_MS_MAX / signals::TICK_MS);
+        let ticks = running.set_ticks(ticks_for(cpu_ms));
         running.machine.heap.allow_input();
         let input = work();
         running.machine.heap.allow_call(memory_bytes);

@@ -16,7 +16,7 @@ use std::mem::ManuallyDrop;
 use std::{io, str};
 
 use leaseflow_protocol::Key;
-use leaseflow_protocol::limits::{KEY_BYTES_MAX, WORKFLOW_KEYS_MAX};
+use leaseflow_protocol::limits::{KEY_BYTES_MAX, SMALL_ARGUMENTS_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::request::{Code, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
 
@@ -144,11 +144,14 @@ impl Guest {
         transaction: Option<&mut dyn Transaction>,
         body: fn(&Call<'_>, &Program, &Workflow, &Handle) -> Result<(), Thrown>,
     ) -> Report {
-        let program = &self.program;
+        let (program, limits) = (&self.program, &workflow.limits);
+        let is_quick =
+            transaction.is_none() || invocation.arguments.len() <= SMALL_ARGUMENTS_BYTES_MAX;
+        let input_cpu_ms = if is_quick { limits.quick_input_cpu_ms } else { limits.input_cpu_ms };
         self.buffers.clear();
         let call = Call {
             bundle: &self.bundle,
-            limits: &workflow.limits,
+            limits,
             program: Some(program),
             transaction: RefCell::new(transaction.map(|shortened| shortened as _)),
             console: RefCell::new(self.console.as_mut()),
@@ -157,9 +160,9 @@ impl Guest {
             seed: invocation.seed,
             progress: Progress::default(),
         };
-        let passed = self.machine.call(workflow.limits.cpu_ms, || {
+        let passed = self.machine.call(limits.cpu_ms, || {
             call.attach(program.context);
-            let arguments = take_input(workflow.limits.memory_bytes, || {
+            let arguments = take_input(input_cpu_ms, limits.memory_bytes, || {
                 json::read(&call, program.context, invocation.arguments)
             });
             call.allow_for(invocation.arguments.len());

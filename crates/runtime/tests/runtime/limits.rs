@@ -163,6 +163,37 @@ fn the_densest_arguments_fit_and_leave_the_memory_limit_as_it_was() {
     }
 }
 
+/// As many objects as fit in `bytes`, each with one member of a name of its own.
+fn objects_of_many_shapes(bytes: usize) -> String {
+    let letter = |number: usize| {
+        char::from(b"abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ"[number % 52])
+    };
+    let open =
+        |it: usize| format!(r#"{{"{}{}{}":"#, letter(it), letter(it / 52), letter(it / 2704));
+    let nest =
+        |it: usize| String::from_iter((50 * it..50 * it + 50).map(open)) + "0" + &"}".repeat(50);
+    format!("[{}]", Vec::from_iter((0..bytes / 403).map(nest)).join(","))
+}
+
+#[test]
+fn objects_of_many_shapes_are_parsed_within_the_usual_limits() {
+    let arguments = objects_of_many_shapes(ARGUMENTS_BYTES_MAX);
+    let ending = load(&main_with("")).run(invocation("main", &arguments), &mut Keys::default());
+    assert_eq!(ending, committed("null"));
+}
+
+#[test]
+fn a_hint_is_given_up_if_its_arguments_are_slow_to_parse() {
+    let main = bundle("export const main = workflow({ keys: () => ['k'], run() {} })");
+    let mut sandbox = Sandbox::load(&main, Limits { quick_input_cpu_ms: 0, ..patient() }).unwrap();
+    let arguments = objects_of_many_shapes(ARGUMENTS_BYTES_MAX);
+    assert_eq!(declared(&mut sandbox, "main", &arguments), [""; 0]);
+    assert_eq!(
+        sandbox.run(invocation("main", &arguments), &mut Keys::default()),
+        committed("null")
+    );
+}
+
 /// Calls a function in the middle of each read.
 struct OnGet<F>(F);
 

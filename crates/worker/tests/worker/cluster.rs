@@ -3,14 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
 use leaseflow_client::{
     Answer, Code, Connection, DeployOptions, Error, Operation, Outcome, Pool, Problem, Value,
 };
+use leaseflow_protocol::limits::SMALL_ARGUMENTS_BYTES_MAX;
 use leaseflow_protocol::store::{Layout, MetaRequest, PendingReply, RecordRequest, Request, Store};
 use leaseflow_worker::{Config, Worker};
+use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value as Json, json};
 use tokio::sync::Barrier;
 
@@ -250,4 +253,18 @@ async fn a_port_in_use_is_named_and_is_free_after_a_shutdown() {
     assert!(error.starts_with(&format!("port {} is in use", listen.port())), "{error}");
     first.shutdown().await;
     start().await.unwrap().ready().await;
+}
+
+/// This test's thread is the worker's network thread, on which it renews.
+#[tokio::test]
+async fn a_run_with_large_arguments_does_not_hold_the_networks_thread() {
+    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let node = join(&TestStore::new(), config("worker")).await;
+    let module = r#"import { workflow } from "leaseflow";
+        export const spin = workflow({ limits: { cpuMs: 500 }, run() { for (;;); } });"#;
+    node.client.deploy(bundle(module), &Default::default()).await.unwrap();
+    let (arguments, began) = (format!("{:?}", "a".repeat(SMALL_ARGUMENTS_BYTES_MAX)), cpu_time());
+    let ran = node.client.run("spin", arguments).await.unwrap();
+    assert!(matches!(ran, Outcome::Aborted { .. }));
+    assert!(cpu_time() - began < Duration::from_millis(500), "the run took all of that");
 }
