@@ -9,6 +9,10 @@ use serde_json::{Map, Value as Json};
 /// A run may hold up its worker's renewals, and two seconds of that would cost it its leases.
 const CPU_MS_CEILING: usize = 500;
 pub(crate) const MEMORY_BYTES_CEILING: usize = 128 << 20;
+/// No machine is this much slower than another, yet a load that went astray would still end.
+const ACCEPTED_CPU_FACTOR: u32 = 100;
+/// Showing console output takes some, and a trial drops that.
+const ACCEPTED_MEMORY_FACTOR: usize = 2;
 
 /// What one call of user code may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +106,16 @@ impl Limits {
             ));
         }
         Ok(Self { cpu_ms: cpu_ms as u32, ..self })
+    }
+
+    /// These, for a bundle that has loaded within them once. Loading does the same every time, so
+    /// to refuse it on a slower machine would only keep that worker out for good.
+    pub fn once_accepted(self) -> Self {
+        Self {
+            load_cpu_ms: self.load_cpu_ms.saturating_mul(ACCEPTED_CPU_FACTOR),
+            load_memory_bytes: self.load_memory_bytes * ACCEPTED_MEMORY_FACTOR,
+            ..self
+        }
     }
 
     /// The limits that hold while a bundle loads.

@@ -61,13 +61,14 @@ async fn load(shell: &Shell, id: DeploymentId) -> Result<Vec<String>, String> {
 /// `permit` lasts as long as the loading, even if the caller gives up.
 pub(crate) async fn try_out(
     code: Value,
+    limits: Limits,
     permit: OwnedSemaphorePermit,
 ) -> Result<Vec<String>, Problem> {
     off_the_runtime(move || {
         let _permit = permit;
         let bundle = Bundle::decode(&code)
             .map_err(|error| Problem::new(Code::BadRequest, error.to_string()))?;
-        let sandbox = Sandbox::load(&bundle, Limits::default()).map_err(|error| {
+        let sandbox = Sandbox::load(&bundle, limits).map_err(|error| {
             let ours = matches!(error, LoadError::System(_));
             Problem::new(if ours { Code::Unavailable } else { Code::BadRequest }, error.to_string())
         })?;

@@ -55,7 +55,11 @@ impl Sandboxes {
     ) -> Result<Vec<String>, LoadError> {
         let load = |_| {
             let console: Console = Box::new(|line| tracing::info!(target: "workflow", "{line}"));
-            Sandbox::load_with_console(bundle, Limits::default(), log_console.then_some(console))
+            Sandbox::load_with_console(
+                bundle,
+                Limits::default().once_accepted(),
+                log_console.then_some(console),
+            )
         };
         let slots = self.shared.iter().chain(&self.executors);
         let sandboxes = slots.clone().map(load).collect::<Result<Vec<_>, _>>()?;
@@ -115,5 +119,29 @@ impl Runner for Loaded {
 
     fn report(&mut self, failure: Failure) {
         self.failures.record(&failure);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn counting_to(rounds: u64) -> Bundle {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("main.ts");
+        let workflow = "export const main = workflow({ run() {} })";
+        let source = format!("for (let n = 0; n < {rounds}; n++); {workflow}");
+        std::fs::write(&path, format!("import {{ workflow }} from 'leaseflow'; {source}")).unwrap();
+        leaseflow_runtime::compile(&path).unwrap()
+    }
+
+    #[test]
+    fn a_deployment_that_was_accepted_is_loaded_on_a_machine_too_slow_for_its_trial() {
+        let tenth = Limits { load_cpu_ms: Limits::default().load_cpu_ms / 10, ..Limits::default() };
+        let is_late = |rounds: &u64| Sandbox::load(&counting_to(*rounds), tenth).is_err();
+        let rounds = (20..40).map(|bits| 1 << bits).find(is_late).unwrap();
+        let switched =
+            Sandboxes::new(1, 0).switch(DeploymentId(1), &counting_to(12 * rounds), false);
+        assert_eq!(switched.unwrap(), ["main"]);
     }
 }

@@ -16,6 +16,7 @@ use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::{IdWindow, Key, Value};
+use leaseflow_runtime::Limits;
 use tokio::sync::{Mutex, OwnedSemaphorePermit};
 
 use super::call::{Call, malformed};
@@ -36,7 +37,7 @@ type Reply<T> = Result<Json<T>, Failure>;
 pub(super) async fn deploy(call: Call, body: Body) -> Reply<Deployed> {
     let (code, _reservation) = call.read(body, DEPLOYMENT_BYTES_MAX).await?;
     let (options, permit) = (call.query()?, call.acquire(&call.shell.limits.trial_loads).await?);
-    switch_to(&call, code.into(), options, permit).await
+    switch_to(&call, code.into(), Limits::default(), options, permit).await
 }
 
 /// Deploys old code under a new number, so that the numbers that workers follow only rise.
@@ -48,16 +49,18 @@ pub(super) async fn roll_back(call: Call) -> Reply<Deployed> {
     let message = format!("rollback to {number}{reason}{}", options.message);
     let permit = call.acquire(&call.shell.limits.trial_loads).await?;
     let code = call.ask(deployments::code_of(&call.shell, DeploymentId(number))).await?;
-    switch_to(&call, code, DeployOptions { allow_removing: true, message, ..options }, permit).await
+    let options = DeployOptions { allow_removing: true, message, ..options };
+    switch_to(&call, code, Limits::default().once_accepted(), options, permit).await
 }
 
 async fn switch_to(
     call: &Call,
     code: Value,
+    limits: Limits,
     options: DeployOptions,
     permit: OwnedSemaphorePermit,
 ) -> Reply<Deployed> {
-    let workflows = deployments::try_out(code.clone(), permit).await?;
+    let workflows = deployments::try_out(code.clone(), limits, permit).await?;
     let [author, message] = [options.author, options.message]
         .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
     let note = Note { author, message, token: call.caller.rights().token_name().map(String::from) };

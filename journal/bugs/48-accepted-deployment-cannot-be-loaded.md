@@ -1,0 +1,23 @@
+# 48. An accepted deployment could be too slow to load again, so a restarted worker never returned
+
+## How it showed
+
+A module that took nearly 2 s to load was accepted. A restarted worker then failed to load it, over and over, and was never ready.
+
+## Cause
+
+One trial decided whether to accept it. Each worker then loaded it once for each thread under the same limit, and started over if any load was late.
+
+## Fix
+
+The limits decide only in the trial. An accepted deployment has 100 times the CPU, and twice the memory, which differs when `console` is logged.
+A rollback has as much.
+
+## Test
+
+`a_deployment_that_was_accepted_is_loaded_on_a_machine_too_slow_for_its_trial` in `crates/worker/src/sandboxes.rs` sizes a module to the
+machine. Without the fix it passed the CPU limit of 2000 ms.
+
+## Cost
+
+64 MiB more address space for each sandbox, which is not touched.
