@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::request::Answer;
-use leaseflow_protocol::{FencingToken, Key, Record, SnapshotEpoch, Stamp, Tenure};
+use leaseflow_protocol::{FencingToken, Key, Record, SnapshotEpoch, Stamp, Tenure, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::execute::Want;
@@ -53,13 +53,20 @@ pub(crate) enum Message {
     Relayed {
         from: Tenure,
         to: Tenure,
-        message: Box<Message>,
+        /// Encoded, since to decode a type that holds itself takes a stack as deep as its sender likes.
+        message: Value,
     },
     Ping,
     Pong,
 }
 
 impl Message {
+    /// Wraps it for a third worker to pass on.
+    pub(crate) fn relayed(&self, from: Tenure, to: Tenure) -> Self {
+        let message = postcard::to_stdvec(self).expect("our own messages can be encoded").into();
+        Self::Relayed { from, to, message }
+    }
+
     /// Whether the receiver is expected to say something back.
     pub(crate) fn is_question(&self) -> bool {
         matches!(

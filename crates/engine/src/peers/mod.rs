@@ -108,8 +108,7 @@ impl Peers {
 
     fn send_by(&mut self, relay: Option<Tenure>, to: Tenure, message: Message, view: &View) {
         if let Some(relay) = relay {
-            let relayed = Message::Relayed { from: self.tenure, to, message: Box::new(message) };
-            self.send_by(None, relay, relayed, view);
+            self.send_by(None, relay, message.relayed(self.tenure, to), view);
         } else if view.member(to).is_some() {
             self.outbox.push((to, message));
         } else if !view.is_retired(to) && self.parked.len() < PARKED_MAX {
@@ -134,7 +133,9 @@ impl Peers {
                 self.send_by(None, to, message, view);
                 return None;
             }
-            Message::Relayed { from, message, .. } => (from, Some(sender), *message),
+            Message::Relayed { from, message, .. } => {
+                (from, Some(sender), postcard::from_bytes(&message).ok()?)
+            }
             message => (sender, None, message),
         };
         let had_detour = self.reach.relay_to(from).is_some();
@@ -255,6 +256,15 @@ mod tests {
     }
 
     #[test]
+    fn relays_within_relays_take_no_stack() {
+        // The tag of a relayed message, and its two tenures.
+        let nested = [7, 2, 1].repeat(1_000_000);
+        let message = postcard::from_bytes(&nested).unwrap();
+        assert!(matches!(message, Message::Relayed { .. }));
+        assert!(Peers::new(Tenure(1), false).receive(Tenure(3), message, &view(), 0).is_none());
+    }
+
+    #[test]
     fn few_links_take_detours_however_many_seem_broken() {
         let (view, mut peers) = (view(), Peers::new(Tenure(1), false));
         (2..200).for_each(|other| peers.send(Tenure(other), Message::Ping, &view, 0));
@@ -262,9 +272,7 @@ mod tests {
             peers.tick(&view, 0, now_ms);
             for (relay, message) in Vec::from_iter(peers.drain()) {
                 if let Message::Relayed { from, to, .. } = message {
-                    let message = Box::new(Message::Pong);
-                    let pong = Message::Relayed { from: to, to: from, message };
-                    peers.receive(relay, pong, &view, now_ms);
+                    peers.receive(relay, Message::Pong.relayed(to, from), &view, now_ms);
                 }
             }
         }
