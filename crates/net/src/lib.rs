@@ -1,9 +1,10 @@
 //! How Leaseflow's processes talk, whatever they have to say.
 //!
 //! [`wire`] frames messages, [`tls`] secures the connections under them, and
-//! [`access`] decides who may do what at an HTTP port.
+//! [`access`] decides who may do what at an HTTP port. [`names`] dials.
 
 pub mod access;
+pub mod names;
 pub mod tls;
 pub mod wire;
 

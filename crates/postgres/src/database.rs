@@ -89,7 +89,7 @@ impl Database {
     }
 
     async fn connect_to(&self, host: &str, port: u16) -> Result<Option<Session>, Error> {
-        let socket = TcpStream::connect((host, port))
+        let socket = leaseflow_net::names::dial_host(host, port)
             .await
             .and_then(|socket| socket.set_nodelay(true).map(|()| socket))
             .map_err(|error| Error::Unavailable(error.to_string()))?;

@@ -15,6 +15,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use leaseflow_machines::{Claim, Epoch};
+use leaseflow_net::names;
 use leaseflow_net::tls::{Stream, Transport};
 use leaseflow_protocol::Value;
 use serde::de::DeserializeOwned;
@@ -55,7 +56,7 @@ pub(crate) trait Network: Send + Sync + 'static {
 impl Network for Transport {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
         async move {
-            let stream = tuned(TcpStream::connect(address).await?)?;
+            let stream = tuned(names::dial(address).await?)?;
             Transport::connect(self, stream).await.map(Connection::over_tcp)
         }
         .boxed()

@@ -16,12 +16,12 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures::FutureExt;
 use leaseflow_engine::Envelope;
+use leaseflow_net::names;
 use leaseflow_net::tls::Stream;
 use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::View;
 use tokio::io::{ReadHalf, WriteHalf};
-use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -171,7 +171,7 @@ pub(super) async fn dial(
     reply_bytes_max: usize,
 ) -> io::Result<Dialed> {
     let _permit = shell.limits.dials.acquire().await;
-    let stream = timeout(PATIENCE, TcpStream::connect(address)).await??;
+    let stream = timeout(PATIENCE, names::dial(address)).await??;
     stream.set_nodelay(true)?;
     let (source, mut sink) = tokio::io::split(shell.config.transport.connect(stream).await?);
     let mut writer = Writer::new(&mut sink);
