@@ -1,7 +1,8 @@
 //! What holds for the whole process, whichever command it runs.
 
 use std::io::{self, IsTerminal};
-use std::{panic, process};
+use std::time::Duration;
+use std::{panic, process, thread};
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -11,6 +12,9 @@ use tracing_subscriber::EnvFilter;
 use crate::node::{self, LogFormat};
 
 const LOG_VARIABLE: &str = "LEASEFLOW_LOG";
+/// Twice what a node takes to hand over and stop.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+const LAST_WORDS_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A panic is a broken invariant. Going on without the thread that met it could
 /// give a wrong answer, whereas the cluster is built to survive a crash.
@@ -67,4 +71,26 @@ pub(crate) fn stop_requested() -> Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Ends the process if it outlives Ctrl-C or SIGTERM for long, as when its threads wait for a disk
+/// that never answers. To the data that is only a crash.
+pub(crate) fn bound_stopping() -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let stop = {
+        let _within = runtime.enter();
+        stop_requested()?
+    };
+    thread::Builder::new().name("stop-watch".into()).spawn(move || {
+        runtime.block_on(stop);
+        thread::sleep(STOP_TIMEOUT);
+        // The log may be on that disk too.
+        let say =
+            || tracing::error!("not stopped after {STOP_TIMEOUT:?}, so exiting; check the disk");
+        thread::Builder::new().spawn(say).ok();
+        thread::sleep(LAST_WORDS_TIMEOUT);
+        // SAFETY: it takes no pointer. `exit` would run RocksDB's destructors, which join its threads.
+        unsafe { libc::_exit(1) }
+    })?;
+    Ok(())
 }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use leaseflow_store::{ClusterId, Node, NodeConfig, NodeIndex, Shape};
 
-use crate::process::stop_requested;
+use crate::process::{bound_stopping, stop_requested};
 
 #[derive(Debug, clap::Args)]
 #[command(args_override_self = true)]
@@ -85,6 +85,7 @@ impl Args {
 
 pub(crate) async fn run(args: Args) -> Result<()> {
     let stop = stop_requested()?;
+    bound_stopping()?;
     let _lock = args.node.lock()?;
     let create = args.create;
     let transport = args.node.transport(&[args.listen, args.peer_listen])?;

@@ -114,6 +114,13 @@ impl Engine {
         }
     }
 
+    /// More of a long message to or from `tenure` has crossed, so it is not out of reach.
+    pub fn handle_peer_progress(&mut self, now_ms: u64, tenure: Tenure) {
+        if let Some(current) = self.current_at(now_ms) {
+            current.handle_peer_progress(tenure);
+        }
+    }
+
     /// A part has run. Parts may come back in any order.
     pub fn handle_executed(&mut self, now_ms: u64, executed: Executed) {
         let Executed(part) = executed;
@@ -141,6 +148,14 @@ impl Engine {
     /// Changes [`Config::call_interval_ms`].
     pub fn set_call_interval(&mut self, interval_ms: u64) {
         self.config.call_interval_ms = interval_ms;
+    }
+
+    /// More of a long message to or from a journal has crossed. So the tenure's appends, however
+    /// long they have waited, are not stalled.
+    pub fn handle_journal_progress(&mut self, now_ms: u64) {
+        if let Some(current) = self.current_at(now_ms) {
+            current.handle_journal_progress();
+        }
     }
 
     /// The worker is about to stop. Each hot key goes to another worker when it is next used.

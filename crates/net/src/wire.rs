@@ -3,42 +3,96 @@
 //! A frame is a four-byte little-endian length, then one message in postcard.
 //! Writers gather many frames into one system call. What the messages mean,
 //! and what to do when a connection breaks, is left to the caller.
+//!
+//! A legal message may take minutes on a slow or shared link, so no timeout may be for a whole one.
+//! Its reader learns of each *part* as it comes, and should tell the sender, who cannot know how
+//! much of what its own kernel took has arrived.
 
 use std::io::{self, ErrorKind};
+use std::mem;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::{Instant, timeout};
 
 const HEADER_BYTES: usize = 4;
 const READ_BYTES: usize = 64 << 10;
+/// The least time between two reports of a part. Most frames take less, and so cause none.
+const PART_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The receiving half of a connection.
 pub struct Reader<R> {
     source: R,
     buffer: BytesMut,
     frame_bytes_max: usize,
+    /// Since when every read has ended inside a frame, and no part has been reported.
+    behind_since: Option<Instant>,
+    /// Whether bytes have come since the last look at that.
+    has_read: bool,
 }
 
 impl<R: AsyncRead + Unpin> Reader<R> {
     /// Reads frames of at most `frame_bytes_max` from `source`.
     pub fn new(source: R, frame_bytes_max: usize) -> Self {
-        Self { source, buffer: BytesMut::new(), frame_bytes_max }
+        Self {
+            source,
+            buffer: BytesMut::new(),
+            frame_bytes_max,
+            behind_since: None,
+            has_read: false,
+        }
     }
 
     /// Waits for the next message. Cancelling the wait loses nothing.
     pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {
-            if let Some(message) = self.buffered()? {
+            if let Some(message) = self.next_or_part().await? {
                 return Ok(message);
             }
-            // Memory follows the bytes that arrive, not the length announced.
-            self.buffer.reserve(READ_BYTES);
-            if self.source.read_buf(&mut self.buffer).await? == 0 {
-                return Err(io::Error::new(ErrorKind::UnexpectedEof, "the connection was closed"));
+        }
+    }
+
+    /// The same, but gives `None` now and then while bytes keep coming and more are still to come.
+    pub async fn next_or_part<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        loop {
+            if let Some(message) = self.buffered()? {
+                return Ok(Some(message));
+            }
+            if self.buffer.is_empty() {
+                self.behind_since = None;
+            } else if mem::take(&mut self.has_read) {
+                let now = Instant::now();
+                if now >= *self.behind_since.get_or_insert(now) + PART_INTERVAL {
+                    self.behind_since = Some(now);
+                    return Ok(None);
+                }
+            }
+            self.read().await?;
+        }
+    }
+
+    /// Waits for the other end to hang up, and loses nothing that it sends meanwhile. If that is
+    /// much, this waits for ever.
+    pub async fn closed(&mut self) -> io::Error {
+        while self.buffer.len() < READ_BYTES {
+            if let Err(error) = self.read().await {
+                return error;
             }
         }
+        std::future::pending().await
+    }
+
+    async fn read(&mut self) -> io::Result<()> {
+        // Memory follows the bytes that arrive, not the length announced.
+        self.buffer.reserve(READ_BYTES);
+        if self.source.read_buf(&mut self.buffer).await? == 0 {
+            return Err(io::Error::new(ErrorKind::UnexpectedEof, "the connection was closed"));
+        }
+        self.has_read = true;
+        Ok(())
     }
 
     /// Drops whatever has arrived and has not been read.
@@ -80,12 +134,14 @@ pub fn encode<T: Serialize>(message: &T, buffer: &mut Vec<u8>) {
 pub struct Writer<W> {
     sink: W,
     buffer: Vec<u8>,
+    /// How much of the buffer the sink has taken.
+    written_bytes: usize,
 }
 
 impl<W: AsyncWrite + Unpin> Writer<W> {
     /// Writes frames to `sink`.
     pub fn new(sink: W) -> Self {
-        Self { sink, buffer: Vec::new() }
+        Self { sink, buffer: Vec::new(), written_bytes: 0 }
     }
 
     /// Queues a message for the next [`Writer::flush`].
@@ -103,11 +159,43 @@ impl<W: AsyncWrite + Unpin> Writer<W> {
         self.buffer.len()
     }
 
-    /// Sends all that is queued. After a failure or a cancellation, drop the writer.
+    /// Sends all that is queued. Cancelling it loses nothing. After a failure, drop the writer.
     pub async fn flush(&mut self) -> io::Result<()> {
-        self.sink.write_all(&self.buffer).await?;
+        while self.written_bytes < self.buffer.len() {
+            self.written_bytes += write(&mut self.sink, &self.buffer[self.written_bytes..]).await?;
+        }
+        self.sink.flush().await?;
         self.buffer.clear();
-        self.sink.flush().await
+        self.written_bytes = 0;
+        Ok(())
+    }
+
+    /// The same, by [`write_steadily`]. After a failure or a cancellation, drop the writer.
+    pub async fn flush_steadily(&mut self, stall_max: Duration) -> io::Result<()> {
+        write_steadily(&mut self.sink, &self.buffer[self.written_bytes..], stall_max).await?;
+        self.buffer.clear();
+        self.written_bytes = 0;
+        Ok(())
+    }
+}
+
+/// Sends `bytes`, however long that takes, unless `sink` takes none of them for `stall_max`.
+pub async fn write_steadily(
+    sink: &mut (impl AsyncWrite + Unpin),
+    mut bytes: &[u8],
+    stall_max: Duration,
+) -> io::Result<()> {
+    while !bytes.is_empty() {
+        bytes = &bytes[timeout(stall_max, write(sink, bytes)).await??..];
+    }
+    // TLS keeps back what the socket did not take at once.
+    timeout(stall_max, sink.flush()).await?
+}
+
+async fn write(sink: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<usize> {
+    match sink.write(bytes).await? {
+        0 => Err(ErrorKind::WriteZero.into()),
+        written => Ok(written),
     }
 }
 
@@ -126,6 +214,35 @@ mod tests {
         assert_eq!(reader.next::<String>().await.unwrap(), "first");
         assert_eq!(reader.next::<String>().await.unwrap(), "second");
         assert_eq!(reader.next::<String>().await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_message_is_not_a_stalled_one() {
+        let (near, far) = tokio::io::duplex(10);
+        let (mut writer, mut reader) = (Writer::new(near), Reader::new(far, 1 << 10));
+        let (message, stall_max) = ("v".repeat(1000), 4 * PART_INTERVAL);
+        writer.push(&message);
+        let reading = async {
+            let mut parts = 0;
+            while reader.next_or_part::<String>().await.unwrap().is_none() {
+                parts += 1;
+            }
+            parts
+        };
+        let slowly = async {
+            let mut reading = std::pin::pin!(reading);
+            loop {
+                match futures::poll!(&mut reading) {
+                    std::task::Poll::Ready(parts) => return parts,
+                    std::task::Poll::Pending => tokio::time::sleep(PART_INTERVAL).await,
+                }
+            }
+        };
+        let (written, parts) = tokio::join!(writer.flush_steadily(stall_max), slowly);
+        assert!(written.is_ok() && parts > 50, "{written:?} after {parts} parts");
+
+        writer.push(&message);
+        assert_eq!(writer.flush_steadily(stall_max).await.unwrap_err().kind(), ErrorKind::TimedOut);
     }
 
     #[tokio::test]

@@ -57,6 +57,8 @@ pub(crate) struct Driver {
     executors: Executors,
     tally: Tally,
     standing: Standing,
+    /// What the store's client showed at the last turn.
+    journal_progress: u64,
 }
 
 impl Driver {
@@ -86,6 +88,7 @@ impl Driver {
             executors: Executors::start(&shell)?,
             tally: Tally::default(),
             standing: Standing::default(),
+            journal_progress: 0,
             shell,
         })
     }
@@ -144,6 +147,10 @@ impl Driver {
         let now_ms = self.now_ms();
         self.update_standing();
         self.engine.set_call_interval(self.shell.store.call_interval_ms());
+        let progress = self.shell.store.journal_progress();
+        if mem::replace(&mut self.journal_progress, progress) != progress {
+            self.engine.handle_journal_progress(now_ms);
+        }
         inputs.drain(..).try_for_each(|input| self.handle(now_ms, input))?;
         self.act(now_ms);
         ControlFlow::Continue(())
@@ -183,6 +190,7 @@ impl Driver {
                 }
                 self.update_standing();
             }
+            Input::PeerProgress(tenure) => engine.handle_peer_progress(now_ms, tenure),
             Input::PeerGone(tenure) => engine.handle_peer_gone(now_ms, tenure),
             Input::Executed(executor, executed) => {
                 self.executors.handle_finished(executor);

@@ -12,9 +12,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 use std::{io, mem};
 
+use leaseflow_net::wire::write_steadily;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 
 const OUTBOX_BYTES_MAX: usize = 16 << 20;
@@ -23,7 +24,7 @@ const BACKLOG_BYTES_MAX: usize = 256 << 20;
 const OWN_BYTES: usize = 64 << 10;
 /// What a burst leaves behind is freed down to this.
 const KEPT_BYTES_MAX: usize = 256 << 10;
-const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const WRITE_STALL_MAX: Duration = Duration::from_secs(30);
 
 /// The bytes that some outboxes hold beyond their own.
 #[derive(Clone, Default)]
@@ -132,12 +133,7 @@ impl Outbox {
                 continue;
             }
             self.emptied.notify_one();
-            // TLS keeps back what the socket did not take at once.
-            let sending = async {
-                sink.write_all(&writing.bytes).await?;
-                sink.flush().await
-            };
-            tokio::time::timeout(WRITE_TIMEOUT, sending).await??;
+            write_steadily(&mut sink, &writing.bytes, WRITE_STALL_MAX).await?;
             writing.clear();
         }
     }

@@ -16,7 +16,7 @@ use leaseflow_worker::{Config, Worker};
 
 use self::watch::Watch;
 use crate::deploy::{Note, announce};
-use crate::process::stop_requested;
+use crate::process::{bound_stopping, stop_requested};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -35,6 +35,7 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args) -> Result<()> {
     let stop = stop_requested()?;
+    bound_stopping()?;
     let transport = crate::node::in_the_clear(&[args.listen], args.insecure)?;
     let store = Embedded::open(&args.dir).await?;
     let cluster = store.client().cluster().to_string();

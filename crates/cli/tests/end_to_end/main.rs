@@ -21,5 +21,6 @@ mod readme;
 mod restore;
 mod security;
 mod settings;
+mod shortages;
 mod transactions;
 mod transfer;

@@ -111,7 +111,7 @@ pub(crate) struct Journal {
     /// How often sending has started over, so that one loss does not cause that twice.
     rewinds: u64,
     backoff: Backoff,
-    /// Since when appends have been in flight without any becoming durable.
+    /// Since when appends have been in flight without any becoming durable, or getting on.
     stalled_since_ms: Option<u64>,
 }
 
@@ -137,6 +137,10 @@ impl Journal {
 
     pub(crate) fn stalled_since_ms(&self) -> Option<u64> {
         self.stalled_since_ms
+    }
+
+    pub(crate) fn handle_progress(&mut self, now_ms: u64) {
+        self.stalled_since_ms = self.stalled_since_ms.and(Some(now_ms));
     }
 
     pub(crate) fn open_sequence(&self) -> Sequence {

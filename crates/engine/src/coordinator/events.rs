@@ -84,6 +84,14 @@ impl Coordinator {
         self.cx.peers.handle_refusal(tenure, &self.cx.view, self.cx.now_ms);
     }
 
+    pub(crate) fn handle_peer_progress(&mut self, tenure: Tenure) {
+        self.cx.peers.handle_progress(tenure, self.cx.now_ms);
+    }
+
+    pub(crate) fn handle_journal_progress(&mut self) {
+        self.cx.commit.journal.handle_progress(self.cx.now_ms);
+    }
+
     pub(crate) fn handle_store(&mut self, purpose: OwnPurpose, reply: Result<Reply, Unavailable>) {
         let cx = &mut self.cx;
         if reply.is_err() {

@@ -173,6 +173,10 @@ impl Peers {
         None
     }
 
+    pub(crate) fn handle_progress(&mut self, tenure: Tenure, now_ms: u64) {
+        self.reach.handle_progress(tenure, now_ms);
+    }
+
     pub(crate) fn handle_refusal(&mut self, tenure: Tenure, view: &View, now_ms: u64) {
         if tenure != self.tenure && !view.has_ended(tenure) {
             self.reach.handle_refusal(tenure, now_ms);

@@ -53,6 +53,13 @@ impl Reach {
         }
     }
 
+    /// Its pings, or their answers, are only behind a long message.
+    pub(super) fn handle_progress(&mut self, tenure: Tenure, now_ms: u64) {
+        if let Some(probe) = self.probes.get_mut(&tenure).filter(|probe| probe.relay.is_none()) {
+            (probe.asked_ms, probe.pings) = (now_ms, 0);
+        }
+    }
+
     pub(super) fn handle_relayed_pong(&mut self, tenure: Tenure, relay: Tenure) {
         if let Some(probe) = self.probes.get_mut(&tenure).filter(|probe| probe.pings > 1) {
             probe.relay = Some((relay, probe.pings));

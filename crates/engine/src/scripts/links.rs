@@ -1,7 +1,8 @@
-//! Work and leases get round a broken link between two workers.
+//! Work and leases get round a broken link between two workers, and a slow link fences nobody.
 
 use leaseflow_protocol::request::Answer;
 
+use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C};
 use crate::Counter;
@@ -58,4 +59,34 @@ fn a_forward_that_is_lost_in_a_broken_link_does_not_wait_out_its_time() {
         assert!(matches!(world.answer(without_id), Some(Answer::Unknown(_))));
         assert_eq!(world.result(with_id), [count]);
     }
+}
+
+#[test]
+fn an_append_that_is_slow_to_cross_is_no_stall_until_it_stops() {
+    let mut world = World::new();
+    world.place(A, "x");
+    world.hold(A, Kind::Append);
+    world.start(A, "add", &["x"]);
+    for _ in 0..100 {
+        world.wait(200);
+        world.show_journal_progress(A);
+    }
+    assert_eq!(world.count(Counter::TenuresEnded), 0);
+    world.wait(6000);
+    assert_eq!(world.count(Counter::TenuresEnded), 1);
+}
+
+#[test]
+fn a_link_that_is_busy_with_a_long_message_is_not_broken_until_that_stops() {
+    let mut world = World::new();
+    world.place(A, "x");
+    world.broken_links = vec![(A, B)];
+    let waiting = world.start(B, "add", &["x"]);
+    for _ in 0..20 {
+        world.wait(100);
+        world.show_peer_progress(B, A);
+    }
+    assert_eq!((world.count(Counter::Relayed), world.count(Counter::TenuresEnded)), (0, 0));
+    world.wait(3000);
+    assert_eq!(world.result(waiting), [2]);
 }

@@ -242,6 +242,15 @@ impl World {
         self.store.meta().view().is_deploying()
     }
 
+    pub(super) fn show_journal_progress(&mut self, worker: usize) {
+        self.engines[worker].handle_journal_progress(self.now_ms);
+    }
+
+    pub(super) fn show_peer_progress(&mut self, worker: usize, other: usize) {
+        let tenure = self.tenure(other);
+        self.engines[worker].handle_peer_progress(self.now_ms, tenure);
+    }
+
     pub(super) fn leave(&mut self, worker: usize) {
         self.engines[worker].handle_leaving(self.now_ms);
     }

@@ -2,6 +2,7 @@
 //!
 //! - The top quarter of the process's descriptors is a *reserve* that no caller gets. The system
 //!   gives out the lowest free number, so it is enough to hang up on a socket with a high one.
+//! - The eighth below that is kept for the node's peers, without whom it can serve nobody.
 //! - A caller is on *probation* until it has shown that it belongs. Only so many can be, and
 //!   a new one evicts the oldest. So idle strangers cannot keep a real caller out.
 
@@ -126,6 +127,11 @@ pub(crate) fn outside_reserve<Socket: AsRawFd>(socket: Socket) -> io::Result<Soc
     Ok(socket)
 }
 
-fn descriptors_max() -> u64 {
+pub(crate) fn is_kept_for_peers(socket: &TcpStream) -> bool {
+    socket.as_raw_fd() as u64 >= descriptors_max() / 8 * 5
+}
+
+/// How many descriptors this process may have open.
+pub fn descriptors_max() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

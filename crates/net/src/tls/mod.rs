@@ -25,6 +25,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 pub use authority::Authority;
+pub use listener::descriptors_max;
 pub(crate) use transport::Exposure;
 pub use transport::{Port, Stream, Transport};
 pub use trust::client_config;

@@ -22,7 +22,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use crate::tls::Error;
-use crate::tls::listener::{Probation, outside_reserve};
+use crate::tls::listener::{Probation, is_kept_for_peers, outside_reserve};
 use crate::tls::trust::{Files, Trust, first_expiry_seconds, node_name};
 
 const REREAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -176,6 +176,14 @@ impl Stream {
     pub fn is_node(&self) -> bool {
         let Either::Right(secured) = &self.socket else { return false };
         secured.stream.get_ref().1.peer_certificates().is_some()
+    }
+
+    /// Whether it has one of the last descriptors that callers get, which no client may keep.
+    pub fn has_a_peers_descriptor(&self) -> bool {
+        is_kept_for_peers(match &self.socket {
+            Either::Left(plain) => plain,
+            Either::Right(secured) => secured.stream.get_ref().0,
+        })
     }
 
     /// Has the current runtime watch the socket, in place of the one that did.

@@ -40,6 +40,11 @@ pub trait Store: Send + Sync + 'static {
         0
     }
 
+    /// Rises while calls to journals wait for a long message, and that is seen to be crossing.
+    fn journal_progress(&self) -> u64 {
+        0
+    }
+
     /// Sends `request` now, whether or not the future is polled, and fails
     /// rather than wait long. Requests to one shard normally arrive in the
     /// order of these calls, which is what lets appends be pipelined.

@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{self, join_all};
@@ -171,6 +172,10 @@ impl Store for Client {
 
     fn call_interval_ms(&self) -> u64 {
         self.directory.detector.call_interval_ms()
+    }
+
+    fn journal_progress(&self) -> u64 {
+        self.router.journal_progress.load(Ordering::Relaxed)
     }
 
     fn call(&self, request: Request) -> PendingReply {

@@ -7,11 +7,13 @@
 //!
 //! No call fails while its leader keeps answering. It would be made again, behind
 //! its own first copy, and a queue that was once too long would stay so for ever.
+//! Nor does one fail while it, its answer or an entry before it is still crossing a link.
 
 use std::collections::VecDeque;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
@@ -27,10 +29,11 @@ use crate::codec::{decode, encode};
 use crate::command::{Answer, Command, Outcome};
 use crate::consensus::request_bytes;
 use crate::net::directory::Directory;
+use crate::net::timeouts::Transfer;
 use crate::net::{self, Connection, Priority, Response, Writer};
 use crate::shape::Group;
 
-/// How long a leader may say that it is at work, and answer nothing.
+/// How long a leader may say that it is at work, and neither answer nor show progress.
 const BUSY_MAX: Duration = Duration::from_secs(15);
 const TICK: Duration = Duration::from_millis(25);
 /// Bounds every queue in a session. A call beyond it fails at once.
@@ -59,13 +62,21 @@ struct Call {
 }
 
 impl Session {
-    pub(super) fn new(directory: &Directory, search: Arc<Search>, group: Group) -> Self {
+    /// `progress` is raised whenever more of a long message has crossed.
+    pub(super) fn new(
+        directory: &Directory,
+        search: Arc<Search>,
+        group: Group,
+        progress: Arc<AtomicU64>,
+    ) -> Self {
         let (calls, incoming) = mpsc::unbounded_channel();
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let directory = directory.clone();
-        let waiting = VecDeque::new();
-        tokio::spawn(Driver { directory, search, group, incoming, waiting, ticks }.run());
+        let (waiting, transfer) = Default::default();
+        let driver =
+            Driver { directory, search, group, incoming, waiting, ticks, transfer, progress };
+        tokio::spawn(driver.run());
         Self { group, calls, room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)) }
     }
 
@@ -105,6 +116,8 @@ struct Driver {
     /// Unanswered, the oldest first.
     waiting: VecDeque<Call>,
     ticks: Interval,
+    transfer: Transfer,
+    progress: Arc<AtomicU64>,
 }
 
 impl Driver {
@@ -145,6 +158,7 @@ impl Driver {
 
     /// Talks to `leader` until it is lost, or until a later one is found.
     async fn converse(&mut self, leader: Leader) -> Option<Leader> {
+        self.transfer.record_hang_up();
         let Connection { mut reader, writer, .. } = leader.connection;
         let (outbox, unsent) = mpsc::unbounded_channel();
         let send = |call: &Call| outbox.send(call.request.clone()).unwrap_or(());
@@ -156,28 +170,34 @@ impl Driver {
         // One that is about to be replaced may keep answering, and never get to say so.
         let mut is_suspect = false;
         let mut rival: Option<BoxFuture<'static, Leader>> = None;
-        let (mut heard_at, mut answered_at) = (Instant::now(), Instant::now());
+        let (mut heard_at, mut advanced_at) = (Instant::now(), Instant::now());
         loop {
             let owed = self.waiting.len();
             tokio::select! {
                 biased;
-                response = reader.next::<Response>() => {
-                    let answer = match response.ok()? {
-                        Response::Busy => None,
-                        Response::Answer(answer) => Some(answer),
-                    };
+                response = reader.next_or_part::<Response>() => {
+                    let response = response.ok()?.unwrap_or(Response::Progress);
                     if !is_suspect && rival.take().is_some() {
                         pace.record_silence(heard_at.elapsed());
                     }
                     heard_at = Instant::now();
-                    if let Some(answer) = answer {
-                        answered_at = heard_at;
-                        self.waiting.pop_front()?.answer.send(answer).ok();
+                    match response {
+                        Response::Busy => continue,
+                        Response::Progress => {
+                            self.transfer.record_progress();
+                            self.progress.fetch_add(1, Ordering::Relaxed);
+                        }
+                        Response::Answer(answer) => {
+                            self.transfer.record_answer();
+                            self.waiting.pop_front()?.answer.send(answer).ok();
+                        }
                     }
+                    advanced_at = heard_at;
                 }
                 _ = self.ticks.tick(), if owed > 0 => {
-                    let patience = pace.patience(CALL_TIMEOUT);
-                    if heard_at.elapsed() >= patience || answered_at.elapsed() >= BUSY_MAX {
+                    if heard_at.elapsed() >= self.transfer.patience(pace.patience(CALL_TIMEOUT))
+                        || advanced_at.elapsed() >= self.transfer.patience(BUSY_MAX)
+                    {
                         return None;
                     }
                     is_suspect = self.directory.detector.suspects(node);
@@ -190,7 +210,7 @@ impl Driver {
                 call = self.incoming.recv(), if owed == 0 || !self.incoming.is_closed() => {
                     let call = call?;
                     if owed == 0 {
-                        (heard_at, answered_at) = (Instant::now(), Instant::now());
+                        (heard_at, advanced_at) = (Instant::now(), Instant::now());
                     }
                     send(&call);
                     self.waiting.push_back(call);

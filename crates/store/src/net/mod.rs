@@ -10,6 +10,7 @@ pub(crate) mod timeouts;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Once;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -133,6 +134,8 @@ pub(crate) enum Response {
     Busy,
     /// Encoded. To the oldest call that has had none.
     Answer(Value),
+    /// As [`Response::Busy`], and what it waits for is a message that is still crossing a link.
+    Progress,
 }
 
 /// What a client sends on a connection for claims. `C` is a claim, or a reference to one.
@@ -153,6 +156,8 @@ pub(crate) enum Notice {
     /// The record groups that it now leads.
     Epochs(BTreeMap<Group, Epoch>),
     PlacementMap(Box<PlacementMap>),
+    /// More of a call has arrived.
+    Progress,
 }
 
 /// All that a client needs to know, from any one node.
@@ -183,6 +188,8 @@ type Welcome = Result<(), String>;
 pub(crate) struct Connection {
     pub reader: Reader,
     pub writer: Writer,
+    /// Whether it takes room that is kept for the node's peers.
+    pub is_in_reserve: bool,
 }
 
 impl Connection {
@@ -196,17 +203,32 @@ impl Connection {
 
     fn split(socket: Socket) -> Self {
         let (reader, writer) = tokio::io::split(socket);
-        Self { reader: Reader::new(reader, FRAME_BYTES_MAX), writer: Writer::new(writer) }
+        let (reader, writer) = (Reader::new(reader, FRAME_BYTES_MAX), Writer::new(writer));
+        Self { reader, writer, is_in_reserve: false }
     }
 
     /// Has this runtime watch the socket, in place of the one that accepted it. Call it
     /// right after the greeting: a caller sends nothing more until it is welcomed.
     pub(crate) fn moved_here(self) -> io::Result<Self> {
         let mut socket = self.reader.into_source().unsplit(self.writer.into_sink());
+        let mut is_in_reserve = self.is_in_reserve;
         if let Either::Left(stream) = &mut socket {
             stream.move_here()?;
+            is_in_reserve |= stream.has_a_peers_descriptor();
         }
-        Ok(Self::split(socket))
+        Ok(Self { is_in_reserve, ..Self::split(socket) })
+    }
+
+    /// Call it on finding that the caller is a client, who would stay for as long as it runs.
+    pub(crate) fn admit_client(&self) -> io::Result<()> {
+        static WARNING: Once = Once::new();
+        let refusal = "clients are turned away, since the last connections are kept for other \
+            store nodes; raise the limit on open files, or add store nodes";
+        if self.is_in_reserve {
+            WARNING.call_once(|| tracing::warn!("{refusal}"));
+            return Err(io::Error::other(refusal));
+        }
+        Ok(())
     }
 
     /// The caller must limit how long this takes.
@@ -252,6 +274,19 @@ impl Connection {
 
     pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         self.reader.next().await
+    }
+
+    /// Gives `work` up if the caller hangs up. Whatever waits for a disk or a quorum must, since
+    /// the caller will dial again for as long as that lasts.
+    pub(crate) async fn while_open<T>(
+        &mut self,
+        work: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        tokio::select! {
+            biased;
+            done = work => done,
+            closed = self.reader.closed() => Err(closed),
+        }
     }
 }
 

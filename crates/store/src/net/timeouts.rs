@@ -3,10 +3,12 @@
 //! With fixed timeouts, a node that is short of CPU has every handshake cut off and begun
 //! again, and finishes none. So patience grows, but only for a node that is seen to be slow.
 //! One that is silent earns none, or all who wait for it would wait longer for nothing.
+//!
+//! It also grows while a long message is crossing, since to hang up then wastes all that has come.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -17,6 +19,9 @@ use crate::net::{PATIENCE_MAX, within};
 const SLACK: u32 = 4;
 /// How long a silence that ended is held against the next.
 const SILENCE_MEMORY: Duration = Duration::from_secs(3);
+/// On a congested link TCP falls silent for a while: this outlasts four losses in a row.
+const TRANSFER_SILENCE_MAX: Duration = Duration::from_secs(4);
+const TRANSFER_DOUBLINGS_MAX: u32 = 4;
 
 /// Of one node, as one process sees it.
 #[derive(Default)]
@@ -74,6 +79,41 @@ impl Pace {
     }
 }
 
+/// Whether a long message is crossing, on one connection after another to the same end.
+///
+/// This delays no failover, which never waits for a connection to be given up.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Transfer {
+    is_under_way: bool,
+    /// How many were cut off since one got through.
+    doublings: u32,
+}
+
+impl Transfer {
+    /// How long a silence to bear.
+    pub(crate) fn patience(self, usual: Duration) -> Duration {
+        let earned = TRANSFER_SILENCE_MAX * (1 << self.doublings);
+        if self.is_under_way { usual.max(earned) } else { usual }
+    }
+
+    pub(crate) fn record_progress(&mut self) {
+        self.is_under_way = true;
+    }
+
+    pub(crate) fn record_answer(&mut self) {
+        if mem::take(&mut self.is_under_way) {
+            self.doublings = 0;
+        }
+    }
+
+    /// Call it whenever a connection has ended.
+    pub(crate) fn record_hang_up(&mut self) {
+        if mem::take(&mut self.is_under_way) {
+            self.doublings = TRANSFER_DOUBLINGS_MAX.min(self.doublings + 1);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::time::{sleep, sleep_until};
@@ -98,6 +138,22 @@ mod tests {
         assert_eq!(scouted(5 * SECOND, Duration::ZERO).await, SECOND);
         assert_eq!(scouted(Duration::ZERO, 2 * SECOND).await, 8 * SECOND);
         assert_eq!(scouted(2 * PATIENCE_MAX, Duration::ZERO).await, SECOND);
+    }
+
+    #[test]
+    fn patience_doubles_for_each_transfer_that_is_cut_off_and_for_nothing_else() {
+        let mut transfer = Transfer::default();
+        for seconds in [4, 8, 16] {
+            transfer.record_hang_up();
+            transfer.record_hang_up();
+            transfer.record_answer();
+            assert_eq!(transfer.patience(SECOND), SECOND);
+            transfer.record_progress();
+            assert_eq!(transfer.patience(SECOND), seconds * SECOND);
+        }
+        transfer.record_answer();
+        transfer.record_progress();
+        assert_eq!(transfer.patience(SECOND), TRANSFER_SILENCE_MAX);
     }
 
     #[tokio::test(start_paused = true)]

@@ -70,7 +70,8 @@ impl Context {
     }
 
     pub(crate) async fn serve_placement(&self, mut caller: Connection) -> io::Result<()> {
-        self.learn(caller.receive().await?).await?;
+        let news = caller.receive().await?;
+        caller.while_open(self.learn(news)).await?;
         caller.send(self.directory.placement().as_ref()).await
     }
 

@@ -22,6 +22,7 @@ pub(super) const PORT: u16 = 7400;
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const SYN_TIMEOUT: Duration = Duration::from_secs(1);
 const CHUNK_BYTES: usize = 16 << 10;
+pub(super) const NARROW_BYTES_PER_SECOND: usize = 160_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Harm {
@@ -29,6 +30,8 @@ pub(super) enum Harm {
     LosesAQuarter,
     /// By 50 to 100 ms.
     Delays,
+    /// Each connection carries [`NARROW_BYTES_PER_SECOND`], however much its sender's machine takes.
+    Narrows,
 }
 
 struct Links {
@@ -93,6 +96,10 @@ async fn carry(
     let delivering = async {
         while let Some((due, chunk)) = in_flight.recv().await {
             arrive(link, due).await;
+            if with_links(|links| matches!(links.harms.get(link), Some(Harm::Narrows))) {
+                sleep(Duration::from_secs(chunk.len() as u64) / NARROW_BYTES_PER_SECOND as u32)
+                    .await;
+            }
             sink.write_all(&chunk).await?;
         }
         Ok(())
@@ -107,7 +114,7 @@ fn delay(link: &(String, String), timeout: Duration) -> Duration {
             timeout * ((1 << losses) - 1)
         }
         Some(Harm::Delays) => Duration::from_millis(random.random_range(50..=100)),
-        Some(Harm::Silent) | None => Duration::ZERO,
+        Some(Harm::Silent | Harm::Narrows) | None => Duration::ZERO,
     })
 }
 

@@ -110,7 +110,7 @@ proptest! {
                 node.send(&Call { priority, command: request.into() }).await.unwrap();
                 match node.receive().await.unwrap() {
                     Response::Answer(answer) => drop(decode::<Answer>(&answer).unwrap()),
-                    Response::Busy => panic!("a node that is alone was slow to answer"),
+                    Response::Busy | Response::Progress => panic!("a node that is alone was slow to answer"),
                 }
             }
         });

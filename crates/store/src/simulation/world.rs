@@ -13,6 +13,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
+use tokio_util::io::InspectReader;
 use turmoil::Sim;
 use turmoil::net::TcpListener;
 
@@ -56,6 +57,8 @@ pub(super) struct SimulatedNode {
     pub stopping: Notify,
     /// How many nodes' addresses it is given at its next start.
     pub addresses_given: Cell<NodeIndex>,
+    /// Each connection that it has accepted holds a clone.
+    connections: Arc<()>,
 }
 
 thread_local! {
@@ -130,6 +133,7 @@ impl World {
             has_exited: Cell::new(false),
             stopping: Notify::new(),
             addresses_given: self.shape.nodes.max(index + 1).into(),
+            connections: Arc::default(),
         });
         self.nodes.push(node.clone());
         let (name, metrics) = (self.names[usize::from(index)].clone(), self.metrics.clone());
@@ -282,10 +286,16 @@ impl World {
 }
 
 impl SimulatedNode {
+    /// How many of those that it accepted are open.
+    pub(super) fn connections(&self) -> usize {
+        Arc::strong_count(&self.connections) - 1
+    }
+
     async fn run(&self, context: Context) -> io::Result<()> {
         let listener = TcpListener::bind(("0.0.0.0", PORT)).await?;
         let callers = stream::unfold(listener, |listener| async {
-            Some((Connection::over(listener.accept().await.ok()?.0), listener))
+            let (socket, counted) = (listener.accept().await.ok()?.0, self.connections.clone());
+            Some((Connection::over(InspectReader::new(socket, move |_| _ = &counted)), listener))
         });
         let marker = Arc::new(self.disk.clone());
         let here = || vec![Handle::current()];

@@ -38,5 +38,6 @@ pub(super) enum Frame {
     Survey,
 }
 
+/// Also sent unasked, while a long message or a backlog is arriving.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Echo;

@@ -2,12 +2,14 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leaseflow_net::tls::Port;
+use futures::StreamExt;
+use leaseflow_net::tls::{Port, Stream};
 use leaseflow_net::wire::{Reader, Writer};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -15,7 +17,7 @@ use super::frames::{
     Echo, FORMAT_VERSION, FRAME_BYTES_MAX, Frame, GREETING_PATIENCE, Hello, PATIENCE, Welcome,
 };
 use crate::inbox::Input;
-use crate::listener::Listener;
+use crate::listener::tuned;
 use crate::shell::Shell;
 
 const CONNECTIONS_MAX: usize = 4096;
@@ -26,23 +28,23 @@ const UNSEEN_READS_MAX: usize = 4;
 const SILENCE_MAX: Duration = Duration::from_secs(120);
 
 pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
-    let listener = Listener::new(listener, CONNECTIONS_MAX);
-    loop {
-        let (stream, permit) = listener.accept().await;
-        let shell = shell.clone();
+    let mut callers = pin!(shell.config.transport.clone().listen(Port::Peer, listener, tuned));
+    let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    while let Some(stream) = callers.next().await {
+        let (shell, places) = (shell.clone(), places.clone());
         shell.tasks.clone().spawn(async move {
-            let Err(error) = receive(&shell, stream).await;
+            let Err(error) = receive(&shell, stream, &places).await;
             tracing::debug!("a connection from a peer ended: {error}");
-            drop(permit);
         });
     }
 }
 
-async fn receive(shell: &Shell, stream: TcpStream) -> io::Result<Infallible> {
-    let stream = shell.config.transport.accept(Port::Peer, stream).await?;
+async fn receive(shell: &Shell, stream: Stream, places: &Semaphore) -> io::Result<Infallible> {
     let (source, sink) = tokio::io::split(stream);
     let (mut reader, mut writer) = (Reader::new(source, FRAME_BYTES_MAX), Writer::new(sink));
     let hello = timeout(GREETING_PATIENCE, reader.next()).await??;
+    // Only now, so that callers who say nothing keep no peer out.
+    let _place = places.try_acquire().map_err(io::Error::other)?;
     let welcome = check_hello(shell, &hello);
     writer.push(&welcome);
     writer.flush().await?;
@@ -50,7 +52,14 @@ async fn receive(shell: &Shell, stream: TcpStream) -> io::Result<Infallible> {
 
     let unseen_reads = Arc::new(Semaphore::new(UNSEEN_READS_MAX));
     loop {
-        let mut next = Some(timeout(SILENCE_MAX, reader.next()).await??);
+        let mut next = timeout(SILENCE_MAX, reader.next_or_part()).await??;
+        if next.is_none() {
+            // A probe or a pong may be far behind what is arriving.
+            writer.push(&Echo);
+            let view = shell.standing.borrow().view.clone();
+            let senders = view.live().filter(|member| member.profile.name == hello.sender);
+            senders.for_each(|sender| shell.tell_engine(Input::PeerProgress(sender.tenure)));
+        }
         let (mut envelopes, mut is_surveyed) = (Vec::new(), false);
         while let Some(frame) = next {
             match frame {

@@ -153,11 +153,15 @@ impl Link {
                 sleep(PROBE_INTERVAL).await;
             };
             tokio::select! {
-                early = reader.next::<Echo>() => early.map(drop)?,
-                () = is_due => {}
+                early = reader.next::<Echo>() => {
+                    early?;
+                    self.shell.tell_engine(Input::PeerProgress(self.tenure));
+                }
+                () = is_due => {
+                    self.outbox.push(&Frame::Probe);
+                    timeout(PATIENCE, reader.next::<Echo>()).await??;
+                }
             }
-            self.outbox.push(&Frame::Probe);
-            timeout(PATIENCE, reader.next::<Echo>()).await??;
         }
     }
 }

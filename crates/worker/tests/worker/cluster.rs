@@ -10,12 +10,16 @@ use futures::future::join_all;
 use leaseflow_client::{
     Answer, Code, Connection, DeployOptions, Error, Operation, Outcome, Pool, Problem, Value,
 };
+use leaseflow_net::wire;
 use leaseflow_protocol::limits::SMALL_ARGUMENTS_BYTES_MAX;
 use leaseflow_protocol::store::{Layout, MetaRequest, PendingReply, RecordRequest, Request, Store};
 use leaseflow_worker::{Config, Worker};
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value as Json, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::sync::Barrier;
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::{
     Node, PATIENCE, TestStore, bundle, cluster, config, deploy_workflows, eventually, join,
@@ -267,4 +271,27 @@ async fn a_run_with_large_arguments_does_not_hold_the_networks_thread() {
     let ran = node.client.run("spin", arguments).await.unwrap();
     assert!(matches!(ran, Outcome::Aborted { .. }));
     assert!(cpu_time() - began < Duration::from_millis(500), "the run took all of that");
+}
+
+#[tokio::test]
+async fn a_peer_is_told_that_its_long_message_is_arriving() {
+    let (_store, [node]) = cluster().await;
+    let view = node.client.status().await.unwrap().view;
+    let peer = TcpStream::connect(&view.members[0].profile.peer_address).await.unwrap();
+    let (source, mut sink) = peer.into_split();
+    let (mut reader, mut hello) = (wire::Reader::new(source, 1 << 10), Vec::new());
+    wire::encode(&(10_u32, "test", "slow"), &mut hello);
+    sink.write_all(&hello).await.unwrap();
+    reader.next::<Result<(), String>>().await.unwrap().unwrap();
+
+    sink.write_all(&(1_u32 << 20).to_le_bytes()).await.unwrap();
+    let trickling = async {
+        while sink.write_u8(0).await.is_ok() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        echo = timeout(PATIENCE, reader.next::<()>()) => echo.expect("it said nothing").unwrap(),
+        () = trickling => panic!("it hung up"),
+    }
 }

@@ -28,6 +28,7 @@ use crate::client::CALL_TIMEOUT;
 use crate::codec::MESSAGE_BYTES_MAX;
 use crate::command::{ClaimOutcome, Command, Outcome};
 use crate::net::directory::Directory;
+use crate::net::timeouts::Transfer;
 use crate::net::{ClaimCall, Connection, Notice, Purpose, Reader, Writer};
 use crate::shape::{Group, NodeIndex};
 
@@ -72,8 +73,9 @@ struct Link {
     /// By number. A ping has no caller, nor has a claim that was taken elsewhere.
     owed: BTreeMap<u64, Option<Caller>>,
     calls: u64,
-    /// How many notices have come.
+    /// How many notices have come, or parts of one.
     heard: u64,
+    transfer: Transfer,
     wake: Arc<Notify>,
     _task: AbortOnDropHandle<Option<()>>,
 }
@@ -222,8 +224,8 @@ impl Router {
                 let end =
                     End { router, directory: self.directory.clone(), node, wake: wake.clone() };
                 let task = AbortOnDropHandle::new(self.runtime.spawn(end.run()));
-                let (unsent, owed) = Default::default();
-                Link { is_up: false, unsent, owed, calls: 0, heard: 0, wake, _task: task }
+                let (unsent, owed, transfer) = Default::default();
+                Link { is_up: false, unsent, owed, calls: 0, heard: 0, transfer, wake, _task: task }
             });
         }
     }
@@ -234,7 +236,9 @@ impl Router {
         let link = state.links.get_mut(&node)?;
         link.heard += 1;
         match notice {
+            Notice::Progress => link.transfer.record_progress(),
             Notice::Outcome(number, outcome) => {
+                link.transfer.record_answer();
                 if let Some(caller) = link.owed.remove(&number)? {
                     caller.outcome.send(outcome).ok();
                 }
@@ -313,7 +317,10 @@ impl End {
                     _ = self.receive(reader) => {}
                     _ = self.watch() => {}
                 }
-                self.with_link(|link| (link.is_up, link.unsent, link.owed) = Default::default())?;
+                self.with_link(|link| {
+                    link.transfer.record_hang_up();
+                    (link.is_up, link.unsent, link.owed) = Default::default();
+                })?;
                 pause = REDIAL_PAUSE_MIN;
             }
             sleep(pause).await;
@@ -344,7 +351,7 @@ impl End {
 
     async fn receive(&self, mut reader: Reader) -> Option<()> {
         loop {
-            let notice = reader.next().await.ok()?;
+            let notice = reader.next_or_part().await.ok()?.unwrap_or(Notice::Progress);
             self.router.upgrade()?.hear(self.node, notice)?;
         }
     }
@@ -352,7 +359,8 @@ impl End {
     /// Ends once the node has been silent for too long.
     async fn watch(&self) -> Option<()> {
         let (mut heard, mut heard_at, mut idle_rounds) = (0, Instant::now(), 0);
-        while heard_at.elapsed() < self.directory.patience(self.node, CALL_TIMEOUT) {
+        let usual = || self.directory.patience(self.node, CALL_TIMEOUT);
+        while heard_at.elapsed() < self.with_link(|link| link.transfer)?.patience(usual()) {
             sleep(PING_INTERVAL).await;
             self.with_link(|link| {
                 if !self.directory.detector.is_calm(self.node) {

@@ -8,7 +8,8 @@ mod claims;
 mod links;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, RwLock};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Duration;
 
 use futures::future::{self, try_join_all};
@@ -16,7 +17,9 @@ use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
 use leaseflow_machines::Claim;
 use leaseflow_protocol::admin::KeyPage;
-use leaseflow_protocol::store::{PendingReply, RecordRequest, Reply, Request, Shard, Unavailable};
+use leaseflow_protocol::store::{
+    MetaRequest, PendingReply, RecordRequest, Reply, Request, Shard, Unavailable,
+};
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
@@ -41,18 +44,38 @@ pub(crate) struct Router {
     links: Links,
     search: Arc<Search>,
     sessions: RwLock<BTreeMap<Group, Session>>,
+    /// For deployments' code, behind which renewals must not wait.
+    code_session: OnceLock<Session>,
     key_ranges: Mutex<Arc<KeyRanges>>,
+    /// Rises whenever more of a long message to or from a journal has crossed.
+    pub journal_progress: Arc<AtomicU64>,
 }
 
 impl Router {
     pub(crate) fn new(directory: Directory) -> Self {
-        let (links, sessions, key_ranges) = Default::default();
+        let (links, sessions, code_session, key_ranges, journal_progress) = Default::default();
         let search = Arc::new(Search::new(directory.clone()));
-        Self { directory, runtime: Handle::current(), links, search, sessions, key_ranges }
+        let runtime = Handle::current();
+        Self {
+            directory,
+            runtime,
+            links,
+            search,
+            sessions,
+            code_session,
+            key_ranges,
+            journal_progress,
+        }
     }
 
     /// Sends `command` now.
     pub(super) fn ask(&self, group: Group, command: &Command) -> Pending<Outcome> {
+        if let Command::Serve(Request::Meta(MetaRequest::Code(_) | MetaRequest::Deploy { .. })) =
+            command
+        {
+            let session = self.code_session.get_or_init(|| self.open_session(group));
+            return session.call(command).unwrap_or_else(|refusal| future::err(refusal).boxed());
+        }
         let sessions = self.sessions.read().expect("nothing panics while it holds the sessions");
         if let Some(session) = sessions.get(&group) {
             return session.call(command).unwrap_or_else(|refusal| future::err(refusal).boxed());
@@ -70,7 +93,9 @@ impl Router {
 
     pub(super) fn open_session(&self, group: Group) -> Session {
         let _within = self.runtime.enter();
-        Session::new(&self.directory, self.search.clone(), group)
+        let is_journals = matches!(group, Group::Journals(_));
+        let progress = if is_journals { self.journal_progress.clone() } else { Arc::default() };
+        Session::new(&self.directory, self.search.clone(), group, progress)
     }
 
     /// Says whether it was news.

@@ -194,6 +194,7 @@ impl Detector {
         let number = self.connections.fetch_add(1, Ordering::Relaxed);
         loop {
             if let Some(suspects) = within(2 * PROBE_TIMEOUT, prober.receive::<Probe>()).await? {
+                prober.admit_client()?;
                 self.lock().opinions.insert(number, (Instant::now(), suspects));
             }
             let interval_ms = self.lock().own_call_interval_ms();

@@ -21,16 +21,17 @@ use tokio::time::{Instant, sleep};
 use super::Host;
 use crate::client::Router;
 use crate::command::ClaimOutcome;
-use crate::net::{ClaimCall, Connection, Notice, within};
+use crate::net::{ClaimCall, Connection, Notice, PATIENCE_MAX};
 
 /// A connection is not read while so many of its keys are unanswered.
 const KEYS_AT_ONCE_MAX: usize = 2048;
 /// The longest that an outcome waits for the rest of its batch.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(10);
 const FLUSH_BYTES: usize = 256 << 10;
-const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+const WRITE_STALL_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) async fn serve(host: &Host, client: Connection) -> io::Result<()> {
+    client.admit_client()?;
     let Connection { mut reader, mut writer, .. } = client;
     let (mut epochs_sent, mut placement_sent) = Default::default();
     let (mut answers, mut batches) = (FuturesUnordered::new(), Batches::default());
@@ -57,8 +58,13 @@ pub(crate) async fn serve(host: &Host, client: Connection) -> io::Result<()> {
                 }
             }
             () = &mut straggling, if is_holding => {}
-            first = reader.next::<ClaimCall>(), if batches.keys < KEYS_AT_ONCE_MAX => {
-                let mut next = Some(first.map_err(io::Error::other)?);
+            // It is not being read, so only time can show that its client has given up.
+            () = async { sleep(PATIENCE_MAX).await }, if batches.keys >= KEYS_AT_ONCE_MAX => {
+                return Err(io::Error::other("no claim is being answered"));
+            }
+            first = reader.next_or_part::<ClaimCall>(), if batches.keys < KEYS_AT_ONCE_MAX => {
+                let mut next = first?;
+                let is_part = next.is_none();
                 batches.latest += 1;
                 while let Some(call) = next.take() {
                     let share = batches.add(&call);
@@ -67,7 +73,10 @@ pub(crate) async fn serve(host: &Host, client: Connection) -> io::Result<()> {
                         next = reader.buffered().map_err(io::Error::other)?;
                     }
                 }
-                continue;
+                if !is_part {
+                    continue;
+                }
+                writer.push(&Notice::Progress);
             }
         }
         // So that the client is connected to any node that may come to lead.
@@ -76,7 +85,7 @@ pub(crate) async fn serve(host: &Host, client: Connection) -> io::Result<()> {
             writer.push(&Notice::PlacementMap(Box::new((*placement).clone())));
             placement_sent = placement;
         }
-        within(WRITE_TIMEOUT, async { writer.flush().await.map_err(io::Error::other) }).await?;
+        writer.flush_steadily(WRITE_STALL_MAX).await?;
     }
 }
 

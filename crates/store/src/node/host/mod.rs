@@ -36,6 +36,8 @@ use crate::storage::{Header, Marker, Marks};
 use crate::threads::blocking;
 
 const CONNECTIONS_MAX: usize = 32 << 10;
+/// The rest are kept for peers.
+const CLIENT_CONNECTIONS_MAX: usize = 28 << 10;
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(40);
 
 pub(crate) struct Host {
@@ -182,7 +184,8 @@ impl Host {
                     }
                 }
                 _ = checks.tick() => unrun = self.add_slots(),
-                Some(caller) = callers.next(), if connections.len() < CONNECTIONS_MAX => {
+                Some(mut caller) = callers.next(), if connections.len() < CONNECTIONS_MAX => {
+                    caller.is_in_reserve = connections.len() >= CLIENT_CONNECTIONS_MAX;
                     connections.spawn(self.clone().serve(caller));
                 }
             }

@@ -9,20 +9,25 @@
 //! Nor does anybody wait for a follower whose answer comes after the commit. It is a *spare*, and
 //! gets its entries in fewer and larger requests. Should the quorum stall, the spare's next answer
 //! comes first, and it is a spare no longer.
+//!
+//! A follower says so while a long request is arriving, and is given up only once it is silent.
 
 use std::collections::VecDeque;
 use std::io;
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, future, stream};
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep_until};
 
 use super::validator::Validator;
 use crate::consensus::{LogId, Types, Vote, entry_bytes};
-use crate::net::{Connection, within};
+use crate::net::Connection;
+use crate::net::timeouts::Transfer;
 use crate::raft::Raft;
 
 const UNANSWERED_MAX: usize = 32;
@@ -33,6 +38,9 @@ const UNANSWERED_BYTES_MAX: usize = 4 << 20;
 const SPARE_INTERVAL: Duration = Duration::from_millis(4);
 
 type Request = AppendEntriesRequest<Types>;
+
+/// What a follower sends. `None` says that more of a request has arrived.
+type Notice = Option<Response>;
 
 /// An [`AppendResult`], which openraft does not encode itself.
 #[derive(Serialize, Deserialize)]
@@ -66,12 +74,19 @@ impl From<Response> for AppendResult<Types> {
     }
 }
 
+/// How long the leader waits for one follower, and whom it tells of progress.
+pub(super) struct Watch<'a> {
+    pub timeout: Duration,
+    pub transfer: &'a mut Transfer,
+    pub parts_replicated: &'a AtomicU64,
+}
+
 /// The leader's end.
 pub(super) struct Pipeline {
     connection: Connection,
-    /// The size of each request that has had no answer.
-    unanswered: VecDeque<usize>,
-    /// When the peer last answered, or was first owed an answer.
+    /// The size of each request that has had no answer, and its last entry.
+    unanswered: VecDeque<(usize, Option<LogId>)>,
+    /// When the peer last spoke, or was first owed an answer.
     heard_at: Instant,
     broken: bool,
     is_spare: bool,
@@ -99,7 +114,7 @@ impl Pipeline {
     pub(super) fn send(
         &mut self,
         requests: impl Stream<Item = Request> + Unpin,
-        timeout: Duration,
+        watch: Watch<'_>,
         committed: impl Fn() -> Option<LogId> + Copy,
     ) -> impl Stream<Item = io::Result<AppendResult<Types>>> {
         let mut last_sent = None;
@@ -108,32 +123,47 @@ impl Pipeline {
             last_sent = request.entries.last().map(|last| Some(last.log_id)).or(last_sent);
             future::ready(is_news)
         });
-        stream::unfold((self, requests.fuse()), move |(pipeline, mut requests)| async move {
-            let result = pipeline.next_result(&mut requests, timeout).await.transpose()?;
+        let state = (self, requests.fuse(), watch);
+        stream::unfold(state, move |(pipeline, mut requests, mut watch)| async move {
+            let result =
+                pipeline.next_result(&mut requests, &mut watch, committed).await.transpose()?;
             pipeline.broken = !matches!(result, Ok(Ok(_)));
             pipeline.is_spare = matches!(result, Ok(Ok(matched)) if matched <= committed());
-            Some((result, (pipeline, requests)))
+            Some((result, (pipeline, requests, watch)))
         })
     }
 
     async fn next_result(
         &mut self,
         requests: &mut stream::Fuse<impl Stream<Item = Request> + Unpin>,
-        timeout: Duration,
+        watch: &mut Watch<'_>,
+        committed: impl Fn() -> Option<LogId>,
     ) -> io::Result<Option<AppendResult<Types>>> {
+        let Connection { reader, writer, .. } = &mut self.connection;
         while !self.broken && (!self.unanswered.is_empty() || !requests.is_done()) {
+            let is_sending = writer.queued_bytes() > 0;
             let has_room = self.unanswered.len() < UNANSWERED_MAX
-                && self.unanswered.iter().sum::<usize>() < UNANSWERED_BYTES_MAX
+                && self.unanswered.iter().map(|(bytes, _)| bytes).sum::<usize>()
+                    < UNANSWERED_BYTES_MAX
+                && !is_sending
                 && !requests.is_done();
             let send_at = self.entries_sent_at + SPARE_INTERVAL;
             let is_early = self.is_spare && Instant::now() < send_at;
+            let deadline = self.heard_at + watch.transfer.patience(watch.timeout);
             tokio::select! {
                 biased;
-                response = self.connection.receive::<Response>() => {
-                    let response = response?;
+                sent = writer.flush(), if is_sending => sent?,
+                notice = reader.next::<Notice>() => {
+                    self.heard_at = Instant::now();
+                    let Some(response) = notice? else {
+                        watch.transfer.record_progress();
+                        let is_awaited = self.unanswered.back().is_some_and(|(_, last)| *last > committed());
+                        watch.parts_replicated.fetch_add(is_awaited.into(), Ordering::Relaxed);
+                        continue;
+                    };
                     let unasked = || io::Error::other("a peer answered what was never asked");
                     self.unanswered.pop_front().ok_or_else(unasked)?;
-                    self.heard_at = Instant::now();
+                    watch.transfer.record_answer();
                     return Ok(Some(response.into()));
                 }
                 () = sleep_until(send_at), if is_early => {}
@@ -145,10 +175,11 @@ impl Pipeline {
                     if self.unanswered.is_empty() {
                         self.heard_at = Instant::now();
                     }
-                    self.unanswered.push_back(request.entries.iter().map(entry_bytes).sum());
-                    within(timeout, self.connection.send(&request)).await?;
+                    let bytes = request.entries.iter().map(entry_bytes).sum();
+                    self.unanswered.push_back((bytes, request.entries.last().map(|last| last.log_id)));
+                    writer.push(&request);
                 }
-                () = sleep_until(self.heard_at + timeout), if !self.unanswered.is_empty() => {
+                () = sleep_until(deadline), if !self.unanswered.is_empty() => {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
             }
@@ -163,18 +194,40 @@ pub(crate) async fn serve(
     raft: &Raft,
     validator: Validator,
 ) -> io::Result<()> {
-    let Connection { reader, mut writer, .. } = connection;
-    let requests = stream::unfold(reader, |mut reader| async move {
-        Some((reader.next::<Request>().await.ok()?, reader))
-    });
-    let requests =
-        requests.take_while(move |request| future::ready(validator.check_append(request).is_ok()));
-    let mut batches = pin!(raft.stream_append(requests).ready_chunks(UNANSWERED_MAX));
-    while let Some(results) = batches.next().await {
-        for result in results {
-            writer.push(&Response::from(result.map_err(io::Error::other)?));
+    let Connection { mut reader, mut writer, .. } = connection;
+    // It has room for all that a leader leaves unanswered, so a hang-up is seen though Raft is stuck.
+    let (arrivals, mut arrived) = mpsc::channel(UNANSWERED_MAX);
+    let parts = Notify::new();
+    let receiving = async {
+        loop {
+            match reader.next_or_part::<Request>().await? {
+                // It fails once a request has been refused, and those before that are still answered.
+                Some(request) => drop(arrivals.send(request).await),
+                None => parts.notify_one(),
+            }
         }
-        writer.flush().await?;
+    };
+    let answering = async {
+        let requests = stream::poll_fn(move |context| arrived.poll_recv(context))
+            .take_while(move |request| future::ready(validator.check_append(request).is_ok()));
+        let mut batches = pin!(raft.stream_append(requests).ready_chunks(UNANSWERED_MAX));
+        loop {
+            tokio::select! {
+                biased;
+                results = batches.next() => {
+                    let Some(results) = results else { return Ok(()) };
+                    for result in results {
+                        writer.push::<Notice>(&Some(result.map_err(io::Error::other)?.into()));
+                    }
+                }
+                () = parts.notified() => writer.push::<Notice>(&None),
+            }
+            writer.flush().await?;
+        }
+    };
+    tokio::select! {
+        biased;
+        ended = answering => ended,
+        ended = receiving => ended,
     }
-    Ok(())
 }

@@ -26,13 +26,14 @@ use openraft::raft::{
 use openraft::type_config::alias::WatchReceiverOf;
 use openraft::{EmptyNode, LogIdOptionExt, RaftMetrics, RaftNetworkFactory, RaftNetworkV2};
 
-use self::append::Pipeline;
+use self::append::{Pipeline, Watch};
 use self::snapshot::Transfers;
 use self::vote::Ballots;
 use crate::consensus::{LogId, Types, Vote};
 use crate::machine::{Contents, Snapshot};
 use crate::membership::Membership;
 use crate::net::directory::Directory;
+use crate::net::timeouts::Transfer;
 use crate::net::{Connection, Purpose, Service, within};
 use crate::raft::log::Log;
 use crate::shape::{Group, NodeIndex};
@@ -56,6 +57,8 @@ pub(crate) struct Peers {
     pub log: Log,
     /// The entries before this have been kept for long enough.
     pub obsolete_end: Arc<AtomicU64>,
+    /// Rises whenever a follower has more of a long entry that is not yet committed.
+    pub parts_replicated: Arc<AtomicU64>,
 }
 
 impl Peers {
@@ -80,6 +83,7 @@ pub(crate) struct Peer {
     target: NodeIndex,
     append_timeout: Duration,
     pipeline: Option<Pipeline>,
+    transfer: Transfer,
 }
 
 impl Peer {
@@ -96,7 +100,8 @@ impl RaftNetworkFactory<Types> for Peers {
     type Network = Peer;
 
     async fn new_client(&mut self, target: NodeIndex, _: &EmptyNode) -> Peer {
-        Peer { peers: self.clone(), target, append_timeout: DISK_TIMEOUT, pipeline: None }
+        let (pipeline, transfer) = Default::default();
+        Peer { peers: self.clone(), target, append_timeout: DISK_TIMEOUT, pipeline, transfer }
     }
 
     async fn new_heartbeat_client(&mut self, target: NodeIndex, node: &EmptyNode) -> Peer {
@@ -127,12 +132,20 @@ impl RaftNetworkV2<Types> for Peer {
         async move {
             let pipeline = match self.pipeline.take().filter(Pipeline::is_idle) {
                 Some(pipeline) => pipeline,
-                None => Pipeline::new(self.dial(Service::Append).await.map_err(unreachable)?),
+                None => {
+                    self.transfer.record_hang_up();
+                    Pipeline::new(self.dial(Service::Append).await.map_err(unreachable)?)
+                }
             };
             let timeout = self.patience(self.append_timeout);
             let (peers, mut least_lag) = (&self.peers, u64::MAX);
             let committed = || peers.metrics.get()?.borrow_watched().local_committed;
-            let results = self.pipeline.insert(pipeline).send(requests, timeout, committed);
+            let watch = Watch {
+                timeout,
+                transfer: &mut self.transfer,
+                parts_replicated: &peers.parts_replicated,
+            };
+            let results = self.pipeline.insert(pipeline).send(requests, watch, committed);
             let check = move |result: io::Result<AppendResult<Types>>| {
                 if let Ok(Ok(matched)) = result {
                     peers.check_pace(matched, &mut least_lag).map_err(unreachable)?;

@@ -1,7 +1,8 @@
 //! Sending a whole table to a replica that is too far behind for the log.
 //!
 //! The rows are streamed in chunks into a staged table, so neither end holds more
-//! than a chunk in memory, and a transfer that breaks off changes nothing.
+//! than a chunk in memory, and a transfer that breaks off changes nothing. The
+//! receiver keeps saying that it is getting on, and each end gives up only on silence.
 
 use std::io;
 use std::sync::{Arc, Weak};
@@ -22,11 +23,12 @@ use crate::storage::{Cursor, Table};
 use crate::threads::blocking;
 
 const CHUNK_BYTES: usize = 1 << 20;
-/// For each chunk, not for the whole transfer.
-const STEP_TIMEOUT: Duration = Duration::from_secs(5);
+const SILENCE_MAX: Duration = Duration::from_secs(5);
 
 /// Keys and values. An empty one ends the transfer.
 type Chunk = Vec<(Value, Value)>;
+/// What the receiver sends: `None` as it gets on, and its vote at the end.
+type Notice = Option<Vote>;
 
 /// The snapshots that one replica is sending, by the first entry that each one lacks.
 #[derive(Default)]
@@ -54,22 +56,34 @@ impl Transfers {
 
 /// Returns the receiver's vote.
 pub(super) async fn send(
-    mut connection: Connection,
+    connection: Connection,
     vote: Vote,
     snapshot: Snapshot,
 ) -> io::Result<Vote> {
     let Contents::Outgoing(mut rows) = snapshot.snapshot else {
         return Err(io::Error::other("only a replica's own snapshot can be sent"));
     };
-    within(STEP_TIMEOUT, connection.send(&vote)).await?;
-    loop {
-        let chunk;
-        (chunk, rows) = blocking(move || Ok((next_chunk(&mut rows)?, rows))).await?;
-        within(STEP_TIMEOUT, connection.send(&chunk)).await?;
-        if chunk.is_empty() {
-            return within(STEP_TIMEOUT, connection.receive()).await;
+    let Connection { mut reader, mut writer, .. } = connection;
+    let sending = async {
+        writer.push(&vote);
+        loop {
+            let chunk;
+            (chunk, rows) = blocking(move || Ok((next_chunk(&mut rows)?, rows))).await?;
+            writer.push(&chunk);
+            writer.flush().await?;
+            if chunk.is_empty() {
+                return Ok(());
+            }
         }
-    }
+    };
+    let listening = async {
+        loop {
+            if let Some(vote) = within(SILENCE_MAX, reader.next::<Notice>()).await? {
+                return io::Result::Ok(vote);
+            }
+        }
+    };
+    tokio::try_join!(biased; sending, listening).map(|((), vote)| vote)
 }
 
 fn next_chunk(rows: &mut Cursor) -> io::Result<Chunk> {
@@ -90,9 +104,13 @@ pub(crate) async fn receive(
     log: &Log,
     validator: Validator,
 ) -> io::Result<()> {
-    let vote: Vote = within(STEP_TIMEOUT, connection.receive()).await?;
+    let vote: Vote = within(SILENCE_MAX, connection.receive()).await?;
     loop {
-        let chunk: Chunk = within(STEP_TIMEOUT, connection.receive()).await?;
+        let chunk = within(SILENCE_MAX, async {
+            connection.send::<Notice>(&None).await?;
+            connection.reader.next_or_part::<Chunk>().await
+        });
+        let Some(chunk) = chunk.await? else { continue };
         if chunk.is_empty() {
             break;
         }
@@ -116,7 +134,7 @@ pub(crate) async fn receive(
         while response.vote == vote && log.hard_state().await?.position < position {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        connection.send(&response.vote).await
+        connection.send::<Notice>(&Some(response.vote)).await
     };
-    within(STEP_TIMEOUT, marked).await
+    within(SILENCE_MAX, marked).await
 }

@@ -19,6 +19,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use leaseflow_machines::{Claim, SoftAnswer};
 use openraft::StorageHelper;
 use openraft::raft::VoteRequest;
@@ -97,6 +98,7 @@ impl Replica {
                 metrics: Arc::default(),
                 log: log.clone(),
                 obsolete_end: Arc::default(),
+                parts_replicated: Arc::default(),
             },
             context,
             group,
@@ -152,7 +154,15 @@ impl Replica {
 
     async fn provide(&self, mut caller: Connection, service: Service) -> io::Result<()> {
         match (service, self.raft.get()) {
-            (Service::Report, _) => caller.send(&self.report().await?).await,
+            (Service::Report, Some(_)) => {
+                let report = caller.while_open(self.report()).await?;
+                caller.send(&report).await
+            }
+            (Service::Report, None) => {
+                // This report may found the group, which must not stop halfway.
+                caller.while_open(self.log.hard_state()).await?;
+                caller.send(&self.report().await?).await
+            }
             (_, None) => Err(io::Error::other("this replica is waiting to start")),
             (Service::Requests, Some(raft)) => self.serve_requests(caller, raft).await,
             (Service::Move, Some(raft)) => self.serve_move(caller, raft).await,
@@ -161,8 +171,9 @@ impl Replica {
                 served.and(self.replace_leader_if_gone(raft).await)
             }
             (Service::Vote, Some(raft)) => loop {
-                let response = raft.vote(self.hear_candidate(&mut caller).await?).await;
-                caller.send(&response.map_err(io::Error::other)?).await?;
+                let voting = raft.vote(self.hear_candidate(&mut caller).await?);
+                let response = caller.while_open(voting.map_err(io::Error::other)).await?;
+                caller.send(&response).await?;
             },
             (Service::PreVote, Some(raft)) => {
                 let request = self.hear_candidate(&mut caller).await?;
@@ -171,7 +182,9 @@ impl Replica {
                 if self.log.is_vote_settling(slack) {
                     return Err(io::Error::other("the last election has not had time to end"));
                 }
-                caller.send(&raft.pre_vote(request).await.map_err(io::Error::other)?).await
+                let voting = raft.pre_vote(request).map_err(io::Error::other);
+                let response = caller.while_open(voting).await?;
+                caller.send(&response).await
             }
             (Service::Snapshot, Some(raft)) => {
                 let _alone = self.receiving_snapshot.try_lock().map_err(io::Error::other)?;
@@ -186,8 +199,9 @@ impl Replica {
                 if self.startup() != Startup::Voting || self.is_stopping() {
                     return Err(io::Error::other("this replica may not campaign yet"));
                 }
-                let response = raft.handle_transfer_leader(request).await;
-                caller.send(&response.map_err(io::Error::other)?).await
+                let taking_over = raft.handle_transfer_leader(request).map_err(io::Error::other);
+                let response = caller.while_open(taking_over).await?;
+                caller.send(&response).await
             }
         }
     }

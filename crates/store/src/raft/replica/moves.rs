@@ -35,8 +35,14 @@ impl Replica {
         if leader_in_touch(raft, SILENCE_MAX) != Some(self.context.identity.index) {
             return Err(io::Error::other("this replica does not lead"));
         }
-        self.context.learn(PlacementMap { aim: aim.clone(), ..PlacementMap::default() }).await?;
-        caller.send(&self.step_towards(&aim, target, raft).await).await
+        let stepping = async {
+            self.context
+                .learn(PlacementMap { aim: aim.clone(), ..PlacementMap::default() })
+                .await?;
+            Ok(self.step_towards(&aim, target, raft).await)
+        };
+        let stepped = caller.while_open(stepping).await?;
+        caller.send(&stepped).await
     }
 
     fn check_aim(&self, aim: &Aim) -> Result<(), NoStep> {

@@ -10,16 +10,16 @@
 //! - Small write-backs and trims, which no client waits for, go with the next other request, or
 //!   else [`CLEANUP_INTERVAL`] after the last entry.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, iter};
 
 use leaseflow_protocol::Value;
 use openraft::raft::ClientWriteResult;
-use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Replica;
 use crate::consensus::{Proposal, Receipt, Types};
@@ -38,6 +38,8 @@ const SMALL_CLEANUP_BYTES_MAX: usize = 64 << 10;
 /// Soon after this long without its quorum, Raft turns proposals down though it still leads.
 const QUORUM_SILENCE_MAX: Duration = Duration::from_millis(200);
 const QUORUM_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// How often the queues are rid of abandoned requests, while no entry commits.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Requests that arrived together on one connection.
 pub(super) struct Submission {
@@ -49,6 +51,11 @@ pub(super) struct Submission {
 }
 
 impl Submission {
+    /// A client that has hung up will send the same again.
+    fn is_awaited(&self) -> bool {
+        !self.answers.is_closed()
+    }
+
     fn can_wait(&self) -> bool {
         let is_small = |call: &Call| call.command.len() <= SMALL_CLEANUP_BYTES_MAX;
         self.calls.iter().all(|call| call.priority == Priority::Cleanup && is_small(call))
@@ -63,7 +70,11 @@ pub(super) struct Queue {
 }
 
 /// The other ends of a replica's two queues.
-pub(super) struct Submitted([mpsc::UnboundedReceiver<Submission>; 2]);
+pub(super) struct Submitted {
+    queues: [mpsc::UnboundedReceiver<Submission>; 2],
+    /// The front of each, which a sweep has taken out.
+    swept: [VecDeque<Submission>; 2],
+}
 
 impl Submitted {
     /// With the queue for replays, and the one for all else.
@@ -72,11 +83,14 @@ impl Submitted {
             let (submissions, submitted) = mpsc::unbounded_channel();
             (Queue { room: Arc::new(Semaphore::new(SUBMITTED_BYTES_MAX)), submissions }, submitted)
         });
-        (Self([first, second]), replays, others)
+        (Self { queues: [first, second], swept: Default::default() }, replays, others)
     }
 
     async fn recv(&mut self) -> Option<Submission> {
-        let [replays, others] = &mut self.0;
+        if let Some(submission) = self.try_recv() {
+            return Some(submission);
+        }
+        let [replays, others] = &mut self.queues;
         tokio::select! {
             biased;
             replay = replays.recv() => replay,
@@ -84,9 +98,17 @@ impl Submitted {
         }
     }
 
-    fn try_recv(&mut self) -> Result<Submission, TryRecvError> {
-        let [replays, others] = &mut self.0;
-        replays.try_recv().or_else(|_| others.try_recv())
+    fn try_recv(&mut self) -> Option<Submission> {
+        let mut queues = self.swept.iter_mut().zip(&mut self.queues);
+        queues.find_map(|(swept, queue)| swept.pop_front().or_else(|| queue.try_recv().ok()))
+    }
+
+    /// Gives back the room of those whose clients have hung up.
+    fn sweep(&mut self) {
+        for (swept, queue) in self.swept.iter_mut().zip(&mut self.queues) {
+            swept.extend(iter::from_fn(|| queue.try_recv().ok()));
+            swept.retain(Submission::is_awaited);
+        }
     }
 }
 
@@ -96,16 +118,21 @@ impl Replica {
         let turns = Arc::new(Semaphore::new(PROPOSALS_IN_FLIGHT_MAX));
         let mut proposed_at = Instant::now();
         loop {
-            let turn = turns.clone().acquire_owned().await.map_err(io::Error::other)?;
+            let Ok(turn) = timeout(SWEEP_INTERVAL, turns.clone().acquire_owned()).await else {
+                submitted.sweep();
+                continue;
+            };
+            let turn = turn.map_err(io::Error::other)?;
             let call_interval_ms = self.context.directory.detector.call_interval_ms();
             let interval = ENTRY_INTERVAL.max(Duration::from_millis(call_interval_ms) / 2);
             let mut submissions = gather(&mut submitted, &turns, proposed_at, interval).await;
             // A stall then costs only its own length, and no client has to send again.
             while self.leading().is_some() && leader_in_touch(raft, QUORUM_SILENCE_MAX).is_none() {
                 sleep(QUORUM_POLL_INTERVAL).await;
+                submissions.retain(Submission::is_awaited);
+                submitted.sweep();
             }
-            // A client that has hung up will send the same again.
-            submissions.retain(|submission| !submission.answers.is_closed());
+            submissions.retain(Submission::is_awaited);
             if submissions.is_empty() {
                 continue;
             }
@@ -155,13 +182,13 @@ async fn gather(
         let due = proposed_at + if can_wait { CLEANUP_INTERVAL } else { interval };
         next = match submitted.try_recv() {
             // The timer may be a millisecond late, but under load another request comes first.
-            Err(_) if Instant::now() < due => tokio::select! {
+            None if Instant::now() < due => tokio::select! {
                 biased;
                 _idle = turns.acquire_many(PROPOSALS_IN_FLIGHT_MAX as u32 - 1), if !can_wait => None,
                 arrived = submitted.recv() => arrived,
                 () = sleep_until(due) => None,
             },
-            arrived => arrived.ok(),
+            arrived => arrived,
         };
     }
     submissions

@@ -3,22 +3,28 @@
 //! Requests enter the log in the order that they arrive, and are answered in that
 //! order. The connection is closed as soon as one of them cannot be. While an
 //! answer is slow, a leader that still has its quorum says so, or the client
-//! would give up and add a second copy to the same queue.
+//! would give up and add a second copy to the same queue. It also says
+//! when a long message is crossing: the client's own, or an entry to a follower.
+//!
+//! A connection whose request waits for room is not read, so only a write can show
+//! that its client has gone. One on which there is nothing to say is closed.
 
-use std::io;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
+use std::{io, mem};
 
+use futures::FutureExt;
 use leaseflow_protocol::Value;
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{Instant, timeout};
 
 use super::Replica;
 use super::proposer::{PROPOSAL_BYTES, SUBMITTED_BYTES_MAX, Submission};
 use crate::codec::MESSAGE_BYTES_MAX;
 use crate::consensus::request_bytes;
-use crate::net::{Call, Connection, Priority, Reader, Response, Writer, within};
+use crate::net::{Call, Connection, Priority, Reader, Response, Writer};
 use crate::raft::{Raft, leader_in_touch};
 
 /// For each connection.
@@ -26,7 +32,9 @@ const UNANSWERED_SUBMISSIONS_MAX: usize = 256;
 const REASSURE_INTERVAL: Duration = Duration::from_millis(100);
 /// Shorter than an election, so that a client is looking by the time that one ends.
 const QUORUM_SILENCE_MAX: Duration = Duration::from_millis(250);
-const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than a client usually bears silence.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+const WRITE_STALL_MAX: Duration = Duration::from_secs(10);
 
 type Pending = oneshot::Receiver<Vec<Value>>;
 
@@ -36,6 +44,7 @@ impl Replica {
         mut client: Connection,
         raft: &Raft,
     ) -> io::Result<()> {
+        client.admit_client()?;
         // A client calls on every replica, and so hears of an election the moment it is won.
         let mut server = raft.server_metrics();
         let elected = tokio::select! {
@@ -46,14 +55,25 @@ impl Replica {
         client.send(&elected.map_err(io::Error::other)?.vote.leader_id).await?;
 
         let (pending, answerable) = mpsc::channel(UNANSWERED_SUBMISSIONS_MAX);
-        let submitting = self.submit(client.reader, pending);
-        tokio::try_join!(biased; answer(client.writer, answerable, raft), submitting).map(drop)
+        let parts = Notify::new();
+        let submitting = self.submit(client.reader, pending, &parts);
+        let answering = self.answer(client.writer, answerable, &parts, raft);
+        tokio::try_join!(biased; answering, submitting).map(drop)
     }
 
-    async fn submit(&self, mut reader: Reader, pending: mpsc::Sender<Pending>) -> io::Result<()> {
+    async fn submit(
+        &self,
+        mut reader: Reader,
+        pending: mpsc::Sender<Pending>,
+        parts: &Notify,
+    ) -> io::Result<()> {
         let counter = self.context.metrics.requests_of(self.group);
         loop {
-            let (calls, bytes) = gather(&mut reader).await?;
+            let Some(first) = reader.next_or_part().await? else {
+                parts.notify_one();
+                continue;
+            };
+            let (calls, bytes) = gather(first, &mut reader)?;
             if calls.iter().any(|call| call.command.len() > MESSAGE_BYTES_MAX) {
                 return Err(io::Error::other("a request is too large to replicate"));
             }
@@ -68,10 +88,58 @@ impl Replica {
             queue.submissions.send(submission).map_err(|_| io::Error::other("Raft has stopped"))?;
         }
     }
+
+    async fn answer(
+        &self,
+        mut writer: Writer,
+        mut answerable: mpsc::Receiver<Pending>,
+        parts: &Notify,
+        raft: &Raft,
+    ) -> io::Result<()> {
+        let has_quorum = || leader_in_touch(raft, QUORUM_SILENCE_MAX) == Some(*raft.node_id());
+        let parts_replicated = || self.peers.parts_replicated.load(Ordering::Relaxed);
+        loop {
+            let mut next = tokio::select! {
+                biased;
+                pending = answerable.recv() => Some(pending.ok_or(io::ErrorKind::BrokenPipe)?),
+                () = parts.notified() => None,
+            };
+            if next.is_none() && has_quorum() {
+                writer.push(&Response::Progress);
+                writer.flush_steadily(WRITE_STALL_MAX).await?;
+            }
+            let (mut spoke_at, mut replicated) = (Instant::now(), parts_replicated());
+            while let Some(mut pending) = next {
+                next = match timeout(REASSURE_INTERVAL, &mut pending).await {
+                    Ok(answers) => {
+                        let answers = answers.map_err(io::Error::other)?;
+                        answers.into_iter().for_each(|it| writer.push(&Response::Answer(it)));
+                        answerable.try_recv().ok()
+                    }
+                    Err(_) if has_quorum() => {
+                        let is_crossing = parts.notified().now_or_never().is_some()
+                            | (mem::replace(&mut replicated, parts_replicated()) != replicated);
+                        writer.push(if is_crossing {
+                            &Response::Progress
+                        } else {
+                            &Response::Busy
+                        });
+                        Some(pending)
+                    }
+                    Err(_) if spoke_at.elapsed() < SILENCE_MAX => Some(pending),
+                    Err(_) => return Err(io::Error::other("this leader has no quorum")),
+                };
+                // Those that shared an entry share a write too.
+                if writer.queued_bytes() > 0 && next.as_ref().is_none_or(Pending::is_empty) {
+                    writer.flush_steadily(WRITE_STALL_MAX).await?;
+                    spoke_at = Instant::now();
+                }
+            }
+        }
+    }
 }
 
-async fn gather(reader: &mut Reader) -> io::Result<(Vec<Call>, usize)> {
-    let first: Call = reader.next().await?;
+fn gather(first: Call, reader: &mut Reader) -> io::Result<(Vec<Call>, usize)> {
     let mut bytes = request_bytes(&first.command);
     let mut calls = vec![first];
     while bytes < PROPOSAL_BYTES
@@ -81,35 +149,4 @@ async fn gather(reader: &mut Reader) -> io::Result<(Vec<Call>, usize)> {
         calls.push(call);
     }
     Ok((calls, bytes))
-}
-
-async fn answer(
-    mut writer: Writer,
-    mut answerable: mpsc::Receiver<Pending>,
-    raft: &Raft,
-) -> io::Result<()> {
-    let mut next = answerable.recv().await;
-    while let Some(mut pending) = next {
-        next = match timeout(REASSURE_INTERVAL, &mut pending).await {
-            Ok(answers) => {
-                let answers = answers.map_err(io::Error::other)?;
-                answers.into_iter().for_each(|answer| writer.push(&Response::Answer(answer)));
-                answerable.try_recv().ok()
-            }
-            Err(_) => {
-                if leader_in_touch(raft, QUORUM_SILENCE_MAX) == Some(*raft.node_id()) {
-                    writer.push(&Response::Busy);
-                }
-                Some(pending)
-            }
-        };
-        // Those that shared an entry share a write too.
-        if next.as_ref().is_none_or(Pending::is_empty) {
-            within(WRITE_TIMEOUT, writer.flush()).await?;
-        }
-        if next.is_none() {
-            next = answerable.recv().await;
-        }
-    }
-    Ok(())
 }
