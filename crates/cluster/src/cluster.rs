@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Deref;
+use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -67,7 +68,8 @@ impl Cluster {
         dir.join(MANIFEST).exists()
     }
 
-    /// The cluster in `dir`, running or not.
+    /// The cluster in `dir`, running or not. A copy is refused: its nodes' commands name the
+    /// original's folders, and with that cluster's id and ports they could join its nodes.
     pub fn open(dir: &Path) -> Result<Self> {
         let path = dir.join(MANIFEST);
         let text = fs::read(&path).with_context(|| {
@@ -75,6 +77,14 @@ impl Cluster {
         })?;
         let cluster: Self = serde_json::from_slice(&text)
             .with_context(|| format!("{} does not describe a cluster", path.display()))?;
+        let identity = |dir: &Path| fs::metadata(dir).ok().map(|it| (it.dev(), it.ino()));
+        let home = cluster.spec.dir.display();
+        ensure!(
+            identity(dir) == identity(&cluster.spec.dir),
+            "{} is a copy of the cluster in {home}, or was moved from there, and runs only there; \
+             move it back, or restore a backup of that cluster into a new --dir",
+            dir.display()
+        );
         Ok(Self { dir: dir.to_owned(), ..cluster })
     }
 

@@ -128,3 +128,20 @@ async fn up_does_not_take_another_cluster_on_its_ports_for_its_own() {
 async fn down_without_a_cluster_says_so() {
     cluster_down(&Place::new().await).fails_saying("cluster.json");
 }
+
+#[tokio::test]
+async fn a_copy_of_a_folder_neither_stops_nor_runs_the_original() {
+    let test = start_by_command().await;
+    let (place, nodes) = (&test.place, test.cluster.nodes());
+    fs::create_dir(place.path("copy")).unwrap();
+    fs::copy(place.path("here/cluster.json"), place.path("copy/cluster.json")).unwrap();
+    let cluster = |verb, dir| leaseflow(&place.path(""), &["cluster", verb, "--dir", dir]);
+    let down = cluster("down", "copy");
+    assert!(nodes.iter().all(is_listening));
+    down.fails_saying("is a copy");
+
+    std::os::unix::fs::symlink("here", place.path("link")).unwrap();
+    cluster("down", "link").succeeds();
+    cluster("up", "copy").fails_saying("is a copy");
+    assert!(!nodes.iter().any(is_listening));
+}
