@@ -3,8 +3,8 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
-use leaseflow_cluster::{Cluster, Role, Spec};
+use anyhow::{Result, bail, ensure};
+use leaseflow_cluster::{Cluster, Role, Spec, StoreKind};
 
 use crate::process::stop_requested;
 use crate::stores::{self, Access};
@@ -119,6 +119,7 @@ async fn grow(args: &UpArgs) -> Result<()> {
     if args.tls && !cluster.spec.secured {
         bail!("the cluster in {dir} was made without --tls; pass a new --dir");
     }
+    check_replicas(&cluster, args)?;
     cluster.grow(Role::Worker, args.workers.unwrap_or(0)).await?;
     cluster.grow(Role::Store, args.stores.unwrap_or(0)).await?;
     let (spec, shards) = (&cluster.spec, cluster.postgres_shards().count());
@@ -132,6 +133,27 @@ async fn grow(args: &UpArgs) -> Result<()> {
         eprintln!(
             "warning: the cluster in {dir} keeps its nodes, ports and flags; for others, pass a new --dir"
         );
+    }
+    Ok(())
+}
+
+/// A store keeps the number of replicas that it was created with, whatever nodes are added.
+fn check_replicas(cluster: &Cluster, args: &UpArgs) -> Result<()> {
+    let (spec, dir) = (&cluster.spec, args.dir.display());
+    let is_chosen = spec.store_flags.iter().any(|flag| flag.starts_with("--replicas"));
+    let has = cluster.with_role(Role::Store).count();
+    let Some(wanted) = args.stores.filter(|wanted| *wanted > has) else { return Ok(()) };
+    if is_chosen || spec.store_kind != StoreKind::BuiltIn {
+        return Ok(());
+    }
+    let founders = spec.stores - spec.spare_stores;
+    ensure!(
+        founders >= STORES_DEFAULT || wanted < STORES_DEFAULT,
+        "the cluster in {dir} was made with one replica, and with more store nodes it could still \
+         lose none of them; back it up, and restore that into a new --dir"
+    );
+    if wanted == 5 {
+        eprintln!("The store keeps its three replicas, so it can lose one node at a time.");
     }
     Ok(())
 }

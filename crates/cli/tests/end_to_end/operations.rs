@@ -65,3 +65,15 @@ async fn every_node_tells_a_peer_of_another_version_what_to_do() {
         assert!(reply.contains("99; run") && reply.contains("version"), "{name}: {reply}");
     }
 }
+
+#[tokio::test]
+async fn a_cluster_with_one_replica_does_not_grow_to_look_like_one_with_three() {
+    let place = Place::new().await;
+    let port = place.base_port;
+    run(&place, &format!("cluster up --dir=here --workers=1 --stores=1 --base-port={port}"))
+        .succeeds();
+    let growing = run(&place, "cluster up --dir=here --workers=2 --stores=3");
+    let cluster = Cluster::open(&place.path("here")).unwrap().down_on_drop();
+    growing.fails_saying("one replica");
+    assert_eq!(cluster.nodes().len(), 2);
+}
