@@ -1,11 +1,12 @@
 //! `leaseflow backup`: one consistent snapshot, in one file.
 //!
 //! The file gets its name only once it is on disk and has been read back, so a
-//! failed backup never takes the place of a good one. One that goes to standard output is
+//! failed backup never takes the place of a good one. One that goes to a pipe or a device is
 //! checked as it passes, and only the exit status says that it was whole.
 
 use std::fs::File;
-use std::io::{self, IsTerminal, PipeReader, Write};
+use std::io::{self, ErrorKind, IsTerminal, PipeReader, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::thread;
 
@@ -15,6 +16,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use leaseflow_client::Download;
 use tempfile::NamedTempFile;
 
+use crate::output::{self, Destination};
 use crate::remote::Remote;
 use crate::restore::Contents;
 
@@ -22,21 +24,27 @@ const UNFIT: &str = "the backup cannot be restored";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
-    /// Where to save it. A file that is there is replaced. `-` is standard output.
+    /// Where to save it. A file that is there, or behind a link, is replaced. `-` is standard output.
     file: PathBuf,
     #[command(flatten)]
     remote: Remote,
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    if args.file == Path::new("-") {
-        return stream(args.remote).await;
-    }
     let unwritable = || format!("cannot write {}", args.file.display());
-    let path = std::path::absolute(&args.file).with_context(unwritable)?;
+    let sink = match Destination::of(&args.file).with_context(unwritable)? {
+        Destination::File(path) => return save(&path, args.remote).await,
+        Destination::Stdout => output::stdout()?.as_fd().try_clone_to_owned().map(File::from),
+        Destination::Stream(path) => File::options().append(true).open(path),
+    };
+    stream(sink.with_context(unwritable)?, args.remote).await
+}
+
+async fn save(path: &Path, remote: Remote) -> Result<()> {
+    let unwritable = || format!("cannot write {}", path.display());
     let folder = path.parent().with_context(unwritable)?;
     let mut partial = NamedTempFile::with_suffix_in(".partial", folder).with_context(unwritable)?;
-    let mut chunks = args.remote.connect().await?.backup().await?;
+    let mut chunks = remote.connect().await?.backup().await?;
     let style = ProgressStyle::with_template("{spinner} {bytes}, {bytes_per_sec}, {elapsed}")?;
     let progress = ProgressBar::no_length().with_style(style);
     while let Some(chunk) = chunks.try_next().await? {
@@ -45,19 +53,24 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     }
     partial.as_file().sync_all().with_context(unwritable)?;
     let contents = Contents::check(partial.reopen()?).context(UNFIT)?;
-    partial.persist(&path).with_context(unwritable)?;
+    partial.persist(path).with_context(unwritable)?;
     File::open(folder).and_then(|folder| folder.sync_all()).with_context(unwritable)?;
     progress.finish_and_clear();
     eprintln!("saved {contents}, in {:.1?}", progress.elapsed());
     Ok(())
 }
 
-async fn stream(remote: Remote) -> Result<()> {
-    ensure!(!io::stdout().is_terminal(), "a backup is not text; pipe it, or name a file");
+async fn stream(mut sink: File, remote: Remote) -> Result<()> {
+    const UNWRITABLE: &str = "cannot write the backup";
+    ensure!(!sink.is_terminal(), "a backup is not text; pipe it, or name a file");
     let chunks = remote.connect().await?.backup().await?;
-    let write = |chunk: &[u8]| io::stdout().write_all(chunk).context("cannot write the backup");
+    let write = |chunk: &[u8]| sink.write_all(chunk).context(UNWRITABLE);
     let contents = relay(chunks, write, |copy| Contents::check(copy).context(UNFIT)).await?;
-    io::stdout().flush().context("cannot write the backup")?;
+    match sink.sync_all() {
+        // It is a pipe, or something else with no disk behind it.
+        Err(error) if error.kind() == ErrorKind::InvalidInput => {}
+        synced => synced.context(UNWRITABLE)?,
+    }
     eprintln!("wrote {contents}");
     Ok(())
 }

@@ -53,7 +53,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         anyhow::Ok(BufReader::new(&file).lines().map(parse).filter(is_wanted))
     };
     if !args.redo && !args.discard {
-        let mut output = io::stdout().lock();
+        let mut output = crate::output::stdout()?.lock();
         return letters()?
             .try_for_each(|it| Ok(writeln!(output, "{}", serde_json::to_string(&it?.value)?)?));
     }

@@ -16,6 +16,7 @@ mod id_window;
 mod import;
 mod init;
 mod node;
+mod output;
 mod process;
 mod read;
 mod remote;

@@ -1,12 +1,13 @@
 //! `leaseflow get`, `keys` and `export`: one key, a listing, and a snapshot that `import` can read.
 
-use std::io::{self, BufWriter, Write};
+use std::io::{BufWriter, Write};
 
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use leaseflow_client::KeyQuery;
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 
+use crate::output;
 use crate::remote::Remote;
 use crate::terminal::printable;
 
@@ -21,7 +22,7 @@ pub(crate) struct GetArgs {
 pub(crate) async fn get(args: GetArgs) -> Result<()> {
     let value = args.remote.connect().await?.get(&args.key).await?;
     let value = value.with_context(|| format!("the key {:?} has no value", args.key))?;
-    Ok(writeln!(io::stdout(), "{}", String::from_utf8_lossy(&value))?)
+    Ok(writeln!(output::stdout()?, "{}", String::from_utf8_lossy(&value))?)
 }
 
 #[derive(Debug, clap::Args)]
@@ -53,7 +54,7 @@ pub(crate) async fn keys(args: KeysArgs) -> Result<()> {
     let mut query =
         KeyQuery { prefix: prefix.unwrap_or_default(), start, limit: None, reverse, values };
     let mut wanted = limit.unwrap_or(usize::MAX);
-    let mut out = BufWriter::new(io::stdout());
+    let mut out = BufWriter::new(output::stdout()?);
     while wanted > 0 {
         query.limit = Some(wanted.min(LISTING_KEYS_MAX.into()) as u16);
         let (page, values) = client.list(&query).await?;
@@ -85,9 +86,10 @@ pub(crate) struct ExportArgs {
 
 pub(crate) async fn export(args: ExportArgs) -> Result<()> {
     const INCOMPLETE: &str = "the export is incomplete";
+    let mut out = output::stdout()?;
     let mut chunks = args.remote.connect().await?.export(&args.prefix.unwrap_or_default()).await?;
     while let Some(chunk) = chunks.try_next().await? {
-        io::stdout().write_all(&chunk).context(INCOMPLETE)?;
+        out.write_all(&chunk).context(INCOMPLETE)?;
     }
-    io::stdout().flush().context(INCOMPLETE)
+    out.flush().context(INCOMPLETE)
 }

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use anyhow::Result;
 use leaseflow_client::{Scope, TokenSpec};
 
+use crate::output;
 use crate::remote::Remote;
 
 #[derive(Debug, clap::Subcommand)]
@@ -33,8 +34,9 @@ pub(crate) enum Command {
 pub(crate) async fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { name, scopes, remote } => {
+            let mut out = output::stdout()?;
             let token = remote.connect().await?.create_token(&TokenSpec { name, scopes }).await?;
-            writeln!(io::stdout(), "{token}")?;
+            writeln!(out, "{token}")?;
         }
         Command::List(remote) => {
             for TokenSpec { name, scopes } in remote.connect().await?.tokens().await? {

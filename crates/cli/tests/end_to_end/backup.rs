@@ -182,3 +182,27 @@ async fn a_backup_can_be_piped_into_a_restore() {
     assert_eq!(restored.get("piped").await, Some(json!(1)));
     assert!(!test.place.path("-").exists());
 }
+
+#[tokio::test]
+async fn a_backup_reaches_whatever_its_name_stands_for_or_fails() {
+    let test = TestCluster::start().await;
+    test.worker(0).put("wallet", json!(500)).await;
+    let scripts = [
+        "mkdir disk; touch disk/old; ln -s disk/old link; lf backup link; lf restore --check disk/old",
+        "ln -s disk/new dangling; lf backup dangling; lf restore --check disk/new",
+        "ln -s /proc/self/fd/1 stdout; lf backup stdout | lf restore --check -",
+        "lf backup /dev/fd/3 3>held; lf restore --check held",
+        "mkfifo fifo; timeout 60 \"$0\" restore --check fifo >&- 2>&- & lf backup fifo; test -p fifo; wait $!",
+        "lf export >/dev/null; ! lf export >&-",
+        "! lf export 1</dev/null",
+        "! lf backup - >&-",
+        "! lf backup stdout >&-",
+    ];
+    let fails = |script: &&str| {
+        let (mut shell, script) =
+            (Command::new("bash"), format!(r#"lf() {{ "$0" "$@"; }}; {script}"#));
+        shell.args(["-eo", "pipefail", "-c", &script, BINARY]).current_dir(test.place.path(""));
+        !shell.env("LEASEFLOW_URL", &test.worker(0).url).output().unwrap().status.success()
+    };
+    assert_eq!(scripts.into_iter().filter(fails).collect::<Vec<_>>(), [""; 0]);
+}
