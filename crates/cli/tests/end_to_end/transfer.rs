@@ -154,3 +154,14 @@ async fn a_batch_that_is_delivered_after_its_import_has_ended_undoes_nothing() {
         ended.fails_saying("incomplete");
     }
 }
+
+#[tokio::test]
+async fn no_stream_is_sent_over_http_1_0_where_a_cut_would_not_show() {
+    let test = TestCluster::start().await;
+    for what in ["export", "backup", "dead-letters"] {
+        let request = test.worker(0).request(Method::GET, &format!("/v1/{what}"));
+        let response = request.version(reqwest::Version::HTTP_10).send().await.unwrap();
+        assert_eq!(response.status(), 400);
+        assert!(response.text().await.unwrap().contains("use HTTP/1.1"));
+    }
+}

@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Uri};
+use axum::http::{HeaderMap, Uri, Version};
 use futures::StreamExt;
 use leaseflow_net::access::Caller;
 use leaseflow_protocol::Id;
@@ -33,6 +33,7 @@ pub(super) struct Call {
     pub shell: Arc<Shell>,
     pub caller: Caller,
     pub socket: Socket,
+    pub version: Version,
     uri: Uri,
     headers: HeaderMap,
     received: Instant,
@@ -45,7 +46,8 @@ impl FromRequestParts<Arc<Shell>> for Call {
         let caller = Caller::from_request_parts(head, shell).await?;
         let socket = *head.extensions.get().expect("its connection has added it");
         let (uri, headers) = (mem::take(&mut head.uri), mem::take(&mut head.headers));
-        Ok(Self { shell: shell.clone(), caller, socket, uri, headers, received: Instant::now() })
+        let (version, received) = (head.version, Instant::now());
+        Ok(Self { shell: shell.clone(), caller, socket, version, uri, headers, received })
     }
 }
 

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::http::header;
+use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_engine::{Waiting, is_backed_up, messages_in};
@@ -18,7 +18,7 @@ use leaseflow_protocol::request::{Problem, import_batches};
 use leaseflow_protocol::{Key, Space, Value, on_one_line};
 use serde::Deserialize;
 
-use super::call::Call;
+use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
 use crate::clock::unix_ms;
 use crate::deployments;
@@ -93,6 +93,11 @@ pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
 }
 
 async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
+    // It has no chunks, so a stream that breaks off would end just as a whole one does.
+    if call.version < Version::HTTP_11 {
+        let advice = "use HTTP/1.1, as with `proxy_http_version 1.1` in nginx";
+        return Err(malformed(format!("HTTP/1.0 cannot show that a stream is whole; {advice}")));
+    }
     let permit = call.acquire(&call.shell.limits.exports).await?;
     let late = "no snapshot was taken in time; another backup or export may be running, \
                 or the store may be down";
