@@ -6,8 +6,8 @@
 use std::fmt::Display;
 
 use bytes::Bytes;
-use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use leaseflow_protocol::access::{NewToken, TokenSpec, TokenSpecs};
+use leaseflow_protocol::admin::HEARTBEAT_HEADER;
 use leaseflow_protocol::limits::{EVENTS_PER_CALL_MAX, LISTING_KEYS_MAX};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::{item_texts, member_text};
@@ -17,6 +17,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use crate::body::{self, Download};
 use crate::client::is_passing;
 use crate::endpoint::Endpoint;
 use crate::{
@@ -24,8 +25,7 @@ use crate::{
     Problem, Status, Value, unix_ms,
 };
 
-/// Chunks that may end in the middle of a line. It is complete only if it ends without an error.
-pub type Download = BoxStream<'static, Result<Bytes, Error>>;
+const HEARTBEATS_PER_TIMEOUT: u32 = 4;
 
 #[derive(Deserialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
@@ -70,7 +70,7 @@ impl Client {
         let query = KeyQuery { limit: query.limit.or(Some(LISTING_KEYS_MAX)), ..query.clone() };
         let response =
             self.request(Method::GET, &format!("/v1/keys?{}", query_of(query)), "").await?;
-        let body = response.bytes().await.map_err(unreadable)?;
+        let body = body::whole(response, self.timeout).await?;
         let page = serde_json::from_slice(&body).map_err(unreadable)?;
         let values = item_texts(member_text(&body, "values").unwrap_or_default());
         Ok((page, values.map(Value::from).collect()))
@@ -96,7 +96,9 @@ impl Client {
     /// Every user key that begins with `prefix`, as JSON lines of `{"key", "value"}`, at one
     /// consistent snapshot that has every write acknowledged before the call.
     pub async fn export(&self, prefix: &str) -> Result<Download, Error> {
-        self.download("export", &format!("?prefix={}", encode(prefix))).await
+        self.download("export", &format!("?prefix={}", encode(prefix)))
+            .await
+            .map(body::without_blank_lines)
     }
 
     /// The bytes of a [backup](leaseflow_protocol::backup).
@@ -106,7 +108,7 @@ impl Client {
 
     /// JSON lines, each a [`DeadLetter`](leaseflow_protocol::failure::DeadLetter), as an export's.
     pub async fn dead_letters(&self) -> Result<Download, Error> {
-        self.download("dead-letters", "").await
+        self.download("dead-letters", "").await.map(body::without_blank_lines)
     }
 
     /// Leases a topic's next events for a millisecond, and counts them. That takes none away, but
@@ -155,8 +157,7 @@ impl Client {
 
     async fn download(&self, what: &'static str, query: &str) -> Result<Download, Error> {
         let response = self.request(Method::GET, &format!("/v1/{what}{query}"), "").await?;
-        let cut_short = move |_| unknown(format!("the {what} was cut short; run it again"));
-        Ok(response.bytes_stream().map_err(cut_short).boxed())
+        Ok(body::chunks(response, self.timeout, what))
     }
 
     /// Makes an access token, and gives its secret. Nothing can show that again.
@@ -182,7 +183,8 @@ impl Client {
         path: &str,
         body: impl Into<Bytes>,
     ) -> Result<T, Error> {
-        self.request(verb, path, body).await?.json().await.map_err(unreadable)
+        let body = body::whole(self.request(verb, path, body).await?, self.timeout).await?;
+        serde_json::from_slice(&body).map_err(unreadable)
     }
 
     async fn request(
@@ -213,6 +215,8 @@ impl Client {
         request: RequestBuilder,
     ) -> Result<Response, Error> {
         let request = request.header("leaseflow-timeout-ms", self.timeout.as_millis().to_string());
+        let heartbeat_ms = (self.timeout / HEARTBEATS_PER_TIMEOUT).as_millis();
+        let request = request.header(HEARTBEAT_HEADER, heartbeat_ms.to_string());
         // The worker gets the time to say what held it up.
         let patience = self.timeout + self.timeout / 8;
         let Ok(response) = tokio::time::timeout(patience, request.send()).await else {
@@ -227,7 +231,7 @@ impl Client {
         if status.is_success() {
             return Ok(response);
         }
-        Err(match response.json().await {
+        Err(match serde_json::from_slice(&body::whole(response, self.timeout).await?) {
             Ok(Failure::Refused(problem)) => Error::Refused(problem),
             Ok(Failure::Unknown(problem)) => Error::Unknown(problem),
             Err(_) => unknown(endpoint.not_a_worker(status)),

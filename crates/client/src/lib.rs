@@ -14,6 +14,7 @@
 //! ```
 
 mod admin;
+mod body;
 mod budget;
 mod client;
 mod connection;
@@ -22,7 +23,7 @@ mod endpoint;
 mod pool;
 mod table;
 
-pub use admin::Download;
+pub use body::Download;
 pub use budget::RetryBudget;
 pub use client::{Client, new_id};
 pub use connection::Connection;

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use leaseflow_client::{Answer, Client, Code, Connection, Error, Operation, Outcome, Problem};
+use futures::TryStreamExt;
+use leaseflow_client::{
+    Answer, Client, Code, Connection, Download, Error, Operation, Outcome, Problem,
+};
 use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return, UPGRADE};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -201,5 +204,31 @@ async fn a_wrong_address_says_what_is_wrong() {
         let response = format!("HTTP/1.1 {status} No\r\nContent-Length: 0\r\n\r\n");
         let (complaint, _) = tokio::join!(complaint(&stranger.url), stranger.respond(&response));
         assert!(complaint.contains(expected), "{complaint}");
+    }
+}
+
+#[tokio::test]
+async fn a_worker_that_freezes_within_an_answer_is_given_up() {
+    let worker = Puppet::new().await;
+    let (client, _line) = worker.client(&[]).await;
+    let client = client.with_timeout(Duration::from_millis(200));
+    let download = async |it: Result<Download, Error>| it?.try_for_each(async |_| Ok(())).await;
+    for (call, status) in [(0, 200), (1, 200), (2, 200), (3, 200), (4, 200), (4, 503)] {
+        let calling = async {
+            match call {
+                0 => download(client.backup().await).await,
+                1 => download(client.export("").await).await,
+                2 => download(client.dead_letters().await).await,
+                3 => client.keys("", "").await.map(drop),
+                _ => client.status().await.map(drop),
+            }
+        };
+        let begun = format!("HTTP/1.1 {status} X\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n{{\r\n");
+        let mut calling = std::pin::pin!(tokio::time::timeout(LONG, calling));
+        let ended = tokio::select! {
+            ended = &mut calling => ended,
+            _frozen = worker.respond(&begun) => calling.await,
+        };
+        assert!(matches!(ended, Ok(Err(Error::Unknown(_) | Error::Address(_)))), "{ended:?}");
     }
 }

@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 use crate::membership::{Deployment, DeploymentId, View};
 use crate::{FencingToken, Tenure};
 
+/// Asks that a stream be silent for no more than this many milliseconds. It is filled with blank
+/// lines, or in a backup with empty sections.
+pub const HEARTBEAT_HEADER: &str = "leaseflow-heartbeat-ms";
+
 /// The query of `POST /v1/deployments`, and of a rollback.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

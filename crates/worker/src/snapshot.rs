@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
+use futures::future::{self, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_engine::Split;
 use leaseflow_protocol::membership::{SnapshotStatus, View};
@@ -65,14 +65,32 @@ impl Snapshot {
     /// Every key that begins with `prefix`, and had a value. A shard's next page is read only
     /// when its last has been taken.
     pub(crate) fn scan(self: Arc<Self>, prefix: Key) -> impl Stream<Item = Result<Pairs, Problem>> {
-        let (shards, snapshot) = (self.shell.store.layout().shards(), self.clone());
-        let pages_of = move |shard| snapshot.clone().scan_shard(shard, prefix.clone()).boxed();
+        let shards = self.shell.store.layout().shards();
+        let pages_of = move |shard| self.clone().scan_shard(shard, prefix.clone()).boxed();
         let pages = stream::iter(shards).flat_map_unordered(SHARDS_AT_ONCE_MAX, pages_of);
-        stream::try_unfold((self, pages), |(snapshot, mut pages)| async move {
-            snapshot.idle_since.send_replace(None);
-            let Some(page) = in_time(pages.try_next()).await? else { return Ok(None) };
-            snapshot.idle_since.send_replace(Some(Instant::now()));
-            Ok(Some((page, (snapshot, pages))))
+        stream::try_unfold(pages, |mut pages| async move {
+            Ok(in_time(pages.try_next()).await?.map(|page| (page, pages)))
+        })
+    }
+
+    /// Hands `pages` to a client, and notes how long that takes to come back for each.
+    ///
+    /// A page may take long, and any number may be empty. So `heartbeat` fills each `silence_max`,
+    /// or the client could not tell a scan from a worker that has frozen.
+    pub(crate) fn serve<T: Clone>(
+        self: Arc<Self>,
+        pages: impl Stream<Item = Result<Vec<T>, Problem>>,
+        (heartbeat, silence_max): (T, Duration),
+    ) -> impl Stream<Item = Result<Vec<T>, Problem>> {
+        let pages = Box::pin(pages.try_filter(|page| future::ready(!page.is_empty())));
+        stream::unfold((self, pages), move |(snapshot, mut pages)| {
+            let heartbeat = heartbeat.clone();
+            async move {
+                snapshot.idle_since.send_replace(None);
+                let page = timeout(silence_max, pages.next()).await;
+                snapshot.idle_since.send_replace(Some(Instant::now()));
+                Some((page.unwrap_or_else(|_| Some(Ok(vec![heartbeat])))?, (snapshot, pages)))
+            }
         })
     }
 

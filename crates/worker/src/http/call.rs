@@ -73,7 +73,7 @@ impl Call {
         }
     }
 
-    fn milliseconds(&self, header: &'static str) -> Result<Option<u64>, Problem> {
+    pub(super) fn milliseconds(&self, header: &'static str) -> Result<Option<u64>, Problem> {
         let parsed = self.header(header)?.map(str::parse).transpose();
         parsed.map_err(|_| malformed(format!("{header} must be a whole number of milliseconds")))
     }

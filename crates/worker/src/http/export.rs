@@ -5,12 +5,14 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_engine::{Waiting, is_backed_up, messages_in};
+use leaseflow_protocol::admin::HEARTBEAT_HEADER;
 use leaseflow_protocol::backup::{Ending, Section, Writer};
 use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::membership::DeploymentId;
@@ -23,6 +25,8 @@ use super::spelling::{self, Failure};
 use crate::clock::unix_ms;
 use crate::deployments;
 use crate::snapshot::{Pairs, Snapshot};
+
+const HEARTBEAT_MS_MIN: u64 = 10;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -62,8 +66,9 @@ async fn json_lines(
         pairs.iter().for_each(|(name, value)| write(name, value, &mut lines));
         lines
     });
+    let (served, heartbeat) = (snapshot.clone(), (b'\n', silence_max(call)?));
     let end = stream::once(async move { snapshot.confirm().await.map(|_| Vec::new()) });
-    Ok(streamed("application/jsonl", pages.chain(end)))
+    Ok(streamed("application/jsonl", served.serve(pages.chain(end), heartbeat)))
 }
 
 pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
@@ -78,13 +83,15 @@ pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
         page.retain(|(name, _)| is_backed_up(name));
         sections(page, Section::Queues)
     });
+    let (served, heartbeat) = (snapshot.clone(), (Section::Keys(Vec::new()), silence_max(&call)?));
     let end = stream::once(async move {
         // As it is after the scan, since ids were being forgotten all the while.
         let id_window = snapshot.confirm().await?.id_window;
         Ok(vec![Section::End(Ending { nonce: rand::random(), taken_unix_ms, code, id_window })])
     });
     let mut writer = Writer::default();
-    let chunks = keys.chain(ids).chain(queues).chain(end).map_ok(move |sections| {
+    let sections = keys.chain(ids).chain(queues).chain(end);
+    let chunks = served.serve(sections, heartbeat).map_ok(move |sections| {
         let mut bytes = Vec::new();
         sections.iter().for_each(|section| writer.write(section, &mut bytes));
         bytes
@@ -102,6 +109,11 @@ async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
     let late = "no snapshot was taken in time; another backup or export may be running, \
                 or the store may be down";
     call.within(late, Snapshot::take(call.shell.clone(), permit)).await
+}
+
+fn silence_max(call: &Call) -> Result<Duration, Problem> {
+    let asked_ms = call.milliseconds(HEARTBEAT_HEADER)?;
+    Ok(asked_ms.map_or(Duration::MAX, |it| Duration::from_millis(it.max(HEARTBEAT_MS_MIN))))
 }
 
 fn streamed(

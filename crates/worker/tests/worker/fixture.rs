@@ -45,6 +45,8 @@ pub(crate) struct TestStore {
     pub(crate) records_stuck: AtomicBool,
     /// Claims fail, so that requests wait for their keys.
     pub(crate) claims_stuck: AtomicBool,
+    /// Scans fail, so that an export waits for its pages.
+    pub(crate) scans_stuck: AtomicBool,
     /// Deployments cannot be fetched.
     pub(crate) code_stuck: AtomicBool,
 }
@@ -60,6 +62,7 @@ impl TestStore {
             journals_stuck: AtomicBool::new(false),
             records_stuck: AtomicBool::new(false),
             claims_stuck: AtomicBool::new(false),
+            scans_stuck: AtomicBool::new(false),
             code_stuck: AtomicBool::new(false),
         })
     }
@@ -83,6 +86,7 @@ impl Store for TestStore {
             Request::Journal(_, JournalRequest::Append { .. }) => &self.journals_stuck,
             Request::Records(_, RecordRequest::WriteBack(_)) => &self.records_stuck,
             Request::Records(_, RecordRequest::Claim { .. }) => &self.claims_stuck,
+            Request::Records(_, RecordRequest::Scan { .. }) => &self.scans_stuck,
             Request::Meta(MetaRequest::Code(_)) => &self.code_stuck,
             _ => &self.down,
         };

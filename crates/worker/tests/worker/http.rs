@@ -1,7 +1,11 @@
 //! The HTTP contract, status by status and byte by byte.
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
+use futures::TryStreamExt;
+use leaseflow_client::Download;
+use leaseflow_protocol::backup::{Reader, Section};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Method;
 use serde_json::json;
@@ -133,4 +137,24 @@ async fn neither_a_timeout_nor_hanging_up_loses_a_workflow() {
     eventually(async || node.get("/v1/outcomes/a").await.status == 200).await;
     assert_eq!(node.run("add", "b", r#"["b"]"#).await.json()["result"], json!([1]));
     assert_eq!(node.metric("leaseflow_admitted_bytes").await, 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_scan_that_waits_for_the_store_is_not_taken_for_a_frozen_worker() {
+    let (store, [node]) = cluster().await;
+    node.add(&["key"]).await;
+    let client = node.client.with_timeout(Duration::from_secs(4));
+    // The first chunk can only be a heartbeat.
+    let read = async |mut download: Download| {
+        let first = download.try_next().await.unwrap().unwrap();
+        store.scans_stuck.store(false, SeqCst);
+        [first.to_vec(), download.map_ok(Vec::from).try_concat().await.unwrap()].concat()
+    };
+    store.scans_stuck.store(true, SeqCst);
+    assert_eq!(read(client.export("").await.unwrap()).await, b"{\"key\":\"key\",\"value\":1}\n");
+    store.scans_stuck.store(true, SeqCst);
+    let backup = read(client.backup().await.unwrap()).await;
+    let mut reader = Reader::new(&backup[..]).unwrap();
+    assert_eq!(reader.section().unwrap(), Section::Keys(Vec::new()));
+    while !matches!(reader.section().unwrap(), Section::End(_)) {}
 }
