@@ -53,6 +53,12 @@ pub(crate) async fn keys(args: KeysArgs) -> Result<()> {
     let client = remote.connect().await?;
     let mut query =
         KeyQuery { prefix: prefix.unwrap_or_default(), start, limit: None, reverse, values };
+    if query.start.is_some() {
+        // Only a page with no start brings the records up to date, for every page after it.
+        client
+            .list(&KeyQuery { start: None, limit: Some(1), values: false, ..query.clone() })
+            .await?;
+    }
     let mut wanted = limit.unwrap_or(usize::MAX);
     let mut out = BufWriter::new(output::stdout()?);
     while wanted > 0 {

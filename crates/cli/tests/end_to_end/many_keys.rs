@@ -175,3 +175,13 @@ async fn each_does_no_key_twice_after_it_has_run_on_another_cluster() {
     }
     assert_eq!(test.worker(0).get("visits").await, Some(json!(2500)));
 }
+
+#[tokio::test]
+async fn keys_from_a_start_reflects_every_acknowledged_write() {
+    let test = TestCluster::start().await;
+    for round in 0..20 {
+        test.worker(0).put("key", json!(round)).await;
+        let listed = test.worker(1).command(&["keys", "--start=k", "--values"]).succeeds();
+        assert_eq!([listed], lines([("key".to_owned(), json!(round))])[..]);
+    }
+}
