@@ -173,6 +173,11 @@ impl Records {
         self.floor
     }
 
+    /// Once the floor is here, it has passed every id and tombstone that has been written so far.
+    pub fn floor_wanted(&self) -> FencingToken {
+        self.floor_wanted
+    }
+
     /// About how many tombstones the floor has ever passed.
     pub fn tombstones(&self) -> u64 {
         self.valueless_images[if self.floor >= self.floor_wanted { 0 } else { 2 }]

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use leaseflow_machines::{Directive, Epoch, Grants, Records};
+use leaseflow_protocol::FencingToken;
 
 use super::cache::{Cache, CacheBudget};
 use super::records::Rows;
@@ -35,6 +36,30 @@ pub(super) struct Applier {
     pub table_rows: u64,
     /// What it last had the table give back the room of.
     reclaimed: Obsolete,
+    forgetting: Forgetting,
+}
+
+/// A forgotten id can be dropped only once the floor has passed it, so a merge waits for that.
+#[derive(Default)]
+struct Forgetting {
+    /// The ids before this date are below the floor.
+    passed_before_ms: u64,
+    /// A later date, and the floor that it needs. It stands still, so that a busy floor gets there.
+    next: Option<(u64, FencingToken)>,
+}
+
+impl Forgetting {
+    fn follow(&mut self, records: &Records) {
+        let (before_ms, floor) = (records.ids_forgotten_before_ms(), records.floor());
+        if let Some((passed_before_ms, _)) = self.next.take_if(|(_, needed)| floor >= *needed) {
+            self.passed_before_ms = passed_before_ms;
+        }
+        if floor >= records.floor_wanted() {
+            self.passed_before_ms = before_ms;
+        } else if before_ms > self.passed_before_ms {
+            self.next.get_or_insert((before_ms, records.floor_wanted()));
+        }
+    }
 }
 
 pub(super) struct Leader {
@@ -84,6 +109,7 @@ impl Applier {
             page_bytes: PAGE_BYTES_MAX.min(buffer_bytes_max / 2),
             // The last run may have ended before its merge did, so this one asks again.
             reclaimed: Obsolete::default(),
+            forgetting: Forgetting::default(),
         })
     }
 
@@ -91,10 +117,11 @@ impl Applier {
         if let Shard::Records(records) = &self.state.shard { Some(records) } else { None }
     }
 
-    fn obsolete(&self) -> Obsolete {
-        let Some(records) = self.records() else { return Obsolete::default() };
+    fn obsolete(&mut self) -> Obsolete {
+        let Shard::Records(records) = &self.state.shard else { return Obsolete::default() };
+        self.forgetting.follow(records);
         let slots_before = self.state.key_range.first_slot_kept(self.shape);
-        let (ids_before_ms, tombstones) = (records.ids_forgotten_before_ms(), records.tombstones());
+        let (ids_before_ms, tombstones) = (self.forgetting.passed_before_ms, records.tombstones());
         let rows = self.table_rows + self.cache.buffer.fresh_rows() as u64;
         let Obsolete { merges, .. } = self.reclaimed;
         if ids_before_ms > self.reclaimed.ids_before_ms
@@ -107,7 +134,7 @@ impl Applier {
     }
 
     /// Whether a checkpoint would let enough rows be dropped to be worth making.
-    pub(super) fn has_room_to_give_back(&self) -> bool {
+    pub(super) fn has_room_to_give_back(&mut self) -> bool {
         self.obsolete() != self.reclaimed
     }
 

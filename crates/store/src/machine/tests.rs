@@ -4,6 +4,7 @@
 use std::net::SocketAddr;
 
 use leaseflow_machines::{Claim, Directive, GrantLimits, Grants, MemoryTable, Records, SoftAnswer};
+use leaseflow_protocol::id::encode_date;
 use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply, Request, Shard};
 use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Space, Tenure, Version};
 use rand::rngs::SmallRng;
@@ -237,4 +238,21 @@ async fn a_row_that_was_read_before_a_checkpoint_is_read_again() {
 
     let ClaimOutcome::Answered(reply) = claiming.await.unwrap() else { panic!() };
     assert_eq!(reply.answers, [SoftAnswer::Denied(Claimed::Record(held))]);
+}
+
+#[tokio::test]
+async fn forgotten_ids_are_merged_away_once_the_floor_has_passed_them() {
+    let (mut replicas, epoch) = (Replicas::new(), epoch_of(LEADERSHIP));
+    let value = Some(encode_date(1).to_vec().into());
+    let outcome = Record { value, token: FencingToken(5), ..Record::default() };
+    replicas.call(images(&[Key::id("old")], |_| Some(outcome.clone()))).await;
+    replicas.call(RecordRequest::ForgetIds { before_ms: 2, cursor: None }).await;
+    let mut machine = replicas.machines[0].clone();
+    machine.build_snapshot().await.unwrap();
+
+    let raise = Directive { epoch, floor: FencingToken(6), ..Default::default() };
+    replicas.log(Some(raise), RecordRequest::WriteBack(Vec::new())).await;
+    assert!(machine.reasons_to_checkpoint().1, "nothing asks for the merge that can drop it");
+    machine.build_snapshot().await.unwrap();
+    assert!(!machine.reasons_to_checkpoint().1);
 }

@@ -66,6 +66,8 @@ pub(super) struct State {
     pub condemned: Option<String>,
     /// How many times entries have been read.
     pub log_reads: u64,
+    /// The count that a table was last given, with leave to drop its obsolete rows.
+    pub merges_asked: u64,
     /// Which table is each group's own, by the order in which they were made.
     adopted: BTreeMap<Group, u64>,
     tables_made: u64,
@@ -87,6 +89,7 @@ impl SimulatedDisk {
             has_no_room_for_snapshots: false,
             condemned: None,
             log_reads: 0,
+            merges_asked: 0,
             adopted: BTreeMap::new(),
             tables_made: 0,
             random: SmallRng::seed_from_u64(seed),
@@ -252,7 +255,8 @@ impl Table for SimulatedTable {
         Ok(())
     }
 
-    fn drop_obsolete(&self, records: leaseflow_machines::Records, _: u64) {
+    fn drop_obsolete(&self, records: leaseflow_machines::Records, merges: u64) {
+        self.disk.state().merges_asked = merges;
         self.rows.lock().unwrap().retain(|key, row| !is_obsolete_row(key, row, &records));
     }
 

@@ -110,6 +110,18 @@ fn what_one_start_applies_again_the_next_need_not() {
 }
 
 #[test]
+fn a_merge_that_is_owed_is_asked_for_though_every_entry_has_been_saved() {
+    let (mut world, forget) = (settled(), RecordRequest::ForgetIds { before_ms: 1, cursor: None });
+    call(&mut world, &[0], Request::Records(Shard(0), forget)).unwrap();
+    world.run_for(1000);
+    world.kill(&[2]);
+    world.nodes[2].disk.state().merges_asked = 0;
+    world.start(2);
+    world.run_for(5000);
+    assert_eq!(world.nodes[2].disk.state().merges_asked, 1);
+}
+
+#[test]
 fn an_old_disk_does_not_revive_a_deposed_leader() {
     let mut world = settled();
     let backup = world.nodes[1].disk.state().durable.clone();

@@ -66,7 +66,8 @@ impl Replica {
             turn.take_if(|_| checkpoint.map(|(_, applied)| applied) <= metrics.snapshot);
             let next_turn = self.context.checkpoint_turn.try_acquire().ok();
             let is_due = fill >= 1.0 || has_ids_to_drop || has_just_replayed;
-            if is_due && next_turn.is_some() || fill >= 1.0 + TURN_LEEWAY {
+            let begins = is_due && next_turn.is_some() || fill >= 1.0 + TURN_LEEWAY;
+            if begins {
                 turn = next_turn.or(turn);
                 checkpoint = Some((end, applied));
                 self.log.index_end();
@@ -74,7 +75,10 @@ impl Replica {
                 drop(next_turn);
             }
             // Raft ignores a request while it makes a checkpoint, or to drop what none covers.
-            if checkpoint.map(|(_, applied)| applied) > metrics.snapshot {
+            // Only a checkpoint drops rows, so they need one even if every entry has been saved.
+            if checkpoint.map(|(_, applied)| applied) > metrics.snapshot
+                || begins && has_ids_to_drop
+            {
                 raft.trigger().snapshot().await.map_err(io::Error::other)?;
             }
             // A snapshot's receiver will need the log after it, and time to fetch that. The
