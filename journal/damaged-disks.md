@@ -37,8 +37,7 @@ and in the tables. None set its data aside, and every promise was kept.
 
 ## Known limits
 
-- A log's newest file is still cut at its first damaged batch, with a warning. That leaves an old disk,
-  which [the gate](start-up-rule.md) repairs.
+- A log's newest file was still cut at its first damaged batch, which left an old disk. [That has been fixed](bugs/03-damaged-log-is-cut.md).
 - Nothing links one log file to the next. If an older file lost exactly its last batches, and those only
   wrote over entries that were never committed, the old entries would be believed. That is from reading
   the code. We know of no fault that cuts a file there.

@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -18,13 +19,17 @@ use rustix::fs::{Advice, fadvise};
 
 use super::damage::Fault;
 use super::direct::DirectWriter;
+use super::extents::Extents;
+use super::log_files::{self, LogFiles, may_be_torn};
+use super::log_format::{FileId, has_compressed_batch};
 use super::sync_directory;
 
 /// For one opening of one log. Clones are the same.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct FailStop {
     /// How many files were waiting to be used again, at the opening.
     pub spare_files: u64,
+    extents: Arc<Extents>,
     fault: Arc<OnceLock<Fault>>,
     /// The log's files that raft-engine has yet to open.
     unopened: Arc<Mutex<BTreeSet<PathBuf>>>,
@@ -35,6 +40,12 @@ pub(super) struct Handle {
     file: File,
     path: PathBuf,
     permission: Permission,
+    /// Unless the file is a spare.
+    id: Option<FileId>,
+    /// Whether it is from before this opening, and raft-engine has yet to read it.
+    is_unread: AtomicBool,
+    /// Where its writer is.
+    written: AtomicU64,
 }
 
 pub(super) struct Reader {
@@ -49,22 +60,18 @@ pub(super) struct Writer {
 
 impl FailStop {
     pub(super) fn over(directory: &Path) -> io::Result<Self> {
-        let mut system = Self::default();
         fs::create_dir_all(directory)?;
+        let extents = Arc::new(Extents::open(directory)?);
         // A killed process may have left names that can be seen and are not durable.
         sync_directory(directory)?;
-        for entry in fs::read_dir(directory)? {
-            let path = entry?.path();
-            let name = path.file_name().and_then(|name| name.to_str()?.split_once('.'));
-            system.spare_files += u64::from(matches!(name, Some((_, "raftlog.reserved"))));
-            if let Some((number, "raftlog" | "rewrite")) = name
-                && number.len() == 16
-                && number.parse::<u64>().is_ok()
-            {
-                system.unopened.lock().insert(path);
-            }
-        }
-        Ok(system)
+        let LogFiles { in_use, spare_count } = log_files::prepare(directory, &extents)?;
+        let unopened = Arc::new(Mutex::new(in_use.into_iter().collect()));
+        Ok(Self { spare_files: spare_count, extents, fault: Arc::default(), unopened })
+    }
+
+    /// Call it now and then.
+    pub(super) fn sync_extents(&self) -> io::Result<()> {
+        self.attempt("the log's extents".as_ref(), || self.extents.sync_if_changed())
     }
 
     pub(super) fn fault(&self) -> Option<&Fault> {
@@ -92,6 +99,12 @@ impl FailStop {
         missed.map_or(Ok(()), |path| self.attempt(&path, || Err(io::Error::other("stat failed"))))
     }
 
+    /// raft-engine deletes or renames a file only once it has no use for any up to that one.
+    fn note_purged(&self, path: &Path) -> io::Result<()> {
+        let Some(FileId { queue, number }) = FileId::of(path) else { return Ok(()) };
+        self.attempt(path, || self.extents.note_first_file(queue, number + 1))
+    }
+
     fn sync_name(&self, path: &Path) -> io::Result<()> {
         self.attempt(path, || path.parent().map_or(Ok(()), sync_directory))
     }
@@ -100,7 +113,16 @@ impl FailStop {
         let mut options = File::options();
         options.read(true).write(permission == Permission::ReadWrite).create(is_new);
         let file = self.attempt(path, || options.open(path))?;
-        Ok(Handle { system: self.clone(), file, path: path.into(), permission })
+        let (id, (is_unread, written)) = (FileId::of(path), Default::default());
+        Ok(Handle {
+            system: self.clone(),
+            file,
+            path: path.into(),
+            permission,
+            id,
+            is_unread,
+            written,
+        })
     }
 }
 
@@ -118,7 +140,11 @@ impl FileSystem for FailStop {
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<Handle> {
         let handle = self.handle(path.as_ref(), permission, false)?;
-        if self.unopened.lock().remove(path.as_ref()) && permission == Permission::ReadWrite {
+        let is_old = self.unopened.lock().remove(path.as_ref());
+        handle.is_unread.store(is_old, Ordering::Relaxed);
+        if is_old && permission == Permission::ReadWrite {
+            // Or a power cut could tear a killed process's last batch, and spare the next.
+            handle.attempt(File::sync_data)?;
             // After a sync has failed, the cache may show what the disk never took.
             handle.attempt(|file| Ok(fadvise(file, 0, None, Advice::DontNeed)?))?;
         }
@@ -126,18 +152,28 @@ impl FileSystem for FailStop {
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        self.note_purged(path.as_ref())?;
         self.attempt(path.as_ref(), || fs::remove_file(&path))
     }
 
     /// raft-engine writes over the file before it syncs the folder. A power cut in between would
     /// leave the old name on a file with no first batch, which looks like damage.
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        self.note_purged(from.as_ref())?;
         self.attempt(from.as_ref(), || fs::rename(&from, &to))?;
         self.sync_name(to.as_ref())
     }
 
     fn new_reader(&self, handle: Arc<Handle>) -> io::Result<Reader> {
-        self.check_none_was_missed().map(|()| Reader { handle, position: 0 })
+        self.check_none_was_missed()?;
+        let reader = || Reader { handle: handle.clone(), position: 0 };
+        if handle.is_unread.swap(false, Ordering::Relaxed)
+            && let Some(id) = handle.id
+            && has_compressed_batch(reader(), env::Handle::file_size(&*handle)?, id)?
+        {
+            return Err(handle.report_damage("has a batch of an unknown type"));
+        }
+        Ok(reader())
     }
 
     fn new_writer(&self, handle: Arc<Handle>) -> io::Result<Writer> {
@@ -150,13 +186,20 @@ impl Handle {
     fn attempt<T>(&self, work: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
         self.system.attempt(&self.path, || work(&self.file))
     }
+
+    fn report_damage(&self, finding: &str) -> io::Error {
+        self.system.stop(Fault::Corrupt(format!("{} {finding}", self.path.display()))).into()
+    }
 }
 
 impl env::Handle for Handle {
-    /// Only the newest file can have a torn end, and raft-engine opens the others to read.
+    /// raft-engine cuts a file at its first broken batch, whatever broke it. Only the newest can
+    /// have a torn end, and it opens the others to read.
     fn truncate(&self, offset: usize) -> io::Result<()> {
-        if self.permission == Permission::ReadOnly {
-            self.system.stop(Fault::Corrupt(format!("{} has a broken end", self.path.display())));
+        let newest = self.id.filter(|_| self.permission == Permission::ReadWrite);
+        let is_torn = |id| may_be_torn(&self.path, id, offset, &self.system.extents);
+        if !newest.map_or(Ok(false), is_torn).map_err(|fault| self.system.stop(fault))? {
+            return Err(self.report_damage(&format!("has a broken batch at byte {offset}")));
         }
         self.attempt(|file| file.set_len(offset as u64))
     }
@@ -167,7 +210,9 @@ impl env::Handle for Handle {
 
     /// A failure shows only as the [`FailStop::fault`].
     fn sync(&self) -> io::Result<()> {
-        self.attempt(File::sync_data).or(Ok(()))
+        let written = self.written.load(Ordering::Relaxed);
+        let note = |id| self.system.extents.note_synced(id, written);
+        self.attempt(|file| file.sync_data().and_then(|()| self.id.map_or(Ok(()), note))).or(Ok(()))
     }
 }
 
@@ -185,7 +230,10 @@ impl Read for Reader {
 
 impl Seek for Reader {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        self.position = offset(to)?;
+        self.position = match to {
+            SeekFrom::Current(bytes) => self.position.saturating_add_signed(bytes),
+            to => offset(to)?,
+        };
         Ok(self.position)
     }
 }
@@ -202,7 +250,9 @@ impl WriteExt for Writer {
 
 impl Write for Writer {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.handle.attempt(|_| self.direct.write_all(bytes)).map(|()| bytes.len())
+        self.handle.attempt(|_| self.direct.write_all(bytes))?;
+        self.handle.written.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        Ok(bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -215,6 +265,7 @@ impl Seek for Writer {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
         let position = offset(to)?;
         self.handle.attempt(|_| self.direct.seek(position)).ok();
+        self.handle.written.store(position, Ordering::Relaxed);
         Ok(position)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! raft-engine cannot truncate, so a group's header says which of its entries
 //! count. It cuts a torn end off its last file, and would do the same to a
-//! damaged one. That leaves an old disk, which the startup check reports and repairs.
+//! damaged one, so [`FailStop`] lets it cut only what was never synced.
 
 use std::any::Any;
 use std::cell::Cell;
@@ -164,6 +164,7 @@ impl Logs {
     }
 
     pub(super) fn reclaim(&self) -> io::Result<()> {
+        self.guard.run(|| Ok(self.guard.files.sync_extents()?))?;
         // raft-engine moves an idle group's entries only after it has named the group so often.
         // Meanwhile the log would grow, and then have more files than it keeps to use again.
         for _ in 0..PURGE_ROUNDS_MAX {

@@ -5,6 +5,7 @@
 //! data/identity.json     whose folder this is, and its format
 //! data/chart             which nodes have each group, as last heard
 //! data/log/TIER/         raft-engine: the logs and votes of one tier's groups
+//! data/log/TIER/extents  how much of that must be there
 //! data/tables/GROUP/N/   RocksDB: one group's table
 //! data/condemned         why all of data/ must be set aside
 //! damaged-TIME/          a data/ that was set aside
@@ -16,12 +17,17 @@
 mod aside;
 mod damage;
 mod direct;
+mod extents;
 mod fail_stop;
 mod generation;
 mod identity;
 #[cfg(test)]
 mod inject;
 mod log;
+#[cfg(test)]
+mod log_faults;
+mod log_files;
+mod log_format;
 mod marker;
 mod merge;
 mod paced_deletion;

@@ -150,7 +150,7 @@ fn live(directory: &Path, image: &Path, random: &mut StdRng) -> io::Result<Vec<C
     copy(directory, image).map(|()| past)
 }
 
-fn files(folder: &Path) -> Vec<PathBuf> {
+pub(super) fn files(folder: &Path) -> Vec<PathBuf> {
     let entries = WalkDir::new(folder).sort_by_file_name().into_iter().map(Result::unwrap);
     let files = entries.filter(|entry| entry.file_type().is_file());
     files.map(|entry| entry.path().strip_prefix(folder).unwrap().into()).collect()
@@ -233,7 +233,8 @@ fn a_bad_sector_is_damage() -> io::Result<()> {
         let past = [Contents::empty()];
         assert_eq!(recover(scratch.path(), &past), Ok(()), "{file}");
     }
-    let files = FailStop::default();
+    let scratch = tempfile::tempdir()?;
+    let files = FailStop::over(scratch.path())?;
     let mut log = files.new_reader(files.open(UNREADABLE, Permission::ReadOnly)?.into())?;
     assert!(log.read(&mut [0]).is_err() && matches!(files.fault(), Some(Fault::Unreadable(_))));
     Ok(())

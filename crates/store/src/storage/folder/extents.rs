@@ -1,0 +1,85 @@
+//! The file that says how much of a log must be there.
+//!
+//! A log's own files cannot say. Damage to the last batch looks like a write that a power cut
+//! tore, and a lost file looks like a purged one. So for each queue of files this keeps the first
+//! file that is needed, and how far the last has been synced. These always hold:
+//!
+//! - It is never ahead of the log: a sync is noted only after it has ended.
+//! - It is durable before any file is deleted or used again.
+//! - Otherwise it is synced only now and then, so that no commit waits for it. Killing the process
+//!   loses nothing of it, and a power cut loses the last second or so.
+//!
+//! One that is missing or damaged says nothing, and is filled in again.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::damage::Fault;
+use super::log_format::{FileId, Queue};
+use super::seal;
+
+const NAME: &str = "extents";
+
+/// Of one queue.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Extent {
+    /// The files before this one have been purged.
+    pub first_file: Option<u64>,
+    /// A file and an offset in it. All before that was synced.
+    pub synced: (u64, u64),
+}
+
+pub(super) struct Extents {
+    file: File,
+    /// By queue.
+    known: Mutex<[Extent; 2]>,
+    has_changed: AtomicBool,
+}
+
+impl Extents {
+    pub(super) fn open(directory: &Path) -> io::Result<Self> {
+        let (path, mut bytes) = (directory.join(NAME), Vec::new());
+        let mut file =
+            File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        file.read_to_end(&mut bytes).map_err(|error| Fault::of_read(path.display(), &error))?;
+        let known = Mutex::new(seal::open(&bytes).unwrap_or_default());
+        Ok(Self { file, known, has_changed: false.into() })
+    }
+
+    pub(super) fn of(&self, queue: Queue) -> Extent {
+        self.known.lock()[queue as usize]
+    }
+
+    /// Whether a sync has covered the byte at `offset`.
+    pub(super) fn was_synced(&self, file: FileId, offset: u64) -> bool {
+        (file.number, offset) < self.of(file.queue).synced
+    }
+
+    pub(super) fn note_synced(&self, file: FileId, end: u64) -> io::Result<()> {
+        self.change(file.queue, |extent| extent.synced = extent.synced.max((file.number, end)))
+    }
+
+    /// Durably. It also makes durable how much was rewritten, which purging relies on.
+    pub(super) fn note_first_file(&self, queue: Queue, number: u64) -> io::Result<()> {
+        self.change(queue, |extent| extent.first_file = extent.first_file.max(Some(number)))?;
+        self.file.sync_data()
+    }
+
+    pub(super) fn sync_if_changed(&self) -> io::Result<()> {
+        if self.has_changed.swap(false, Ordering::Relaxed) { self.file.sync_data() } else { Ok(()) }
+    }
+
+    fn change(&self, queue: Queue, change: impl FnOnce(&mut Extent)) -> io::Result<()> {
+        let mut known = self.known.lock();
+        change(&mut known[queue as usize]);
+        self.file.write_all_at(&seal::close(&*known), 0)?;
+        self.has_changed.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+}

@@ -1,0 +1,227 @@
+//! A log tells damage from a write that a power cut tore, and keeps no file that it has no use for.
+
+use std::collections::BTreeMap;
+
+use openraft::LogIdOptionExt;
+use tempfile::TempDir;
+
+use super::sabotage::{copy, files, folder_in};
+use super::shortages::append;
+use super::*;
+
+const BUSY: Group = Group::Meta;
+/// Its entries last long enough to be moved to the rewrite queue.
+const SLOW: Group = Group::Journals(0);
+const JOURNALS: &str = "data/log/journals";
+const FILE_HEADER_BYTES: usize = 69;
+const SECTOR_BYTES: usize = 512;
+
+fn scratch() -> io::Result<TempDir> {
+    tempfile::tempdir_in("/dev/shm")
+}
+
+fn live(disk: &OpenFolder, rounds: usize) -> io::Result<()> {
+    (0..rounds).try_for_each(|_| {
+        append(disk, SLOW, 1).and(append(disk, BUSY, 20))?;
+        disk.reclaim()
+    })
+}
+
+/// What killing the process would leave.
+fn image_of(directory: &Path) -> io::Result<TempDir> {
+    let image = scratch()?;
+    copy(directory, image.path()).map(|()| image)
+}
+
+/// Oldest first.
+fn log_files(directory: &Path, ending: &str) -> Vec<PathBuf> {
+    let files = files(&directory.join(JOURNALS)).into_iter();
+    let files = files.filter(|file| file.extension().is_some_and(|found| found == ending));
+    files.map(|file| Path::new(JOURNALS).join(file)).collect()
+}
+
+/// Where each batch begins, and where the last one ends. In a file that was used before, some
+/// may be left from then.
+fn batch_bounds(bytes: &[u8]) -> Vec<usize> {
+    let next = |start: &usize| {
+        let length = (u64::from_be_bytes(*bytes[*start..].first_chunk()?) >> 8) as usize;
+        Some(start + length).filter(|end| length > 0 && *end <= bytes.len())
+    };
+    std::iter::successors(Some(FILE_HEADER_BYTES), next).collect()
+}
+
+fn headers(logs: &Logs) -> io::Result<[Header; 2]> {
+    logs.verify()?;
+    Ok([logs.header(BUSY)?, logs.header(SLOW)?])
+}
+
+fn reopen(directory: &Path) -> io::Result<[Header; 2]> {
+    let folder = folder_in(directory);
+    headers(&Logs::open(&folder.data, &folder.config, Tier::Journals, Suspects::default())?)
+}
+
+fn is_damage(error: &io::Error) -> bool {
+    matches!(Fault::within(error), Some(Fault::Corrupt(_)))
+}
+
+/// Flips the lowest bit at each of the `places` of each file in turn.
+fn no_flip_goes_unnoticed(ending: &str, places: impl Fn(&[u8]) -> Vec<usize>) -> io::Result<()> {
+    let first = scratch()?;
+    let disk = folder_in(first.path()).open()?;
+    live(&disk, 16)?;
+    let (expected, mut noticed) = (headers(disk.logs_of(BUSY))?, 0);
+    for file in log_files(first.path(), ending) {
+        let sound = fs::read(first.path().join(&file))?;
+        for place in places(&sound) {
+            let (image, mut bytes) = (image_of(first.path())?, sound.clone());
+            bytes[place] ^= 1;
+            fs::write(image.path().join(&file), &bytes)?;
+            match reopen(image.path()) {
+                Ok(found) => assert_eq!(found, expected, "{file:?} at {place} lost writes"),
+                Err(error) => {
+                    assert!(is_damage(&error), "{file:?} at {place}: {error}");
+                    let left = fs::read(image.path().join(&file))?;
+                    assert_eq!(left.get(place), bytes.get(place), "{file:?} was cut");
+                    noticed += 1;
+                }
+            }
+        }
+    }
+    assert!(noticed > 0, "no flip did any harm");
+    Ok(())
+}
+
+/// Each batch's length, the place of its footer, its first entry and its checksum.
+fn in_every_batch(bytes: &[u8]) -> Vec<usize> {
+    let batches = batch_bounds(bytes).into_iter().tuple_windows();
+    batches.flat_map(|(start, end)| [start + 6, start + 15, start + 20, end - 1]).collect()
+}
+
+#[test]
+fn a_flipped_bit_in_an_appended_batch_is_never_taken_for_a_torn_end() -> io::Result<()> {
+    no_flip_goes_unnoticed("raftlog", in_every_batch)
+}
+
+#[test]
+fn a_flipped_bit_in_a_rewritten_batch_is_never_taken_for_a_torn_end() -> io::Result<()> {
+    no_flip_goes_unnoticed("rewrite", in_every_batch)
+}
+
+#[test]
+fn a_flipped_bit_in_the_header_of_a_file_is_damage() -> io::Result<()> {
+    let places = |_: &[u8]| vec![0, 60, 62, 68];
+    no_flip_goes_unnoticed("raftlog", places).and(no_flip_goes_unnoticed("rewrite", places))
+}
+
+#[test]
+fn a_flipped_compression_type_is_damage() -> io::Result<()> {
+    let places = |bytes: &[u8]| {
+        batch_bounds(bytes).into_iter().tuple_windows().map(|(start, _)| start + 7).collect()
+    };
+    no_flip_goes_unnoticed("raftlog", places).and(no_flip_goes_unnoticed("rewrite", places))
+}
+
+/// As after a power cut, which may leave the extents a little out of date.
+#[test]
+fn a_sound_batch_shows_that_a_broken_one_before_it_was_not_torn() -> io::Result<()> {
+    let first = scratch()?;
+    let disk = folder_in(first.path()).open()?;
+    let (image, file) = (image_of(first.path())?, log_files(first.path(), "raftlog").remove(0));
+    append(&disk, BUSY, 1).and(append(&disk, BUSY, 1))?;
+    let mut bytes = fs::read(first.path().join(&file))?;
+    let broken = batch_bounds(&bytes)[1];
+    bytes[broken] ^= 1;
+    fs::write(image.path().join(&file), &bytes)?;
+    assert!(reopen(image.path()).is_err_and(|error| is_damage(&error)));
+    assert!(fs::read(image.path().join(&file))? == bytes);
+    Ok(())
+}
+
+/// Cuts the power during `work`, with all that it wrote to the newest file there but one sector.
+/// Says how many such cuts it tried.
+fn tear(
+    directory: &Path,
+    disk: &OpenFolder,
+    ending: &str,
+    work: impl FnOnce() -> io::Result<()>,
+) -> io::Result<usize> {
+    let (before, expected) = (image_of(directory)?, headers(disk.logs_of(BUSY))?);
+    let file = log_files(directory, ending).pop().expect("a queue always has a file");
+    work()?;
+    let Ok(new) = fs::read(directory.join(&file)) else { return Ok(0) };
+    let (mut old, mut cuts) = (fs::read(before.path().join(&file))?, 0);
+    old.resize(new.len(), 0);
+    for start in (0..new.len()).step_by(SECTOR_BYTES) {
+        let (sector, mut torn) = (start..new.len().min(start + SECTOR_BYTES), new.clone());
+        torn[sector.clone()].copy_from_slice(&old[sector]);
+        if torn != new {
+            let image = image_of(before.path())?;
+            fs::write(image.path().join(&file), torn)?;
+            let found = reopen(image.path())?;
+            assert!(found == expected || found == headers(disk.logs_of(BUSY))?);
+            cuts += 1;
+        }
+    }
+    Ok(cuts)
+}
+
+#[test]
+fn a_torn_write_is_not_damage() -> io::Result<()> {
+    let (first, mut cuts) = (scratch()?, [0, 0]);
+    let disk = folder_in(first.path()).open()?;
+    for _ in 0..16 {
+        cuts[0] += tear(first.path(), &disk, "raftlog", || append(&disk, BUSY, 20).map(drop))?;
+        append(&disk, SLOW, 2)?;
+        cuts[1] += tear(first.path(), &disk, "rewrite", || disk.reclaim())?;
+    }
+    assert!(cuts.iter().all(|cuts| *cuts > 0));
+    Ok(())
+}
+
+#[test]
+fn a_file_whose_header_never_reached_the_disk_is_begun_again() -> io::Result<()> {
+    let first = scratch()?;
+    append(&*folder_in(first.path()).open()?, BUSY, 1)?;
+    File::create(first.path().join(JOURNALS).join("0000000000000002.raftlog"))?;
+    append(&*folder_in(first.path()).open()?, BUSY, 1)?;
+    assert_eq!(reopen(first.path())?[0].last.next_index(), 2);
+    Ok(())
+}
+
+fn has_gap(files: &[PathBuf]) -> bool {
+    let number = |file: &PathBuf| file.file_stem()?.to_str()?.parse::<u64>().ok();
+    files.iter().filter_map(number).tuple_windows().any(|(one, next)| next != one + 1)
+}
+
+#[test]
+fn files_that_were_spare_at_a_crash_are_not_kept_for_ever() -> io::Result<()> {
+    let first = scratch()?;
+    let disk = folder_in(first.path()).open()?;
+    (0..40).try_for_each(|_| append(&disk, BUSY, 20).map(drop))?;
+    disk.reclaim()?;
+    let image = image_of(first.path())?;
+    assert!(has_gap(&log_files(image.path(), "raftlog")), "it was meant to delete some");
+    assert_eq!(reopen(image.path())?, headers(disk.logs_of(BUSY))?);
+    assert!(!has_gap(&log_files(image.path(), "raftlog")), "the files before the gap are left");
+    Ok(())
+}
+
+#[test]
+fn a_missing_file_is_damage_and_costs_no_other_file() -> io::Result<()> {
+    let first = scratch()?;
+    let disk = folder_in(first.path()).open()?;
+    append(&disk, SLOW, 1)?;
+    (0..10).try_for_each(|_| append(&disk, BUSY, 20).map(drop))?;
+    for missing in log_files(first.path(), "raftlog") {
+        let image = image_of(first.path())?;
+        fs::remove_file(image.path().join(&missing))?;
+        let contents = || -> BTreeMap<_, _> {
+            let files = log_files(image.path(), "raftlog").into_iter();
+            files.map(|file| (file.clone(), fs::read(image.path().join(file)).ok())).collect()
+        };
+        let before = contents();
+        assert!(reopen(image.path()).is_err_and(|error| is_damage(&error)), "{missing:?}");
+        assert!(contents() == before);
+    }
+    Ok(())
+}

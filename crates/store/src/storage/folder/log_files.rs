@@ -1,0 +1,118 @@
+//! Checking a log's files, and clearing up after a crash, before raft-engine opens them.
+//!
+//! raft-engine passes over every file before a gap in their numbers, and never deletes those.
+//! Purging leaves such a gap, since it keeps the oldest files to use again. So does a lost file.
+//! The [extents](super::extents) tell one from the other.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+
+use itertools::Itertools;
+
+use super::damage::Fault;
+use super::extents::{Extent, Extents};
+use super::log_format::{FILE_HEADER, FileId, Queue, has_later_batch, number_of_spare};
+
+type ByNumber = BTreeMap<u64, PathBuf>;
+
+/// What is left for raft-engine to find.
+pub(super) struct LogFiles {
+    pub in_use: Vec<PathBuf>,
+    pub spare_count: u64,
+}
+
+/// Changes no file if it finds damage.
+pub(super) fn prepare(directory: &Path, extents: &Extents) -> io::Result<LogFiles> {
+    let paths: Vec<_> = fs::read_dir(directory)?.map_ok(|entry| entry.path()).try_collect()?;
+    let numbered = |number_of: &dyn Fn(&Path) -> Option<u64>| -> ByNumber {
+        paths.iter().filter_map(|path| Some((number_of(path)?, path.clone()))).collect()
+    };
+    let (mut queues, mut useless, mut unbegun) = (Vec::new(), Vec::new(), Vec::new());
+    for queue in [Queue::Append, Queue::Rewrite] {
+        let mut files =
+            numbered(&|path| Some(FileId::of(path).filter(|id| id.queue == queue)?.number));
+        let needed = files.split_off(&extents.of(queue).first_file.unwrap_or(0));
+        check_all_are_there(directory, &needed, extents.of(queue))?;
+        unbegun.extend(check_headers(queue, &needed, extents)?);
+        useless.extend(files.into_values());
+        queues.push((queue, needed));
+    }
+    let mut spares = numbered(&number_of_spare);
+    let spare_count = spares.split_off(&after_last_gap(&spares).unwrap_or(0)).len() as u64;
+    useless.extend(spares.into_values());
+
+    for (queue, needed) in &queues {
+        // With no extent to explain a gap, the files before it stay until purging passes them.
+        if after_last_gap(needed).is_none() {
+            extents.note_first_file(*queue, needed.keys().next().copied().unwrap_or(1))?;
+        }
+    }
+    useless.iter().try_for_each(fs::remove_file)?;
+    // raft-engine would begin these again in an older format, whose batches are not signed.
+    for path in unbegun {
+        let mut file = File::create(path)?;
+        file.write_all(FILE_HEADER)?;
+        file.sync_data()?;
+    }
+    let in_use = queues.into_iter().flat_map(|(_, needed)| needed.into_values()).collect();
+    Ok(LogFiles { in_use, spare_count })
+}
+
+/// Whether all from `offset` on, in the newest file of its queue, can be a write that never ended.
+pub(super) fn may_be_torn(
+    path: &Path,
+    file: FileId,
+    offset: usize,
+    extents: &Extents,
+) -> Result<bool, Fault> {
+    if extents.was_synced(file, offset as u64) {
+        return Ok(false);
+    }
+    if file.queue == Queue::Rewrite {
+        // No file has been deleted on the strength of it.
+        return Ok(true);
+    }
+    let bytes = fs::read(path).map_err(|error| Fault::of_read(path.display(), &error))?;
+    Ok(!has_later_batch(bytes.get(offset..).unwrap_or_default(), file))
+}
+
+fn after_last_gap(files: &ByNumber) -> Option<u64> {
+    let mut pairs = files.keys().rev().tuple_windows();
+    pairs.find(|(later, earlier)| **later != **earlier + 1).map(|(later, _)| *later)
+}
+
+fn check_all_are_there(directory: &Path, files: &ByNumber, extent: Extent) -> io::Result<()> {
+    let (synced_file, synced_end) = extent.synced;
+    let last_file = files.keys().next_back().map_or(synced_file, |last| synced_file.max(*last));
+    let mut expected = extent.first_file.into_iter().flat_map(|first| first..=last_file);
+    if let Some(lost) = expected.find(|number| !files.contains_key(number)) {
+        return Err(Fault::Corrupt(format!("{} has lost file {lost}", directory.display())).into());
+    }
+    match files.get(&synced_file) {
+        Some(path) if fs::metadata(path)?.len() < synced_end => {
+            Err(Fault::Corrupt(format!("{} has lost its end", path.display())).into())
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the newest file, if a crash came before it had its header.
+fn check_headers(queue: Queue, files: &ByNumber, extents: &Extents) -> io::Result<Option<PathBuf>> {
+    for (&number, path) in files {
+        let mut header = Vec::new();
+        let read = File::open(path)?.take(FILE_HEADER.len() as u64).read_to_end(&mut header);
+        read.map_err(|error| Fault::of_read(path.display(), &error))?;
+        if header == FILE_HEADER {
+            continue;
+        }
+        let is_newest = files.keys().next_back() == Some(&number);
+        return if is_newest && may_be_torn(path, FileId { queue, number }, 0, extents)? {
+            Ok(Some(path.clone()))
+        } else {
+            Err(Fault::Corrupt(format!("{} has a broken header", path.display())).into())
+        };
+    }
+    Ok(None)
+}

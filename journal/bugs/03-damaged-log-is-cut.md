@@ -1,0 +1,33 @@
+# 03. One flipped bit in the only replica's newest log file dropped acknowledged commits in silence
+
+## How it showed
+
+After one bit was flipped in the middle of its log, `leaseflow dev` served half of some payments, and ran retries again.
+
+## Cause
+
+raft-engine cuts the newest file of each queue at its first broken batch, taking that for a torn write. With peers that only leaves an
+old disk. With none it loses data.
+
+## Fix
+
+Looking for a sound batch further on is not enough: it misses damage to the last batch, and in the rewrite queue a power cut can
+honestly leave one. So each log has a small file, `extents`, that says how far each queue has been synced. It is written after each
+sync and before the acknowledgement, so it is never ahead. It is itself synced once a second, and before any file is purged.
+
+A cut before that point is damage, and nothing is changed. So is a cut in the append queue with a batch behind it that bears this
+file's signature, which covers the last second before a power cut. A file that is missing or too short is damage too.
+
+One case cannot be told from a torn write: damage to the very last batch, when a power cut came within a second of it.
+
+## Test
+
+In `crates/store/src/storage/folder/log_faults.rs`, `a_flipped_bit_in_an_appended_batch_is_never_taken_for_a_torn_end` and
+`a_flipped_bit_in_a_rewritten_batch_…` flip four places in every batch. They and `a_sound_batch_shows_that_a_broken_one_before_it_was_not_torn`
+failed without the fix. `a_torn_write_is_not_damage` guards against false alarms.
+
+## Cost
+
+A write of some 30 bytes to the page cache for each sync of the log, and a sync a second for each log. A node with peers now sets a
+damaged log aside and copies everything, where it used to fetch only the end. A folder that was copied file by file while its node
+ran is more likely to count as damaged. The folder has one more file for each log.
