@@ -10,10 +10,12 @@ use std::io;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use leaseflow_protocol::store::Shard;
 use openraft::LogIdOptionExt;
 use protobuf::well_known_types::BytesValue;
+use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 
 use super::damage::{Fault, Place, Suspects};
@@ -38,6 +40,8 @@ const SYNC_REGION: u64 = u64::MAX;
 pub(super) struct Logs {
     engine: Engine<FailStop>,
     guard: Guard,
+    /// The fewest files that the rewrite queue has had since it was last compacted here.
+    compacted_files: AtomicU64,
 }
 
 /// An entry as raft-engine wants it: a protobuf, whose first eight bytes here are its number.
@@ -79,8 +83,8 @@ impl Logs {
             ..Config::default()
         };
         let files = guard.files.clone().into();
-        let logs =
-            Self { engine: guard.run(|| Engine::open_with_file_system(config, files))?, guard };
+        let engine = guard.run(|| Engine::open_with_file_system(config, files))?;
+        let logs = Self { engine, guard, compacted_files: 1.into() };
         // A killed process may have left writes that can be read and are not durable.
         // `Engine::sync` does nothing, so this writes something.
         logs.write(|batch| batch.put(SYNC_REGION, HEADER_KEY.into(), Vec::new()))?;
@@ -171,6 +175,24 @@ impl Logs {
             if self.guard.run(|| self.engine.purge_expired_files())?.is_empty() {
                 break;
             }
+        }
+        self.bound_rewrite_queue()
+    }
+
+    /// raft-engine compacts this queue by its share of dead entries, but counts only those of the
+    /// groups that had some there at the opening. So it is also compacted whenever it has doubled.
+    fn bound_rewrite_queue(&self) -> io::Result<()> {
+        let count_files = || {
+            let (first, last) = self.engine.file_span(LogQueue::Rewrite);
+            last - first + 1
+        };
+        let files = count_files();
+        if files > 2 * self.compacted_files.fetch_min(files, Ordering::Relaxed) {
+            self.guard.run(|| {
+                self.engine.purge_manager().must_rewrite_rewrite_queue();
+                Ok(())
+            })?;
+            self.compacted_files.store(count_files(), Ordering::Relaxed);
         }
         Ok(())
     }

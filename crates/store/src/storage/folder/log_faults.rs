@@ -225,3 +225,16 @@ fn a_missing_file_is_damage_and_costs_no_other_file() -> io::Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_new_node_frees_its_rewritten_entries_with_no_restart() -> io::Result<()> {
+    let first = scratch()?;
+    let mut folder = folder_in(first.path());
+    folder.create().map_err(io::Error::other)?;
+    let disk = folder.open()?;
+    live(&disk, 1000)?;
+    let count = log_files(first.path(), "rewrite").len();
+    assert!(count <= 8, "{count} files hold some fifty entries");
+    assert_eq!(reopen(image_of(first.path())?.path())?, headers(disk.logs_of(BUSY))?);
+    Ok(())
+}
