@@ -160,6 +160,10 @@ impl Disk for SimulatedDisk {
         Ok(Arc::new(table))
     }
 
+    fn delete_other_tables(&self, _: Group) -> io::Result<()> {
+        Ok(())
+    }
+
     fn stage_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
         Ok(Arc::new(self.table(group, Rows::new())))
     }

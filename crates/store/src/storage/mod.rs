@@ -48,6 +48,10 @@ pub(crate) trait Disk: Send + Sync + 'static {
     /// The table that was last adopted for `group`, or else an empty one, adopted.
     fn open_table(&self, group: Group) -> io::Result<Arc<dyn Table>>;
 
+    /// Deletes what a crash left of the group's other tables. Call it only once the log is known
+    /// to go on from the one that was opened, and before any is staged.
+    fn delete_other_tables(&self, group: Group) -> io::Result<()>;
+
     /// An empty table, which is thrown away unless it is adopted.
     fn stage_table(&self, group: Group) -> io::Result<Arc<dyn Table>>;
 

@@ -85,6 +85,7 @@ impl Replica {
         if !log.header().continues(applied) {
             return Err(context.disk.condemn(format!("the log of {group} does not fit its table")));
         }
+        context.disk.delete_other_tables(group)?;
         let others =
             &context.directory.membership(group).nodes() - &[context.identity.index].into();
         let (submitted, replays, requests) = Submitted::new();

@@ -2,11 +2,13 @@
 //!
 //! A snapshot is received into the next numbered folder, and counts from the
 //! moment that a file named `adopted` is durable there. Every other folder of the
-//! group is deleted, when its last reader lets go or at the next start.
+//! group is deleted, when its last reader lets go or at the next start. But that file
+//! can be lost, so a start first makes sure that the log goes on from the table that it has.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::sync_directory;
 use crate::shape::Group;
@@ -29,11 +31,25 @@ pub(super) fn latest_adopted(home: &Path) -> io::Result<Option<u64>> {
     Ok(latest)
 }
 
+/// Whether any of the folders has ever been given rows.
+pub(super) fn has_rows(home: &Path) -> io::Result<bool> {
+    for number in generations(home)? {
+        for entry in fs::read_dir(home.join(number.to_string()))? {
+            if entry?.path().extension().is_some_and(|ending| ending == "sst") {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
 /// A table's folder, which goes when it is dropped unless it is its group's own.
 pub(super) struct Generation {
     pub group: Group,
     pub home: PathBuf,
     pub number: u64,
+    /// Whether it has ever been its group's own.
+    pub is_adopted: AtomicBool,
 }
 
 impl Generation {
@@ -42,7 +58,11 @@ impl Generation {
     }
 
     pub(super) fn adopt(&self) -> io::Result<()> {
-        File::create(self.path().join(ADOPTED))?.sync_all()?;
+        let mut mark = File::create(self.path().join(ADOPTED))?;
+        self.is_adopted.store(true, Ordering::Relaxed);
+        // Some ways of copying a folder skip empty files.
+        mark.write_all(b"This table is in use.\n")?;
+        mark.sync_all()?;
         sync_directory(&self.path())?;
         sync_directory(&self.home)
     }
@@ -50,7 +70,8 @@ impl Generation {
 
 impl Drop for Generation {
     fn drop(&mut self) {
-        if latest_adopted(&self.home).is_ok_and(|latest| latest != Some(self.number)) {
+        let is_replaced = || latest_adopted(&self.home).is_ok_and(|it| it > Some(self.number));
+        if !self.is_adopted.load(Ordering::Relaxed) || is_replaced() {
             fs::remove_dir_all(self.path()).ok();
         }
     }

@@ -30,6 +30,8 @@ mod log_files;
 mod log_format;
 mod marker;
 mod merge;
+#[cfg(test)]
+mod only_copy;
 mod paced_deletion;
 mod placement;
 #[cfg(test)]
@@ -233,7 +235,9 @@ impl Folder {
                 Place::Log(tier) => disk.logs[tier as usize].verify()?,
                 // Only lookups check a table's filters. Two openings have now found the same.
                 Place::Table(_) if self.unconfirmed.as_ref() == Some(&fault) => Err(fault.clone())?,
-                Place::Table(group) => disk.tables.current(group)?.verify(&fault.to_string())?,
+                Place::Table(group) => {
+                    disk.tables.current(group, disk.header(group)?)?.verify(&fault.to_string())?
+                }
             }
             tracing::warn!(%fault, "that was not found again, so the data is kept");
             self.suspects.clear(place);
@@ -313,11 +317,15 @@ impl Disk for OpenFolder {
     }
 
     fn open_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
-        Ok(self.tables.current(group)?)
+        Ok(self.tables.current(group, self.header(group)?)?)
+    }
+
+    fn delete_other_tables(&self, group: Group) -> io::Result<()> {
+        self.tables.delete_others(group)
     }
 
     fn stage_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
-        self.tables.stage(group)
+        Ok(self.tables.stage(group)?)
     }
 
     fn erase(&self, group: Group) -> io::Result<()> {

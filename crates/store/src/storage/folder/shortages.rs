@@ -56,6 +56,7 @@ fn live(folder: &mut Folder, known: &mut Acknowledged, rounds: u64) -> io::Resul
         assert_eq!(disk.entries(group, indexes.clone(), usize::MAX)?.len(), indexes.count());
     }
     let table = disk.open_table(GROUP)?;
+    disk.delete_other_tables(GROUP)?;
     let rows = table.clone().cursor(&[]).take(10).collect::<io::Result<Vec<_>>>()?;
     assert!(rows.len() >= known.rows as usize, "the table lost rows");
     known.idle_entries = append(&disk, IDLE, 1)?;

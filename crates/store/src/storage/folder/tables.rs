@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::damage::Suspects;
-use super::generation::{Generation, generations, latest_adopted};
+use super::damage::{Fault, Place, Suspects};
+use super::generation::{Generation, generations, has_rows, latest_adopted};
 use super::merge::{Merges, Turn};
 use super::paced_deletion::PacedDeletion;
 use super::sync_directory;
@@ -16,7 +16,7 @@ use super::table::RocksTable;
 use super::tuning::Tuning;
 use crate::config::NodeConfig;
 use crate::shape::Group;
-use crate::storage::Table;
+use crate::storage::{Header, Table};
 
 pub(super) struct Tables {
     root: PathBuf,
@@ -39,23 +39,39 @@ impl Tables {
         })
     }
 
-    pub(super) fn current(&self, group: Group) -> io::Result<Arc<RocksTable>> {
+    /// `log` is the header of the group's log.
+    pub(super) fn current(&self, group: Group, log: Header) -> io::Result<Arc<RocksTable>> {
         let home = self.root.join(group.to_string());
         fs::create_dir_all(&home)?;
         sync_directory(&self.root)?;
-        let current = latest_adopted(&home)?;
-        for stale in generations(&home)?.into_iter().filter(|found| Some(*found) != current) {
-            fs::remove_dir_all(home.join(stale.to_string()))?;
-        }
-        let table = self.open_generation(group, current.unwrap_or(0), current.is_none())?;
+        let table = match latest_adopted(&home)? {
+            Some(current) => self.open_generation(group, current, false)?,
+            // An empty table will do only if the log can fill it again.
+            None if log.purged.is_some() || log.last.is_none() && has_rows(&home)? => {
+                let reason = format!(
+                    "{} has lost its table, or the file named `adopted` in that table's folder, \
+                     which may be put back empty",
+                    home.display()
+                );
+                return Err(self.suspects.report(Place::Table(group), Fault::Corrupt(reason)));
+            }
+            None => self.stage(group)?,
+        };
         table.adopt()?;
         Ok(table)
     }
 
-    pub(super) fn stage(&self, group: Group) -> io::Result<Arc<dyn Table>> {
+    pub(super) fn stage(&self, group: Group) -> io::Result<Arc<RocksTable>> {
         let home = self.root.join(group.to_string());
         let next = generations(&home)?.into_iter().max().map_or(0, |latest| latest + 1);
-        Ok(self.open_generation(group, next, true)?)
+        self.open_generation(group, next, true)
+    }
+
+    pub(super) fn delete_others(&self, group: Group) -> io::Result<()> {
+        let home = self.root.join(group.to_string());
+        let Some(current) = latest_adopted(&home)? else { return Ok(()) };
+        let mut others = generations(&home)?.into_iter().filter(|found| *found != current);
+        others.try_for_each(|other| fs::remove_dir_all(home.join(other.to_string())))
     }
 
     pub(super) fn erase(&self, group: Group) -> io::Result<()> {
@@ -71,7 +87,8 @@ impl Tables {
     }
 
     fn open_generation(&self, group: Group, number: u64, new: bool) -> io::Result<Arc<RocksTable>> {
-        let generation = Generation { group, home: self.root.join(group.to_string()), number };
+        let home = self.root.join(group.to_string());
+        let generation = Generation { group, home, number, is_adopted: (!new).into() };
         let (merges, suspects) = (Merges::taking(self.turn.clone()), self.suspects.clone());
         Ok(Arc::new(RocksTable::open(generation, new, &self.tuning, merges, suspects)?))
     }

@@ -44,7 +44,7 @@ fn a_table_is_merged_whole_only_in_its_turn_and_can_be_closed_while_it_waits() {
         files.flatten().filter(|file| file.path().extension() == Some("sst".as_ref())).count()
     };
     let ask_for_merge = || {
-        let table = tables.current(GROUP).unwrap();
+        let table = tables.current(GROUP, Default::default()).unwrap();
         for _ in 0..2 {
             table.write(&mut [(&b"key"[..], Change::Put(b"row"))].into_iter()).unwrap();
             table.flush().unwrap();
@@ -68,7 +68,7 @@ fn rows_read_together_are_right_though_they_lie_in_many_runs_and_none_is_cached(
     const KEYS: u32 = 20_000;
     let (scratch, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(0));
     let mut expected = BTreeMap::<[u8; 4], Vec<u8>>::new();
-    let table = open(scratch.path()).current(GROUP).unwrap();
+    let table = open(scratch.path()).current(GROUP, Default::default()).unwrap();
     for _ in 0..15 {
         let mut change = || {
             let row = encode(&(
@@ -93,7 +93,7 @@ fn rows_read_together_are_right_though_they_lie_in_many_runs_and_none_is_cached(
     }
     drop(table);
 
-    let table = open(scratch.path()).current(GROUP).unwrap();
+    let table = open(scratch.path()).current(GROUP, Default::default()).unwrap();
     for _ in 0..500 {
         let near = random.random_range(1..KEYS);
         let keys: Vec<_> = (0..50).map(|_| random.random_range(0..near).to_be_bytes()).collect();

@@ -1,0 +1,59 @@
+//! What may be the only copy of something is never deleted, or set aside, on a guess.
+
+use super::sabotage::{files, folder_in};
+use super::shortages::append;
+use super::*;
+use crate::storage::changes::Change;
+
+const GROUP: Group = Group::Meta;
+
+fn only_replica_in(directory: &Path) -> Folder {
+    let mut folder = folder_in(directory);
+    (folder.config.shape.nodes, folder.config.shape.replicas) = (1, 1);
+    folder
+}
+
+fn fill(table: &dyn Table) -> io::Result<()> {
+    table.write(&mut [(&b"key"[..], Change::Put(b"row"))].into_iter())?;
+    table.flush()
+}
+
+#[test]
+fn a_table_that_has_lost_its_mark_is_left_as_it_is() -> io::Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let home = scratch.path().join("data/tables/meta");
+    let mut folder = only_replica_in(scratch.path());
+    let disk = folder.open()?;
+    let table = disk.open_table(GROUP)?;
+    fill(&*table)?;
+    // The second makes the log drop entries.
+    append(&disk, GROUP, 60).and(append(&disk, GROUP, 1))?;
+    fs::remove_file(home.join("0/adopted"))?;
+    drop((table, disk));
+    assert!(home.join("0").exists(), "closing it deleted it");
+
+    let before = files(&home);
+    for _ in 0..2 {
+        assert!(folder.open().and_then(|disk| disk.open_table(GROUP)).is_err());
+        assert_eq!(files(&home), before);
+    }
+    File::create(home.join("0/adopted"))?;
+    assert!(folder.open()?.open_table(GROUP)?.get(b"key")?.is_some());
+    Ok(())
+}
+
+#[test]
+fn opening_a_table_deletes_no_other() -> io::Result<()> {
+    let (scratch, image) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let disk = folder_in(scratch.path()).open()?;
+    let (_current, staged) = (disk.open_table(GROUP)?, disk.stage_table(GROUP)?);
+    fill(&*staged)?;
+    sabotage::copy(scratch.path(), image.path())?;
+
+    let (disk, other) = (folder_in(image.path()).open()?, image.path().join("data/tables/meta/1"));
+    let _current = disk.open_table(GROUP)?;
+    assert!(other.exists(), "the log may turn out to need it");
+    disk.delete_other_tables(GROUP)?;
+    assert!(!other.exists());
+    Ok(())
+}
