@@ -73,6 +73,8 @@ use crate::shape::{ClusterId, Group, Tier};
 use crate::storage::{Disk, Header, LogWrite, Marker, Table};
 
 const DATA: &str = "data";
+/// One that a crash left is deleted, so it has a name that nobody else would choose.
+const DRAFT: &str = ".leaseflow-store-draft";
 const CONDEMNED: &str = "condemned";
 
 /// A data folder that no other process is using.
@@ -124,13 +126,21 @@ impl Folder {
     /// Builds `data` under another name, so that a crash leaves all of it or none.
     pub(crate) fn create(&self) -> Result<(), Error> {
         if self.data.exists() {
+            if !self.data.join(log::DIRECTORY).exists()
+                && cluster_of(&self.config.directory).is_none()
+            {
+                let path = self.data.display();
+                return Err(Error::Config(format!(
+                    "{path} is in the way, and is not a store's; choose another folder"
+                )));
+            }
             return Err(Error::AlreadyCreated(self.config.directory.clone()));
         }
         if self.config.index >= self.config.shape.nodes {
             let advice = "start it on an empty folder, and then add it to the store";
             return Err(Error::Config(format!("only a founding node is created; {advice}")));
         }
-        let draft = self.config.directory.join("draft");
+        let draft = self.config.directory.join(DRAFT);
         let create = || {
             if draft.exists() {
                 fs::remove_dir_all(&draft)?;

@@ -57,3 +57,13 @@ fn opening_a_table_deletes_no_other() -> io::Result<()> {
     assert!(!other.exists());
     Ok(())
 }
+
+#[test]
+fn creating_a_node_deletes_nothing_of_the_users() -> io::Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let notes = scratch.path().join("draft/notes.txt");
+    fs::create_dir(scratch.path().join("draft")).and(fs::write(&notes, "mine"))?;
+    folder_in(scratch.path()).create().map_err(io::Error::other)?;
+    assert!(notes.exists());
+    Ok(())
+}
