@@ -13,7 +13,7 @@ No failure is believed when it is first seen. Each stops the node, which says wh
 |---|---|---|
 | A shortage, or a failed write or sync | Does nothing special | Never |
 | Wrong or missing bytes | Reads that log, or that file of a table, through | If they are still wrong |
-| A read error | The same | If every open fails on one for five minutes |
+| A read error | The same | If every open fails on one for five minutes, and [the others serve](bugs/new-failed-reads-set-data-aside.md) |
 
 A copy that was set aside stays until the node has caught up. Before, a third copy deleted the second, which
 might have been the only one with any data.
@@ -50,5 +50,5 @@ code. [A third](../crates/store/tests/descriptors.rs) floods both ports, which l
 ## Known limits
 
 - A failed allocation, or a thread that RocksDB cannot start, still ends the process. That loses nothing.
-- A disk that cannot be read for five minutes, and can then be written, is set aside though it may have recovered. The copy stays.
+- A disk that cannot be read for five minutes, and can then be written, is set aside though it may have recovered, if the other nodes serve. The copy stays.
 - A worker's ports have no reserve. It has no files to lose.

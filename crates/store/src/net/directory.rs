@@ -18,6 +18,7 @@ use crate::net::timeouts::Pace;
 use crate::net::{Connection, DIAL_TIMEOUT, Network, Purpose, within};
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
+use crate::status::NodeStatus;
 
 /// Clones learn together.
 #[derive(Clone)]
@@ -139,6 +140,18 @@ impl Directory {
         ours: &PlacementMap,
     ) -> io::Result<PlacementMap> {
         self.converse(node, Purpose::PlacementMap, ours).await
+    }
+
+    /// Whether every group has a leader other than `node`, and so every acknowledged write.
+    pub(crate) async fn serves_without(&self, node: NodeIndex) -> bool {
+        self.survey().await;
+        let others = self.nodes().into_iter().filter(|other| *other != node);
+        let asking = others.map(|other| self.ask::<NodeStatus>(other, Purpose::Status));
+        let statuses = futures::future::join_all(asking).await;
+        let replicas = statuses.iter().flatten().flat_map(|status| &status.groups);
+        let led = replicas.filter(|replica| replica.leader.is_some_and(|leader| leader != node));
+        let led: Vec<_> = led.map(|replica| &replica.name).collect();
+        self.groups().iter().all(|group| led.contains(&&group.to_string()))
     }
 
     /// For a client, whose placement map is only in memory. Learns from each node as it answers,

@@ -186,6 +186,10 @@ impl Supervisor {
 
     /// Leaves no thread or open file behind.
     fn run_once(&mut self) -> io::Result<()> {
+        self.folder.others_serve = self.folder.is_long_unreadable() && {
+            let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(self.config.peer_directory().serves_without(self.config.index))
+        };
         let disk = self.folder.open()?;
         let start = |count, name, helpers_max| -> io::Result<Vec<_>> {
             (0..count).map(|_| runtime_of_one_thread(name, helpers_max)).collect()

@@ -11,7 +11,7 @@ use leaseflow_protocol::store::{
 use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 
 use super::disk::Durable;
-use super::world::{HANDSHAKE, World};
+use super::world::{HANDSHAKE, World, directory};
 use crate::consensus;
 use crate::machine::Saved;
 use crate::shape::{Group, Shape};
@@ -119,6 +119,20 @@ fn a_merge_that_is_owed_is_asked_for_though_every_entry_has_been_saved() {
     world.start(2);
     world.run_for(5000);
     assert_eq!(world.nodes[2].disk.state().merges_asked, 1);
+}
+
+#[test]
+fn the_store_serves_without_a_node_only_while_a_majority_is_left() {
+    let mut world = settled();
+    for (dead, expected) in [(0, true), (1, false)] {
+        world.kill(&[dead]);
+        world.run_for(5000);
+        let answer = Rc::new(Cell::new(None));
+        let slot = answer.clone();
+        world.add_client(async move |_| slot.set(Some(directory(SHAPE).serves_without(0).await)));
+        world.run_until("asked", |_| answer.get().is_some());
+        assert_eq!(answer.get(), Some(expected));
+    }
 }
 
 #[test]

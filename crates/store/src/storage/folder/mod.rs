@@ -88,6 +88,8 @@ pub(crate) struct Folder {
     /// Since when no open has got past a read error.
     unreadable_since: Option<Instant>,
     unreadable_patience: Duration,
+    /// Whether every group was just now seen to serve without this node.
+    pub others_serve: bool,
     _lock: File,
 }
 
@@ -119,6 +121,7 @@ impl Folder {
             unconfirmed: None,
             unreadable_since: None,
             unreadable_patience: UNREADABLE_PATIENCE,
+            others_serve: false,
             _lock: lock,
         })
     }
@@ -186,7 +189,7 @@ impl Folder {
             Err(Some(Fault::Corrupt(_))) => true,
             Err(Some(Fault::Unreadable(_))) => {
                 let since = self.unreadable_since.get_or_insert_with(Instant::now);
-                since.elapsed() >= self.unreadable_patience
+                since.elapsed() >= self.unreadable_patience && self.others_serve
             }
             Ok(_) | Err(_) => {
                 self.unreadable_since = None;
@@ -202,6 +205,11 @@ impl Folder {
             }
             opened => opened,
         }
+    }
+
+    /// Whether the next open should be told if the [others serve](Self::others_serve).
+    pub(crate) fn is_long_unreadable(&self) -> bool {
+        self.unreadable_since.is_some_and(|since| since.elapsed() >= self.unreadable_patience)
     }
 
     /// Lets go of the copies that were set aside. Call it when every replica has caught up.

@@ -1,5 +1,6 @@
 //! What may be the only copy of something is never deleted, or set aside, on a guess.
 
+use super::inject::{Injection, Operation};
 use super::sabotage::{files, folder_in};
 use super::shortages::append;
 use super::*;
@@ -65,5 +66,23 @@ fn creating_a_node_deletes_nothing_of_the_users() -> io::Result<()> {
     fs::create_dir(scratch.path().join("draft")).and(fs::write(&notes, "mine"))?;
     folder_in(scratch.path()).create().map_err(io::Error::other)?;
     assert!(notes.exists());
+    Ok(())
+}
+
+#[test]
+fn data_that_cannot_be_read_is_kept_until_the_others_serve_without_it() -> io::Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let config = folder_in(scratch.path()).config;
+    let locked = Folder::lock(&config).map_err(io::Error::other)?;
+    let mut folder = Folder { unreadable_patience: Duration::ZERO, ..locked };
+    append(&*folder.open()?, GROUP, 1)?;
+    let away = Injection::under(scratch.path(), |operation, _| {
+        (operation == Operation::Read).then_some(libc::EIO)
+    });
+    for _ in 0..2 {
+        assert!(folder.open().is_err());
+    }
+    drop(away);
+    assert!(folder.open()?.header(GROUP)?.last.is_some(), "it was set aside");
     Ok(())
 }

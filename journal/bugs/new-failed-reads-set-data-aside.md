@@ -1,0 +1,25 @@
+# Five minutes of failed reads set data aside, even on every node at once
+
+## How it showed
+
+The journal had it as a known limit, and a test with failing reads confirmed it. If a volume is away from under most nodes for five
+minutes, and renames still work, they all set sound data aside. The store then does not come back with the volume.
+
+## Cause
+
+Time alone was taken for proof that the sector was bad.
+
+## Fix
+
+After the five minutes, the node asks the others for their status. It sets its data aside only if every group has a leader
+elsewhere, which then has every acknowledged write. Otherwise it keeps trying its disk, and says why in its status.
+
+## Test
+
+`data_that_cannot_be_read_is_kept_until_the_others_serve_without_it` in `crates/store/src/storage/folder/only_copy.rs` failed without
+the fix. `the_store_serves_without_a_node_only_while_a_majority_is_left` in `crates/store/src/simulation/scripts.rs` covers the question.
+
+## Cost
+
+A node with a bad sector waits for the others to serve before it mends itself. If they are waiting for it, as after every machine
+has restarted, an operator must move its `data` away.
