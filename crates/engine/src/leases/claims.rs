@@ -12,6 +12,10 @@ use crate::ids::{Attempt, Slot};
 
 /// A shard that has not answered for this long is failing over, rather than behind.
 const STALL_MS: u64 = 100;
+/// One that has not for this long is out of reach, since a failover would have ended.
+const CUT_OFF_MS: u64 = 2000;
+/// With nothing more to claim there, only time can end that belief.
+const CUT_OFF_MEMORY_MS: u64 = 30_000;
 
 /// One key of a claim. It has no attempt's number if this is its first claim.
 pub(super) type Wanted = (Slot, Option<Attempt>);
@@ -31,6 +35,7 @@ struct Queue {
     backoff: Backoff,
     /// When the shard last answered, or owed us nothing.
     heard_ms: u64,
+    cut_off_until_ms: u64,
 }
 
 pub(super) struct Claims {
@@ -56,6 +61,11 @@ impl Claims {
         self.keys.saturating_sub(self.stalled_keys)
     }
 
+    /// Whether some shard has long left our claims unanswered.
+    pub(super) fn is_cut_off(&self, now_ms: u64) -> bool {
+        self.queues.iter().any(|queue| now_ms < queue.cut_off_until_ms)
+    }
+
     pub(super) fn tick(&mut self, now_ms: u64) {
         self.stalled_keys = 0;
         for queue in &mut self.queues {
@@ -64,6 +74,9 @@ impl Claims {
                 queue.heard_ms = now_ms;
             } else if now_ms >= queue.heard_ms + STALL_MS {
                 self.stalled_keys += keys;
+                if now_ms >= queue.heard_ms + CUT_OFF_MS {
+                    queue.cut_off_until_ms = now_ms + CUT_OFF_MEMORY_MS;
+                }
             }
         }
     }
@@ -116,7 +129,7 @@ impl Claims {
             queue.unsent.extend(batch);
             return Vec::new();
         }
-        queue.heard_ms = now_ms;
+        (queue.heard_ms, queue.cut_off_until_ms) = (now_ms, 0);
         self.keys -= batch.len();
         batch
     }

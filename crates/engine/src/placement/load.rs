@@ -22,8 +22,8 @@ pub(crate) struct Load {
     runs_per_second: u32,
     /// It has no room for more hot keys.
     is_busy: bool,
-    /// It can run nothing, however idle it looks.
-    lacks_code: bool,
+    /// It lacks the code or a part of the store, however idle it looks.
+    is_unfit: bool,
 }
 
 #[derive(Default)]
@@ -36,6 +36,8 @@ pub(crate) struct Loads {
     pub(super) busy_until_ms: u64,
     pub(super) is_leaving: bool,
     pub(crate) lacks_code: bool,
+    /// It can commit, but cannot claim some shard's keys. Work on a hot key needs new ids at least.
+    pub(crate) is_cut_off: bool,
     others: BTreeMap<Tenure, (Load, u64)>,
 }
 
@@ -43,7 +45,7 @@ impl Loads {
     pub(crate) fn own(&self, now_ms: u64) -> Load {
         let is_busy = self.is_leaving || self.busy_reviews > 0 || now_ms < self.busy_until_ms;
         let runs = if self.is_leaving { f32::INFINITY } else { self.runs_per_second };
-        Load { runs_per_second: runs as u32, is_busy, lacks_code: self.lacks_code }
+        Load { runs_per_second: runs as u32, is_busy, is_unfit: self.lacks_code || self.is_cut_off }
     }
 
     pub(crate) fn record_run(&mut self, waited_ms: u64) {
@@ -79,14 +81,15 @@ impl Loads {
 
     pub(super) fn can_run(&self, worker: Tenure, now_ms: u64) -> bool {
         let news = self.others.get(&worker).filter(|(_, heard_ms)| now_ms < heard_ms + NEWS_MS_MAX);
-        news.is_none_or(|(load, _)| !load.lacks_code)
+        news.is_none_or(|(load, _)| !load.is_unfit)
     }
 
     /// Whether a key should go to `worker`, where its work enters. That saves a hop, so it is right
     /// even if both are busy. Or hops could keep them all busy, and every key where it is.
     pub(super) fn welcomes(&self, worker: Tenure) -> bool {
         let has_less = |load: &Load| (load.runs_per_second as f32) < self.runs_per_second;
-        self.others.get(&worker).is_none_or(|(load, _)| !load.is_busy || has_less(load))
+        let has_room = |load: &Load| !load.is_busy || has_less(load);
+        self.others.get(&worker).is_none_or(|(load, _)| !load.is_unfit && has_room(load))
     }
 
     /// If this worker needs relief, the workers that could take a key with so many runs a second.
@@ -94,7 +97,7 @@ impl Loads {
         let can_take = |(load, heard_ms): &(Load, u64)| {
             self.busy_reviews >= BUSY_REVIEWS_MIN
                 && !load.is_busy
-                && !load.lacks_code
+                && !load.is_unfit
                 && now_ms < heard_ms + NEWS_MS_MAX
                 && load.runs_per_second as f32 + rate <= EVEN_SHARE * (self.runs_per_second - rate)
         };

@@ -35,7 +35,7 @@ impl Placement {
         self.forget_idle_escrows(now_ms);
         self.residents.retain(|_, resident| resident.usage.decay(elapsed_ms));
         self.loads.review(elapsed_ms, |tenure| view.has_ended(tenure));
-        if self.loads.is_leaving {
+        if self.loads.is_leaving || self.loads.is_cut_off {
             self.shed_all(view);
         } else if config.rebalances {
             self.invite(now_ms, config, view);

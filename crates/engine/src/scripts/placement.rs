@@ -1,5 +1,7 @@
 //! Cold keys follow the work, hot keys stay, and idle keys go to nobody.
 
+use leaseflow_protocol::request::Answer;
+
 use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C};
@@ -177,6 +179,40 @@ fn a_worker_that_is_leaving_hands_over_even_its_hottest_key_and_is_not_missed() 
     world.pause(A);
     assert_eq!([B, C].map(|worker| world.run(worker, "add", &["hot"])), [[1001], [1002]]);
     assert_eq!(world.count(Counter::Handoffs), handoffs + 1);
+}
+
+/// Half of the runs need a new key, as those whose ids are in an unreachable shard do.
+/// Says whether all of B's and C's in the last second were answered.
+fn drive_with_ids(world: &mut World, seconds: u64) -> bool {
+    let mut tickets = Vec::new();
+    for _ in 0..seconds * 20 {
+        for worker in [A, A, A, A, A, B, C] {
+            let id = format!("{}/{}", world.now_ms, tickets.len());
+            let named = world.submit(worker, "add", &["hot"], Some(&id));
+            tickets.push([named, world.start(worker, "add", &["hot"])].map(|it| (worker, it)));
+        }
+        world.wait(50);
+    }
+    let is_decided = |ticket| matches!(world.answer(ticket), Some(Answer::Decided { .. }));
+    let latest = tickets.iter().rev().take(7 * 20).flatten();
+    latest.filter(|(worker, _)| *worker != A).all(|(_, ticket)| is_decided(*ticket))
+}
+
+#[test]
+fn a_worker_whose_claims_go_unanswered_gives_up_its_hot_keys_until_they_are() {
+    let mut world = World::new();
+    assert!(drive_with_ids(&mut world, 3));
+    let tenure = world.tenure(A);
+    assert_eq!(world.holder("hot"), Some(A));
+
+    world.hold(A, Kind::Claim);
+    assert!(drive_with_ids(&mut world, 5), "the others' requests still wait for it");
+    for _ in 0..20 {
+        assert!(drive_with_ids(&mut world, 1), "the key has gone back to its main user");
+    }
+    world.release(A, Kind::Claim);
+    assert!(drive_with_ids(&mut world, 10));
+    assert_eq!((world.holder("hot"), world.tenure(A)), (Some(A), tenure));
 }
 
 #[test]
