@@ -11,8 +11,6 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
-use leaseflow_protocol::request::import_batches;
-use leaseflow_protocol::restore::{Mark, Step};
 
 use crate::table::TIMEOUT_MAX;
 use crate::{
@@ -30,8 +28,6 @@ const OVERLOAD_PAUSE_MAX: Duration = Duration::from_secs(2);
 /// A request leaves an overloaded worker after this many tries. The client stays, since
 /// moving all of its keys is more work for a cluster that has too much.
 const OVERLOAD_TRIES: usize = 3;
-/// A worker notices a timeout only at its next tick.
-const EXPIRY_MARGIN: Duration = Duration::from_millis(250);
 
 /// A new id that no other client will make, first sent now. Keep all of it for retries.
 pub fn new_id() -> Id {
@@ -121,50 +117,6 @@ impl Client {
     /// Aborts `id` for good unless it has an outcome, and gives the outcome either way.
     pub async fn cancel(&self, id: impl Into<Id>) -> Result<Outcome, Error> {
         decided(self.submit(Operation::Cancel { id: id.into() }).await)
-    }
-
-    /// Writes names and JSON values in order, in as few batches as the limits
-    /// allow. Each batch is one transaction. For speed, make several calls at once.
-    pub async fn import(
-        &self,
-        pairs: impl IntoIterator<Item = (String, Value)>,
-    ) -> Result<(), Error> {
-        for pairs in import_batches(pairs) {
-            self.load(Operation::Import { id: new_id(), pairs }).await?;
-        }
-        Ok(())
-    }
-
-    /// Commits one [`Operation::Import`] or [`Operation::Restore`]. After an error it may have
-    /// been written, but it will not be written later.
-    pub async fn load(&self, batch: Operation) -> Result<(), Error> {
-        match decided(self.submit_bulk(batch).await)? {
-            Outcome::Committed { .. } => Ok(()),
-            Outcome::Aborted { message, .. } => {
-                Err(Error::Refused(Problem::new(Code::BadRequest, message)))
-            }
-        }
-    }
-
-    /// Takes one step in the restore of a backup, and gives the cluster's mark, if it has one.
-    pub async fn restore(&self, step: Step) -> Result<Option<Mark>, Error> {
-        match self.submit_bulk(Operation::RestoreStep(step)).await {
-            Answer::Found(None) => Ok(None),
-            Answer::Found(Some(mark)) => {
-                Mark::decode(&mark).map(Some).ok_or_else(|| failure(Answer::Found(Some(mark))))
-            }
-            other => Err(failure(other)),
-        }
-    }
-
-    /// Gives up only when every copy that is still on its way would come too late to run.
-    async fn submit_bulk(&self, batch: Operation) -> Answer {
-        let deadline = Instant::now() + self.timeout;
-        let answer = self.submit(batch).await;
-        if matches!(answer, Answer::Unknown(_)) {
-            tokio::time::sleep_until((deadline + EXPIRY_MARGIN).into()).await;
-        }
-        answer
     }
 
     /// Sends `operation` to one worker after another, until it has a lasting
@@ -261,14 +213,14 @@ fn is_about_access(code: Code) -> bool {
     matches!(code, Code::Unauthenticated | Code::Forbidden)
 }
 
-fn decided(answer: Answer) -> Result<Outcome, Error> {
+pub(crate) fn decided(answer: Answer) -> Result<Outcome, Error> {
     match answer {
         Answer::Decided { outcome, .. } => Ok(outcome),
         other => Err(failure(other)),
     }
 }
 
-fn failure(answer: Answer) -> Error {
+pub(crate) fn failure(answer: Answer) -> Error {
     match answer {
         Answer::Refused(problem) => Error::Refused(problem),
         Answer::Unknown(problem) => Error::Unknown(problem),

@@ -16,6 +16,7 @@
 mod admin;
 mod body;
 mod budget;
+mod bulk;
 mod client;
 mod connection;
 mod credentials;

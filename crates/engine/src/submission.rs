@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::decision::Decision;
-use crate::execute::keys_of_restore;
+use crate::execute::{epoch_key, keys_of_restore};
 use crate::ids::Priority;
 use crate::queues::{self, Step};
 
@@ -80,10 +80,14 @@ impl Submission {
                 check_size("the key", key.len(), KEY_BYTES_MAX)?;
                 keys.push(Key::user(key));
             }
-            Operation::Import { pairs, .. } => {
+            Operation::FenceImports => keys.extend((0..=u8::MAX).map(epoch_key)),
+            Operation::Import { pairs, .. } | Operation::FencedImport { pairs, .. } => {
                 check_import(pairs)?;
                 fingerprint = Some(Fingerprint::of_pairs(pairs));
                 keys.extend(pairs.iter().map(|(name, _)| Key::user(name)));
+                if let Operation::FencedImport { copy, .. } = operation {
+                    keys.push(epoch_key(copy));
+                }
             }
             Operation::Restore { pairs, .. } => {
                 check_batch(pairs)?;
@@ -167,7 +171,11 @@ pub(crate) fn workflow_hash(operation: &Operation) -> u64 {
             xxh3_64(workflow.as_bytes())
         }
         Operation::Get { .. } | Operation::Outcome { .. } | Operation::Cancel { .. } => 1,
-        Operation::Import { .. } | Operation::Restore { .. } | Operation::RestoreStep(_) => 2,
+        Operation::Import { .. }
+        | Operation::FenceImports
+        | Operation::FencedImport { .. }
+        | Operation::Restore { .. }
+        | Operation::RestoreStep(_) => 2,
         Operation::Queue(_) => 3,
     }
 }

@@ -64,6 +64,21 @@ pub enum Operation {
         /// What is different.
         mode: Mode,
     },
+    /// Begins a new epoch of imports. Answered by [`Answer::Found`], with that epoch.
+    FenceImports,
+    /// [`Operation::Import`], unless its epoch is over. It is then answered by [`Answer::Found`],
+    /// with the current one. An import that is still running sends it again in that, and one that
+    /// was killed cannot, so nothing of it lands after it has been run again.
+    FencedImport {
+        /// As an import's.
+        id: Id,
+        /// As an import's.
+        pairs: Vec<(String, Value)>,
+        /// From [`Operation::FenceImports`].
+        epoch: Value,
+        /// Which copy of the epoch to read. Batches that run in parallel should not share one.
+        copy: u8,
+    },
 }
 
 /// What sets an [`Operation::RunWith`] apart. It is no part of what an id stands for.
@@ -88,10 +103,11 @@ impl Operation {
     pub fn dated_id(&self) -> Option<&Id> {
         match self {
             Self::Run { id, .. } | Self::RunWith { id, .. } => id.as_ref(),
-            Self::Get { .. } | Self::Queue(_) | Self::RestoreStep(_) => None,
+            Self::Get { .. } | Self::Queue(_) | Self::RestoreStep(_) | Self::FenceImports => None,
             Self::Outcome { id }
             | Self::Cancel { id }
             | Self::Import { id, .. }
+            | Self::FencedImport { id, .. }
             | Self::Restore { id, .. } => Some(id),
         }
     }
@@ -107,7 +123,14 @@ impl Operation {
     /// Whether it is part of an import or a restore. Nobody can look such a batch up or cancel it
     /// once its command has ended, so it must not run after its timeout.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Import { .. } | Self::Restore { .. } | Self::RestoreStep(_))
+        matches!(
+            self,
+            Self::Import { .. }
+                | Self::FenceImports
+                | Self::FencedImport { .. }
+                | Self::Restore { .. }
+                | Self::RestoreStep(_)
+        )
     }
 
     /// Whether it is of a kind that no client may put in a batch.
@@ -118,6 +141,9 @@ impl Operation {
     /// About what it takes up in a queue, and no less than it takes up in a frame.
     pub fn size_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 64;
+        let bytes_of = |pairs: &[(String, Value)]| -> usize {
+            pairs.iter().map(|(key, value)| OVERHEAD_BYTES + key.len() + value.len()).sum()
+        };
         let contents = match self {
             Self::RunWith { workflow, arguments, mode: Mode::Traced(parent), .. } => {
                 workflow.len() + arguments.len() + parent.len()
@@ -128,12 +154,13 @@ impl Operation {
             Self::Get { key } => key.len(),
             Self::Queue(step) => step.len(),
             Self::Outcome { .. } | Self::Cancel { .. } => 0,
+            Self::FencedImport { pairs, epoch, .. } => epoch.len() + bytes_of(pairs),
             Self::Import { pairs, .. }
             | Self::Restore { pairs, .. }
             | Self::RestoreStep(restore::Step::Load {
                 batch: restore::Batch { pairs, .. }, ..
-            }) => pairs.iter().map(|(key, value)| OVERHEAD_BYTES + key.len() + value.len()).sum(),
-            Self::RestoreStep(_) => 0,
+            }) => bytes_of(pairs),
+            Self::RestoreStep(_) | Self::FenceImports => 0,
         };
         OVERHEAD_BYTES + contents + self.id().map_or(0, str::len)
     }

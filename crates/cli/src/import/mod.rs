@@ -5,7 +5,8 @@
 //! bad line, every line before it is imported and none after it.
 //!
 //! An import that fails or is interrupted sends no more, and ends only when each batch in flight
-//! has committed or run out of time. So none can land on top of what is written afterwards.
+//! has committed or run out of time. So none can land on top of what is written afterwards. One that
+//! is killed cannot wait, so each begins by fencing off what earlier ones have left on the way.
 
 mod lines;
 
@@ -30,7 +31,7 @@ use crate::process::stop_requested;
 use crate::remote::Remote;
 
 const PARTITIONS_PER_WORKER: usize = 8;
-const PARTITIONS_MAX: usize = 256;
+const PARTITIONS_MAX: usize = 1 << u8::BITS;
 const PARTITION_QUEUED_BATCHES_MAX: usize = 2;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 const INCOMPLETE: &str = "the import is incomplete; run it again from the start";
@@ -55,6 +56,7 @@ type Batch = Vec<(String, Value)>;
 pub(crate) async fn run(args: Args) -> Result<()> {
     let (input, progress) = open(&args.file)?;
     let client = args.remote.connect().await?;
+    let epoch = client.fence_imports().await.context("nothing was imported")?;
     let partition_count =
         args.parallel.map_or(PARTITIONS_PER_WORKER * args.remote.urls.len(), usize::from);
 
@@ -71,9 +73,10 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         progress.set_message(HumanCount(imported.get()).to_string());
     };
     let (is_stopping, interrupted) = (watch::Sender::new(false), stop_requested()?);
-    let sends = queues.into_iter().zip(0..);
-    let sends = sends
-        .map(|(queue, partition)| send(client.shifted(partition), queue, &is_stopping, report));
+    let sends = queues.into_iter().zip(0..=u8::MAX).map(|(queue, partition)| {
+        let client = client.shifted(partition.into());
+        send(client, (epoch.clone(), partition), queue, &is_stopping, report)
+    });
     let sent = tokio::select! {
         sent = join_all(sends) => sent.into_iter().collect::<Result<()>>(),
         impatient = stop_when(interrupted, &is_stopping) => impatient,
@@ -119,6 +122,7 @@ fn deal(mut lines: Lines<impl BufRead>, mut partitions: Vec<Partition>) -> Resul
 
 async fn send(
     client: Client,
+    (mut epoch, partition): (Value, u8),
     mut queue: mpsc::Receiver<Batch>,
     is_stopping: &watch::Sender<bool>,
     report: impl Fn(u64),
@@ -132,7 +136,8 @@ async fn send(
         };
         let Some(batch) = batch else { return Ok(()) };
         let keys = batch.len() as u64;
-        client.import(batch).await.inspect_err(|_| _ = is_stopping.send_replace(true))?;
+        let sent = client.import_fenced(batch, &mut epoch, partition).await;
+        sent.inspect_err(|_| _ = is_stopping.send_replace(true))?;
         report(keys);
     }
 }
@@ -147,7 +152,7 @@ async fn stop_when(
     is_stopping.send_replace(true);
     eprintln!("stopping, once the batches in flight have committed or timed out");
     again.await;
-    bail!("batches that are in flight may yet be written, so first let --timeout-ms pass")
+    bail!("batches that are in flight may yet be written, until it is run again")
 }
 
 /// The batch that is filling, and the way to the task that sends it.
@@ -173,6 +178,9 @@ impl Partition {
     }
 
     fn flush(&mut self) {
+        if self.batch.is_empty() {
+            return;
+        }
         self.batch_bytes = 0;
         // The queue closes only when the import is stopping.
         let _ = self.queue.blocking_send(mem::take(&mut self.batch));

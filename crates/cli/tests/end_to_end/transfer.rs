@@ -165,3 +165,23 @@ async fn no_stream_is_sent_over_http_1_0_where_a_cut_would_not_show() {
         assert!(response.text().await.unwrap().contains("use HTTP/1.1"));
     }
 }
+
+#[tokio::test]
+async fn an_import_fences_off_one_that_was_killed_but_not_one_that_is_running() {
+    let test = TestCluster::start().await;
+    let (worker, file) = (test.worker(0), test.place.write("lines", &line("wallet", 500)));
+    for is_killed in [true, false] {
+        let proxy = Proxy::holding(worker, Way::Up, "wallet").await;
+        let mut first = Some(proxy.api.spawn(&test.place.path(""), &["import", &file]));
+        proxy.wait_until_holding().await;
+        if let Some(first) = first.take_if(|_| is_killed) {
+            first.end_by(Signal::KILL).await;
+        }
+        worker.command_with_input(&["import", "-"], &line("wallet", 600)).succeeds();
+        proxy.release().await;
+        if let Some(first) = first {
+            first.finished().await.succeeds();
+        }
+        assert_eq!(worker.get("wallet").await, Some(json!(if is_killed { 600 } else { 500 })));
+    }
+}

@@ -8,6 +8,7 @@ mod cell;
 mod counter;
 mod dry_run;
 mod failure;
+mod import;
 mod neighbours;
 mod part;
 mod perform;
@@ -19,6 +20,7 @@ mod tests;
 mod transaction;
 
 pub(crate) use self::cell::{Cell, Counting, Run, RunEnd, SequenceHint, Want};
+pub(crate) use self::import::epoch_key;
 pub(crate) use self::part::Carry;
 pub use self::part::{Executed, Part};
 pub(crate) use self::restore::keys_of_restore;

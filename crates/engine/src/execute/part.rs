@@ -12,11 +12,12 @@ use leaseflow_protocol::limits::{
     WORKFLOW_KEYS_MAX,
 };
 use leaseflow_protocol::membership::{DeploymentId, View};
-use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
+use leaseflow_protocol::request::{Answer, Code, Outcome};
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{SnapshotEpoch, Tenure, Value, prefetch};
 
 use super::cell::{Cell, Run, RunEnd};
+use super::import::is_import;
 use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
 use super::reconnaissance::{Chain, reconnoitre, sequence_among};
@@ -147,7 +148,7 @@ impl Part {
             let indexes = &self.cell_indexes[run.cells.clone()];
             let record_bytes = indexes.iter().map(|index| self.cells[*index].record_bytes as usize);
             if self.keeps_before_images
-                && matches!(run.submission.operation, Operation::Import { .. })
+                && is_import(&run.submission.operation)
                 && record_bytes.sum::<usize>() > IMPORT_RECORD_BYTES_MAX
             {
                 let reason = "this batch replaces too much to run during a backup or an export; \

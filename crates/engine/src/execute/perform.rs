@@ -7,8 +7,8 @@ use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
 
 use super::dry_run::Effects;
 use super::failure::record_if_failure;
-use super::restore;
 use super::transaction::Transaction;
+use super::{import, restore};
 use crate::decision::Decision;
 use crate::ids::Priority;
 use crate::queues::{self, Posting, Step};
@@ -59,6 +59,9 @@ pub(super) fn perform(
     if let Some(refusal) = refuse_if_expired(operation, id_window) {
         return Ok(refusal);
     }
+    if let Some(answer) = import::refuse_if_fenced(operation, transaction)? {
+        return Ok(answer);
+    }
     let (mut has_room, mut is_timer) = (true, mode.as_deref() == Some(&Mode::Timer));
     let outcome = match operation {
         Operation::Queue(step) => {
@@ -72,16 +75,12 @@ pub(super) fn perform(
             is_timer = queues::is_timer(transaction, &id.name)?;
             aborted("cancelled", "the id was cancelled before it ran".into())
         }
-        Operation::Import { pairs, .. } => {
-            for (name, value) in pairs {
-                transaction.replace(name, Some(value.clone()));
-            }
-            Outcome::Committed { result: "null".into() }
+        Operation::FenceImports => return Ok(import::begin_epoch(submission, transaction)),
+        Operation::Import { pairs, .. } | Operation::FencedImport { pairs, .. } => {
+            pairs.iter().for_each(|(name, value)| transaction.replace(name, Some(value.clone())));
+            loaded()
         }
-        Operation::Restore { pairs, .. } => {
-            restore_ids(transaction, pairs)?;
-            Outcome::Committed { result: "null".into() }
-        }
+        Operation::Restore { pairs, .. } => restore_ids(transaction, pairs).map(|()| loaded())?,
         Operation::RestoreStep(step) => {
             return restore::perform(step, submission, tenure, transaction);
         }
@@ -167,6 +166,10 @@ fn restore_ids(transaction: &mut Transaction<'_>, pairs: &[(String, Value)]) -> 
         }
     }
     Ok(())
+}
+
+fn loaded() -> Outcome {
+    Outcome::Committed { result: "null".into() }
 }
 
 fn aborted(code: &str, message: String) -> Outcome {
