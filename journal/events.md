@@ -79,7 +79,9 @@ Each delivery counts as first sent at the end of its lease, and unpinning dates 
 batch meets either the outcome or rule 14. Ids are not forgotten while a snapshot is open, or a backup could have the timer without its outcome.
 
 With a window of 5 s, a million timers due at one instant each ran once, in 22 s, on a shared machine. So most were later than the window. Other
-requests took 11 ms at worst meanwhile. On PostgreSQL, 200,000 took 16 s. Cancelling a made-up timer's id that is already forgotten pins it for good, which is a small leak.
+requests took 11 ms at worst meanwhile. On PostgreSQL, 200,000 took 16 s.
+
+Pinning only at a timer's own run or a cancel was not enough. [Every timer now has a placeholder](bugs/04-timer-id-runs-twice.md), at the cost of the table's first row.
 
 ## Ids that survive a restore
 

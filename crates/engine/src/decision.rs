@@ -3,6 +3,7 @@
 //! An id is a key like any other, whose value is the outcome. So an outcome is written in the same
 //! transaction as the effects, and running at most once needs no mechanism of its own. A retry
 //! finds the value, and is given that if its fingerprint matches. An outcome is never overwritten.
+//! A waiting timer's id holds a placeholder, which is no outcome, and decides nothing.
 
 use leaseflow_protocol::Fingerprint;
 use leaseflow_protocol::id::split_date;

@@ -1,6 +1,6 @@
 //! A client's request, checked and ready for the engine.
 
-use leaseflow_protocol::id::is_id;
+use leaseflow_protocol::id::{PLACEHOLDER, is_id};
 use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
     VALUE_BYTES_CEILING, WORKFLOW_KEYS_CEILING,
@@ -104,8 +104,7 @@ impl Submission {
             Operation::Queue(step) => {
                 keys = Step::decode(step).ok_or_else(|| damaged("the step"))?.keys();
             }
-            Operation::Cancel { id } => keys.push(queues::marker_key(&id.name)),
-            Operation::Outcome { .. } => {}
+            Operation::Cancel { .. } | Operation::Outcome { .. } => {}
         }
         operation.id().inspect(|id| keys.insert(0, Key::id(id)));
         let priority = Priority { unix_ms: now_unix_ms, seed };
@@ -205,7 +204,8 @@ pub fn check_restorable(Batch { kind, pairs }: &Batch) -> Result<(), Problem> {
 
 fn check_outcome(id: &str, stored: &[u8]) -> Result<(), Problem> {
     check_id(id)?;
-    Decision::decode(stored).map(drop).ok_or_else(|| damaged(&format!("the outcome of {id:?}")))
+    let is_whole = stored == PLACEHOLDER || Decision::decode(stored).is_some();
+    is_whole.then_some(()).ok_or_else(|| damaged(&format!("the outcome of {id:?}")))
 }
 
 fn damaged(what: &str) -> Problem {

@@ -61,6 +61,9 @@ impl IdWindow {
 /// The date of an id that is *pinned*: it is not forgotten until it is given another.
 pub const PINNED_DATE_MS: u64 = u64::MAX;
 
+/// The value of a waiting timer's id until it has an outcome: pinned, with nothing after the date.
+pub const PLACEHOLDER: [u8; 8] = PINNED_DATE_MS.to_be_bytes();
+
 /// The start of the value of an id that is dated `date_ms`. Bytes sort as dates do.
 pub fn encode_date(date_ms: u64) -> [u8; 8] {
     date_ms.to_be_bytes()

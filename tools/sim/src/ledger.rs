@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use leaseflow_engine::Entry;
 use leaseflow_machines::SoftAnswer;
-use leaseflow_protocol::id::{PINNED_DATE_MS, forgettable_date_ms, split_date};
+use leaseflow_protocol::id::{PINNED_DATE_MS, PLACEHOLDER, forgettable_date_ms, split_date};
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::store::{
     Claimed, JournalRequest, Layout, RecordRequest, Reply, Request, Sequence, Shard,
@@ -188,8 +188,10 @@ impl Ledger {
         self.states.get(key).is_some_and(|states| states.iter().rev().any(|state| state == record))
     }
 
+    /// A timer's placeholder does not count, since it is no outcome.
     pub(crate) fn has_had_a_value(&self, key: &Key) -> bool {
-        self.states.get(key).is_some_and(|states| states.iter().any(|state| state.value.is_some()))
+        let has_one = |state: &Record| state.value.as_deref().is_some_and(|it| it != PLACEHOLDER);
+        self.states.get(key).is_some_and(|states| states.iter().any(has_one))
     }
 
     pub(crate) fn check_durable(&self, image @ AfterImage { key, record }: &AfterImage) -> Checked {

@@ -1,6 +1,6 @@
 //! What each kind of operation does to its keys.
 
-use leaseflow_protocol::id::{PINNED_DATE_MS, encode_date};
+use leaseflow_protocol::id::{PINNED_DATE_MS, PLACEHOLDER, encode_date, split_date};
 use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
 use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
@@ -53,6 +53,7 @@ pub(super) fn perform(
     let Submission { operation, mode, fingerprint, .. } = submission;
     if let Some(id) = operation.id()
         && let Some(stored) = transaction.read(Space::Id, id)?
+        && *stored != PLACEHOLDER
     {
         return Ok(Decision::replay(&stored, *fingerprint));
     }
@@ -62,7 +63,7 @@ pub(super) fn perform(
     if let Some(answer) = import::refuse_if_fenced(operation, transaction)? {
         return Ok(answer);
     }
-    let (mut has_room, mut is_timer) = (true, mode.as_deref() == Some(&Mode::Timer));
+    let mut has_room = true;
     let outcome = match operation {
         Operation::Queue(step) => {
             let step = Step::decode(step).expect("a submission has been checked");
@@ -71,8 +72,7 @@ pub(super) fn perform(
         }
         Operation::Get { key } => return Ok(Answer::Found(transaction.read_whole(key)?)),
         Operation::Outcome { .. } => return Ok(Answer::Undecided),
-        Operation::Cancel { id } => {
-            is_timer = queues::is_timer(transaction, &id.name)?;
+        Operation::Cancel { .. } => {
             aborted("cancelled", "the id was cancelled before it ran".into())
         }
         Operation::FenceImports => return Ok(import::begin_epoch(submission, transaction)),
@@ -114,6 +114,9 @@ pub(super) fn perform(
     let decision = Decision { fingerprint: *fingerprint, outcome };
     if let Some(id) = operation.dated_id() {
         assert!(!id_window.has_expired(id), "rule 14: an expired id gets no new outcome");
+        // Whoever decides a timer's id, the outcome must last until that timer has left its queue.
+        let has_placeholder = transaction.read(Space::Id, &id.name)?.is_some();
+        let is_timer = has_placeholder || mode.as_deref() == Some(&Mode::Timer);
         let date_ms = if is_timer { PINNED_DATE_MS } else { date_ms(id, submission, id_window) };
         store_decision(transaction, id, date_ms, &decision);
     }
@@ -160,10 +163,15 @@ fn store_decision(transaction: &mut Transaction<'_>, id: &Id, date_ms: u64, deci
 
 fn restore_ids(transaction: &mut Transaction<'_>, pairs: &[(String, Value)]) -> Result<(), Stop> {
     for (name, value) in pairs {
-        // An outcome is final, whatever a backup says.
-        if transaction.read(Space::Id, name)?.is_none() {
-            transaction.write(Space::Id, name, Some(value.clone()));
-        }
+        let restored = match (transaction.read(Space::Id, name)?, split_date(value)) {
+            (None, _) => value.clone(),
+            (Some(stored), Some((_, outcome))) if *stored == PLACEHOLDER => {
+                [&PLACEHOLDER, outcome].concat().into()
+            }
+            // An outcome is final, whatever a backup says.
+            _ => continue,
+        };
+        transaction.write(Space::Id, name, Some(restored));
     }
     Ok(())
 }

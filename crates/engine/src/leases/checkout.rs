@@ -11,7 +11,6 @@ use crate::execute::{Cell, Counting, Owner, Split};
 use crate::ids::{JobId, Slot};
 use crate::message::{Message, Task};
 use crate::placement::Role;
-use crate::queues;
 
 /// The most passes of the clock hand that frequent use can earn a key.
 const CREDIT_MAX: u8 = 3;
@@ -206,8 +205,7 @@ impl Leases {
                             .retention
                             .keeps(&cell.key, entry.role, is_newborn, cx.now_ms)
                 }
-                Space::Escrow => false,
-                Space::Queue => queues::is_marker(&cell.key),
+                Space::Escrow | Space::Queue => false,
             };
         if cell.key.space() != Space::Id {
             cx.placement.record_value(

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use leaseflow_protocol::id::PLACEHOLDER;
 use leaseflow_protocol::store::Sequence;
 use leaseflow_protocol::{FencingToken, Key, Record, Space, Stamp, Tenure};
 
@@ -177,7 +178,9 @@ impl Entry {
     }
 
     pub(super) fn is_decided_id(&self) -> bool {
-        self.is_usable(false) && self.record.value.is_some() && self.key.space() == Space::Id
+        self.is_usable(false)
+            && self.key.space() == Space::Id
+            && self.record.value.as_deref().is_some_and(|value| value != PLACEHOLDER)
     }
 
     pub(super) fn contention(&self) -> Option<&Contention> {

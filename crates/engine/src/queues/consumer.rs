@@ -10,7 +10,7 @@ use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::{Key, Value};
 
-use super::format::{Message, TIMERS, Timer, decode, event_id, marker_key, parse_event_id};
+use super::format::{Message, TIMERS, Timer, decode, event_id, parse_event_id};
 use super::index::{Due, Name, Pointer};
 use super::relay::{Host, Queues, RETRY_PAUSE_MS, sleep, step, steps};
 use super::steps::{Opened, Removed, STEP_CHUNKS_MAX, Step, Taken};
@@ -197,7 +197,6 @@ impl Queues {
                     self.state().stats.count(Counter::TimersRun);
                     done.push(place);
                     keys.push(Key::id(&timer.id));
-                    keys.extend(timer.has_marker.then(|| marker_key(&timer.id)));
                 } else {
                     self.defer(&timer, &answer, now_ms);
                     overloaded.extend(answer.is_overloaded().then_some((place, timer)));

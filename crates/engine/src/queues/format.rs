@@ -8,7 +8,7 @@
 //! | `l/TENURE` | The [`Link`]s that may not have reached their indexes |
 //! | `c/QUEUE/NAME` | A chunk: [`Message`]s |
 //! | `i/QUEUE`, `p/QUEUE/NAME` | A queue's index, and a page that it has spilled |
-//! | `t/ID` | A marker: the time of the timer that a workflow gave this id |
+//! | `t/ID` | Only in old backups: a marker, which says that a timer with this id is waiting |
 
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use serde::de::DeserializeOwned;
@@ -81,10 +81,18 @@ pub(super) struct Message {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Timer {
     pub id: String,
-    pub has_marker: bool,
+    pub guard: Guard,
     pub at_ms: u64,
     pub workflow: String,
     pub arguments: Value,
+}
+
+/// What kept a timer's id from being scheduled again. The first two come only from old backups.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Guard {
+    Checksum,
+    Marker,
+    Placeholder,
 }
 
 /// What an index should know of a chunk, unless that is empty.
@@ -157,10 +165,6 @@ pub(super) fn page_key(queue: &str, name: Name) -> Key {
     key(&format!("p/{queue}/{name:x}"))
 }
 
-pub(crate) fn marker_key(id: &str) -> Key {
-    key(&format!("t/{id}"))
-}
-
 fn name_after<'a>(key: &'a Key, prefix: &str) -> Option<&'a str> {
     (key.space() == Space::Queue).then(|| key.name().strip_prefix(prefix))?
 }
@@ -173,10 +177,6 @@ pub(crate) fn outbox_of(key: &Key, tenure: Tenure) -> Option<u32> {
 
 pub(crate) fn is_index(key: &Key) -> bool {
     name_after(key, "i/").is_some()
-}
-
-pub(crate) fn is_marker(key: &Key) -> bool {
-    name_after(key, "t/").is_some()
 }
 
 /// The queue and the name in a chunk's key.

@@ -20,9 +20,10 @@
 //! - Only its own tenure appends to an outbox, and only once the *registry* names that tenure.
 //!   So when it is retired, others can find its outboxes and empty them for good.
 //! - A timer runs under an id, so however often it is delivered, it takes effect once.
-//! - While a timer's message exists, the outcome of its run or its cancellation is pinned, so no
-//!   id window forgets it. That is why a timer may run however late. Removing the message unpins
-//!   the id, at a date no earlier than any delivery said that it was first sent (rule 14).
+//! - While a timer's message exists, its id is pinned, so no id window forgets it. It holds a
+//!   placeholder, and then the outcome, whether the timer, a client or a cancel decides that. So a
+//!   timer may run however late. Removing the message unpins the id, at a date no earlier than any
+//!   delivery said that it was first sent (rule 14).
 //!
 //! Nothing is ever scanned, so removed messages cost nothing, and a backlog rests in the store.
 //!
@@ -45,8 +46,8 @@ mod steps;
 
 pub use self::consumer::{Event, Receive};
 pub use self::format::is_backed_up;
-pub(crate) use self::format::{OUTBOXES, is_index, is_marker, marker_key, outbox_key, outbox_of};
-pub(crate) use self::posting::{Posting, check_restored, is_timer, restore};
+pub(crate) use self::format::{OUTBOXES, is_index, outbox_key, outbox_of};
+pub(crate) use self::posting::{Posting, check_restored, restore};
 pub use self::relay::{Host, Queues};
 pub use self::sorting::{Waiting, batches_of_queues, messages_in};
 pub(crate) use self::steps::Step;

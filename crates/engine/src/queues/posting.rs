@@ -2,17 +2,17 @@
 //!
 //! Messages are collected while the workflow runs, and reach an outbox only if it commits.
 
-use leaseflow_protocol::id::is_id;
+use leaseflow_protocol::id::{PLACEHOLDER, is_id, split_date};
 use leaseflow_protocol::limits::{
     KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_MESSAGE_BYTES_MAX, WORKFLOW_MESSAGES_MAX,
 };
 use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Stop, is_topic};
-use leaseflow_protocol::{Key, Space, Tenure, Value, check_json};
+use leaseflow_protocol::{Space, Tenure, Value, check_json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{
-    Message, Names, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up, links_key,
-    marker_key, outbox_key, outbox_of, parse_chunk, pointer_to, push, registry_key, try_decode,
+    Guard, Message, Names, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up, links_key,
+    outbox_key, outbox_of, parse_chunk, pointer_to, push, registry_key, try_decode,
 };
 use super::sorting::{Sorting, Waiting, messages_in};
 use super::steps::{read, write, write_chunks};
@@ -54,15 +54,9 @@ impl<'a, 'b> Posting<'a, 'b> {
     pub(crate) fn finish(self, tenure: Tenure) -> Result<bool, Stop> {
         let Self { transaction, submission, events: mut posts, timers, .. } = self;
         for timer in timers {
-            if timer.has_marker {
-                // Both are touched before either stops the run, so that one miss finds them all.
-                let marker = marker_key(&timer.id);
-                let outcome = transaction.read(Space::Id, &timer.id);
-                let (Ok(None), Ok(None)) = (outcome, read::<u64>(transaction, &marker)) else {
-                    continue;
-                };
-                write(transaction, &marker, Some(&timer.at_ms));
-            }
+            // All are touched before any stops the run, so that one miss finds them all.
+            let Ok(None) = transaction.read(Space::Id, &timer.id) else { continue };
+            transaction.write(Space::Id, &timer.id, Some(PLACEHOLDER[..].into()));
             let (due_ms, body) = (timer.at_ms, encode(&timer));
             push(&mut posts, &Post::Message { queue: TIMERS, due_ms, body });
         }
@@ -110,7 +104,6 @@ impl workflow::Transaction for Posting<'_, '_> {
         Ok(())
     }
 
-    /// An id that is made up here is known by its checksum, and needs no marker.
     fn schedule(&mut self, timer: Schedule<'_>) -> Result<String, Stop> {
         let Schedule { workflow, arguments, at_ms, id } = timer;
         assert!(id.is_none_or(is_id), "the runner checks an id");
@@ -122,8 +115,8 @@ impl workflow::Transaction for Posting<'_, '_> {
             // Whoever has such an id was given it by a call that scheduled it.
             return Ok(id.to_owned());
         }
-        let (has_marker, id) = (id.is_some(), id.map_or_else(made_up, str::to_owned));
-        self.timers.push(Timer { id: id.clone(), has_marker, at_ms, workflow, arguments });
+        let (guard, id) = (Guard::Placeholder, id.map_or_else(made_up, str::to_owned));
+        self.timers.push(Timer { id: id.clone(), guard, at_ms, workflow, arguments });
         Ok(id)
     }
 }
@@ -169,11 +162,6 @@ fn register(transaction: &mut Transaction<'_>, tenure: Tenure) -> Result<(), Sto
     Ok(())
 }
 
-/// Whether a timer with this id may be waiting.
-pub(crate) fn is_timer(transaction: &mut Transaction<'_>, id: &str) -> Result<bool, Stop> {
-    Ok(is_made_up(id) || read::<u64>(transaction, &marker_key(id))?.is_some())
-}
-
 /// Whether [`Posting`] made `id` up. No id of a user's own does by chance, however alike it looks.
 fn is_made_up(id: &str) -> bool {
     id.rsplit_once('-')
@@ -214,9 +202,8 @@ pub(crate) fn restore(
             }
         } else if name.starts_with("o/") {
             sorting.take_all(name, value).expect("a submission has been checked");
-        } else {
-            write(transaction, &Key::new(Space::Queue, name), Some(&decode::<u64>(value)));
         }
+        pin_old_timers(transaction, name, value);
     }
     // Any links that the outboxes had are to chunks that the backup has too.
     let mut names = Names::of(priority);
@@ -224,4 +211,20 @@ pub(crate) fn restore(
     let mut posts = Vec::new();
     links.into_iter().for_each(|link| push(&mut posts, &Post::Link(link)));
     Ok(posts.is_empty() || append(transaction, tenure, priority, names, &posts)?)
+}
+
+/// A backup from before placeholders has none, and an outcome in it may be a waiting timer's
+/// without being pinned. Every id is touched even if the run misses, so that one miss finds all.
+fn pin_old_timers(transaction: &mut Transaction<'_>, name: &str, value: &[u8]) {
+    let messages = messages_in(name, value).into_iter().flatten();
+    let timers = messages.filter(|it| it.queue == TIMERS).map(|it| decode::<Timer>(&it.body));
+    let ids = timers.filter(|timer| timer.guard != Guard::Placeholder).map(|timer| timer.id);
+    for id in ids.chain(name.strip_prefix("t/").map(str::to_owned)) {
+        if let Ok(stored) = transaction.read(Space::Id, &id)
+            && !stored.as_ref().is_some_and(|stored| stored.starts_with(&PLACEHOLDER))
+        {
+            let outcome = stored.as_deref().and_then(split_date).map_or(&[][..], |(_, it)| it);
+            transaction.write(Space::Id, &id, Some([&PLACEHOLDER, outcome].concat().into()));
+        }
+    }
 }

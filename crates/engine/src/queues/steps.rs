@@ -11,8 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::format::{
     FORMAT, Link, Message, Names, OUTBOXES, TIMERS, Timer, chunk_key, decode, directory_key,
-    encode, index_key, links_key, marker_key, outbox_key, page_key, pointer_to, registry_key,
-    try_decode,
+    encode, index_key, links_key, outbox_key, page_key, pointer_to, registry_key, try_decode,
 };
 use super::index::{Due, Index, Name, Pointer};
 use super::sorting::{CHUNK_SCATTERED_MAX, Chunk, Outbox, Sorting};
@@ -52,7 +51,7 @@ pub(crate) enum Step {
     Remove {
         queue: String,
         messages: Vec<(Name, Vec<u16>)>,
-        /// If they are timers, their ids and markers.
+        /// If they are timers, their ids.
         timer_keys: Vec<Key>,
     },
 }
@@ -366,11 +365,8 @@ fn remove(
     Ok(removed)
 }
 
-/// From now on it is the id's outcome that keeps it from being scheduled again, for a window.
+/// From now on the id's outcome is kept for a window, like any other.
 fn release_id(keys: &mut Transaction<'_>, timer: &Timer, date_ms: u64) -> Result<(), Stop> {
-    if timer.has_marker {
-        delete(keys, &marker_key(&timer.id));
-    }
     let stored = keys.read(Space::Id, &timer.id)?;
     if let Some((old_ms, outcome)) = stored.as_deref().and_then(split_date)
         && (old_ms == PINNED_DATE_MS || old_ms < date_ms)

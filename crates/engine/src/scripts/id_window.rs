@@ -11,9 +11,9 @@ use super::{A, B};
 /// Short enough that a worker could miss all of it and keep its tenure.
 const WINDOW_MS: u64 = 200;
 /// Long enough for an id to be forgotten.
-const LONG_AFTER_MS: u64 = 1700;
+pub(super) const LONG_AFTER_MS: u64 = 1700;
 
-fn with_a_window() -> World {
+pub(super) fn with_a_window() -> World {
     let mut world = World::new();
     let window = IdWindow { length_ms: Some(WINDOW_MS), horizon_ms: world.now_ms - WINDOW_MS };
     world.ask(Request::Meta(MetaRequest::SetIdWindow { window, revision: 0 }));

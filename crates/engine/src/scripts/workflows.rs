@@ -2,7 +2,7 @@
 
 use leaseflow_protocol::limits::VALUE_BYTES_MAX;
 use leaseflow_protocol::request::{Code, Outcome, Problem};
-use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Schedule, Stop, Transaction};
 use leaseflow_protocol::{Key, Value};
 
 pub(super) struct Workflows {
@@ -38,6 +38,7 @@ impl Runner for Workflows {
             "take" => {
                 keys.iter().map(|key| transaction.take(key, 100).map(Result::unwrap)).collect()
             }
+            "schedule_undeclared" => schedule(transaction, &keys).map(|()| Vec::new()),
             "bloat" => {
                 let count = " ".repeat(VALUE_BYTES_MAX - 1) + "1";
                 let bloat = |key| transaction.set(key, Some(count.clone().into())).map(|()| 1);
@@ -71,6 +72,19 @@ fn add(transaction: &mut dyn Transaction, key: &str) -> Result<u64, Stop> {
     let count = read(transaction, key)? + 1;
     transaction.set(key, Some(count.to_string().into()))?;
     Ok(count)
+}
+
+/// Takes a workflow to run on `x`, a time, and ids. For an empty one, `timer` gets what is made up.
+fn schedule(transaction: &mut dyn Transaction, arguments: &[String]) -> Result<(), Stop> {
+    let (workflow, at_ms) = (&arguments[0], arguments[1].parse().unwrap());
+    for id in &arguments[2..] {
+        let (arguments, id) = (r#"["x"]"#.into(), Some(id.as_str()).filter(|id| !id.is_empty()));
+        let given = transaction.schedule(Schedule { workflow, arguments, at_ms, id })?;
+        if id.is_none() {
+            transaction.set("timer", Some(format!("{given:?}").into()))?;
+        }
+    }
+    Ok(())
 }
 
 /// Takes the next number, and writes a key that is named after it.

@@ -115,12 +115,22 @@ impl World {
     }
 
     pub(super) fn submit_operation(&mut self, worker: usize, operation: Operation) -> Ticket {
+        self.submit_at(worker, operation, self.now_ms, 10_000)
+    }
+
+    pub(super) fn submit_at(
+        &mut self,
+        worker: usize,
+        operation: Operation,
+        unix_ms: u64,
+        timeout_ms: u32,
+    ) -> Ticket {
         self.tickets += 1;
         let seed = if self.ties_priorities { 0 } else { self.tickets };
         let submission = Submission::new(
             operation,
-            10_000,
-            self.now_ms,
+            timeout_ms,
+            unix_ms,
             seed,
             &mut Workflows { are_deployed: true, runs: 0 },
         );
@@ -304,6 +314,10 @@ impl World {
     pub(super) fn reply(&mut self, packet: Packet, reply: Reply) {
         let Body::Call(call, _) = packet.body else { panic!("this packet is not a call") };
         self.inject(Packet { body: Body::Reply(call, reply), ..packet });
+    }
+
+    pub(super) fn engine(&mut self, worker: usize) -> &mut Engine {
+        &mut self.engines[worker]
     }
 
     pub(super) fn tenure(&self, worker: usize) -> Tenure {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_engine::{Waiting, messages_in};
+use leaseflow_protocol::id::PLACEHOLDER;
 use leaseflow_protocol::request::{Mode, Operation};
 use leaseflow_protocol::{Key, Space, Tenure};
 
@@ -168,8 +169,8 @@ fn check_snapshot(
             require!(is_kept, Snapshot, "it lacks event {place:?}");
         }
         for (id, _) in scheduled.iter().flatten().filter(|_| !has_window) {
-            let is_kept =
-                values.contains_key(&Key::id(id)) || timers.iter().any(|it| it.contains(id));
+            let has_outcome = values.get(&Key::id(id)).is_some_and(|it| **it != PLACEHOLDER);
+            let is_kept = has_outcome || timers.iter().any(|it| it.contains(id));
             require!(is_kept, Snapshot, "it lacks the timer {id}");
         }
     }

@@ -1,0 +1,98 @@
+//! One of the world's workers as the [`Host`] of its queues. Its loops run only when a script calls
+//! them, and the world moves on while they wait.
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+
+use leaseflow_protocol::Id;
+use leaseflow_protocol::request::{Answer, Operation, Outcome};
+use leaseflow_protocol::store::{Layout, Reply, Request};
+
+use super::world::World;
+use crate::config::TICK_MS;
+use crate::{Host, Queues};
+
+pub(super) struct Worker<'a> {
+    world: &'a RefCell<World>,
+    index: usize,
+    pub queues: Queues,
+    pub clock_error_ms: Cell<i64>,
+}
+
+pub(super) fn workers(world: &RefCell<World>) -> [Worker<'_>; 3] {
+    [0, 1, 2].map(|index| {
+        let queues = Queues::new(Layout::even(2));
+        Worker { world, index, queues, clock_error_ms: Cell::new(0) }
+    })
+}
+
+pub(super) fn finish<T>(work: impl Future<Output = T>) -> T {
+    match pin!(work).poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(result) => result,
+        Poll::Pending => unreachable!("this host never keeps a future waiting"),
+    }
+}
+
+impl Worker<'_> {
+    /// An id that is first sent now.
+    pub(super) fn id(&self, name: &str) -> Id {
+        Id { name: name.into(), first_sent_ms: Some(self.unix_ms()) }
+    }
+
+    /// Whatever it posts is in its queue afterwards.
+    pub(super) fn ask(&self, operation: Operation) -> Answer {
+        let answer = finish(self.perform(vec![operation], self.unix_ms(), 10_000)).remove(0);
+        self.queues.observe(self.world.borrow_mut().engine(self.index));
+        finish(self.queues.flush(self));
+        answer
+    }
+
+    #[track_caller]
+    pub(super) fn commit(&self, workflow: &str, arguments: &[&str], id: Option<&str>) -> Vec<u64> {
+        let arguments = serde_json::to_vec(arguments).unwrap().into();
+        let id = id.map(|name| self.id(name));
+        match self.ask(Operation::Run { workflow: workflow.into(), arguments, id }) {
+            Answer::Decided { outcome: Outcome::Committed { result }, .. } => {
+                serde_json::from_slice(&result).unwrap()
+            }
+            other => panic!("expected a commit, not {other:?}"),
+        }
+    }
+
+    pub(super) fn pass(&self, duration_ms: u64) {
+        self.world.borrow_mut().wait(duration_ms);
+    }
+}
+
+impl Host for Worker<'_> {
+    fn unix_ms(&self) -> u64 {
+        self.world.borrow().now_ms.saturating_add_signed(self.clock_error_ms.get())
+    }
+
+    async fn perform(
+        &self,
+        operations: Vec<Operation>,
+        unix_ms: u64,
+        timeout_ms: u32,
+    ) -> Vec<Answer> {
+        let world = &mut *self.world.borrow_mut();
+        let submit = |operation| world.submit_at(self.index, operation, unix_ms, timeout_ms);
+        let tickets: Vec<_> = operations.into_iter().map(submit).collect();
+        world.settle();
+        while tickets.iter().any(|ticket| world.answer(*ticket).is_none()) {
+            world.wait(TICK_MS);
+        }
+        tickets.into_iter().filter_map(|ticket| world.answer(ticket).cloned()).collect()
+    }
+
+    async fn call_store(&self, request: Request) -> Option<Reply> {
+        Some(self.world.borrow_mut().ask(request))
+    }
+
+    async fn wait(&self, timeout_ms: Option<u64>, _: impl Fn() -> bool) {
+        self.pass(timeout_ms.expect("no script runs a loop that never ends"));
+    }
+
+    fn wake(&self) {}
+}

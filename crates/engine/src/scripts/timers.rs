@@ -1,0 +1,89 @@
+//! A timer runs once, under its id, whoever else uses that id and however long it is kept.
+
+use std::cell::RefCell;
+
+use leaseflow_protocol::Key;
+use leaseflow_protocol::request::{Answer, Operation};
+
+use super::host::{Worker, finish, workers};
+use super::id_window::{LONG_AFTER_MS, with_a_window};
+use crate::Host;
+
+impl Worker<'_> {
+    /// Sets a timer that adds to `x`, and gives its id.
+    fn schedule(&self, at_ms: u64, id: &str) -> String {
+        self.commit("schedule_undeclared", &["add", &at_ms.to_string(), id], None);
+        match self.ask(Operation::Get { key: "timer".into() }) {
+            Answer::Found(Some(made_up)) => serde_json::from_slice(&made_up).unwrap(),
+            _ => id.into(),
+        }
+    }
+
+    fn run_due_timers(&self) {
+        finish(self.queues.run_due_timers(self)).unwrap();
+    }
+
+    fn count(&self) -> u64 {
+        self.commit("read", &["x"], None)[0]
+    }
+
+    fn has_forgotten(&self, id: &str) -> bool {
+        self.ask(Operation::Outcome { id: id.into() }) == Answer::Undecided
+    }
+}
+
+#[test]
+fn an_id_that_a_client_runs_before_its_timer_takes_effect_once() {
+    for id in ["invoice", ""] {
+        let world = RefCell::new(with_a_window());
+        let [a, b, c] = workers(&world);
+        let id = a.schedule(a.unix_ms() + LONG_AFTER_MS, id);
+        assert_eq!(b.ask(Operation::Outcome { id: b.id(&id) }), Answer::Undecided);
+        assert_eq!(b.commit("add", &["x"], Some(&id)), [1]);
+        a.pass(LONG_AFTER_MS);
+        c.run_due_timers();
+        assert_eq!(a.count(), 1);
+        a.pass(5 * LONG_AFTER_MS);
+        assert!(a.has_forgotten(&id));
+    }
+}
+
+#[test]
+fn cancelling_a_timer_that_is_long_gone_does_not_keep_its_id_for_ever() {
+    let world = RefCell::new(with_a_window());
+    let [a, ..] = workers(&world);
+    let id = a.schedule(a.unix_ms(), "");
+    a.run_due_timers();
+    a.pass(5 * LONG_AFTER_MS);
+    let cancelled = a.ask(Operation::Cancel { id: a.id(&id) });
+    assert!(matches!(cancelled, Answer::Decided { replayed: false, .. }));
+    a.pass(LONG_AFTER_MS);
+    assert!(world.borrow_mut().record(Key::id(&id)).is_vacant());
+}
+
+/// Timers had no placeholders then, and a marker only if their workflow named them.
+#[test]
+fn timers_from_a_backup_of_the_first_format_run_once_each() {
+    let world = RefCell::new(with_a_window());
+    let [a, b, _] = workers(&world);
+    let at_ms = a.unix_ms() + LONG_AFTER_MS;
+    let encode = |contents: &[u8]| [&[1], contents].concat();
+    let message = |(number, (id, has_marker)): (u16, (&str, bool))| {
+        let timer = (id, has_marker, at_ms, "add", r#"["x"]"#);
+        (number, at_ms, encode(&postcard::to_stdvec(&timer).unwrap()))
+    };
+    let timers = [("paid-before", true), ("paid-after", false), ("unpaid", false)];
+    let chunk: Vec<_> = (0..).zip(timers).map(message).collect();
+    let pairs = vec![
+        ("c/#timers/1".into(), encode(&postcard::to_stdvec(&chunk).unwrap()).into()),
+        ("t/paid-before".into(), encode(&postcard::to_stdvec(&at_ms).unwrap()).into()),
+    ];
+    b.commit("add", &["x"], Some("paid-before"));
+    a.ask(Operation::RestoreQueues { id: a.id("restore"), pairs });
+    b.commit("add", &["x"], Some("paid-after"));
+    a.pass(LONG_AFTER_MS);
+    a.run_due_timers();
+    assert_eq!(a.count(), 3);
+    a.pass(5 * LONG_AFTER_MS);
+    assert!(timers.iter().all(|(id, _)| a.has_forgotten(id)));
+}

@@ -1,0 +1,33 @@
+# 04. With an id window, an id that a client ran before its timer took effect twice
+
+## How it showed
+
+A payment was scheduled under `invoice-7`, and a client then paid early under the same id. With a window of 2 s and the timer 12 s off, it was paid twice.
+
+## Cause
+
+Only a timer's own run, or a cancel, pinned an outcome. The client's was forgotten after the window, and a timer always counts as first sent just now.
+A cancel also guessed from an id's checksum that a timer was waiting, so a late one pinned that id for ever.
+
+## Fix
+
+The commit that sets a timer writes a placeholder under its id: the pinned date, with no outcome. Whoever replaces a placeholder keeps the pin, and
+removing the timer takes it off. Every request reads its own id anyway, so no other pays. Markers had nothing left to do, and are gone.
+
+A backup from before this has no placeholders. Restoring one of its markers or timers writes the placeholder, or pins the outcome that is there.
+
+## Test
+
+In `crates/engine/src/scripts/timers.rs`. Without the fix:
+
+- `an_id_that_a_client_runs_before_its_timer_takes_effect_once` counted 2.
+- `timers_from_a_backup_of_the_first_format_run_once_each` counted 5 for 3 ids.
+- `cancelling_a_timer_that_is_long_gone_does_not_keep_its_id_for_ever` still found the record.
+
+The simulator's checks took any value of an id for an outcome, and now leave placeholders out.
+
+## Cost
+
+A timer with a made-up id costs a claim, a record and a second run of the workflow that sets it, as a named one always did. A named one costs a
+claim less, and so does a cancel. Backups have placeholders among their ids, so an earlier version cannot restore them. Restoring an old backup
+claims each timer's id.
