@@ -57,6 +57,12 @@ test("a timer runs under its first id and time, and can be cancelled", patient, 
   assert.equal(await one.get("never"), undefined);
 });
 
+test("a timer cannot have the id of the run that sets it", patient, async () => {
+  const timer = { name: "increment", args: { keys: ["never"] }, options: { atMs: 0, id: "own" } };
+  const refusal = { code: "exception", message: /own id/ };
+  await assert.rejects(one.run("later", timer, { id: "own" }), refusal);
+});
+
 test("bad input aborts or is refused, and says why", async () => {
   /** @type {[string, object, string, RegExp][]} */
   const cases = [

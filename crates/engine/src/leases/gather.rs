@@ -47,8 +47,17 @@ impl Leases {
         let (priority, round_began_ms) = (task.submission.priority, cx.now_ms);
         self.youngest = self.youngest.max(priority);
         let stage = Stage::Running;
-        let mut request =
-            LockRequest { priority, hottest, needs, stage, round_began_ms, round_ms: 0, has_asked };
+        let has_own_id = task.submission.operation.id().is_some() && only.is_none();
+        let mut request = LockRequest {
+            priority,
+            hottest,
+            needs,
+            has_own_id,
+            stage,
+            round_began_ms,
+            round_ms: 0,
+            has_asked,
+        };
         let (mut awaited, is_replay) = (0, self.is_replay(&request));
         for Need { slot, exclusive } in request.needs.iter().copied().filter(|_| !is_replay) {
             let entry = &mut self.cache[slot];
@@ -97,9 +106,8 @@ impl Leases {
         needs
     }
 
-    /// A job's own id is the first of its keys. A restore has others, which decide nothing for it.
     fn is_replay(&self, request: &LockRequest) -> bool {
-        request.needs.first().is_some_and(|need| self.cache[need.slot].is_decided_id())
+        request.has_own_id && self.cache[request.needs[0].slot].is_decided_id()
     }
 
     /// The terms that would satisfy every job that awaits the key, if any does.
@@ -123,7 +131,7 @@ impl Leases {
                 unreachable!("only a gathering job awaits a key");
             };
             *awaited -= 1;
-            if *awaited == 0 || is_decided && request.needs[0].slot == slot {
+            if *awaited == 0 || is_decided && request.has_own_id && request.needs[0].slot == slot {
                 complete.push(user.job);
             }
         }

@@ -56,8 +56,10 @@ pub(super) struct LockRequest {
     pub priority: Priority,
     /// The weight of the hottest key that keeps it at this worker.
     pub hottest: Weight,
-    /// The entries that list it as a user. Its own id comes first.
+    /// The entries that list it as a user.
     pub needs: SmallVec<[Need; 8]>,
+    /// The first of those is its own id. Others, as of timers that it sets, decide nothing for it.
+    pub has_own_id: bool,
     pub stage: Stage,
     pub round_began_ms: u64,
     /// How long that round took, once it is over.

@@ -109,7 +109,7 @@ impl workflow::Transaction for Posting<'_, '_> {
         assert!(id.is_none_or(is_id), "the runner checks an id");
         self.admit(&arguments)?;
         let Priority { unix_ms, seed } = self.submission.priority;
-        let (at_ms, workflow) = (at_ms.max(unix_ms), workflow.to_owned());
+        let workflow = workflow.to_owned();
         let made_up = || with_checksum(&format!("timer-{unix_ms}-{seed:016x}-{}", self.count));
         if let Some(id) = id.filter(|id| is_made_up(id)) {
             // Whoever has such an id was given it by a call that scheduled it.

@@ -5,8 +5,11 @@ use std::cell::RefCell;
 use leaseflow_protocol::Key;
 use leaseflow_protocol::request::{Answer, Operation};
 
+use super::A;
 use super::host::{Worker, finish, workers};
 use super::id_window::{LONG_AFTER_MS, with_a_window};
+use super::packet::Kind;
+use super::world::World;
 use crate::Host;
 
 impl Worker<'_> {
@@ -86,4 +89,28 @@ fn timers_from_a_backup_of_the_first_format_run_once_each() {
     assert_eq!(a.count(), 3);
     a.pass(5 * LONG_AFTER_MS);
     assert!(timers.iter().all(|(id, _)| a.has_forgotten(id)));
+}
+
+#[test]
+fn a_fast_clock_does_not_put_off_a_timer_that_is_set_for_a_time() {
+    let world = RefCell::new(with_a_window());
+    let [fast, right, _] = workers(&world);
+    fast.clock_error_ms.set(24 * 3600 * 1000);
+    fast.schedule(right.unix_ms() + 1000, "");
+    right.run_due_timers();
+    assert_eq!(right.count(), 0);
+    right.pass(1000);
+    right.run_due_timers();
+    assert_eq!(right.count(), 1);
+}
+
+#[test]
+fn a_request_with_no_id_or_keys_can_schedule_an_id_that_has_an_outcome() {
+    let mut world = World::new();
+    world.submit(A, "add", &["x"], Some("done"));
+    world.settle();
+    world.hold(A, Kind::Results);
+    let ticket = world.start(A, "schedule_undeclared", &["add", "0", "done", "new"]);
+    (0..10).for_each(|_| world.let_through(A, Kind::Results));
+    assert!(world.result(ticket).is_empty());
 }
