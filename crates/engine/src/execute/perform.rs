@@ -11,7 +11,7 @@ use super::transaction::Transaction;
 use super::{import, restore};
 use crate::decision::Decision;
 use crate::ids::Priority;
-use crate::queues::{self, Posting, Step};
+use crate::queues::{Posting, Step};
 use crate::submission::Submission;
 
 const LIMIT_EXCEEDED: &str = "limit_exceeded";
@@ -32,6 +32,16 @@ fn date_ms(id: &Id, submission: &Submission, window: IdWindow) -> u64 {
 
 fn store_ms(window: IdWindow) -> u64 {
     window.horizon_ms.saturating_add(window.length_ms.unwrap_or(0))
+}
+
+/// Whoever decides a timer's id, the outcome must last until that timer has left its queue.
+fn is_timer(
+    submission: &Submission,
+    id: &Id,
+    transaction: &mut Transaction<'_>,
+) -> Result<bool, Stop> {
+    let has_placeholder = transaction.read(Space::Id, &id.name)?.is_some();
+    Ok(has_placeholder || submission.mode.as_deref() == Some(&Mode::Timer))
 }
 
 /// The answer for an id with no outcome, if it may have had one that is forgotten (rule 14).
@@ -114,10 +124,8 @@ pub(super) fn perform(
     let decision = Decision { fingerprint: *fingerprint, outcome };
     if let Some(id) = operation.dated_id() {
         assert!(!id_window.has_expired(id), "rule 14: an expired id gets no new outcome");
-        // Whoever decides a timer's id, the outcome must last until that timer has left its queue.
-        let has_placeholder = transaction.read(Space::Id, &id.name)?.is_some();
-        let is_timer = has_placeholder || mode.as_deref() == Some(&Mode::Timer);
-        let date_ms = if is_timer { PINNED_DATE_MS } else { date_ms(id, submission, id_window) };
+        let is_pinned = is_timer(submission, id, transaction)?;
+        let date_ms = if is_pinned { PINNED_DATE_MS } else { date_ms(id, submission, id_window) };
         store_decision(transaction, id, date_ms, &decision);
     }
     Ok(Answer::Decided { outcome: decision.outcome, replayed: false })

@@ -3,14 +3,16 @@
 use std::cell::RefCell;
 
 use leaseflow_protocol::Key;
+use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Answer, Operation};
+use leaseflow_protocol::restore::Step;
 
 use super::A;
 use super::host::{Worker, finish, workers};
 use super::id_window::{LONG_AFTER_MS, with_a_window};
 use super::packet::Kind;
 use super::world::World;
-use crate::Host;
+use crate::{Host, batches_of_queues};
 
 impl Worker<'_> {
     /// Sets a timer that adds to `x`, and gives its id.
@@ -82,7 +84,10 @@ fn timers_from_a_backup_of_the_first_format_run_once_each() {
         ("t/paid-before".into(), encode(&postcard::to_stdvec(&at_ms).unwrap()).into()),
     ];
     b.commit("add", &["x"], Some("paid-before"));
-    a.ask(Operation::RestoreQueues { id: a.id("restore"), pairs });
+    a.ask(Operation::RestoreStep(Step::Begin { nonce: 1, deployment: DeploymentId(0) }));
+    for (number, batch) in (0..).zip(batches_of_queues(pairs).unwrap()) {
+        a.ask(Operation::RestoreStep(Step::Load { nonce: 1, number, batch }));
+    }
     b.commit("add", &["x"], Some("paid-after"));
     a.pass(LONG_AFTER_MS);
     a.run_due_timers();
