@@ -673,6 +673,7 @@ components:
         cut: { type: integer, description: How many backups and exports have begun. }
         is_cut_open: { type: boolean }
         id_window: { $ref: "#/components/schemas/IdWindow" }
+        id_date_ms: { type: integer }
         forget_ids_before_ms: { type: integer }
     IdWindow:
       type: object

@@ -26,17 +26,33 @@ pub(crate) struct Horizon {
     moved_in: u64,
     /// By the membership service's clock.
     moved_ms: u64,
+    /// The same by the wall clock.
+    moved_wall_ms: u64,
 }
 
 impl Horizon {
     /// Takes a setting from somebody who had `seen` a view, unless they missed a later one.
-    pub(crate) fn set(&mut self, window: IdWindow, seen: u64, clock_ms: u64, revision: &mut u64) {
+    pub(crate) fn set(
+        &mut self,
+        window: IdWindow,
+        seen: u64,
+        (wall_ms, clock_ms): (u64, u64),
+        revision: &mut u64,
+    ) {
         if seen >= self.set_in {
             *revision += 1;
             let horizon_ms = window.horizon_ms.max(self.window.horizon_ms);
             self.window = IdWindow { horizon_ms, ..window };
             (self.set_in, self.moved_in, self.moved_ms) = (*revision, *revision, clock_ms);
+            self.moved_wall_ms = wall_ms;
         }
+    }
+
+    /// About the time now. The horizon bounds a wall clock that has leapt ahead. But it stands
+    /// still while an enlarged window fills, and is then much less than a window ago.
+    pub(crate) fn id_date_ms(&self) -> u64 {
+        let IdWindow { length_ms, horizon_ms } = self.window;
+        horizon_ms.saturating_add(length_ms.unwrap_or(0)).min(self.moved_wall_ms)
     }
 
     /// Takes a step, if one is due and every member `has_seen` the revision with the last.
@@ -62,6 +78,6 @@ impl Horizon {
         self.window.horizon_ms = wall_ms.saturating_sub(length_ms).clamp(horizon_ms, reach_ms);
         assert!(self.forget_before_ms <= horizon_ms, "rule 14: ids outlast an unheard horizon");
         *revision += 1;
-        (self.moved_in, self.moved_ms) = (*revision, clock_ms);
+        (self.moved_in, self.moved_ms, self.moved_wall_ms) = (*revision, clock_ms, wall_ms);
     }
 }

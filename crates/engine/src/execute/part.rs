@@ -141,7 +141,7 @@ impl Part {
         self.prefetch();
         let mut carry = self.carry.lock().expect("a panic stops the process");
         carry.pass_to(self.number, &mut self.cells);
-        let (mut journaled_bytes, setting) = (0, (self.tenure, self.view.id_window));
+        let (mut journaled_bytes, setting) = (0, (self.tenure, &*self.view));
         let mut neighbours = Neighbours::default();
         let mut chain = Chain::new();
         for run in &mut self.runs {

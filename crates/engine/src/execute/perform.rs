@@ -1,6 +1,7 @@
 //! What each kind of operation does to its keys.
 
 use leaseflow_protocol::id::{PINNED_DATE_MS, PLACEHOLDER, encode_date, split_date};
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
 use leaseflow_protocol::{Id, IdWindow, Space, Tenure, Value};
@@ -26,12 +27,8 @@ pub(super) fn passed_a_limit(answer: &Answer) -> bool {
 
 /// An id is kept for a window after it was first sent, and after it was decided
 /// by this worker's reckoning and the store's. Only the first matters to safety.
-fn date_ms(id: &Id, submission: &Submission, window: IdWindow) -> u64 {
-    id.first_sent_ms.unwrap_or(0).max(submission.priority.unix_ms).max(store_ms(window))
-}
-
-fn store_ms(window: IdWindow) -> u64 {
-    window.horizon_ms.saturating_add(window.length_ms.unwrap_or(0))
+fn date_ms(id: &Id, submission: &Submission, view: &View) -> u64 {
+    id.first_sent_ms.unwrap_or(0).max(submission.priority.unix_ms).max(view.id_date_ms)
 }
 
 /// Whoever decides a timer's id, the outcome must last until that timer has left its queue.
@@ -56,7 +53,7 @@ fn refuse_if_expired(operation: &Operation, window: IdWindow) -> Option<Answer> 
 
 pub(super) fn perform(
     submission: &Submission,
-    (tenure, id_window): (Tenure, IdWindow),
+    (tenure, view): (Tenure, &View),
     transaction: &mut Transaction<'_>,
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
@@ -67,7 +64,7 @@ pub(super) fn perform(
     {
         return Ok(Decision::replay(&stored, *fingerprint));
     }
-    if let Some(refusal) = refuse_if_expired(operation, id_window) {
+    if let Some(refusal) = refuse_if_expired(operation, view.id_window) {
         return Ok(refusal);
     }
     if let Some(answer) = import::refuse_if_fenced(operation, transaction)? {
@@ -77,7 +74,7 @@ pub(super) fn perform(
     let outcome = match operation {
         Operation::Queue(step) => {
             let step = Step::decode(step).expect("a submission has been checked");
-            let reply = step.run(transaction, submission.priority, store_ms(id_window))?;
+            let reply = step.run(transaction, submission.priority, view.id_date_ms)?;
             return Ok(Answer::Found(Some(reply)));
         }
         Operation::Get { key } => return Ok(Answer::Found(transaction.read_whole(key)?)),
@@ -123,9 +120,9 @@ pub(super) fn perform(
     }
     let decision = Decision { fingerprint: *fingerprint, outcome };
     if let Some(id) = operation.dated_id() {
-        assert!(!id_window.has_expired(id), "rule 14: an expired id gets no new outcome");
+        assert!(!view.id_window.has_expired(id), "rule 14: an expired id gets no new outcome");
         let is_pinned = is_timer(submission, id, transaction)?;
-        let date_ms = if is_pinned { PINNED_DATE_MS } else { date_ms(id, submission, id_window) };
+        let date_ms = if is_pinned { PINNED_DATE_MS } else { date_ms(id, submission, view) };
         store_decision(transaction, id, date_ms, &decision);
     }
     Ok(Answer::Decided { outcome: decision.outcome, replayed: false })

@@ -8,8 +8,9 @@
 //!
 //! Such a run gives nothing but keys to gather. If it guessed wrong, the real run misses again.
 
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::workflow::Runner;
-use leaseflow_protocol::{IdWindow, Tenure};
 
 use super::cell::{Cell, Run, RunEnd, SequenceHint};
 use super::perform::{passed_a_limit, perform};
@@ -26,7 +27,7 @@ pub(super) type Chain<'a> = Vec<(&'a mut Run, Vec<usize>)>;
 pub(super) fn reconnoitre(
     chain: Chain<'_>,
     cells: &[Cell],
-    setting: (Tenure, IdWindow),
+    setting: (Tenure, &View),
     runner: &mut dyn Runner,
     mut goes_on: impl FnMut() -> bool,
 ) {

@@ -69,6 +69,19 @@ fn an_id_from_a_fast_clock_is_kept_until_its_own_time_has_passed() {
 }
 
 #[test]
+fn an_id_is_not_kept_for_two_windows_once_the_window_is_enlarged() {
+    let (mut world, length_ms) = (with_a_window(), 8000);
+    let window = IdWindow { length_ms: Some(length_ms), horizon_ms: 0 };
+    world.ask(Request::Meta(MetaRequest::SetIdWindow { window, revision: u64::MAX }));
+    world.wait(300);
+    assert_eq!(world.send(A, Some(world.now_ms)), Ok(false));
+    world.wait(length_ms);
+    assert!(!world.record(Key::id("id")).is_vacant());
+    world.wait(length_ms * 3 / 4);
+    assert!(world.record(Key::id("id")).is_vacant());
+}
+
+#[test]
 fn a_timer_that_is_delivered_again_after_the_window_does_not_run_again() {
     let mut world = with_a_window();
     for (worker, is_replay) in [(A, false), (B, true)] {

@@ -104,6 +104,7 @@ impl Membership {
             snapshot,
             is_snapshot_open,
             id_window: self.horizon.window,
+            id_date_ms: self.horizon.id_date_ms(),
             forget_ids_before_ms: self.horizon.forget_before_ms,
         }
     }
@@ -130,7 +131,7 @@ impl Membership {
     }
 
     pub(crate) fn set_id_window(&mut self, window: IdWindow, seen: u64) {
-        self.horizon.set(window, seen, self.clock_ms, &mut self.revision);
+        self.horizon.set(window, seen, (self.last_wall_ms, self.clock_ms), &mut self.revision);
     }
 
     pub(crate) fn hold_snapshot(&mut self, nonce: u64, is_stalled: bool) -> SnapshotStatus {
