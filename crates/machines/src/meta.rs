@@ -70,7 +70,9 @@ impl Meta {
                 Reply::Changes(self.membership.changes_since(renewal.revision))
             }
             MetaRequest::View => Reply::View(self.view()),
-            MetaRequest::Clock => Reply::Clock(wall_ms),
+            MetaRequest::Clock => {
+                Reply::Clock { unix_ms: wall_ms, uptime_ms: self.membership.clock_ms() }
+            }
             MetaRequest::Resign(tenure) => {
                 self.membership.give_up_on(tenure, ExpiryReason::Resigned);
                 Reply::Done

@@ -81,7 +81,7 @@ impl Host for Testbed {
 
     /// With no other tenure to look after, all that is ever asked is the time.
     async fn call_store(&self, _: Request) -> Option<Reply> {
-        Some(Reply::Clock(self.unix_ms.get()))
+        Some(Reply::Clock { unix_ms: self.unix_ms.get(), uptime_ms: self.unix_ms.get() })
     }
 
     async fn wait(&self, _: Option<u64>, _: impl Fn() -> bool) {}

@@ -69,13 +69,31 @@ pub(super) enum Post<'a> {
 pub(super) type Link = (String, Pointer);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredMessage", into = "StoredMessage")]
 pub(super) struct Message {
     /// Its first place in its chunk. With the chunk's name, that is its id.
     pub number: u16,
-    /// It is not given out before this.
+    /// How many deliveries of an event are thought to have ended at it.
+    pub failures: u32,
+    /// It is not given out before this, by its queue's [clock](super::clock).
     pub due_ms: u64,
     /// An event's JSON, or a [`Timer`].
     pub body: Value,
+}
+
+/// `failures` go above `number` in one varint, so that chunks in backups without them still decode.
+type StoredMessage = (u64, u64, Value);
+
+impl From<StoredMessage> for Message {
+    fn from((packed, due_ms, body): StoredMessage) -> Self {
+        Self { number: packed as u16, failures: (packed >> u16::BITS) as u32, due_ms, body }
+    }
+}
+
+impl From<Message> for StoredMessage {
+    fn from(Message { number, failures, due_ms, body }: Message) -> Self {
+        (u64::from(failures) << u16::BITS | u64::from(number), due_ms, body)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ const HEIGHT_POINTERS_MAX: usize = 3 * PAGE_POINTERS;
 pub(crate) enum Due {
     /// Its time has come, and this is its turn. So no clock can hold back a new event.
     Ready(u64),
-    /// In Unix milliseconds.
+    /// In milliseconds, by the queue's [clock](super::clock).
     At(u64),
 }
 

@@ -16,6 +16,7 @@
 //! - A message is in exactly one outbox or chunk, from its commit until it is removed.
 //! - A chunk is made once. After that it only loses messages, and their times only rise. So
 //!   whatever was once seen of it stays a safe thing to tell its index, however late or often.
+//!   Only an event that is given back falls due sooner, and at worst it waits out its lease.
 //! - Every chunk is in its queue's index, or in its maker's list of chunks to link.
 //! - Only its own tenure appends to an outbox, and only once the *registry* names that tenure.
 //!   So when it is retired, others can find its outboxes and empty them for good.
@@ -33,9 +34,12 @@
 //! | `index` | A priority queue that spills to keys |
 //! | `posting` | What a workflow's commit adds |
 //! | `sorting` | How an outbox becomes chunks, which gives each event its id |
-//! | `steps` | Each transaction after that |
-//! | `relay`, `consumer` | The loops that ask for those, through any [`Host`] |
+//! | `steps`, `chunks` | Each transaction after that |
+//! | `clock` | When a timer is due, and when a lease is over |
+//! | `relay`, `consumer`, `timers` | The loops that ask for those, through any [`Host`] |
 
+mod chunks;
+mod clock;
 mod consumer;
 mod format;
 mod index;
@@ -43,6 +47,7 @@ mod posting;
 mod relay;
 mod sorting;
 mod steps;
+mod timers;
 
 pub use self::consumer::{Event, Receive};
 pub use self::format::is_backed_up;

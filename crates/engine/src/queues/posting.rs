@@ -195,7 +195,9 @@ pub(crate) fn restore(
     let (mut sorting, mut links) = (Sorting::default(), Vec::new());
     for (name, value) in pairs {
         if let Some((queue, name)) = parse_chunk(name) {
-            let messages: Vec<Message> = decode(value);
+            let mut messages: Vec<Message> = decode(value);
+            // An event's lease was by the other cluster's clock.
+            messages.iter_mut().filter(|_| queue != TIMERS).for_each(|event| event.due_ms = 0);
             if let Some(pointer) = pointer_to(name, &messages) {
                 write(transaction, &chunk_key(queue, name), Some(&messages));
                 links.push((queue.to_owned(), pointer));

@@ -5,7 +5,7 @@
 //! point, or run beside a copy of itself. Where no workflow emits or schedules, all that they do
 //! is for one worker to read one record when a tenure is retired.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -17,9 +17,11 @@ use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request};
 use leaseflow_protocol::{Key, Tenure, Value};
 use serde::de::DeserializeOwned;
 
+use super::clock::Reading;
 use super::format::{OUTBOXES, TIMERS, decode, directory_key, encode, index_key, registry_key};
 use super::index::{Index, Name, Pointer};
 use super::steps::{Sorted, Step};
+use super::timers::Late;
 use crate::engine::Engine;
 use crate::stats::{Counter, Stats};
 
@@ -42,7 +44,7 @@ pub trait Host {
     fn unix_ms(&self) -> u64;
 
     /// Gives the engine these requests, as if they came at `unix_ms`, each with a new random
-    /// seed. The answers are in the same order.
+    /// seed. The answers are in the same order. `timeout_ms` is for them all, and for their `keys`.
     fn perform(
         &self,
         operations: Vec<Operation>,
@@ -77,8 +79,9 @@ pub(super) struct State {
     turn: u32,
     /// When to look for timers that are due. While there are any, some worker has such a time.
     pub timers_due_ms: Option<u64>,
-    /// When the store's clock was last read, and how far ours was ahead of it.
-    pub clock: Option<(u64, u64)>,
+    /// Timers that have run out of time, and wait for a longer try. The oldest is first.
+    pub late: VecDeque<Late>,
+    pub clock: Option<Reading>,
     /// When a timer that cannot run was last logged.
     pub warned_ms: u64,
     pub stats: Stats,

@@ -38,7 +38,8 @@ pub(super) struct Chunk<'a> {
 
 impl Chunk<'_> {
     fn push(&mut self, due_ms: u64, body: Value) {
-        self.messages.push(Message { number: self.messages.len() as u16, due_ms, body });
+        let number = self.messages.len() as u16;
+        self.messages.push(Message { number, failures: 0, due_ms, body });
     }
 }
 
@@ -184,7 +185,7 @@ pub fn messages_in<'a>(name: &'a str, value: &'a [u8]) -> Option<Vec<Waiting<'a>
         sorting.take_all(name, value)?;
     }
     let waiting = |Chunk { queue, name, messages }| {
-        messages.into_iter().map(move |Message { number, due_ms, body }| Waiting {
+        messages.into_iter().map(move |Message { number, due_ms, body, .. }| Waiting {
             queue,
             id: event_id(name, number),
             due_ms,

@@ -3,15 +3,15 @@
 //! Those on an index carry only pointers. That key is hot, so they go to its home. Those on
 //! chunks run where they are asked for, so a message goes straight from producer to consumer.
 
-use leaseflow_protocol::id::{PINNED_DATE_MS, encode_date, split_date};
 use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::chunks::{open, remove, renew};
 use super::format::{
-    FORMAT, Link, Message, Names, OUTBOXES, TIMERS, Timer, chunk_key, decode, directory_key,
-    encode, index_key, links_key, outbox_key, page_key, pointer_to, registry_key, try_decode,
+    FORMAT, Link, Message, Names, OUTBOXES, TIMERS, chunk_key, decode, directory_key, encode,
+    index_key, links_key, outbox_key, page_key, pointer_to, registry_key, try_decode,
 };
 use super::index::{Due, Index, Name, Pointer};
 use super::sorting::{CHUNK_SCATTERED_MAX, Chunk, Outbox, Sorting};
@@ -19,7 +19,6 @@ use crate::execute::Transaction;
 use crate::ids::{Priority, Set};
 
 /// What one step opens.
-const STEP_BYTES_MAX: usize = 1 << 20;
 pub(super) const STEP_CHUNKS_MAX: usize = 64;
 const STEP_PAGES_MAX: usize = 8;
 /// With this many chunks not yet linked, sorting waits, and so in the end do workflows.
@@ -29,6 +28,10 @@ const DIRECTORY_QUEUES_MAX: usize = 256;
 /// Whoever takes a pointer has this long to open its chunk and link it again.
 const TAKEN_MS: u64 = 2000;
 
+/// Messages, by chunk and number, in order.
+pub(super) type Places = Vec<(Name, Vec<u16>)>;
+
+/// Each `now_ms` is by its queue's [clock](super::clock).
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Step {
     /// Moves messages from the outboxes in a bit set to new chunks. → [`Sorted`]
@@ -44,13 +47,15 @@ pub(crate) enum Step {
     Link { queue: String, pointers: Vec<Pointer>, emptied: Vec<Name> },
     /// Picks chunks that should have about `max` messages due, and hides them for a while.
     /// → [`Taken`]
-    Take { queue: String, max: usize },
+    Take { queue: String, max: usize, now_ms: u64 },
     /// Leases up to `max` messages that are due. → [`Opened`]
-    Open { queue: String, chunks: Vec<Name>, max: usize, lease_ms: u64 },
-    /// Removes messages, by chunk and number. → [`Removed`]
+    Open { queue: String, chunks: Vec<Name>, max: usize, now_ms: u64, lease_ms: u64 },
+    /// Gives a new lease to those whose lease still ends at `from_ms`. → [`Opened`]
+    Renew { queue: String, messages: Places, from_ms: u64, now_ms: u64, lease_ms: u64 },
+    /// Removes messages. → [`Removed`]
     Remove {
         queue: String,
-        messages: Vec<(Name, Vec<u16>)>,
+        messages: Places,
         /// If they are timers, their ids.
         timer_keys: Vec<Key>,
     },
@@ -107,6 +112,9 @@ impl Step {
             Self::Open { queue, chunks, .. } => {
                 chunks.iter().map(|name| chunk_key(queue, *name)).collect()
             }
+            Self::Renew { queue, messages, .. } => {
+                messages.iter().map(|(name, _)| chunk_key(queue, *name)).collect()
+            }
             Self::Remove { queue, messages, timer_keys } => {
                 let chunks = messages.iter().map(|(name, _)| chunk_key(queue, *name));
                 chunks.chain(timer_keys.iter().cloned()).collect()
@@ -122,7 +130,11 @@ impl Step {
         priority: Priority,
         store_ms: u64,
     ) -> Result<Value, Stop> {
-        let (names, now_ms) = (&mut Names::of(priority), priority.unix_ms);
+        let names = &mut Names::of(priority);
+        // A timer counts as first sent when its lease ends, which no slow clock may make too old.
+        let lease_end_ms = |queue: &str, now_ms: u64, lease_ms| {
+            lease_ms + if queue == TIMERS { now_ms.max(store_ms) } else { now_ms }
+        };
         Ok(match self {
             Self::Sort { tenure, outboxes, linked, is_retired } => {
                 let sorted = sort(keys, names, tenure, outboxes, &linked)?;
@@ -141,13 +153,19 @@ impl Step {
                     Ok(())
                 })?)
             }
-            Self::Take { queue, max } => {
+            Self::Take { queue, max, now_ms } => {
                 encode(&change_index(keys, names, &queue, |keys, index| {
                     take(keys, &queue, index, max, now_ms)
                 })?)
             }
-            Self::Open { queue, chunks, max, lease_ms } => {
-                encode(&open(keys, &queue, &chunks, max, (now_ms, now_ms + lease_ms))?)
+            Self::Open { queue, chunks, max, now_ms, lease_ms } => {
+                let until_ms = lease_end_ms(&queue, now_ms, lease_ms);
+                encode(&open(keys, &queue, &chunks, max, (now_ms, until_ms))?)
+            }
+            Self::Renew { queue, messages, from_ms, now_ms, lease_ms } => {
+                let until_ms = lease_end_ms(&queue, now_ms, lease_ms);
+                let until_ms = if queue == TIMERS { until_ms.max(from_ms) } else { until_ms };
+                encode(&renew(keys, &queue, &messages, (from_ms, until_ms))?)
             }
             Self::Remove { queue, messages, .. } => {
                 encode(&remove(keys, &queue, &messages, store_ms)?)
@@ -311,67 +329,4 @@ fn take(
     let hidden = |pointer: &Pointer| Pointer { due: Due::At(now_ms + TAKEN_MS), ..*pointer };
     index.pointers.extend(pointers.iter().map(hidden));
     Ok(Taken { pointers, next: index.pointers.iter().map(|pointer| pointer.due).min() })
-}
-
-fn open(
-    keys: &mut Transaction<'_>,
-    queue: &str,
-    chunks: &[Name],
-    max: usize,
-    (now_ms, until_ms): (u64, u64),
-) -> Result<Opened, Stop> {
-    let (mut messages, mut pointers, mut bytes) = (Vec::new(), Vec::new(), 0);
-    for name in chunks.iter().copied() {
-        let key = chunk_key(queue, name);
-        let mut chunk: Vec<Message> = read(keys, &key)?.unwrap_or_default();
-        let count_before = messages.len();
-        for message in chunk.iter_mut().filter(|message| message.due_ms <= now_ms) {
-            if messages.len() < max && bytes < STEP_BYTES_MAX {
-                (message.due_ms, bytes) = (until_ms, bytes + message.body.len());
-                messages.push((name, message.clone()));
-            }
-        }
-        if messages.len() > count_before {
-            write(keys, &key, Some(&chunk));
-        }
-        pointers.push(pointer_to(name, &chunk));
-    }
-    Ok(Opened { messages, pointers })
-}
-
-fn remove(
-    keys: &mut Transaction<'_>,
-    queue: &str,
-    messages: &[(Name, Vec<u16>)],
-    store_ms: u64,
-) -> Result<Removed, Stop> {
-    let mut removed = Removed { count: 0, emptied: Vec::new() };
-    for (name, numbers) in messages {
-        let key = chunk_key(queue, *name);
-        let mut chunk: Vec<Message> = read(keys, &key)?.unwrap_or_default();
-        let count_before = removed.count;
-        for message in chunk.extract_if(.., |it| numbers.binary_search(&it.number).is_ok()) {
-            removed.count += 1;
-            if queue == TIMERS {
-                let timer = decode(&message.body);
-                release_id(keys, &timer, message.due_ms.max(store_ms))?;
-            }
-        }
-        if removed.count > count_before {
-            write(keys, &key, Some(&chunk).filter(|chunk| !chunk.is_empty()));
-            removed.emptied.extend(chunk.is_empty().then_some(*name));
-        }
-    }
-    Ok(removed)
-}
-
-/// From now on the id's outcome is kept for a window, like any other.
-fn release_id(keys: &mut Transaction<'_>, timer: &Timer, date_ms: u64) -> Result<(), Stop> {
-    let stored = keys.read(Space::Id, &timer.id)?;
-    if let Some((old_ms, outcome)) = stored.as_deref().and_then(split_date)
-        && (old_ms == PINNED_DATE_MS || old_ms < date_ms)
-    {
-        keys.write(Space::Id, &timer.id, Some([&encode_date(date_ms), outcome].concat().into()));
-    }
-    Ok(())
 }

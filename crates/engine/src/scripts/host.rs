@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
 use leaseflow_protocol::Id;
-use leaseflow_protocol::request::{Answer, Operation, Outcome};
+use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 use leaseflow_protocol::store::{Layout, Reply, Request};
 
 use super::world::World;
@@ -18,12 +18,14 @@ pub(super) struct Worker<'a> {
     index: usize,
     pub queues: Queues,
     pub clock_error_ms: Cell<i64>,
+    /// How long a batch of timers takes to find its keys, each time that it is tried.
+    pub timers_need_ms: Cell<u32>,
 }
 
 pub(super) fn workers(world: &RefCell<World>) -> [Worker<'_>; 3] {
     [0, 1, 2].map(|index| {
         let queues = Queues::new(Layout::even(2));
-        Worker { world, index, queues, clock_error_ms: Cell::new(0) }
+        Worker { world, index, queues, clock_error_ms: Cell::new(0), timers_need_ms: Cell::new(0) }
     })
 }
 
@@ -77,6 +79,12 @@ impl Host for Worker<'_> {
         timeout_ms: u32,
     ) -> Vec<Answer> {
         let world = &mut *self.world.borrow_mut();
+        if let Some(Operation::RunWith { .. }) = operations.first() {
+            world.wait(self.timers_need_ms.get().min(timeout_ms).into());
+            if self.timers_need_ms.get() > timeout_ms {
+                return vec![Answer::Unknown(Problem::new(Code::Timeout, "")); operations.len()];
+            }
+        }
         let submit = |operation| world.submit_at(self.index, operation, unix_ms, timeout_ms);
         let tickets: Vec<_> = operations.into_iter().map(submit).collect();
         world.settle();

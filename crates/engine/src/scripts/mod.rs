@@ -8,6 +8,7 @@ mod backlogs;
 mod contention;
 mod counters;
 mod deploys;
+mod events;
 mod gathering;
 mod hints;
 mod host;

@@ -119,3 +119,41 @@ fn a_request_with_no_id_or_keys_can_schedule_an_id_that_has_an_outcome() {
     (0..10).for_each(|_| world.let_through(A, Kind::Results));
     assert!(world.result(ticket).is_empty());
 }
+
+#[test]
+fn a_timer_runs_through_a_worker_that_is_slow_by_more_than_the_window() {
+    let world = RefCell::new(with_a_window());
+    let [slow, ..] = workers(&world);
+    slow.pass(20_000);
+    slow.clock_error_ms.set(-10_000);
+    slow.schedule(0, "");
+    slow.run_due_timers();
+    assert_eq!(slow.count(), 1);
+}
+
+#[test]
+fn timers_leave_their_queue_though_their_outcomes_would_not_fit_in_one_entry() {
+    let world = RefCell::new(World::new());
+    let [a, ..] = workers(&world);
+    for _ in 0..2 {
+        a.commit("schedule_undeclared", &[&["boast", "0"], &[""; 200][..]].concat(), None);
+    }
+    a.run_due_timers();
+    assert_eq!(finish(a.queues.run_due_timers(&a)), Ok(None));
+    assert!(world.borrow().largest_entry_bytes < 16 << 20);
+}
+
+#[test]
+fn a_timer_that_runs_out_of_time_is_given_more_and_nobody_else_takes_it() {
+    let world = RefCell::new(with_a_window());
+    let [a, b, _] = workers(&world);
+    a.timers_need_ms.set(12_000);
+    a.schedule(0, "");
+    a.run_due_timers();
+    for _ in 0..3 {
+        b.run_due_timers();
+        assert_eq!(a.count(), 0);
+        finish(a.queues.retry_late_timers(&a));
+    }
+    assert_eq!(a.count(), 1);
+}

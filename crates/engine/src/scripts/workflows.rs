@@ -1,6 +1,6 @@
 //! The workflows that scripts run. Each takes a list of keys, whose values are counts.
 
-use leaseflow_protocol::limits::VALUE_BYTES_MAX;
+use leaseflow_protocol::limits::{VALUE_BYTES_CEILING, VALUE_BYTES_MAX};
 use leaseflow_protocol::request::{Code, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Schedule, Stop, Transaction};
 use leaseflow_protocol::{Key, Value};
@@ -38,6 +38,11 @@ impl Runner for Workflows {
             "take" => {
                 keys.iter().map(|key| transaction.take(key, 100).map(Result::unwrap)).collect()
             }
+            "emit_undeclared" => {
+                let emit = |it: &String| transaction.emit("topic", it.clone().into()).map(|()| 0);
+                keys.iter().map(emit).collect()
+            }
+            "boast" => Ok(vec![u64::MAX; VALUE_BYTES_CEILING / 21]),
             "schedule_undeclared" => schedule(transaction, &keys).map(|()| Vec::new()),
             "bloat" => {
                 let count = " ".repeat(VALUE_BYTES_MAX - 1) + "1";

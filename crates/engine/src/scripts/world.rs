@@ -32,6 +32,7 @@ pub(super) struct World {
     pub broken_links: Vec<(usize, usize)>,
     /// Calls to this record shard wait in the network.
     pub lost_shard: Option<Shard>,
+    pub store_clock_error_ms: i64,
     store: MemoryStore,
     engines: Vec<Engine>,
     paused: Vec<usize>,
@@ -69,6 +70,7 @@ impl World {
             has_no_time: false,
             runs_in_a_part_max: 0,
             broken_links: Vec::new(),
+            store_clock_error_ms: 0,
             lost_shard: None,
             engines: (0..3).map(engine).collect(),
             store: MemoryStore::new(layout),
@@ -168,7 +170,8 @@ impl World {
 
     /// Makes a request of the store, as an operator's call would.
     pub(super) fn ask(&mut self, request: Request) -> Reply {
-        self.store.apply(request, self.now_ms).unwrap()
+        let wall_ms = self.now_ms.saturating_add_signed(self.store_clock_error_ms);
+        self.store.apply(request, wall_ms).unwrap()
     }
 
     /// The key's record, as the store gives it.
@@ -390,7 +393,7 @@ impl World {
                 if let Request::Journal(_, JournalRequest::Append { entry, .. }) = &request {
                     self.largest_entry_bytes = self.largest_entry_bytes.max(entry.len());
                 }
-                let body = Body::Reply(call, self.store.apply(request, self.now_ms).unwrap());
+                let body = Body::Reply(call, self.ask(request));
                 let kind = match kind {
                     Kind::Append => Kind::AppendReply,
                     Kind::Claim => Kind::ClaimReply,

@@ -84,6 +84,10 @@ impl Membership {
         self.revision
     }
 
+    pub(crate) fn clock_ms(&self) -> u64 {
+        self.clock_ms
+    }
+
     pub(crate) fn view(&self) -> View {
         self.view_since(0)
     }

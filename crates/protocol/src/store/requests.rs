@@ -306,5 +306,10 @@ pub enum Reply {
     /// Those of the tenures named that are retired.
     Retired(Vec<Tenure>),
     /// The store's wall clock, in Unix milliseconds.
-    Clock(u64),
+    Clock {
+        /// Its wall clock, which may be wrong, and may jump.
+        unix_ms: u64,
+        /// Its logical clock, which never jumps, and stands still while the store is down.
+        uptime_ms: u64,
+    },
 }

@@ -117,7 +117,7 @@ fn check(what: &str, number: u64, range: RangeInclusive<u64>) -> Result<(), Prob
 
 fn spell(events: &[Event]) -> Vec<u8> {
     let mut body = br#"{"events":["#.to_vec();
-    for (place, Event { id, value }) in events.iter().enumerate() {
+    for (place, Event { id, value, .. }) in events.iter().enumerate() {
         let start: &[u8] = if place == 0 { br#"{"id":""# } else { br#",{"id":""# };
         for piece in [start, id.as_bytes(), br#"","value":"#, value, b"}"] {
             body.extend_from_slice(piece);

@@ -46,6 +46,7 @@ impl Tasks {
         tasks.spawn(async |host| host.queues.deliver(host).await);
         tasks.spawn(async |host| host.queues.sweep(host).await);
         (0..2).for_each(|_| tasks.spawn(async |host| host.queues.run_timers(host).await));
+        (0..2).for_each(|_| tasks.spawn(async |host| host.queues.run_late_timers(host).await));
         tasks
     }
 

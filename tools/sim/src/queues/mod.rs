@@ -210,7 +210,7 @@ async fn consume(host: &Mailbox, topic: usize, mut dice: Dice, log: &SharedLog) 
             };
             assert!(events.len() <= ask.max, "a consumer gets no more than it asks for");
             let (mut ids, mut places) = (Vec::new(), Vec::new());
-            for Event { id, value } in events {
+            for Event { id, value, .. } in events {
                 let (log, place) = (&mut *log.borrow_mut(), place_of(TOPICS[topic], &value));
                 log.deliveries.push((topic, asked_us, id.clone(), place));
                 if dice.chance(log.diligence) {

@@ -1,0 +1,131 @@
+//! The steps on chunks: leasing messages, changing those leases, and removing them.
+//!
+//! A consumer handles a delivery in order, and one that fails at an event abandons the rest. So when
+//! events come back together, the first of them is taken for the cause, and goes behind the others.
+
+use leaseflow_protocol::Space;
+use leaseflow_protocol::id::{PINNED_DATE_MS, encode_date, split_date};
+use leaseflow_protocol::workflow::Stop;
+
+use super::format::{Message, TIMERS, Timer, chunk_key, decode, pointer_to};
+use super::index::Name;
+use super::steps::{Opened, Places, Removed, read, write};
+use crate::execute::Transaction;
+use crate::ids::Set;
+
+/// What one step leases.
+const OPENED_BYTES_MAX: usize = 1 << 20;
+
+/// Each chunk gives those that have been due for longest.
+pub(super) fn open(
+    keys: &mut Transaction<'_>,
+    queue: &str,
+    names: &[Name],
+    max: usize,
+    (now_ms, until_ms): (u64, u64),
+) -> Result<Opened, Stop> {
+    let (mut chunks, mut chosen, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for name in names {
+        let chunk: Vec<Message> = read(keys, &chunk_key(queue, *name))?.unwrap_or_default();
+        let mut due: Vec<_> = (0..chunk.len()).filter(|at| chunk[*at].due_ms <= now_ms).collect();
+        due.sort_by_key(|at| chunk[*at].due_ms);
+        for at in due {
+            if chosen.len() < max && bytes < OPENED_BYTES_MAX {
+                bytes += chunk[at].body.len();
+                chosen.push((chunks.len(), at));
+            }
+        }
+        chunks.push(chunk);
+    }
+    if queue != TIMERS {
+        put_failures_last(&mut chunks, &mut chosen);
+    }
+    let mut messages = Vec::new();
+    for &(chunk, at) in &chosen {
+        chunks[chunk][at].due_ms = until_ms;
+        messages.push((names[chunk], chunks[chunk][at].clone()));
+    }
+    for (place, (name, chunk)) in names.iter().zip(&chunks).enumerate() {
+        if chosen.iter().any(|(chunk, _)| *chunk == place) {
+            write(keys, &chunk_key(queue, *name), Some(chunk));
+        }
+    }
+    let pointers = names.iter().zip(&chunks).map(|(name, it)| pointer_to(*name, it)).collect();
+    Ok(Opened { messages, pointers })
+}
+
+/// Events that were delivered together have one `due_ms`, and were in the order that this gives.
+fn put_failures_last(chunks: &mut [Vec<Message>], chosen: &mut [(usize, usize)]) {
+    chosen.sort_by_key(|&(chunk, at)| (chunks[chunk][at].failures, chunk, at));
+    let mut deliveries = Set::default();
+    for &(chunk, at) in chosen.iter() {
+        let event = &mut chunks[chunk][at];
+        if event.due_ms > 0 && deliveries.insert(event.due_ms) {
+            event.failures = event.failures.saturating_add(1);
+        }
+    }
+    chosen.sort_by_key(|&(chunk, at)| (chunks[chunk][at].failures, chunk, at));
+}
+
+/// Leaves alone any message that has since been leased to another.
+pub(super) fn renew(
+    keys: &mut Transaction<'_>,
+    queue: &str,
+    places: &Places,
+    (from_ms, until_ms): (u64, u64),
+) -> Result<Opened, Stop> {
+    let (mut messages, mut pointers) = (Vec::new(), Vec::new());
+    for (name, numbers) in places {
+        let key = chunk_key(queue, *name);
+        let mut chunk: Vec<Message> = read(keys, &key)?.unwrap_or_default();
+        let count_before = messages.len();
+        for message in &mut chunk {
+            if message.due_ms == from_ms && numbers.binary_search(&message.number).is_ok() {
+                message.due_ms = until_ms;
+                messages.push((*name, message.clone()));
+            }
+        }
+        if messages.len() > count_before {
+            write(keys, &key, Some(&chunk));
+        }
+        pointers.push(pointer_to(*name, &chunk));
+    }
+    Ok(Opened { messages, pointers })
+}
+
+pub(super) fn remove(
+    keys: &mut Transaction<'_>,
+    queue: &str,
+    places: &Places,
+    store_ms: u64,
+) -> Result<Removed, Stop> {
+    let mut removed = Removed { count: 0, emptied: Vec::new() };
+    for (name, numbers) in places {
+        let key = chunk_key(queue, *name);
+        let mut chunk: Vec<Message> = read(keys, &key)?.unwrap_or_default();
+        let count_before = removed.count;
+        for message in chunk.extract_if(.., |it| numbers.binary_search(&it.number).is_ok()) {
+            removed.count += 1;
+            if queue == TIMERS {
+                let timer = decode(&message.body);
+                release_id(keys, &timer, message.due_ms.max(store_ms))?;
+            }
+        }
+        if removed.count > count_before {
+            write(keys, &key, Some(&chunk).filter(|chunk| !chunk.is_empty()));
+            removed.emptied.extend(chunk.is_empty().then_some(*name));
+        }
+    }
+    Ok(removed)
+}
+
+/// From now on the id's outcome is kept for a window, like any other.
+fn release_id(keys: &mut Transaction<'_>, timer: &Timer, date_ms: u64) -> Result<(), Stop> {
+    let stored = keys.read(Space::Id, &timer.id)?;
+    if let Some((old_ms, outcome)) = stored.as_deref().and_then(split_date)
+        && (old_ms == PINNED_DATE_MS || old_ms < date_ms)
+    {
+        keys.write(Space::Id, &timer.id, Some([&encode_date(date_ms), outcome].concat().into()));
+    }
+    Ok(())
+}

@@ -1,0 +1,218 @@
+//! Running timers as they come due. Every worker is a consumer of their queue.
+//!
+//! A first try is short, so that no timer delays others for long. Those that run out of time go to
+//! loops of their own, where each try is twice as long as the last. A try always has a lease that
+//! outlasts it, and counts as first sent at the end of that, so no id window cuts it short.
+
+use std::mem;
+
+use leaseflow_protocol::Key;
+use leaseflow_protocol::id::Id;
+use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Outcome, Problem};
+
+use super::consumer::{Receive, by_chunk, remove};
+use super::format::{Message, TIMERS, Timer, decode};
+use super::index::{Due, Name};
+use super::relay::{Host, Queues, RETRY_PAUSE_MS, sleep, step};
+use super::steps::{Opened, Places, Step};
+use crate::stats::Counter;
+
+/// While there are timers, their index is looked at no more and no less often than this.
+const PAUSE_MS_MIN: u64 = 20;
+const PAUSE_MS_MAX: u64 = 1000;
+const BATCH_TIMERS_MAX: usize = 512;
+const FIRST_TIMEOUT_MS: u32 = 2000;
+/// Several times what a workflow takes that finds each of its keys by a run at the CPU limit.
+const TIMEOUT_MS_MAX: u32 = 512_000;
+/// How much longer a lease is than its try.
+const LEASE_MARGIN_MS: u64 = 3000;
+/// A timer with no outcome, such as one whose workflow is not deployed, is tried this often.
+const FIRST_LEASE_MS: u64 = FIRST_TIMEOUT_MS as u64 + LEASE_MARGIN_MS;
+/// A batch is sent this many times at most while the cluster is overloaded.
+const TRIES_MAX: usize = 8;
+/// The timers of a batch that is dropped come again when their lease is over.
+const LATE_BATCHES_MAX: usize = 64;
+/// Removing timers writes their outcomes again, with before-images, all in one journal entry.
+const REMOVED_OUTCOME_BYTES_MAX: usize = 2 << 20;
+
+/// A timer's chunk, and its number there.
+type Place = (Name, u16);
+
+/// Timers of one batch that ran out of time.
+pub(super) struct Late {
+    places: Places,
+    /// When they were due by.
+    now_ms: u64,
+    lease_end_ms: u64,
+    /// For their next try.
+    timeout_ms: u32,
+}
+
+impl Queues {
+    /// Makes sure that this worker looks at the timers' index by about `due_ms`.
+    pub(super) fn look_for_timers(&self, host: &impl Host, due_ms: u64) {
+        let (own_ms, mut state) = (host.unix_ms(), self.state());
+        let due_ms = due_ms.saturating_add(state.clock.map_or(0, |reading| reading.lead_ms));
+        let due_ms = due_ms.clamp(own_ms, own_ms + PAUSE_MS_MAX);
+        if state.timers_due_ms.is_none_or(|planned_ms| due_ms < planned_ms) {
+            state.timers_due_ms = Some(due_ms);
+            drop(state);
+            host.wake();
+        }
+    }
+
+    /// Runs timers as they come due, for ever. With several of these, a slow batch delays no other.
+    pub async fn run_timers(&self, host: &impl Host) {
+        loop {
+            let (own_ms, planned_ms) = (host.unix_ms(), self.state().timers_due_ms);
+            // A longer wait means that the clock has jumped back.
+            let wait_ms = planned_ms.map(|planned_ms| planned_ms.saturating_sub(own_ms));
+            if wait_ms.is_none_or(|wait_ms| (1..=PAUSE_MS_MAX).contains(&wait_ms)) {
+                host.wait(wait_ms, || self.state().timers_due_ms != planned_ms).await;
+                continue;
+            }
+            self.state().timers_due_ms = None;
+            if self.run_due_timers(host).await.is_err() {
+                sleep(host, RETRY_PAUSE_MS).await;
+                self.look_for_timers(host, 0);
+            }
+        }
+    }
+
+    /// Runs one batch. Says when more may be due, unless there are none at all.
+    pub async fn run_due_timers(&self, host: &impl Host) -> Result<Option<u64>, Problem> {
+        let ask = Receive { max: BATCH_TIMERS_MAX, lease_ms: FIRST_LEASE_MS };
+        let (messages, now_ms, next) = self.lease(host, TIMERS, ask).await?;
+        let next_ms = next.map(Due::unix_ms);
+        if let Some(next_ms) = next_ms {
+            let soonest_ms = if next_ms > now_ms { now_ms + PAUSE_MS_MIN } else { 0 };
+            self.look_for_timers(host, next_ms.max(soonest_ms));
+        }
+        if messages.is_empty() {
+            return Ok(next_ms);
+        }
+        self.run_batch(host, messages, now_ms, FIRST_TIMEOUT_MS).await;
+        Ok(Some(now_ms))
+    }
+
+    /// Gives longer tries to timers that have run out of time, for ever.
+    pub async fn run_late_timers(&self, host: &impl Host) {
+        loop {
+            host.wait(None, || !self.state().late.is_empty()).await;
+            self.retry_late_timers(host).await;
+        }
+    }
+
+    /// Tries one such batch, less any timers that another has taken meanwhile.
+    pub(crate) async fn retry_late_timers(&self, host: &impl Host) {
+        let Some(late) = self.state().late.pop_front() else { return };
+        let Ok(now) = self.now(host).await else { return };
+        let (now_ms, from_ms) = (now.unix_ms.max(late.now_ms), late.lease_end_ms);
+        let (queue, lease_ms) = (TIMERS.into(), u64::from(late.timeout_ms) + LEASE_MARGIN_MS);
+        let renew = Step::Renew { queue, messages: late.places, from_ms, now_ms, lease_ms };
+        if let Ok(Opened { messages, .. }) = step(host, renew, now_ms).await {
+            self.run_batch(host, messages, now_ms, late.timeout_ms).await;
+        }
+    }
+
+    /// Those that get no outcome are left, and come again when their lease is over at the latest.
+    async fn run_batch(
+        &self,
+        host: &impl Host,
+        messages: Vec<(Name, Message)>,
+        now_ms: u64,
+        timeout_ms: u32,
+    ) {
+        // The message keeps this, and so its id is never released at an earlier date.
+        let Some(lease_end_ms) = messages.first().map(|(_, it)| it.due_ms) else { return };
+        let timer = |(name, it): (Name, Message)| ((name, it.number), decode::<Timer>(&it.body));
+        let mut timers: Vec<_> = messages.into_iter().map(timer).collect();
+        let (mut done, mut late) = (Vec::new(), Vec::new());
+        for _ in 0..TRIES_MAX {
+            let run = |(_, timer): &(_, Timer)| {
+                assert!(timer.at_ms <= now_ms, "a timer never runs early");
+                let id = Some(Id { name: timer.id.clone(), first_sent_ms: Some(lease_end_ms) });
+                let (workflow, arguments) = (timer.workflow.clone(), timer.arguments.clone());
+                Operation::RunWith { workflow, arguments, id, mode: Mode::Timer }
+            };
+            let runs = timers.iter().map(run).collect();
+            let answers = host.perform(runs, now_ms, timeout_ms).await;
+            for ((place, timer), answer) in mem::take(&mut timers).into_iter().zip(answers) {
+                if let Answer::Decided { outcome, .. } | Answer::IdReused { original: outcome } =
+                    &answer
+                {
+                    self.state().stats.count(Counter::TimersRun);
+                    done.push((place, Key::id(&timer.id), size_bytes(outcome)));
+                    continue;
+                }
+                self.defer(&timer, &answer, now_ms);
+                if answer.is_overloaded() {
+                    timers.push((place, timer));
+                } else if matches!(answer, Answer::Unknown(Problem { code: Code::Timeout, .. })) {
+                    late.push((place, timer));
+                }
+            }
+            if timers.is_empty() || !late.is_empty() {
+                break;
+            }
+            sleep(host, RETRY_PAUSE_MS).await;
+        }
+        if let Some((_, Timer { id, workflow, .. })) = late.first() {
+            let advice = "a timer ran out of time, and is given longer; if its workflow is slow \
+                          to find its keys, declare them";
+            tracing::warn!(id, workflow, timeout_ms, others = late.len() - 1, "{advice}");
+            let places = by_chunk(late.into_iter().chain(timers).map(|(place, _)| place).collect());
+            let timeout_ms = TIMEOUT_MS_MAX.min(2 * timeout_ms);
+            self.keep_for_later(host, Late { places, now_ms, lease_end_ms, timeout_ms });
+        }
+        remove_timers(host, done).await;
+    }
+
+    fn keep_for_later(&self, host: &impl Host, late: Late) {
+        let mut state = self.state();
+        if state.late.len() == LATE_BATCHES_MAX {
+            state.late.pop_front();
+        }
+        state.late.push_back(late);
+        drop(state);
+        host.wake();
+    }
+
+    /// A refusal, as when its workflow is gone, lasts until somebody acts. So it is logged.
+    fn defer(&self, Timer { id, workflow, .. }: &Timer, answer: &Answer, now_ms: u64) {
+        let mut state = self.state();
+        state.stats.count(Counter::TimersDeferred);
+        if let Answer::Refused(Problem { message, .. }) = answer
+            && now_ms.abs_diff(state.warned_ms) >= FIRST_LEASE_MS
+        {
+            state.warned_ms = now_ms;
+            drop(state);
+            let advice =
+                "a timer cannot run, and waits; deploy code that takes it, or cancel its id";
+            tracing::warn!(id, workflow, error = message, "{advice}");
+        }
+    }
+}
+
+/// Each comes with its id's key, and the size of its outcome. Any that are left only replay.
+async fn remove_timers(host: &impl Host, timers: Vec<(Place, Key, usize)>) {
+    let mut timers = timers.into_iter().peekable();
+    while timers.peek().is_some() {
+        let (mut places, mut keys, mut bytes) = (Vec::new(), Vec::new(), 0);
+        while let Some((place, key, size)) = timers.next_if(|_| bytes < REMOVED_OUTCOME_BYTES_MAX) {
+            places.push(place);
+            keys.push(key);
+            bytes += size;
+        }
+        if remove(host, TIMERS, places, keys).await.is_err() {
+            return;
+        }
+    }
+}
+
+fn size_bytes(outcome: &Outcome) -> usize {
+    match outcome {
+        Outcome::Committed { result } => result.len(),
+        Outcome::Aborted { code, message } => code.len() + message.len(),
+    }
+}

@@ -1,0 +1,80 @@
+//! An event goes to one consumer at a time, and one that is never acknowledged holds up no other.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use super::host::{Worker, finish, workers};
+use super::world::World;
+use crate::{Event, Receive};
+
+const LEASE_MS: u64 = 3000;
+/// More than a lease, and than a jump that goes unnoticed.
+const ERROR_MS: i64 = 6000;
+
+impl Worker<'_> {
+    fn emit(&self, values: &[&str]) {
+        self.commit("emit_undeclared", values, None);
+    }
+
+    fn receive(&self, max: usize) -> Vec<Event> {
+        finish(self.queues.receive(self, "topic", Receive { max, lease_ms: LEASE_MS })).unwrap().0
+    }
+
+    /// As the SDKs' loops do, with a handler that throws at a negative number. It comes back only
+    /// once its lease is over. Gives what it has handled.
+    fn consume(&self, max: usize, calls: usize) -> BTreeSet<String> {
+        let mut handled = BTreeSet::new();
+        for _ in 0..calls {
+            let good = self.receive(max).into_iter().take_while(|it| !it.value.starts_with(b"-"));
+            let ids: Vec<_> = good.map(|event| event.id).collect();
+            finish(self.queues.acknowledge(self, "topic", &ids)).unwrap();
+            handled.extend(ids);
+            self.pass(LEASE_MS);
+        }
+        handled
+    }
+}
+
+#[test]
+fn a_lease_lasts_its_time_whichever_clock_is_wrong() {
+    // The errors of the first worker's clock and the store's, at the delivery and after it.
+    let steady = [[-ERROR_MS, 0], [ERROR_MS, 0], [0, -ERROR_MS], [0, ERROR_MS]];
+    let cases = steady.map(|it| [[it, it], [it, [0, 0]], [[0, 0], it]]);
+    for errors @ [before, after] in cases.into_iter().flatten() {
+        let world = RefCell::new(World::new());
+        let [a, b, _] = workers(&world);
+        let set_clocks = |[own_ms, store_ms]: [i64; 2]| {
+            a.clock_error_ms.set(own_ms);
+            world.borrow_mut().store_clock_error_ms = store_ms;
+        };
+        b.pass(ERROR_MS as u64);
+        b.emit(&["1"]);
+        set_clocks(before);
+        assert_eq!(a.receive(1).len(), 1);
+        set_clocks(after);
+        b.pass(LEASE_MS - 500);
+        assert!(a.receive(1).is_empty() && b.receive(1).is_empty(), "shared, with {errors:?}");
+        b.pass(1000);
+        assert_eq!(b.receive(1).len(), 1, "held back, with {errors:?}");
+    }
+}
+
+#[test]
+fn an_event_that_is_never_acknowledged_does_not_keep_the_head_of_the_line() {
+    let world = RefCell::new(World::new());
+    let [a, ..] = workers(&world);
+    a.emit(&["-1", "-2", "3"]);
+    a.emit(&["4"]);
+    assert_eq!(a.consume(1, 6).len(), 2);
+}
+
+#[test]
+fn events_that_a_consumer_fails_on_go_behind_those_that_it_never_reached() {
+    let values = ["-1", "2", "-3", "-4", "5", "6", "-7", "8"];
+    for together in [1, 3, values.len()] {
+        let world = RefCell::new(World::new());
+        let [a, ..] = workers(&world);
+        values.chunks(together).for_each(|values| a.emit(values));
+        assert_eq!(a.consume(100, 5).len(), 4, "each failure may cost one lease");
+    }
+}

@@ -1,0 +1,22 @@
+# 42. A timer that needed over 2 s never ran, and was never logged
+
+## How it showed
+
+A workflow that followed a chain of 250 keys committed for a client in about 5 s. As a timer it was tried every 5 s for ever, with nothing in the log.
+
+## Cause
+
+Every try had 2 s, and began again with no keys. Only refusals were logged.
+
+## Fix
+
+Timers that run out of time are logged, and handed to loops of their own, so that they delay no others. Such a loop renews their lease, and tries
+them for twice as long, up to 512 s. A try counts as first sent at the end of the lease that its message keeps, as before.
+
+## Test
+
+`a_timer_that_runs_out_of_time_is_given_more_and_nobody_else_takes_it`, in `crates/engine/src/scripts/timers.rs`. Given only first tries, as before the fix, it never ran.
+
+## Cost
+
+If a worker dies during a long try, that timer waits out the lease, which is about as long as all its tries so far.
