@@ -13,10 +13,11 @@ use tokio::time::{sleep, timeout};
 
 use crate::clock::unix_ms;
 use crate::intake::Intake;
+use crate::offload::{Stage, TIME_SLICE};
 use crate::responder::{ReplyTo, Responder};
 use crate::shell::Shell;
 
-/// Batches of timers that a worker runs at once.
+/// Batches of timers that a worker runs at once. As many again may be having longer tries.
 const TIMER_BATCHES_MAX: usize = 4;
 const BACKLOG_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -24,8 +25,13 @@ pub(crate) fn start(shell: &Arc<Shell>) {
     let (relay, sweeper) = (shell.clone(), shell.clone());
     shell.tasks.spawn(async move { relay.queues.deliver(&*relay).await });
     shell.tasks.spawn(async move { sweeper.queues.sweep(&*sweeper).await });
-    for runner in std::iter::repeat_n(shell.clone(), TIMER_BATCHES_MAX) {
-        shell.tasks.spawn(async move { runner.queues.run_timers(&*runner).await });
+    // These call workflows' `keys`, as clients' connections do, so they are offloaded with those.
+    for _ in 0..TIMER_BATCHES_MAX {
+        let (first, late) = (shell.clone(), shell.clone());
+        let first_tries = async move { first.queues.run_timers(&*first).await };
+        let later_tries = async move { late.queues.run_late_timers(&*late).await };
+        shell.offload.spawn(Stage::Intake, Box::pin(first_tries));
+        shell.offload.spawn(Stage::Intake, Box::pin(later_tries));
     }
     shell.tasks.spawn(watch_backlog(shell.clone()));
 }
@@ -35,6 +41,49 @@ async fn watch_backlog(shell: Arc<Shell>) {
         let backlog = shell.queues.backlog(&*shell).await;
         *shell.queued.lock() = backlog;
         sleep(BACKLOG_INTERVAL).await;
+    }
+}
+
+/// Where an operation's answer will come, or why it was not submitted.
+type Pending = Result<oneshot::Receiver<Answer>, Problem>;
+
+/// Submits operations for one time slice. `keys` is user code, so a whole batch could take longer
+/// than the worker's lease, and any that it leaves no time for are not submitted.
+fn submit_slice(
+    shell: &Shell,
+    operations: &mut impl Iterator<Item = Operation>,
+    (unix_ms, deadline): (u64, Instant),
+    pending: &mut Vec<Pending>,
+) {
+    let (began, mut intake) = (Instant::now(), Intake::at(shell, unix_ms));
+    let mut submit = |operation: Operation| {
+        let received = Instant::now();
+        let timeout_ms = deadline.saturating_duration_since(received).as_millis() as u32;
+        if timeout_ms == 0 {
+            return Err(Problem::new(Code::Timeout, "those before it took all the time allowed"));
+        }
+        let reservation = shell.memory.reserve(operation.size_bytes())?;
+        let (sender, receiver) = oneshot::channel();
+        let reply_to = match operation {
+            Operation::Queue(_) => ReplyTo::Step(sender),
+            _ => ReplyTo::Http(sender),
+        };
+        let responder = Responder {
+            reply_to,
+            received,
+            timeout_ms,
+            reservation,
+            caller: Caller::default(),
+            may_read: true,
+        };
+        intake.submit(operation, responder);
+        Ok(receiver)
+    };
+    for operation in operations {
+        pending.push(submit(operation));
+        if began.elapsed() >= TIME_SLICE {
+            break;
+        }
     }
 }
 
@@ -49,29 +98,15 @@ impl Host for Shell {
         unix_ms: u64,
         timeout_ms: u32,
     ) -> Vec<Answer> {
-        let receivers: Vec<_> = {
-            let mut intake = Intake::at(self, unix_ms);
-            let submit = |operation: Operation| {
-                let reservation = self.memory.reserve(operation.size_bytes())?;
-                let (sender, receiver) = oneshot::channel();
-                let reply_to = match operation {
-                    Operation::Queue(_) => ReplyTo::Step(sender),
-                    _ => ReplyTo::Http(sender),
-                };
-                let received = Instant::now();
-                let responder = Responder {
-                    reply_to,
-                    received,
-                    timeout_ms,
-                    reservation,
-                    caller: Caller::default(),
-                    may_read: true,
-                };
-                intake.submit(operation, responder);
-                Ok(receiver)
-            };
-            operations.into_iter().map(submit).collect()
-        };
+        let deadline = Instant::now() + Duration::from_millis(timeout_ms.into());
+        let (mut operations, mut receivers) = (operations.into_iter(), Vec::new());
+        loop {
+            submit_slice(self, &mut operations, (unix_ms, deadline), &mut receivers);
+            if operations.len() == 0 {
+                break;
+            }
+            tokio::task::yield_now().await;
+        }
         let stopped = |_| Problem::new(Code::Unavailable, "this worker stopped; ask another");
         let mut answers = Vec::with_capacity(receivers.len());
         for receiver in receivers {

@@ -5,3 +5,4 @@ mod cluster;
 mod fixture;
 mod fuzz;
 mod http;
+mod queues;
