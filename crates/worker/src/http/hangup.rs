@@ -21,13 +21,18 @@ impl Socket {
         Self(stream.as_raw_fd())
     }
 
+    /// Whether the client has closed at least its sending side.
+    pub(super) fn has_stopped_sending(self) -> bool {
+        // SAFETY: a handler is polled only by its connection, which keeps the socket open.
+        let socket = unsafe { BorrowedFd::borrow_raw(self.0) };
+        let mut interest = [PollFd::new(&socket, PollFlags::RDHUP)];
+        poll(&mut interest, Some(&Timespec::default())) == Ok(1)
+    }
+
     pub(super) async fn hung_up(self) {
         loop {
             sleep(CHECK_INTERVAL).await;
-            // SAFETY: a handler is polled only by its connection, which keeps the socket open.
-            let socket = unsafe { BorrowedFd::borrow_raw(self.0) };
-            let mut interest = [PollFd::new(&socket, PollFlags::RDHUP)];
-            if poll(&mut interest, Some(&Timespec::default())) == Ok(1) {
+            if self.has_stopped_sending() {
                 return;
             }
         }

@@ -1,28 +1,35 @@
 //! Receiving a topic's events, and acknowledging them.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
+use std::mem;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::http::StatusCode;
-use axum::response::Response;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures::stream;
 use leaseflow_engine::{Event, Receive};
 use leaseflow_protocol::limits::{ARGUMENTS_BYTES_MAX, EVENTS_PER_CALL_MAX};
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::workflow::is_topic;
 use serde::Deserialize;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
+use crate::shell::Shell;
 
 const WAIT_MS_MAX: u64 = 60_000;
 const LEASE_MS_MAX: u64 = 12 * 3600 * 1000;
 /// How often an empty topic is looked at, while a consumer waits.
 const POLL_INTERVAL: Duration = Duration::from_millis(15);
+/// Together they outlast most round trips.
+const PROBES: u32 = 4;
+const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Deserialize)]
 #[serde(default, deny_unknown_fields, rename_all = "camelCase")]
@@ -94,7 +101,47 @@ pub(super) async fn receive(
             () = call.socket.hung_up() => break events,
         }
     };
-    Ok(spelling::json(StatusCode::OK, spell(&events)))
+    if events.is_empty() || !call.socket.has_stopped_sending() {
+        return Ok(spelling::json(StatusCode::OK, spell(&events)));
+    }
+    let body = Undelivered { shell: call.shell.clone(), topic, events }.after_probes();
+    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+/// Events for a caller that may have gone. They are given back unless they are sent.
+struct Undelivered {
+    shell: Arc<Shell>,
+    topic: String,
+    events: Vec<Event>,
+}
+
+impl Undelivered {
+    /// Only writing tells a caller that has gone from one that has just stopped sending. The first
+    /// resets the connection, which drops this body while it is still sending spaces.
+    fn after_probes(self) -> Body {
+        let pieces = stream::unfold((0, self), async |(sent, mut this)| {
+            if (1..=PROBES).contains(&sent) {
+                sleep(PROBE_INTERVAL).await;
+            }
+            let piece = match sent {
+                0..PROBES => b" ".to_vec(),
+                PROBES => spell(&mem::take(&mut this.events)),
+                _ => return None,
+            };
+            Some((Ok::<_, Infallible>(piece), (sent + 1, this)))
+        });
+        Body::from_stream(pieces)
+    }
+}
+
+impl Drop for Undelivered {
+    fn drop(&mut self) {
+        let (shell, topic) = (self.shell.clone(), mem::take(&mut self.topic));
+        let events = mem::take(&mut self.events);
+        self.shell
+            .tasks
+            .spawn(async move { shell.queues.give_back(&*shell, &topic, &events).await });
+    }
 }
 
 pub(super) async fn acknowledge(call: Call, body: Body) -> Result<Response, Failure> {
