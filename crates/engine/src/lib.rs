@@ -65,7 +65,7 @@ pub use execute::{Executed, Part, Split};
 pub use ids::Ticket;
 pub use message::Envelope;
 pub use queues::{
-    Event, Host, Queues, Receive, Waiting, batches_of_queues, is_backed_up, messages_in,
+    Event, Host, Queues, Receive, Waiting, batches_of_queues, is_backed_up, is_outbox, messages_in,
 };
 pub use recovery::Redo;
 pub use stats::{Counter, Gauges, Stats};

@@ -203,6 +203,11 @@ pub(super) fn parse_chunk(name: &str) -> Option<(&str, Name)> {
     Some((queue, Name::from_str_radix(name, 16).ok()?))
 }
 
+/// Whether this key of [`Space::Queue`] holds messages that are not in a chunk yet.
+pub fn is_outbox(name: &str) -> bool {
+    name.starts_with("o/")
+}
+
 /// Whether a backup needs this key of [`Space::Queue`]. A restore makes the rest anew.
 pub fn is_backed_up(name: &str) -> bool {
     ["o/", "c/", "t/"].iter().any(|prefix| name.starts_with(prefix))

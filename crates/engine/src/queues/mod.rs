@@ -50,8 +50,8 @@ mod steps;
 mod timers;
 
 pub use self::consumer::{Event, Receive};
-pub use self::format::is_backed_up;
 pub(crate) use self::format::{OUTBOXES, is_index, outbox_key, outbox_of};
+pub use self::format::{is_backed_up, is_outbox};
 pub(crate) use self::posting::{Posting, check_restored, restore};
 pub use self::relay::{Host, Queues};
 pub use self::sorting::{Waiting, batches_of_queues, messages_in};

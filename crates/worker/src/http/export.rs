@@ -11,21 +11,26 @@ use axum::body::Body;
 use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use leaseflow_engine::{Waiting, is_backed_up, messages_in};
+use leaseflow_engine::{Waiting, is_backed_up, is_outbox, messages_in};
 use leaseflow_protocol::admin::HEARTBEAT_HEADER;
 use leaseflow_protocol::backup::{Ending, Section, Writer};
 use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::membership::DeploymentId;
-use leaseflow_protocol::request::{Problem, import_batches};
+use leaseflow_protocol::request::{Code, Problem, import_batches};
 use leaseflow_protocol::{Key, Space, Value, on_one_line};
 use serde::Deserialize;
+use tokio::time::{sleep, timeout};
 
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
 use crate::clock::unix_ms;
-use crate::deployments;
+use crate::shell::Shell;
 use crate::snapshot::{Pairs, Snapshot};
+use crate::{deployments, records};
 
+const QUEUED_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// As long as a page of the scan may take.
+const QUEUED_TIMEOUT: Duration = Duration::from_secs(30);
 const HEARTBEAT_MS_MIN: u64 = 10;
 
 #[derive(Default, Deserialize)]
@@ -36,32 +41,59 @@ struct ExportQuery {
 
 pub(super) async fn export(call: Call) -> Result<Response, Failure> {
     let ExportQuery { prefix } = call.query()?;
-    json_lines(&call, Key::user(&prefix), |name, value, lines| {
+    let snapshot = snapshot(&call).await?;
+    let pages = snapshot.clone().scan(Key::user(&prefix));
+    json_lines(&call, snapshot, pages, |name, value, lines| {
         spelling::push_pair(lines, name, &on_one_line(value));
         lines.push(b'\n');
     })
-    .await
 }
 
 /// Unlike receiving them, this leases none, and gives each exactly once.
 pub(super) async fn dead_letters(call: Call) -> Result<Response, Failure> {
-    json_lines(&call, Key::new(Space::Queue, ""), |name, value, lines| {
-        let messages = messages_in(name, value).into_iter().flatten();
-        for Waiting { id, body, .. } in messages.filter(|message| message.queue == DEAD_LETTERS) {
+    let (snapshot, shell) = (snapshot(&call).await?, call.shell.clone());
+    let pages = snapshot.clone().scan(Key::new(Space::Queue, ""));
+    let pages = pages.and_then(move |page| once_queued(shell.clone(), page));
+    json_lines(&call, snapshot, pages, |name, value, lines| {
+        for Waiting { id, body, .. } in letters_in(name, value) {
             lines.extend([br#"{"id":""#, id.as_bytes(), br#"","value":"#, &body, b"}\n"].concat());
         }
     })
-    .await
 }
 
-/// Whatever `write` adds for each key that begins with `prefix`.
-async fn json_lines(
+fn letters_in<'a>(name: &'a str, value: &'a [u8]) -> impl Iterator<Item = Waiting<'a>> {
+    messages_in(name, value).into_iter().flatten().filter(|message| message.queue == DEAD_LETTERS)
+}
+
+/// Holds a page back until its letters have left their outboxes, since until then acknowledging
+/// them removes nothing. An outbox is emptied in order, and no record is older than the snapshot.
+async fn once_queued(shell: Arc<Shell>, page: Pairs) -> Result<Pairs, Problem> {
+    let queued = async {
+        for (name, value) in page.iter().filter(|(name, _)| is_outbox(name)) {
+            let Some(Waiting { id, .. }) = letters_in(name, value).last() else { continue };
+            let key = Key::new(Space::Queue, name);
+            while let Some(outbox) = records::read(&shell, &key).await?.value
+                && letters_in(name, &outbox).any(|letter| letter.id == id)
+            {
+                sleep(QUEUED_POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    };
+    let late =
+        "new dead letters are still behind other events on their way to the queue; try again";
+    let late = |_| Err(Problem::new(Code::Timeout, late));
+    timeout(QUEUED_TIMEOUT, queued).await.unwrap_or_else(late).map(|()| page)
+}
+
+/// Whatever `write` adds for each key of the snapshot's `pages`.
+fn json_lines(
     call: &Call,
-    prefix: Key,
+    snapshot: Arc<Snapshot>,
+    pages: impl Stream<Item = Result<Pairs, Problem>> + Send + 'static,
     write: impl Fn(&str, &Value, &mut Vec<u8>) + Send + 'static,
 ) -> Result<Response, Failure> {
-    let snapshot = snapshot(call).await?;
-    let pages = snapshot.clone().scan(prefix).map_ok(move |pairs| {
+    let pages = pages.map_ok(move |pairs| {
         let mut lines = Vec::new();
         pairs.iter().for_each(|(name, value)| write(name, value, &mut lines));
         lines
