@@ -26,7 +26,7 @@ Only the last was built for our own store. Three things make it safe:
 
 - A shard notes the highest token of any idle id, and raises its floor to that when it forgets. So an id that is made again starts higher, and a late fact does not apply to it.
 - The filter gets a horizon only once the state that has it is flushed. Otherwise a replica could replay older entries against rows that are gone.
-- An id that is held or shared is never forgotten. One whose holder dies before letting it go stays until somebody asks for it again, which is a small leak.
+- An id that is held or shared is never forgotten, [unless by tenures that are retired](bugs/new-ids-of-the-dead-are-kept.md).
 
 ## Clocks
 

@@ -78,8 +78,13 @@ begin
     ) page order by key desc limit 1;
     select array_agg(key), max(token) into expired, expired_token from (
         select key, token from leaseflow.records
-        where key between first and last_key and holder is null and sharers is null
+        where key between first and last_key
             and length(value) >= length(before) and substr(value, 1, length(before)) < before
+            and not exists (
+                select from unnest(sharers || holder) named (tenure)
+                where named.tenure is not null
+                    and not exists (select from leaseflow.retired where tenure = named.tenure)
+            )
         order by key for update
     ) idle;
     perform leaseflow.remove(expired, expired_token);

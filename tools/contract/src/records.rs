@@ -214,15 +214,7 @@ pub async fn old_ids_are_forgotten(store: &dyn Store) {
         decide(Key::id("shared"), 1, |record| record.set_sharers([Tenure(2)].into())).await,
         decide(Key::user("not an id"), 1, |_| {}).await,
     ];
-    for shard in store.layout().shards() {
-        let mut next = Some(None);
-        while let Some(cursor) = next {
-            let forget = RecordRequest::ForgetIds { before_ms: 1000, cursor };
-            let reply = insist(store, Request::Records(shard, forget)).await;
-            let Reply::Page { cursor, .. } = reply else { panic!("forgetting got {reply:?}") };
-            next = cursor.map(Some);
-        }
-    }
+    forget_ids(store, 1000).await;
     for AfterImage { key, record } in &kept {
         assert_eq!(read(store, key).await, *record);
     }
@@ -231,4 +223,32 @@ pub async fn old_ids_are_forgotten(store: &dyn Store) {
     assert!(read(store, &old.key).await.is_vacant());
     let reborn = claim(store, 2, &old.key, vec![old.clone()]).await;
     assert!(reborn.value.is_none() && reborn.token > old.record.token, "{reborn:?}");
+}
+
+/// An id is forgotten though it still names a holder or sharers, if they are all retired.
+pub async fn the_dead_keep_no_id_from_being_forgotten(store: &dyn Store) {
+    for (name, sharers) in [("held", &[][..]), ("shared", &[2]), ("kept", &[2, 3])] {
+        let key = Key::id(name);
+        let mut record = changed(&claim(store, 1, &key, Vec::new()).await, None);
+        record.value = Some(encode_date(1).to_vec().into());
+        record.set_sharers(sharers.iter().copied().map(Tenure).collect());
+        write_back(store, &key, &record).await;
+    }
+    for (shard, tenure) in store.layout().shards().flat_map(|shard| [(shard, 1), (shard, 2)]) {
+        insist(store, Request::Records(shard, RecordRequest::Retire(Tenure(tenure)))).await;
+    }
+    forget_ids(store, 1000).await;
+    assert!(scan_all(store, Space::Id).await.into_keys().eq([Key::id("kept")]));
+}
+
+async fn forget_ids(store: &dyn Store, before_ms: u64) {
+    for shard in store.layout().shards() {
+        let mut next = Some(None);
+        while let Some(cursor) = next {
+            let forget = RecordRequest::ForgetIds { before_ms, cursor };
+            let reply = insist(store, Request::Records(shard, forget)).await;
+            let Reply::Page { cursor, .. } = reply else { panic!("forgetting got {reply:?}") };
+            next = cursor.map(Some);
+        }
+    }
 }

@@ -249,8 +249,12 @@ impl Ledger {
                 |tenure: &Tenure| self.retired.contains(&(*tenure, self.layout.shard_of(key)));
             require!(latest.holder.as_ref().is_none_or(is_retired), Fencing, "{}", change());
             let is_forgotten = record.value.is_none()
-                && forgettable_date_ms(key, &Record { holder: None, ..latest.clone() })
-                    .is_some_and(|date_ms| date_ms < self.ids_forgotten_before_ms);
+                && latest.sharers().iter().all(is_retired)
+                && forgettable_date_ms(
+                    key,
+                    &Record { value: latest.value.clone(), ..Record::default() },
+                )
+                .is_some_and(|date_ms| date_ms < self.ids_forgotten_before_ms);
             tally.add("claims_of_forgotten_ids", is_forgotten.into());
             require!(record.value == latest.value || is_forgotten, Durability, "{}", change());
             let is_in_order =

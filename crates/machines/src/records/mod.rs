@@ -183,7 +183,7 @@ impl Records {
         self.valueless_images[if self.floor >= self.floor_wanted { 0 } else { 2 }]
     }
 
-    /// Ids that nobody holds or shares, and that are dated before this, count as tombstones.
+    /// Ids that no live tenure holds or shares, and that are dated before this, count as tombstones.
     pub fn ids_forgotten_before_ms(&self) -> u64 {
         self.ids_forgotten_before_ms
     }
@@ -234,7 +234,7 @@ impl Records {
 
     fn is_forgotten(&self, key: &Key, record: &Record) -> bool {
         let is_idle_id = key.space() == Space::Id
-            && record.sharers().is_empty()
+            && record.sharers().iter().all(|sharer| self.is_retired(*sharer))
             && record.holder.is_none_or(|holder| self.is_retired(holder));
         let date = record.value.as_deref().filter(|_| is_idle_id).and_then(split_date);
         date.is_some_and(|(date_ms, _)| date_ms < self.ids_forgotten_before_ms)

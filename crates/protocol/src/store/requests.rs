@@ -175,8 +175,9 @@ pub enum RecordRequest {
     /// Names the users' keys that have values, in the order of their bytes. The cost
     /// does not grow with the number of keys that are passed over. → [`Reply::Keys`]
     List(Listing),
-    /// Removes [idle ids](crate::id::forgettable_date_ms) as if they had become vacant. A store
-    /// may go a page at a time. → [`Reply::Page`], with no after-images
+    /// Removes [idle ids](crate::id::forgettable_date_ms) as if they had become vacant. Retired
+    /// tenures hold and share nothing. A store may go a page at a time.
+    /// → [`Reply::Page`], with no after-images
     ForgetIds {
         /// Only those dated before this.
         before_ms: u64,
