@@ -7,8 +7,9 @@ use std::sync::Arc;
 use openraft::type_config::alias;
 
 use crate::codec::{decode, encode};
-use crate::consensus::Types;
-use crate::storage::{Cursor, Table};
+use crate::consensus::{LogId, Types};
+use crate::shape::Group;
+use crate::storage::{Cursor, Disk, Table};
 
 /// The first key of any table.
 const APPLIED_KEY: &[u8] = &[0];
@@ -32,6 +33,12 @@ impl Saved {
         let parts = (0..).map_while(|part| table.get(&part_key(part)).transpose());
         let state = parts.collect::<io::Result<Vec<_>>>()?.concat();
         Ok(Self { applied: applied.unwrap_or_default(), state })
+    }
+
+    /// How much a table that is not open has applied.
+    pub(crate) fn peek_applied(disk: &dyn Disk, group: Group) -> io::Result<Option<LogId>> {
+        let row = disk.peek_row(group, APPLIED_KEY)?;
+        Ok(row.map(|row| decode::<Applied>(&row)).transpose()?.and_then(|it| it.last_log_id))
     }
 }
 

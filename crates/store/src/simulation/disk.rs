@@ -153,6 +153,10 @@ impl Disk for SimulatedDisk {
         })
     }
 
+    fn peek_row(&self, group: Group, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.state().durable.tables.get(&group).and_then(|rows| rows.get(key).cloned()))
+    }
+
     fn open_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
         let rows = self.state().durable.tables.get(&group).cloned().unwrap_or_default();
         let table = self.table(group, rows);

@@ -45,6 +45,10 @@ pub(crate) trait Disk: Send + Sync + 'static {
     /// Makes all of `writes`, which are of one tier, durable, or none. May block its thread.
     fn commit<'a>(&'a self, writes: &'a [&LogWrite]) -> BoxFuture<'a, io::Result<()>>;
 
+    /// Reads one row of the table that was last adopted for `group`, which is not open. Unlike
+    /// opening it, this changes nothing, however damaged it is.
+    fn peek_row(&self, group: Group, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
+
     /// The table that was last adopted for `group`, or else an empty one, adopted.
     fn open_table(&self, group: Group) -> io::Result<Arc<dyn Table>>;
 

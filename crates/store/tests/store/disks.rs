@@ -7,7 +7,7 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{JournalRequest, Request, Sequence, Store};
 use leaseflow_store::{Client, Embedded, Error, Node, Phase};
 
-use crate::cluster::{Cluster, assert_holds, write};
+use crate::cluster::{Cluster, assert_holds, sorted_run_bytes, write};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Disk {
@@ -221,6 +221,28 @@ async fn the_only_replica_is_never_set_aside() {
         assert!(matches!(Embedded::open(directory.path()).await, Err(Error::Stuck(_))));
     }
     assert!(directory.path().join("data/log").exists());
+}
+
+/// RocksDB takes a manifest that ends early for an older table, and deletes every later file.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_replica_keeps_the_files_that_a_damaged_manifest_leaves_out() {
+    let mut cluster = Cluster::up(1, |config| config.log_retained_bytes = 16 << 10).await;
+    let table = cluster.directory(0).join("data/tables/journals-0/0");
+    let manifest = table.join(fs::read_to_string(table.join("CURRENT")).unwrap().trim());
+    let beginning = fs::read(&manifest).unwrap();
+    let client = cluster.client().await;
+    write(&client, 0..200).await;
+    cluster.stop([0]);
+    fs::write(manifest, beginning).unwrap();
+    let before = sorted_run_bytes(&table);
+    cluster.start([0]).await;
+    cluster.until(|| cluster.status(0).fault.is_some() || cluster.status(0).is_ready()).await;
+    if cluster.status(0).is_ready() {
+        // On a slow machine, the log may still have every entry.
+        assert_holds(&client, 200).await;
+    } else {
+        assert_eq!(sorted_run_bytes(&table), before);
+    }
 }
 
 /// Flips bits at `offset` in every file under `folder` whose name has this ending.

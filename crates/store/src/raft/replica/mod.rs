@@ -30,7 +30,7 @@ use self::proposer::{Queue, Submitted};
 use crate::command::ClaimOutcome;
 use crate::consensus::HardState;
 use crate::consensus::{Leadership, Types, Vote, epoch_of};
-use crate::machine::Machine;
+use crate::machine::{Machine, Saved};
 use crate::membership::{Membership, Nodes};
 use crate::net::{Connection, Service};
 use crate::raft::Raft;
@@ -79,6 +79,11 @@ impl Replica {
         log: Log,
         mark: Option<HardState>,
     ) -> io::Result<Self> {
+        // Opening a damaged table may delete files of it, which only the log can make again.
+        let purged = log.header().purged;
+        if purged.is_some() && Saved::peek_applied(&*context.disk, group)? < purged {
+            return Err(context.disk.condemn(format!("the table of {group} is behind its log")));
+        }
         let (table, shape) = (context.disk.open_table(group)?, context.identity.shape);
         let (buffer_bytes, budget) = (context.buffer_share_bytes(), context.cache_budget.clone());
         let (machine, applied) = Machine::over(table, group, shape, buffer_bytes, budget)?;

@@ -334,6 +334,10 @@ impl Disk for OpenFolder {
         })
     }
 
+    fn peek_row(&self, group: Group, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.tables.peek_row(group, key)
+    }
+
     fn open_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
         Ok(self.tables.current(group, self.header(group)?)?)
     }

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, iter};
@@ -25,6 +26,8 @@ use crate::storage::{Cursor, Sorted, Table, Visit};
 const NEXT_RUN: &str = "next-run";
 /// Fewer changes than this gather in a memtable, rather than make a file of their own.
 const RUN_ROWS_MIN: usize = 32 << 10;
+/// With any limit, RocksDB opens only the files that it needs.
+const PEEK_FILES_MAX: i32 = 20;
 
 pub(super) struct RocksTable {
     reclaimer: Reclaimer,
@@ -61,6 +64,19 @@ impl RocksTable {
             suspects,
             may_owe_a_merge: true.into(),
         })
+    }
+
+    /// RocksDB takes a manifest that is cut short, or has a wrong length in it, for that of an
+    /// older table. If it may write, it then deletes every later file.
+    pub(super) fn peek_row(
+        path: &Path,
+        key: &[u8],
+        tuning: &Tuning,
+    ) -> Result<Option<Vec<u8>>, Fault> {
+        let mut options = tuning.table.clone();
+        options.set_max_open_files(PEEK_FILES_MAX);
+        let row = DB::open_for_read_only(&options, path, false).and_then(|table| table.get(key));
+        row.map_err(|error| fault_of(&error))
     }
 
     /// Reads the files that `complaint` names, and their rows. If it names none, reads all.

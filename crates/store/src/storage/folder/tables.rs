@@ -39,6 +39,14 @@ impl Tables {
         })
     }
 
+    pub(super) fn peek_row(&self, group: Group, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        let home = self.root.join(group.to_string());
+        let current = if home.try_exists()? { latest_adopted(&home)? } else { None };
+        let current = current.ok_or_else(|| self.report_lost(group, &home))?;
+        let row = RocksTable::peek_row(&home.join(current.to_string()), key, &self.tuning);
+        row.map_err(|fault| self.suspects.report(Place::Table(group), fault))
+    }
+
     /// `log` is the header of the group's log.
     pub(super) fn current(&self, group: Group, log: Header) -> io::Result<Arc<RocksTable>> {
         let home = self.root.join(group.to_string());
@@ -48,12 +56,7 @@ impl Tables {
             Some(current) => self.open_generation(group, current, false)?,
             // An empty table will do only if the log can fill it again.
             None if log.purged.is_some() || log.last.is_none() && has_rows(&home)? => {
-                let reason = format!(
-                    "{} has lost its table, or the file named `adopted` in that table's folder, \
-                     which may be put back empty",
-                    home.display()
-                );
-                return Err(self.suspects.report(Place::Table(group), Fault::Corrupt(reason)));
+                return Err(self.report_lost(group, &home));
             }
             None => self.stage(group)?,
         };
@@ -84,6 +87,15 @@ impl Tables {
 
     pub(super) fn reclaim(&self) {
         self.paced_deletion.lock().work();
+    }
+
+    fn report_lost(&self, group: Group, home: &Path) -> io::Error {
+        let reason = format!(
+            "{} has lost its table, or the file named `adopted` in that table's folder, \
+             which may be put back empty",
+            home.display()
+        );
+        self.suspects.report(Place::Table(group), Fault::Corrupt(reason))
     }
 
     fn open_generation(&self, group: Group, number: u64, new: bool) -> io::Result<Arc<RocksTable>> {
