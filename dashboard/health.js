@@ -10,6 +10,7 @@ const VERDICTS = {
   Replaced: "restarted",
   Resigned: "leaving",
   Awaited: "kept a new store leader waiting",
+  Superseded: "belongs to an earlier incarnation of the store",
 };
 
 export function workerState({ verdict, vitals }, deployment) {

@@ -698,7 +698,7 @@ components:
         serving: { type: integer }
     Verdict:
       description: Why a worker was given up on, or null while it is live.
-      enum: [null, Expired, Gone, Unreachable, Stalled, Replaced, Resigned, Awaited]
+      enum: [null, Expired, Gone, Unreachable, Stalled, Replaced, Resigned, Awaited, Superseded]
     HotKey:
       type: object
       required: [key, uses_per_second, workers, held_ms, reason]

@@ -142,6 +142,11 @@ async fn one_disk_empty_old_corrupt_or_full() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn going_on_without_a_store_node_while_a_worker_is_frozen() {
+    others_take_over_in("go-on-without", "--reboots always").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stale_replica_beside_an_empty_or_old_disk() {
     promises_hold_across("stale-beside-empty,stale-beside-old", "--reboots never").await;
 }

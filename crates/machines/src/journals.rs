@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use leaseflow_protocol::store::{JournalRequest, Reply, Sequence};
+use leaseflow_protocol::store::{JournalRequest, Reply, Sequence, Traces};
 use leaseflow_protocol::{Tenure, Value};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ use crate::PAGE_BYTES;
 pub struct Journals {
     journals: BTreeMap<Tenure, Journal>,
     untrimmed_bytes: u64,
+    /// Up to here, a journal is sealed even if it was never heard of.
+    sealed_through: Option<Tenure>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +51,18 @@ impl Journals {
                 }
                 Reply::Done
             }
+            JournalRequest::SealThrough => self.seal_through(tenure),
         }
+    }
+
+    fn seal_through(&mut self, through: Tenure) -> Reply {
+        self.sealed_through = self.sealed_through.max(Some(through));
+        let mut traces = Traces { last_tenure: self.last_tenure(), ..Traces::default() };
+        for (tenure, journal) in self.journals.range_mut(..=through) {
+            journal.sealed = true;
+            traces.untrimmed.extend((!journal.tail.is_empty()).then_some(tenure));
+        }
+        Reply::Traces(traces)
     }
 
     fn read(&self, tenure: Tenure, after: Sequence) -> Reply {
@@ -73,7 +86,7 @@ impl Journals {
 
     /// Every later tenure's journal is empty and open.
     pub fn last_tenure(&self) -> Option<Tenure> {
-        self.journals.keys().next_back().copied()
+        self.journals.keys().next_back().copied().max(self.sealed_through)
     }
 
     /// The size of all the entries that are not yet trimmed.
@@ -83,6 +96,7 @@ impl Journals {
 
     fn append(&mut self, tenure: Tenure, sequence: Sequence, entry: Value) -> Reply {
         let journal = self.journals.entry(tenure).or_default();
+        journal.sealed |= Some(tenure) <= self.sealed_through;
         let end = journal.end;
         if !journal.sealed && sequence == journal.end.next() {
             self.untrimmed_bytes += entry.len() as u64;

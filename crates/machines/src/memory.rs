@@ -39,6 +39,19 @@ impl MemoryStore {
         }
     }
 
+    /// Puts some shards back as they were `earlier`. It asks `is_lost` of the meta shard, then of the
+    /// journals, and then of each record shard.
+    pub fn go_back(&mut self, earlier: Self, mut is_lost: impl FnMut() -> bool) {
+        if is_lost() {
+            self.meta = earlier.meta;
+        }
+        if is_lost() {
+            self.journals = earlier.journals;
+        }
+        let shards = self.shards.iter_mut().zip(earlier.shards);
+        shards.filter(|_| is_lost()).for_each(|(shard, earlier)| *shard = earlier);
+    }
+
     /// How this store is sharded.
     pub fn layout(&self) -> &Layout {
         &self.layout

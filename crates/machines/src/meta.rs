@@ -58,6 +58,15 @@ impl Meta {
             self.membership.renew(renewal.clone());
         }
         self.membership.judge();
+        self.carry_out(request, wall_ms, digest_of)
+    }
+
+    fn carry_out(
+        &mut self,
+        request: MetaRequest,
+        wall_ms: u64,
+        digest_of: fn(&[u8]) -> u64,
+    ) -> Reply {
         match request {
             MetaRequest::Begin { profile, nonce } => match self.membership.begin(profile, nonce) {
                 Some(tenure) => Reply::Begun(tenure, self.view()),
@@ -72,6 +81,15 @@ impl Meta {
             MetaRequest::View => Reply::View(self.view()),
             MetaRequest::Clock => {
                 Reply::Clock { unix_ms: wall_ms, uptime_ms: self.membership.clock_ms() }
+            }
+            MetaRequest::Succession => Reply::Succession(self.membership.succession()),
+            MetaRequest::BeginSuccession { incarnation, traces } => {
+                self.membership.begin_succession(incarnation, &traces);
+                Reply::Done
+            }
+            MetaRequest::CompleteSuccession(succession) => {
+                self.membership.complete_succession(succession);
+                Reply::Done
             }
             MetaRequest::Resign(tenure) => {
                 self.membership.give_up_on(tenure, ExpiryReason::Resigned);
@@ -128,6 +146,7 @@ impl Meta {
             MetaRequest::Deployments => Some(self.deployments()),
             MetaRequest::Heard(revision) => Some(Reply::Heard(self.membership.is_heard(*revision))),
             MetaRequest::Tokens { known } => Some(self.tokens_unless(*known)),
+            MetaRequest::Succession => Some(Reply::Succession(self.membership.succession())),
             _ => None,
         }
     }

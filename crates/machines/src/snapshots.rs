@@ -54,6 +54,11 @@ impl Snapshots {
         self.open_until_ms.take_if(|_| self.reader == Some(nonce));
     }
 
+    /// Ends the one that is open, and numbers the next above `snapshot`.
+    pub(crate) fn skip_to(&mut self, snapshot: SnapshotEpoch) {
+        (self.latest, self.open_until_ms) = (self.latest.max(snapshot), None);
+    }
+
     pub(crate) fn expire(&mut self, clock_ms: u64) {
         self.open_until_ms.take_if(|until_ms| *until_ms <= clock_ms);
     }

@@ -16,7 +16,9 @@ begin
         insert into leaseflow.records as stored (token, version, holder, key)
         select floor_before + 1, 0, taker, unnest(keys)
         on conflict (key) do update set holder = taker, token = stored.token + 1
-        where stored.holder is null or exists (select from leaseflow.retired where tenure = stored.holder)
+        where stored.holder is null
+            or stored.holder <= (select retired_through from leaseflow.succession)
+            or exists (select from leaseflow.retired where tenure = stored.holder)
         returning stored
     )
     select array(select stored from taken) into result;
@@ -45,7 +47,9 @@ create procedure leaseflow.claim(
 ) language plpgsql as $$
 begin
     call leaseflow.write_back(known);
-    if exists (select from leaseflow.retired where tenure = taker) then
+    if taker <= (select retired_through from leaseflow.succession)
+        or exists (select from leaseflow.retired where tenure = taker)
+    then
         result := array(select row(r.*) from leaseflow.standing_records r where key = any (wanted));
     else
         result := leaseflow.take(taker, wanted);
@@ -56,5 +60,14 @@ end $$;
 create procedure leaseflow.retire(ended bigint) language plpgsql as $$
 begin
     insert into leaseflow.retired values (ended) on conflict do nothing;
+    commit;
+end $$;
+
+create procedure leaseflow.retire_through(through bigint, out last_tenure bigint, out forgotten bytea)
+language plpgsql as $$
+begin
+    update leaseflow.succession set retired_through = through where retired_through < through;
+    select greatest(retired_through, (select max(tenure) from leaseflow.retired)), ids_forgotten_before
+    into last_tenure, forgotten from leaseflow.succession;
     commit;
 end $$;

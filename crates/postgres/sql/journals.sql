@@ -34,7 +34,9 @@ begin
         select last, sealed into ends_at, is_sealed
         from leaseflow.journals where tenure = owner for update;
         exit when found;
-        insert into leaseflow.journals (tenure) values (owner) on conflict do nothing;
+        insert into leaseflow.journals (tenure, sealed)
+        select owner, owner between 1 and sealed_through from leaseflow.succession for share
+        on conflict do nothing;
     end loop;
     if not is_sealed and ends_at + 1 between first and batch_end then
         insert into leaseflow.entries
@@ -52,6 +54,21 @@ begin
     insert into leaseflow.journals (tenure, sealed) values (owner, true)
     on conflict (tenure) do update set sealed = true
     returning last into ends_at;
+    commit;
+end $$;
+
+-- The first update waits for the journals that are being made, so the second sees them.
+create procedure leaseflow.seal_through(through bigint, out last_tenure bigint, out untrimmed bigint[])
+language plpgsql as $$
+begin
+    update leaseflow.succession
+    set sealed_through = through, incarnation = current_setting('leaseflow.incarnation', true)
+    where sealed_through < through;
+    commit;
+    update leaseflow.journals set sealed = true where tenure <= through and not sealed;
+    untrimmed := array(select tenure from leaseflow.journals where tenure <= through and trimmed < last);
+    select greatest(sealed_through, (select max(tenure) from leaseflow.journals))
+    into last_tenure from leaseflow.succession;
     commit;
 end $$;
 

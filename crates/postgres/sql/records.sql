@@ -25,7 +25,9 @@ insert into leaseflow.token_floor values (0);
 -- The records as a read gives them: a holder that is retired shows as none.
 create view leaseflow.standing_records as
 select token, version,
-    nullif(holder, (select tenure from leaseflow.retired where tenure = holder)) as holder,
+    case when holder > (select retired_through from leaseflow.succession) then
+        nullif(holder, (select tenure from leaseflow.retired where tenure = holder))
+    end as holder,
     key, value, sharers, past_cut, past_value
 from leaseflow.records;
 
@@ -45,6 +47,10 @@ declare
     vacant_token bigint;
 begin
     for place in 1 .. cardinality(facts) by slice_facts loop
+        -- If only another shard was restored, an earlier incarnation's worker may not know yet.
+        if current_setting('leaseflow.incarnation', true) <> (select incarnation from leaseflow.succession) then
+            raise 'the store is another incarnation';
+        end if;
         -- Planned afresh each time: a plan kept from when the table was empty would read it all.
         execute $update$
             with written as (
@@ -73,6 +79,8 @@ declare
     expired bytea[];
     expired_token bigint;
 begin
+    update leaseflow.succession set ids_forgotten_before = before where ids_forgotten_before < before;
+    commit;
     select key into last_key from (
         select key from leaseflow.records where key >= first and key < beyond order by key limit 2048
     ) page order by key desc limit 1;
@@ -82,7 +90,7 @@ begin
             and length(value) >= length(before) and substr(value, 1, length(before)) < before
             and not exists (
                 select from unnest(sharers || holder) named (tenure)
-                where named.tenure is not null
+                where named.tenure > (select retired_through from leaseflow.succession)
                     and not exists (select from leaseflow.retired where tenure = named.tenure)
             )
         order by key for update

@@ -13,3 +13,13 @@ create table leaseflow.shard (
     shard_index integer not null,
     shard_count integer not null
 );
+
+-- One row. Every tenure up to these is of an earlier incarnation, and is sealed or retired
+-- though it may have no row that says so. The incarnation is the one that sealed them.
+create table leaseflow.succession (
+    sealed_through bigint not null,
+    retired_through bigint not null,
+    incarnation text,
+    ids_forgotten_before bytea not null
+);
+insert into leaseflow.succession values (0, 0, null, '');

@@ -1,7 +1,7 @@
 //! Journal requests, as calls to `sql/journals.sql`.
 
 use leaseflow_machines::PAGE_BYTES;
-use leaseflow_protocol::store::{JournalRequest, Reply, Sequence};
+use leaseflow_protocol::store::{JournalRequest, Reply, Sequence, Traces};
 use leaseflow_protocol::{Tenure, Value};
 
 use crate::Error;
@@ -28,6 +28,15 @@ pub(crate) async fn call(
         JournalRequest::Trim { through } => {
             session.call("call leaseflow.trim($1, $2)", &[&owner, &bound(through)]).await?;
             Ok(Reply::Done)
+        }
+        JournalRequest::SealThrough => {
+            let sql = "call leaseflow.seal_through($1, null, null)";
+            let row = session.call_for_row(sql, &[&owner]).await?;
+            let tenure = |number| unsigned(number).map(Tenure);
+            let untrimmed = row.try_get::<_, Vec<i64>>(1)?.into_iter().map(tenure);
+            let untrimmed = untrimmed.collect::<Result<_, _>>()?;
+            let last_tenure = Some(tenure(row.try_get(0)?)?);
+            Ok(Reply::Traces(Traces { last_tenure, untrimmed, ..Traces::default() }))
         }
     }
 }

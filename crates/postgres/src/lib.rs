@@ -17,6 +17,7 @@ mod database;
 mod durability;
 mod error;
 mod identity;
+mod incarnation;
 mod journals;
 mod meta;
 mod pool;

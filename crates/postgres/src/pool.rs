@@ -22,6 +22,7 @@ use crate::Error;
 use crate::batch::Batch;
 use crate::database::Database;
 use crate::identity::{Identity, in_shard};
+use crate::incarnation::Binding;
 use crate::meta::Replay;
 use crate::session::Session;
 
@@ -37,13 +38,24 @@ type Turn = OwnedMutexGuard<Queue>;
 pub(crate) struct Pool(mpsc::Sender<(Batch, Caller)>);
 
 impl Pool {
-    pub(crate) fn start(database: &Database, identity: Identity, connections: usize) -> Self {
+    pub(crate) fn start(
+        database: &Database,
+        identity: Identity,
+        binding: Option<&Binding>,
+        connections: usize,
+    ) -> Self {
         let (sender, calls) = mpsc::channel(QUEUED_CALLS_MAX);
         let queue = Arc::new(Mutex::new(Queue { calls, next: None }));
         let generation = Arc::new(AtomicU64::new(0));
         for _ in 0..connections {
             let (database, generation) = (database.clone(), generation.clone());
-            let connection = Connection { database, identity, generation, open: None };
+            let connection = Connection {
+                database,
+                identity,
+                binding: binding.cloned(),
+                generation,
+                open: None,
+            };
             tokio::spawn(connection.serve(queue.clone()));
         }
         Self(sender)
@@ -92,6 +104,7 @@ impl Queue {
 struct Connection {
     database: Database,
     identity: Identity,
+    binding: Option<Binding>,
     /// The pool's. It rises when a connection fails, and the older ones are then dropped.
     generation: Arc<AtomicU64>,
     open: Option<Open>,
@@ -140,6 +153,9 @@ impl Connection {
             None => {
                 let mut session = self.database.connect().await?;
                 self.identity.confirm(&mut session).await?;
+                if let Some(binding) = &self.binding {
+                    binding.bind(&mut session).await?;
+                }
                 Open { session, replay: Replay::default(), generation }
             }
         };

@@ -2,13 +2,14 @@
 
 use leaseflow_machines::PAGE_BYTES;
 use leaseflow_protocol::admin::KeyPage;
-use leaseflow_protocol::id::encode_date;
+use leaseflow_protocol::id::{encode_date, split_date};
 use leaseflow_protocol::limits::LISTING_KEYS_MAX;
-use leaseflow_protocol::store::{Listing, RecordRequest, Reply};
-use leaseflow_protocol::{Key, Value};
+use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Traces};
+use leaseflow_protocol::{Key, Tenure, Value};
 
 use crate::Error;
 use crate::claims::Claims;
+use crate::error::unsigned;
 use crate::rows::{Stored, decode_key, in_order_of, newest_by_key, sorted};
 use crate::session::Session;
 
@@ -25,6 +26,16 @@ pub(crate) async fn call(session: &mut Session, request: RecordRequest) -> Resul
         RecordRequest::Retire(tenure) => {
             session.call("call leaseflow.retire($1)", &[&i64::from(tenure.0)]).await?;
             Ok(Reply::Done)
+        }
+        RecordRequest::RetireThrough(tenure) => {
+            let sql = "call leaseflow.retire_through($1, null, null)";
+            let row = session.call_for_row(sql, &[&i64::from(tenure.0)]).await?;
+            Ok(Reply::Traces(Traces {
+                last_tenure: Some(Tenure(unsigned(row.try_get(0)?)?)),
+                ids_forgotten_before_ms: split_date(row.try_get(1)?)
+                    .map_or(0, |(date_ms, _)| date_ms),
+                ..Traces::default()
+            }))
         }
         RecordRequest::Read(keys) => {
             let sql = "select array(select row(r.*)::leaseflow.records \

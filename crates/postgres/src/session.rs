@@ -17,7 +17,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryFutureExt, stream};
+use futures::future::OptionFuture;
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -27,6 +28,7 @@ use tokio_postgres::error::Severity;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{AsyncMessage, Client, Connection, Row, Statement};
 
+use crate::incarnation::{Binding, LIFE};
 use crate::{Durability, Error, durability};
 
 /// A little longer than `statement_timeout`, so that a server that is up gives the reason.
@@ -59,6 +61,8 @@ const BARRIER: &str = "select set_config('synchronous_commit', 'on', true), \
 pub(crate) struct Session {
     client: Client,
     durability: Durability,
+    /// If there is one, every call ends by checking it.
+    pub binding: Option<Binding>,
     prepared: HashMap<&'static str, Statement>,
     /// Set before the reply that the warning came with is delivered.
     warning: Arc<Mutex<Option<String>>>,
@@ -94,8 +98,15 @@ impl Session {
         let patience = REPLY_TIMEOUT.as_secs_f64();
         client.query_typed(END_ABANDONED_WAITS, &[(&patience, Type::FLOAT8)]).await?;
         let prepared = HashMap::new();
-        let mut session =
-            Self { client, durability, prepared, warning, turn: None, _connection: task };
+        let mut session = Self {
+            client,
+            durability,
+            binding: None,
+            prepared,
+            warning,
+            turn: None,
+            _connection: task,
+        };
         session.call("select", &[]).await?;
         Ok(Some(session))
     }
@@ -114,14 +125,17 @@ impl Session {
         let statement = self.prepare(sql).await?;
         let barrier = self.prepare(BARRIER).await?;
         let standing = self.prepare(durability::STANDING).await?;
+        let life = if self.binding.is_some() { Some(self.prepare(LIFE).await?) } else { None };
         self.warning.lock().take();
         let turn = self.turn.take();
         // A prepared statement is sent when first polled, and this macro polls in order.
-        let (rows, barrier, standing) = in_time(async {
+        let (rows, barrier, standing, life) = in_time(async {
             Ok(futures::try_join!(
                 self.client.query(&statement, arguments).inspect_ok(|_| drop(turn)),
                 self.client.query_one(&barrier, &[]),
                 self.client.query_one(&standing, &[]),
+                OptionFuture::from(life.as_ref().map(|life| self.client.query_one(life, &[])))
+                    .map(Option::transpose),
             )?)
         })
         .await?;
@@ -129,6 +143,9 @@ impl Session {
             return Err(Error::Unavailable(format!("{warning}; check the standbys")));
         }
         self.durability.check(barrier.try_get("position")?, &standing)?;
+        if let Some((binding, life)) = self.binding.as_ref().zip(life) {
+            binding.check(life.try_get(0)?)?;
+        }
         Ok(rows)
     }
 

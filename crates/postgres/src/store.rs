@@ -3,20 +3,21 @@
 //! Renewals, appends and claims each have pools of their own, so that none of them
 //! waits behind another, or behind a write-back.
 
-use std::future::ready;
+use std::future::{pending, ready};
 use std::path::PathBuf;
 
 use futures::TryFutureExt;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use leaseflow_protocol::AfterImage;
 use leaseflow_protocol::store::{
-    JournalRequest, Layout, MetaRequest, PendingReply, RecordRequest, Reply, Request, Store,
-    Unavailable,
+    Incarnation, JournalRequest, Layout, MetaRequest, PendingReply, RecordRequest, Reply, Request,
+    Store, Unavailable,
 };
 
 use crate::batch::Batch;
 use crate::database::Database;
 use crate::identity::{self, Identity, in_shard};
+use crate::incarnation::Binding;
 use crate::pool::Pool;
 use crate::{Durability, Error};
 
@@ -42,6 +43,8 @@ pub struct Config {
     pub cluster_id: Option<u64>,
     /// What a commit must mean.
     pub durability: Durability,
+    /// Whether calls are to fail once the store is another incarnation, as a worker's must.
+    pub is_bound_to_incarnation: bool,
 }
 
 impl Config {
@@ -53,6 +56,7 @@ impl Config {
             root_certificates: None,
             cluster_id: None,
             durability: Durability::Majority,
+            is_bound_to_incarnation: false,
         }
     }
 }
@@ -60,6 +64,8 @@ impl Config {
 /// A worker's connections to every shard.
 pub struct PostgresStore {
     cluster_id: u64,
+    /// One for each shard, or none.
+    bindings: Vec<Binding>,
     layout: Layout,
     meta: Pool,
     shards: Vec<Pools>,
@@ -80,17 +86,22 @@ impl PostgresStore {
         let databases = databases.collect::<Result<Vec<_>, _>>()?;
         let cluster_id = identity::establish(&databases, config.cluster_id).await?;
         let count = databases.len() as u16;
+        let mut bindings = Vec::new();
+        if config.is_bound_to_incarnation {
+            bindings = Binding::to_all(&databases).await?;
+        }
         let pool = |index: u16, connections| {
             let identity = Identity { cluster_id, index, count };
-            Pool::start(&databases[usize::from(index)], identity, connections)
+            let index = usize::from(index);
+            Pool::start(&databases[index], identity, bindings.get(index), connections)
         };
         let pools = |index| Pools {
             appends: pool(index, APPEND_CONNECTIONS),
             claims: pool(index, CLAIM_CONNECTIONS),
             background: pool(index, BACKGROUND_CONNECTIONS),
         };
-        let shards = (0..count).map(pools).collect();
-        Ok(Self { cluster_id, layout: Layout::even(count), meta: pool(0, 1), shards })
+        let (meta, shards) = (pool(0, 1), (0..count).map(pools).collect());
+        Ok(Self { cluster_id, bindings, layout: Layout::even(count), meta, shards })
     }
 
     /// Drawn at random when the tables were created.
@@ -128,7 +139,22 @@ impl Store for PostgresStore {
         true
     }
 
+    fn incarnation(&self) -> Option<Incarnation> {
+        self.bindings.first().map(|binding| binding.incarnation)
+    }
+
+    fn superseded(&self) -> BoxFuture<'_, ()> {
+        let Some(binding) = self.bindings.first() else { return Box::pin(pending()) };
+        Box::pin(async { _ = binding.is_superseded.subscribe().wait_for(|is| *is).await })
+    }
+
     fn call(&self, request: Request) -> PendingReply {
+        if let Request::Journal(_, JournalRequest::SealThrough) = request {
+            let seal = |pools: &Pools| pools.background.call(Batch::new(request.clone()));
+            let misfit = || Unavailable(Error::malformed("a reply").to_string());
+            let sealing = try_join_all(self.shards.iter().map(seal));
+            return Box::pin(async move { Reply::merge_traces(sealing.await?).ok_or_else(misfit) });
+        }
         let Some(pool) = self.pool_for(&request) else {
             return Box::pin(ready(Err(Unavailable("there is no such shard".to_owned()))));
         };

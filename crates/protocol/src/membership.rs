@@ -82,6 +82,8 @@ pub enum ExpiryReason {
     Resigned,
     /// It kept a record group's new leader waiting for its grants.
     Awaited,
+    /// The store has become another incarnation.
+    Superseded,
 }
 
 /// A tenure that is not yet retired.
@@ -105,7 +107,7 @@ pub struct View {
     pub revision: u64,
     /// Every tenure that has begun and is not retired, in order of id.
     pub members: Vec<Member>,
-    /// How many tenures have ever begun.
+    /// How many tenures have ever begun, with the numbers that a new incarnation skipped.
     pub tenures_begun: u32,
     /// A few live tenures that somebody cannot reach. Their probers should try them.
     pub suspects: Vec<Tenure>,

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Key, Value};
 
-/// One incarnation of a worker, like a ZooKeeper session. Its leases and its journal last only as
+/// One life of a worker, like a ZooKeeper session. Its leases and its journal last only as
 /// long. Ids rise from 1, and are never reused.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Display,

@@ -42,6 +42,8 @@ pub(crate) enum Step {
     Adopt(Box<Chunk>),
     /// Ends the handover to this child. → [`Outcome::KeyRange`]
     Settle(Group),
+    /// To a parent that has gone back: its child serves these places already. → [`Outcome::KeyRange`]
+    Cede(Range<Place>),
     /// From now on, creates children only on these nodes. → [`Outcome::KeyRange`]
     Aim(Aim),
 }
@@ -85,6 +87,7 @@ pub(crate) type Answer = Result<Outcome, String>;
 pub(crate) fn is_for_whole_shard(request: &RecordRequest) -> bool {
     match request {
         RecordRequest::Retire(_)
+        | RecordRequest::RetireThrough(_)
         | RecordRequest::List(_)
         | RecordRequest::ListReverse(_)
         | RecordRequest::ForgetIds { .. } => true,

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::consensus::HardState;
 use crate::consensus::{Leadership, LogId};
-use crate::membership::{Membership, Nodes};
+use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
 use crate::shape::NodeIndex;
 
 /// How many terms a group skips when it goes on without a node. That node may have
@@ -37,6 +37,8 @@ pub(crate) struct Report {
     pub lost: Option<LogId>,
     /// Whether it has passed its startup check.
     pub open: bool,
+    /// Whether it has neither a marker that vouches for its disk, nor a floor to catch up with.
+    pub is_in_doubt: bool,
     /// What it leads as, if it does.
     pub leading: Option<Leadership>,
     /// The last membership in its log, which may never be committed.
@@ -155,6 +157,15 @@ pub(crate) fn floor(reports: &Reports, excused: &Nodes) -> Result<Floor, Obstacl
         let leadership = Some(Leadership { term, node_id: NOBODY });
         Ok(Floor { leadership, position, unanimous: true })
     }
+}
+
+/// Whether a floor with no leader behind it may be below what the group has acknowledged. Without
+/// an operator, that takes a majority of disks that nothing vouches for: they may all be old copies.
+pub(crate) fn may_have_gone_back(reports: &Reports, excused: &Nodes) -> bool {
+    let is_new = |report: &Report| report.hard_state.position == Some(FIRST_LOG_ID);
+    let doubted = reports.iter().filter(|(_, report)| report.is_in_doubt && !is_new(report));
+    !excused.is_empty()
+        || committed_membership(reports).is_quorum(&doubted.map(|(node, _)| *node).collect())
 }
 
 #[cfg(test)]

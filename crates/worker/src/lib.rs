@@ -41,6 +41,7 @@ mod sample;
 mod sandboxes;
 mod shell;
 mod snapshot;
+mod succession;
 mod tally;
 mod tasks;
 mod worker;

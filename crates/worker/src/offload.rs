@@ -49,20 +49,26 @@ pub(crate) enum Stage {
     Intake,
 }
 
+#[derive(Clone)]
 pub(crate) struct Offload {
     network: Handle,
     /// By stage: where it goes, and what `policy` last said.
-    own: [(Handle, AtomicBool); 2],
+    own: Arc<[(Handle, AtomicBool); 2]>,
     tasks: Tasks,
-    policy: Mutex<Policy>,
+    policy: Arc<Mutex<Policy>>,
 }
 
 impl Offload {
     /// Must be called on the network's runtime.
     pub(crate) fn new(engine: Handle, intake: Handle, tasks: Tasks) -> Self {
-        let own = [engine, intake].map(|runtime| (runtime, false.into()));
-        let policy = Mutex::new(Policy::new(Instant::now()));
+        let own = Arc::new([engine, intake].map(|runtime| (runtime, false.into())));
+        let policy = Arc::new(Mutex::new(Policy::new(Instant::now())));
         Self { network: Handle::current(), own, tasks, policy }
+    }
+
+    /// The same threads and policy, for tasks that are stopped at another time.
+    pub(crate) fn for_tasks(&self, tasks: Tasks) -> Self {
+        Self { tasks, ..self.clone() }
     }
 
     pub(crate) fn is_on(&self, stage: Stage) -> bool {

@@ -10,7 +10,7 @@ use futures::stream::{self, FuturesUnordered};
 use leaseflow_engine::{Redo, Scan};
 use leaseflow_protocol::admin::Lease;
 use leaseflow_protocol::request::Problem;
-use leaseflow_protocol::store::{RecordRequest, Reply, Request};
+use leaseflow_protocol::store::{RecordRequest, Reply, Request, Store};
 use leaseflow_protocol::{Key, Record, Tenure};
 
 use crate::shell::{Shell, misfit};
@@ -68,18 +68,19 @@ async fn last_journaled(shell: &Shell, tenure: Tenure, key: &Key) -> Result<Reco
 pub(crate) async fn write_back_every_journal(shell: &Shell) -> Result<(), Problem> {
     // A tenure that is not in this view either is written back or has acknowledged nothing.
     let tenures = shell.current_view().await?.members.into_iter().map(|member| member.tenure);
-    let each = |tenure| settle(shell, Redo::new(tenure, shell.store.layout().clone()));
+    let each =
+        |tenure| settle(shell.store.as_ref(), Redo::new(tenure, shell.store.layout().clone()));
     stream::iter(tenures).for_each_concurrent(REDOS_AT_ONCE_MAX, each).await;
     Ok(())
 }
 
-pub(crate) async fn settle(shell: &Shell, mut redo: Redo) {
+pub(crate) async fn settle(store: &dyn Store, mut redo: Redo) {
     let origin = Instant::now();
     let now_ms = || origin.elapsed().as_millis() as u64;
     let mut calls = FuturesUnordered::new();
     while !redo.is_done() {
         while let Some((call, request)) = redo.poll(now_ms()) {
-            let reply = shell.store.call(request);
+            let reply = store.call(request);
             calls.push(async move { (call, reply.await) });
         }
         tokio::select! {

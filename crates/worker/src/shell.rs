@@ -91,13 +91,13 @@ impl Shell {
 
     /// Repeats `request` until the store replies. The caller bounds the wait.
     pub(crate) async fn ask_store(&self, request: StoreRequest) -> Reply {
-        loop {
-            match self.store.call(request.clone()).await {
-                Ok(reply) => return reply,
-                Err(error) => tracing::debug!("asking again: {error}"),
-            }
-            tokio::time::sleep(STORE_RETRY_PAUSE).await;
-        }
+        ask(self.store.as_ref(), request).await
+    }
+
+    /// What its peers must belong to. A copy of a store has the cluster's id, and its addresses.
+    pub(crate) fn cluster(&self) -> String {
+        let cluster_id = &self.config.cluster_id;
+        self.store.incarnation().map_or(cluster_id.clone(), |it| format!("{cluster_id} ({it})"))
     }
 
     /// The view as it is now, where [`Standing`] may be a renewal behind.
@@ -129,6 +129,16 @@ impl Responder {
         }
         // Only now, so that a worker that has drained has no answer left to give.
         drop(self.reservation);
+    }
+}
+
+pub(crate) async fn ask(store: &dyn Store, request: StoreRequest) -> Reply {
+    loop {
+        match store.call(request.clone()).await {
+            Ok(reply) => return reply,
+            Err(error) => tracing::debug!("asking again: {error}"),
+        }
+        tokio::time::sleep(STORE_RETRY_PAUSE).await;
     }
 }
 

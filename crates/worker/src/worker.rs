@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
+use axum::Router;
 use leaseflow_engine::{Counter, Queues, Redo};
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::store::{MetaRequest, Request, Store};
@@ -22,6 +23,7 @@ use crate::offload::{Offload, Stage};
 use crate::outbox::Backlog;
 use crate::sandboxes::Sandboxes;
 use crate::shell::Shell;
+use crate::succession::Gate;
 use crate::tasks::Tasks;
 use crate::{deployments, http, network, overview, peers, queues, records};
 
@@ -36,6 +38,10 @@ const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Worker {
     shell: Arc<Shell>,
     profile: Profile,
+    router: watch::Sender<Router>,
+    /// Those at the HTTP port, which outlast a shell.
+    connections: Tasks,
+    peer_listener: std::net::TcpListener,
     _threads: [Threads; 2],
 }
 
@@ -71,42 +77,25 @@ impl Worker {
         let engine = Threads::start("engine", 1)?;
         let intake = Threads::start("intake", config.intake_threads())?;
         let http_listener = TcpListener::from_std(leaseflow_net::bind(config.listen)?)?;
-        let peer_listener = TcpListener::from_std(leaseflow_net::bind(config.peer_listen)?)?;
+        let peer_listener = leaseflow_net::bind(config.peer_listen)?;
         let profile = config.profile(http_listener.local_addr()?, peer_listener.local_addr()?)?;
-        let (inputs, inbox) = mpsc::unbounded_channel();
-        let tasks = Tasks::default();
-        let shell = Arc::new(Shell {
-            offload: Arc::new(Offload::new(engine.handle(), intake.handle(), tasks.clone())),
-            sandboxes: Arc::new(Sandboxes::new(config.intake_threads() + 1, config.executors)),
-            queues: Queues::new(store.layout().clone()),
-            queued: Default::default(),
-            queue_news: Default::default(),
-            config,
-            store,
-            tasks,
-            memory: MemoryBudget::new(),
-            limits: ConcurrencyLimits::new(),
-            quotas: Default::default(),
-            refusals: Default::default(),
-            backlog: Backlog::default(),
-            metrics: Metrics::new(),
-            sample: watch::Sender::default(),
-            standing: watch::Sender::default(),
-            deployment: watch::Sender::default(),
-            inputs,
-        });
-        let (network, outgoing) = mpsc::unbounded_channel();
-        let driver = Driver::new(shell.clone(), profile.clone(), network)?;
-        shell.offload.spawn(Stage::Engine, Box::pin(driver.run(inbox)));
-        shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
-        shell.tasks.spawn(deployments::follow(shell.clone()));
-        shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
-        shell.tasks.spawn(overview::keep_sampling(shell.clone()));
-        let refusing = shell.clone();
-        shell.tasks.spawn(async move { refusing.refusals.keep_releasing(&refusing.metrics).await });
-        queues::start(&shell);
-        shell.tasks.spawn(http::serve(shell.clone(), http_listener));
-        Ok(Self { shell, profile, _threads: [engine, intake] })
+        let (connections, transport) = (Tasks::default(), config.transport.clone());
+        let offload = Arc::new(Offload::new(engine.handle(), intake.handle(), connections.clone()));
+        let shell = start_shell(config, store, &offload, &profile, &peer_listener)?;
+        let (router, routers) = watch::channel(http::guarded_router(&shell));
+        connections.spawn(http::serve(transport, offload, routers, http_listener));
+        Ok(Self { shell, profile, router, connections, peer_listener, _threads: [engine, intake] })
+    }
+
+    /// Forgets all that it knew, and joins `store` as a new worker would. Only its ports and its
+    /// clients' HTTP connections are kept. Requests in progress are left unknown.
+    pub fn start_afresh(&mut self, store: Arc<dyn Store>) -> io::Result<()> {
+        let Shell { config, offload, .. } = &*self.shell;
+        let fresh =
+            start_shell(config.clone(), store, offload, &self.profile, &self.peer_listener)?;
+        drop(self.router.send_replace(http::guarded_router(&fresh)));
+        mem::replace(&mut self.shell, fresh).tasks.stop();
+        Ok(())
     }
 
     /// Where clients reach it.
@@ -140,7 +129,7 @@ impl Worker {
             let resigning = async {
                 shell.ask_store(Request::Meta(MetaRequest::Resign(tenure))).await;
                 let layout = shell.store.layout().clone();
-                records::settle(&shell, Redo::recovery(tenure, layout)).await;
+                records::settle(shell.store.as_ref(), Redo::recovery(tenure, layout)).await;
             };
             if timeout(RESIGN_TIMEOUT, resigning).await.is_err() {
                 tracing::warn!(
@@ -149,14 +138,61 @@ impl Worker {
             }
         }
         shell.tasks.stop();
-        shell.tasks.stopped().await;
+        self.connections.stop();
+        tokio::join!(shell.tasks.stopped(), self.connections.stopped());
     }
 }
 
 impl Drop for Worker {
     fn drop(&mut self) {
         self.shell.tasks.stop();
+        self.connections.stop();
     }
+}
+
+/// Starts all that depends on the store.
+fn start_shell(
+    config: Config,
+    store: Arc<dyn Store>,
+    offload: &Offload,
+    profile: &Profile,
+    peer_listener: &std::net::TcpListener,
+) -> io::Result<Arc<Shell>> {
+    let peer_listener = TcpListener::from_std(peer_listener.try_clone()?)?;
+    let (inputs, inbox) = mpsc::unbounded_channel();
+    let (tasks, gate) = (Tasks::default(), Arc::new(Gate::new(store)));
+    let shell = Arc::new(Shell {
+        offload: Arc::new(offload.for_tasks(tasks.clone())),
+        sandboxes: Arc::new(Sandboxes::new(config.intake_threads() + 1, config.executors)),
+        queues: Queues::new(gate.layout().clone()),
+        queued: Default::default(),
+        queue_news: Default::default(),
+        config,
+        store: gate.clone(),
+        tasks,
+        memory: MemoryBudget::new(),
+        limits: ConcurrencyLimits::new(),
+        quotas: Default::default(),
+        refusals: Default::default(),
+        backlog: Backlog::default(),
+        metrics: Metrics::new(),
+        sample: watch::Sender::default(),
+        standing: watch::Sender::default(),
+        deployment: watch::Sender::default(),
+        inputs,
+    });
+    let (network, outgoing) = mpsc::unbounded_channel();
+    let driver = Driver::new(shell.clone(), profile.clone(), network)?;
+    shell.offload.spawn(Stage::Engine, Box::pin(driver.run(inbox)));
+    shell.tasks.spawn(gate.keep(shell.clone()));
+    shell.tasks.spawn(unconstrained(network::carry(shell.clone(), outgoing)));
+    shell.tasks.spawn(deployments::follow(shell.clone()));
+    shell.tasks.spawn(peers::serve(shell.clone(), peer_listener));
+    shell.tasks.spawn(overview::keep_sampling(shell.clone()));
+    let refusing = shell.clone();
+    shell.tasks.spawn(async move { refusing.refusals.keep_releasing(&refusing.metrics).await });
+    queues::start(&shell);
+    Ok(shell)
 }
 
 async fn fall_quiet(shell: &Shell) {

@@ -1,7 +1,7 @@
 //! Appending, sealing, reading and trimming.
 
 use futures::future::join_all;
-use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence, Store};
+use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence, Store, Traces};
 use leaseflow_protocol::{Tenure, Value};
 
 use crate::insist;
@@ -89,4 +89,23 @@ pub async fn reads_are_paged_and_skip_what_is_trimmed(store: &dyn Store) {
     insist(store, trim(8)).await;
     assert_eq!(insist(store, append(1, "repeat")).await, ends_at(8, false));
     assert_eq!(read_all(store, OWNER).await, []);
+}
+
+/// In every shard, and even if nothing has been heard of it. Later journals stay open.
+pub async fn every_earlier_journal_is_sealed_at_once(store: &dyn Store) {
+    let append = async |tenure, sequence| {
+        let (sequence, entry) = (Sequence(sequence), "entry".into());
+        let request = JournalRequest::Append { sequence, entry };
+        insist(store, Request::Journal(Tenure(tenure), request)).await
+    };
+    for tenure in [1, 2, 3, 21] {
+        append(tenure, 1).await;
+    }
+    insist(store, Request::Journal(Tenure(3), JournalRequest::Trim { through: Sequence(1) })).await;
+    let reply = insist(store, Request::Journal(Tenure(20), JournalRequest::SealThrough)).await;
+    let (last_tenure, untrimmed) = (Some(Tenure(21)), [Tenure(1), Tenure(2)].into());
+    assert_eq!(reply, Reply::Traces(Traces { last_tenure, untrimmed, ..Traces::default() }));
+    assert_eq!([append(1, 2).await, append(2, 2).await], [ends_at(1, true), ends_at(1, true)]);
+    assert_eq!([append(19, 1).await, append(20, 1).await], [ends_at(0, true), ends_at(0, true)]);
+    assert_eq!([append(21, 2).await, append(22, 1).await], [ends_at(2, false), ends_at(1, false)]);
 }

@@ -6,7 +6,7 @@ use leaseflow_protocol::SnapshotEpoch;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::access::{Scope, TokenList, TokenSpec};
 use leaseflow_protocol::membership::{DeploymentId, ExpiryReason, Note, Profile, Renewal, View};
-use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
+use leaseflow_protocol::store::{Incarnation, MetaRequest, Reply, Request, Store, Traces};
 
 use crate::insist;
 
@@ -139,4 +139,30 @@ pub async fn a_late_change_does_not_bring_a_revoked_token_back(store: &dyn Store
     let since = |known| ask(store, MetaRequest::Tokens { known: Some(known) });
     assert_eq!(since(1).await, Reply::Tokens(without(2)));
     assert_eq!(since(2).await, Reply::Done);
+}
+
+/// Nor is any retired. Afterwards they are numbered above all that another shard knew of.
+pub async fn no_tenure_begins_during_a_succession(store: &dyn Store) {
+    let (old, forgotten) = (begin(store, "a", 1, LONG_LEASE_MS).await, Tenure(50_000));
+    let profile = view(store).await.members[0].profile.clone();
+    let traces =
+        Traces { last_tenure: Some(forgotten), ids_forgotten_before_ms: 500, ..Traces::default() };
+    let beginning = MetaRequest::BeginSuccession { incarnation: Incarnation(7), traces };
+    ask(store, beginning.clone()).await;
+    assert_eq!(expiry_reason(store, old).await, Some(ExpiryReason::Superseded));
+    assert_eq!(ask(store, MetaRequest::Begin { profile, nonce: 2 }).await, Reply::Done);
+    assert!(!view(store).await.is_retired(forgotten));
+
+    let Reply::Succession(Some(succession)) = ask(store, MetaRequest::Succession).await else {
+        panic!("no succession has begun");
+    };
+    ask(store, MetaRequest::CompleteSuccession(succession)).await;
+    let new = begin(store, "a", 2, LONG_LEASE_MS).await;
+    assert!(new > succession.earlier && succession.earlier > forgotten);
+    for late in [beginning, MetaRequest::CompleteSuccession(succession)] {
+        ask(store, late).await;
+    }
+    let view = view(store).await;
+    assert!(view.is_retired(old) && view.is_retired(forgotten) && !view.has_ended(new));
+    assert_eq!(view.id_window.horizon_ms, 500);
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use leaseflow_protocol::id::encode_date;
-use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply, Request, Shard, Store};
+use leaseflow_protocol::store::{
+    Claimed, Listing, RecordRequest, Reply, Request, Shard, Store, Traces,
+};
 use leaseflow_protocol::{
     AfterImage, BeforeImage, Key, Record, SnapshotEpoch, Space, Tenure, Value, Version,
 };
@@ -251,4 +253,20 @@ async fn forget_ids(store: &dyn Store, before_ms: u64) {
             next = cursor.map(Some);
         }
     }
+}
+
+/// They take nothing more, even if nothing has been heard of them.
+pub async fn every_earlier_holder_is_retired_at_once(store: &dyn Store) {
+    let key = Key::user("orphan");
+    let held = put(store, &key, "1".into()).await;
+    ask_about(store, &key, RecordRequest::Retire(Tenure(30))).await;
+    ask_about(store, &key, RecordRequest::ForgetIds { before_ms: 500, cursor: None }).await;
+    let reply = ask_about(store, &key, RecordRequest::RetireThrough(Tenure(20))).await;
+    let traces =
+        Traces { last_tenure: Some(Tenure(30)), ids_forgotten_before_ms: 500, ..Traces::default() };
+    assert_eq!(reply, Reply::Traces(traces));
+    assert_eq!(read(store, &key).await, Record { holder: None, ..held.clone() });
+    assert_eq!(claim(store, 20, &key, Vec::new()).await.holder, None);
+    let taken = claim(store, 21, &key, Vec::new()).await;
+    assert_eq!((taken.holder, taken.value), (Some(Tenure(21)), held.value));
 }

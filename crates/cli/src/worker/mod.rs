@@ -24,14 +24,21 @@ pub(crate) struct Args {
 pub(crate) async fn run(Args { mut config, store, node }: Args) -> Result<()> {
     let (mut stop, _lock) = (pin!(stop_requested()?), node.lock()?);
     config.transport = node.transport(&[config.listen, config.peer_listen])?;
-    let (store, cluster) = tokio::select! {
+    let mut opened = tokio::select! {
         opened = waiting::connect(&store, &config) => opened?,
         () = &mut stop => return Ok(()),
     };
     let name = config.name.clone();
-    let worker = Worker::start(Config { cluster_id: cluster.to_string(), ..config }, store).await?;
+    let config = Config { cluster_id: opened.cluster().to_string(), ..config };
+    let mut worker = Worker::start(config, opened.store()).await?;
     tracing::info!("{name} is listening at {}", worker.url());
-    stop.await;
+    loop {
+        opened = tokio::select! {
+            successor = waiting::reconnect(&opened) => successor,
+            () = &mut stop => break,
+        };
+        worker.start_afresh(opened.store())?;
+    }
     tracing::info!("stopping");
     worker.shutdown().await;
     Ok(())

@@ -12,8 +12,42 @@ use leaseflow_store::{Client, ClusterId};
 const PASSWORD_VARIABLE: &str = "PGPASSWORD";
 const ROOT_CERTIFICATES_VARIABLE: &str = "PGSSLROOTCERT";
 
-/// A store that has answered, and whose it is.
-pub(super) type Opened = (Arc<dyn Store>, ClusterId);
+/// One incarnation of a store, which has answered.
+pub(super) enum Opened {
+    BuiltIn(Client),
+    Postgres(Arc<PostgresStore>, leaseflow_postgres::Config),
+}
+
+impl Opened {
+    pub(super) fn store(&self) -> Arc<dyn Store> {
+        match self {
+            Self::BuiltIn(client) => Arc::new(client.clone()),
+            Self::Postgres(store, _) => store.clone(),
+        }
+    }
+
+    pub(super) fn cluster(&self) -> ClusterId {
+        match self {
+            Self::BuiltIn(client) => client.cluster(),
+            Self::Postgres(store, _) => ClusterId(store.cluster_id()),
+        }
+    }
+
+    /// The same cluster's store, as it is now. Tries once.
+    pub(super) async fn successor(&self) -> Result<Self, Unavailable> {
+        match self {
+            Self::BuiltIn(client) => client.successor().await.map(Self::BuiltIn),
+            Self::Postgres(store, config) => {
+                // Or a database that has been emptied for a restore would be made a new cluster.
+                let cluster_id = Some(store.cluster_id());
+                let config = leaseflow_postgres::Config { cluster_id, ..config.clone() };
+                let connected = PostgresStore::connect(&config).await;
+                let store = connected.map_err(|error| Unavailable(error.to_string()))?;
+                Ok(Self::Postgres(store.into(), config))
+            }
+        }
+    }
+}
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -64,7 +98,7 @@ impl Args {
             self.cluster_id.is_none_or(|expected| expected == cluster),
             "that store belongs to another cluster, {cluster}; check --stores and --cluster-id"
         );
-        Ok(Ok((Arc::new(store), cluster)))
+        Ok(Ok(Opened::BuiltIn(store.bound_to_incarnation())))
     }
 
     async fn open_postgres(&self) -> Result<Result<Opened, Unavailable>> {
@@ -72,6 +106,7 @@ impl Args {
         config.password = std::env::var(PASSWORD_VARIABLE).ok();
         config.root_certificates = std::env::var_os(ROOT_CERTIFICATES_VARIABLE).map(Into::into);
         config.cluster_id = self.cluster_id.map(|cluster| cluster.0);
+        config.is_bound_to_incarnation = true;
         if self.accept_weaker_durability {
             config.durability = Durability::AsConfigured;
         }
@@ -79,7 +114,7 @@ impl Args {
             Ok(store) => {
                 let cluster = ClusterId(store.cluster_id());
                 tracing::info!("PostgreSQL has cluster {cluster}");
-                Ok(Ok((Arc::new(store), cluster)))
+                Ok(Ok(Opened::Postgres(store.into(), config)))
             }
             Err(Error::Unavailable(reason)) => Ok(Err(Unavailable(reason))),
             Err(Error::Refused(reason)) => bail!(reason),

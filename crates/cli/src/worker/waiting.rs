@@ -53,6 +53,25 @@ async fn keep_trying(store: &Args, transport: &Transport) -> Result<Opened> {
     }
 }
 
+/// Waits until the store is another incarnation, and connects to that. It never gives up, since
+/// whatever is wrong may be a restore that is still going on.
+pub(super) async fn reconnect(opened: &Opened) -> Opened {
+    opened.store().superseded().await;
+    tracing::warn!("the store is a new incarnation, and may have gone back; starting afresh");
+    let mut reported = None;
+    loop {
+        match opened.successor().await {
+            Ok(successor) => return successor,
+            Err(error) if reported.as_ref() != Some(&error) => {
+                tracing::warn!("{error}; waiting for it");
+                reported = Some(error);
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(PAUSE_MAX).await;
+    }
+}
+
 fn router(message: String) -> Router {
     // No connection may be kept, or its client would never reach the worker that follows.
     let close = [(CONNECTION, "close")];

@@ -10,6 +10,7 @@ mod commands;
 mod definitions;
 mod dev;
 mod failures;
+mod going_back;
 mod harness;
 mod id_window;
 mod ids;

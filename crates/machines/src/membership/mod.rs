@@ -10,6 +10,7 @@
 //! - The revision rises whenever the view changes.
 
 mod failure_detector;
+mod succession;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use std::mem;
 use leaseflow_protocol::membership::{
     Changes, DeploymentId, ExpiryReason, Member, Profile, Renewal, SnapshotStatus, Stall, View,
 };
+use leaseflow_protocol::store::Succession;
 use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +44,7 @@ pub(crate) struct Membership {
     next_unreachable_ms: u64,
     snapshots: Snapshots,
     horizon: Horizon,
+    succession: Option<Succession>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,8 +166,11 @@ impl Membership {
         self.deployment
     }
 
-    /// `None` if every id has been used.
+    /// `None` during a succession, or if every id has been used.
     pub(crate) fn begin(&mut self, profile: Profile, nonce: u64) -> Option<Tenure> {
+        if self.is_in_succession() {
+            return None;
+        }
         let is_here =
             |state: &&MemberState| state.member.profile.peer_address == profile.peer_address;
         if let Some(state) =

@@ -25,7 +25,7 @@ pub(crate) mod replay_queue;
 use std::collections::BTreeSet;
 
 use leaseflow_protocol::id::split_date;
-use leaseflow_protocol::store::RecordRequest;
+use leaseflow_protocol::store::{RecordRequest, Traces};
 use leaseflow_protocol::{AfterImage, Extras, FencingToken, Key, Record, Space, Tenure};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -98,6 +98,10 @@ impl Records {
             }
             RecordRequest::Retire(tenure) => {
                 self.retired.insert(tenure.0);
+                self.drop_retired();
+            }
+            RecordRequest::RetireThrough(tenure) => {
+                self.retired.insert_range(1..=tenure.0);
                 self.drop_retired();
             }
             RecordRequest::ForgetIds { before_ms, .. } => {
@@ -226,6 +230,15 @@ impl Records {
         self.retired.optimize();
         self.registered.retain(|tenure| !self.retired.contains(tenure.0));
         self.awaited.retain(|tenure| !self.retired.contains(tenure.0));
+    }
+
+    fn traces(&self) -> Traces {
+        let unretired = self.registered.last().max(self.awaited.last()).copied();
+        Traces {
+            last_tenure: unretired.max(self.retired.max().map(Tenure)),
+            ids_forgotten_before_ms: self.ids_forgotten_before_ms,
+            ..Traces::default()
+        }
     }
 
     fn is_retired(&self, tenure: Tenure) -> bool {

@@ -27,6 +27,7 @@ impl Records {
                 list(listing, table.reversed_from(&listing.last()))?
             }
             RecordRequest::WriteBack(_) | RecordRequest::Retire(_) => Reply::Done,
+            RecordRequest::RetireThrough(_) => Reply::Traces(self.traces()),
             RecordRequest::ForgetIds { .. } => Reply::Page { images: Vec::new(), cursor: None },
         })
     }

@@ -37,6 +37,11 @@ impl Entrance {
         Self { router: TowerToHyperService::new(router), exposure, is_node }
     }
 
+    /// The way from the same stream to another router.
+    pub fn leading_to(&self, router: Router) -> Self {
+        Self { router: TowerToHyperService::new(router), ..*self }
+    }
+
     /// Answers `request`.
     pub fn call(
         &self,

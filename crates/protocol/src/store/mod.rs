@@ -4,7 +4,7 @@
 //! deployments and the access tokens, *journal* shards, and *record* shards. These
 //! always hold:
 //!
-//! - No request spans shards.
+//! - No request spans shards, but for [`JournalRequest::SealThrough`].
 //! - Every reply is linearizable, even to a request that changed nothing, and
 //!   whatever it reports is durable on a majority. But a store may spread a record
 //!   shard over several machines, so a request takes effect on each key at its own moment.
@@ -13,12 +13,14 @@
 //! A claim is the exception to the second. Its grants need not be durable yet, but they are never
 //! taken back, and what it says of other tenures may be out of date.
 
+mod incarnation;
 mod requests;
 
 use std::pin::Pin;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::incarnation::{Incarnation, Succession, Traces};
 pub use self::requests::{
     Claimed, JournalRequest, Listing, MetaRequest, RecordRequest, Reply, Request, Sequence,
 };
@@ -49,6 +51,17 @@ pub trait Store: Send + Sync + 'static {
     /// rather than wait long. Requests to one shard normally arrive in the
     /// order of these calls, which is what lets appends be pipelined.
     fn call(&self, request: Request) -> PendingReply;
+
+    /// The only incarnation that serves this connection. `None` if any will.
+    fn incarnation(&self) -> Option<Incarnation> {
+        None
+    }
+
+    /// Ends once the store is found to be another incarnation, so that only a new connection is of
+    /// any use. Nothing that was learned through this one may be kept.
+    fn superseded(&self) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        Box::pin(std::future::pending())
+    }
 
     /// What its nodes say of themselves, if it can tell. Only people read this.
     fn health(&self) -> PendingHealth<'_> {

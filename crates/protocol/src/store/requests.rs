@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Shard;
+use super::{Incarnation, Shard, Succession, Traces};
 use crate::access::TokenList;
 use crate::admin::KeyPage;
 use crate::limits::KEY_BYTES_MAX;
@@ -97,6 +97,18 @@ pub enum MetaRequest {
     },
     /// → [`Reply::Clock`]
     Clock,
+    /// → [`Reply::Succession`]
+    Succession,
+    /// Unless this is the incarnation already, gives up on every tenure, and begins no more until
+    /// the succession is complete. → [`Reply::Done`]
+    BeginSuccession {
+        /// The caller's.
+        incarnation: Incarnation,
+        /// Those in all the other shards.
+        traces: Traces,
+    },
+    /// Says that every shard has retired the earlier tenures. → [`Reply::Done`]
+    CompleteSuccession(Succession),
 }
 
 /// A position in a journal. The first entry is number 1.
@@ -135,6 +147,9 @@ pub enum JournalRequest {
         /// The last position to drop.
         through: Sequence,
     },
+    /// Seals the journals of this tenure and of all before it, in every shard, even those that were
+    /// never heard of. → [`Reply::Traces`]
+    SealThrough,
 }
 
 /// A request about records.
@@ -186,6 +201,8 @@ pub enum RecordRequest {
     },
     /// As [`Self::List`], from the listing's `start` down. → [`Reply::Keys`]
     ListReverse(Listing),
+    /// As [`Self::Retire`], for this tenure and all before it. → [`Reply::Traces`]
+    RetireThrough(Tenure),
 }
 
 impl RecordRequest {
@@ -201,6 +218,7 @@ impl RecordRequest {
             Self::WriteBack(images) => (&[], images),
             Self::Read(keys) => (keys, &[]),
             Self::Retire(_)
+            | Self::RetireThrough(_)
             | Self::Scan { .. }
             | Self::List(_)
             | Self::ListReverse(_)
@@ -313,4 +331,19 @@ pub enum Reply {
         /// Its logical clock, which never jumps, and stands still while the store is down.
         uptime_ms: u64,
     },
+    /// `None` until the membership service is told of an incarnation.
+    Succession(Option<Succession>),
+    /// What some shards have of earlier incarnations.
+    Traces(Traces),
+}
+
+impl Reply {
+    /// Makes one of the [`Reply::Traces`] of several shards. `None` if any is of another kind.
+    pub fn merge_traces(replies: impl IntoIterator<Item = Self>) -> Option<Self> {
+        let merged = replies.into_iter().try_fold(Traces::default(), |all, reply| match reply {
+            Self::Traces(traces) => Some(all.merge(traces)),
+            _ => None,
+        });
+        merged.map(Self::Traces)
+    }
 }

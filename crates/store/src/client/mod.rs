@@ -4,6 +4,8 @@
 //! claims go by links, one to each node. The [`router`] knows which group has what.
 
 mod compression;
+mod incarnation;
+mod mend;
 mod operator;
 mod plan;
 mod rearrange;
@@ -19,11 +21,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{self, join_all};
+use futures::future::{self, BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use leaseflow_net::tls::Transport;
-use leaseflow_protocol::store::{Layout, PendingHealth, PendingReply, Request, Store, Unavailable};
+use leaseflow_protocol::store::{
+    Incarnation, Layout, PendingHealth, PendingReply, RecordRequest, Request, Store, Unavailable,
+};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::rearrange::Progress;
@@ -179,7 +183,22 @@ impl Store for Client {
     }
 
     fn call(&self, request: Request) -> PendingReply {
+        if let Request::Records(shard, RecordRequest::RetireThrough(_)) = request {
+            let client = self.clone();
+            return Box::pin(async move {
+                client.mend_handovers(shard).await?;
+                client.router.send(request, 0).await
+            });
+        }
         compression::call(request, |request| self.router.send(request, 0))
+    }
+
+    fn incarnation(&self) -> Option<Incarnation> {
+        self.directory.bound_to
+    }
+
+    fn superseded(&self) -> BoxFuture<'_, ()> {
+        self.until_superseded().boxed()
     }
 
     fn health(&self) -> PendingHealth<'_> {

@@ -10,7 +10,7 @@ use std::io;
 use std::ops::Range;
 
 use leaseflow_machines::{Journals, Meta, Records, Replay, Sink};
-use leaseflow_protocol::store::{RecordRequest, Reply, Request};
+use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request};
 use leaseflow_protocol::{AfterImage, Key, Space, Value};
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +88,10 @@ impl State {
                 records.apply_replay(sink, &replay);
                 Outcome::Reply(Reply::Done)
             }
+            (
+                Command::Serve(Request::Journal(tenure, request @ JournalRequest::SealThrough)),
+                Shard::Journals(journals),
+            ) => Outcome::Reply(journals.apply(*tenure, request.clone())),
             (Command::Serve(request), _) if !shape.owns(shape.root_of(group), request) => {
                 return misfit();
             }
@@ -150,6 +154,8 @@ impl State {
                         .for_each(|image| sink.merge_record(&image.key, &image.record, true));
                 }
             }
+            // Its grants are left behind, but every tenure that has any is about to be retired.
+            (Step::Cede(places), _) => _ = key_range.release(shape, places),
             (Step::Settle(child), Shard::Journals(journals)) => {
                 let unheard_of = journals.last_tenure().map_or(0, |last| u64::from(last.0) + 1);
                 key_range.settle(shape, *child, unheard_of);

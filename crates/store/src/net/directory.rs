@@ -8,14 +8,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use leaseflow_protocol::store::Incarnation;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::{Notify, watch};
 
 use crate::membership::{Membership, Nodes};
 use crate::net::detector::Detector;
 use crate::net::timeouts::Pace;
-use crate::net::{Connection, DIAL_TIMEOUT, Network, Purpose, within};
+use crate::net::{Callee, Connection, DIAL_TIMEOUT, Network, Purpose, within};
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 use crate::status::NodeStatus;
@@ -23,13 +25,17 @@ use crate::status::NodeStatus;
 /// Clones learn together.
 #[derive(Clone)]
 pub(crate) struct Directory {
-    network: Arc<dyn Network>,
+    pub network: Arc<dyn Network>,
     pub cluster: ClusterId,
     pub shape: Shape,
     /// By index, from 0. Nodes that joined later may be missing.
     pub given: Arc<[String]>,
     pub detector: Arc<Detector>,
-    placement: Arc<Mutex<Arc<PlacementMap>>>,
+    /// A worker's names this in every greeting, whatever its placement map comes to say.
+    pub bound_to: Option<Incarnation>,
+    /// Told when a node turns a greeting away.
+    pub refusals: Arc<Notify>,
+    placement: watch::Sender<Arc<PlacementMap>>,
     paces: Arc<Mutex<BTreeMap<NodeIndex, Arc<Pace>>>>,
 }
 
@@ -40,21 +46,27 @@ impl Directory {
         shape: Shape,
         given: Arc<[String]>,
     ) -> Self {
-        let (detector, placement, paces) = Default::default();
-        Self { network, cluster, shape, given, detector, placement, paces }
+        let (detector, bound_to, refusals, placement, paces) = Default::default();
+        Self { network, cluster, shape, given, detector, bound_to, refusals, placement, paces }
     }
 
     /// One that learns apart from this, as a node's own client must: its news is not saved.
     pub(crate) fn copy(&self) -> Self {
-        Self { placement: Arc::new(Mutex::new(self.placement())), ..self.clone() }
+        Self { placement: watch::Sender::new(self.placement()), ..self.clone() }
     }
 
     pub(crate) fn placement(&self) -> Arc<PlacementMap> {
-        self.placement.lock().clone()
+        self.placement.borrow().clone()
     }
 
     pub(crate) fn learn(&self, news: PlacementMap) {
-        Arc::make_mut(&mut self.placement.lock()).merge(news);
+        self.placement.send_if_modified(|placement| Arc::make_mut(placement).merge(news));
+    }
+
+    /// Ends once the placement map names any other.
+    pub(crate) async fn outlive(&self, incarnation: Incarnation) {
+        let mut placement = self.placement.subscribe();
+        placement.wait_for(|placement| placement.incarnation != incarnation).await.ok();
     }
 
     pub(crate) fn membership(&self, group: Group) -> Membership {
@@ -93,7 +105,8 @@ impl Directory {
     pub(crate) async fn dial(&self, index: NodeIndex, purpose: Purpose) -> io::Result<Connection> {
         let address = self.address(index);
         let address = address.ok_or_else(|| io::Error::other(format!("no store node {index}")))?;
-        let to = Identity { cluster: self.cluster, shape: self.shape, index };
+        let identity = Identity { cluster: self.cluster, shape: self.shape, index };
+        let to = Callee { identity, incarnation: self.bound_to };
         let pace = self.pace(index);
         let dialing = Connection::dial(self.network.as_ref(), &address, Some(to), purpose);
         let dialed = pace.time(pace.patience(DIAL_TIMEOUT), dialing).await;
@@ -105,6 +118,9 @@ impl Directory {
             });
         }
         dialed.map_err(|error| {
+            if error.kind() == io::ErrorKind::Other {
+                self.refusals.notify_one();
+            }
             io::Error::new(error.kind(), format!("store node {index} at {address}: {error}"))
         })
     }

@@ -19,6 +19,7 @@ use leaseflow_machines::{Claim, Epoch};
 use leaseflow_net::names;
 use leaseflow_net::tls::{Stream, Transport};
 use leaseflow_protocol::Value;
+use leaseflow_protocol::store::Incarnation;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
@@ -175,10 +176,18 @@ struct Preamble {
     format: u32,
 }
 
+/// Whom a caller means to reach.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Callee {
+    pub identity: Identity,
+    /// Given by workers. Nodes and operators take the store as they find it.
+    pub incarnation: Option<Incarnation>,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Hello {
-    /// Whom the caller means to reach. Only an introduction needs none.
-    to: Option<Identity>,
+    /// Only an introduction needs none.
+    to: Option<Callee>,
     purpose: Purpose,
 }
 
@@ -235,7 +244,7 @@ impl Connection {
     pub(crate) async fn dial(
         network: &dyn Network,
         address: &str,
-        to: Option<Identity>,
+        to: Option<Callee>,
         purpose: Purpose,
     ) -> io::Result<Self> {
         let mut connection = network.connect(address).await?;
@@ -245,8 +254,13 @@ impl Connection {
         Ok(connection)
     }
 
-    /// Reads a greeting, and turns it away unless it is meant for `me`.
-    pub(crate) async fn accept(&mut self, me: Identity) -> io::Result<Purpose> {
+    /// Reads a greeting, and turns it away unless it is meant for `me`, in an incarnation that
+    /// `is_current`. Also gives that, if the caller named one.
+    pub(crate) async fn accept(
+        &mut self,
+        me: Identity,
+        is_current: impl FnOnce(Incarnation) -> bool,
+    ) -> io::Result<(Purpose, Option<Incarnation>)> {
         let greeting = within(PATIENCE_MAX, async {
             let Preamble { magic, format } = self.receive().await?;
             if (magic, format) != (MAGIC, FORMAT) {
@@ -254,10 +268,16 @@ impl Connection {
                 return Ok(Err(format!("it speaks format {FORMAT}, not {format}; {advice}")));
             }
             Ok(match self.receive().await? {
-                Hello { to: None, purpose: purpose @ Purpose::Introduction } => Ok(purpose),
-                Hello { to: Some(to), purpose } if to == me => Ok(purpose),
+                Hello { to: None, purpose: purpose @ Purpose::Introduction } => Ok((purpose, None)),
+                Hello { to: Some(Callee { identity, incarnation }), purpose } if identity == me => {
+                    if incarnation.is_none_or(is_current) {
+                        Ok((purpose, incarnation))
+                    } else {
+                        Err("it is of another incarnation of the store".to_owned())
+                    }
+                }
                 Hello { to, .. } => {
-                    let expected = to.map_or("any node".into(), |to| to.to_string());
+                    let expected = to.map_or("any node".into(), |to| to.identity.to_string());
                     Err(format!("it is {me}, not {expected}; check the addresses and their order"))
                 }
             })

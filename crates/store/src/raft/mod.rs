@@ -6,6 +6,7 @@
 pub(crate) mod context;
 pub(crate) mod epochs;
 mod gossip;
+pub(crate) mod incarnation;
 pub(crate) mod log;
 pub(crate) mod peer;
 pub(crate) mod replica;

@@ -4,9 +4,12 @@
 //! committed there, so it may be behind but is never wrong, and two placement maps merge
 //! by keeping the later of each entry. It finds peers and leaders, and tells a node
 //! which replicas to run. It never counts a vote or an acknowledgement.
+//!
+//! It also carries the store's [incarnation](crate::raft::incarnation) to every node.
 
 use std::collections::BTreeMap;
 
+use leaseflow_protocol::store::Incarnation;
 use serde::{Deserialize, Serialize};
 
 use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
@@ -58,6 +61,8 @@ pub(crate) struct PlacementMap {
     pub moved: BTreeMap<Group, Membership>,
     /// Nodes that an operator has ever asked to remove.
     pub dismissed: Nodes,
+    /// The latest that has been drawn. Zero where none is known.
+    pub incarnation: Incarnation,
 }
 
 impl PlacementMap {
@@ -76,7 +81,9 @@ impl PlacementMap {
 
     /// Says whether there was any news in `other`.
     pub(crate) fn merge(&mut self, other: Self) -> bool {
-        let mut is_news = !other.dismissed.is_subset(&self.dismissed);
+        let incarnation = self.incarnation_with(&other);
+        let mut is_news = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
+        is_news |= !other.dismissed.is_subset(&self.dismissed);
         self.dismissed.extend(other.dismissed);
         if self.aim < other.aim {
             (self.aim, is_news) = (other.aim, true);
@@ -101,6 +108,21 @@ impl PlacementMap {
             }
         }
         is_news
+    }
+
+    /// The later of the two. But one that was drawn in ignorance of a move may be that of nodes which
+    /// went on by themselves after they were removed. Then neither side's workers may stay.
+    fn incarnation_with(&self, other: &Self) -> Incarnation {
+        let (earlier, later) =
+            if self.incarnation < other.incarnation { (self, other) } else { (other, self) };
+        let is_unheard_of = |(group, membership): (&Group, &Membership)| {
+            later.moved.get(group).map_or(Some(FIRST_LOG_ID), |known| known.since)
+                < membership.since
+        };
+        let has_forked = ![Incarnation::default(), later.incarnation]
+            .contains(&earlier.incarnation)
+            && earlier.moved.iter().any(is_unheard_of);
+        Incarnation(later.incarnation.0.saturating_add(has_forked.into()))
     }
 
     pub(crate) fn membership(&self, shape: Shape, group: Group) -> Membership {

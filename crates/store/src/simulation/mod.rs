@@ -12,6 +12,7 @@ mod bookkeeper;
 mod disk;
 mod faults;
 mod garbage;
+mod going_back;
 mod gray_failures;
 mod laggards;
 mod moves;

@@ -3,6 +3,7 @@
 //! Every request that is HTTP at all gets JSON back, whatever is wrong with it.
 
 mod admin;
+mod afresh;
 mod batch;
 mod call;
 mod dashboard;
@@ -24,35 +25,33 @@ use axum::{Extension, Router};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use leaseflow_net::access::{Entrance, Keyring, bounded_http, guard};
-use leaseflow_net::tls::Port;
+use leaseflow_net::tls::{Port, Transport};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Mutex, OwnedSemaphorePermit};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, watch};
 
 use self::hangup::Socket;
-use crate::config::Config;
 use crate::listener::Listener;
-use crate::offload::Stage;
+use crate::offload::{Offload, Stage};
 use crate::overview::Survey;
 use crate::shell::Shell;
 
 const CONNECTIONS_MAX: usize = 16 << 10;
 
-pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
+/// Connections last when the worker starts afresh. Each call goes to the latest of the `routers`.
+pub(crate) async fn serve(
+    transport: Transport,
+    offload: Arc<Offload>,
+    routers: watch::Receiver<Router>,
+    listener: TcpListener,
+) {
     let listener = Listener::new(listener, CONNECTIONS_MAX);
-    let mut router = router(shell.clone());
-    if shell.config.transport.is_secured() {
-        let (keyring, store) = (Arc::<Keyring>::default(), shell.store.clone());
-        router = guard(router, keyring.clone(), needs::of);
-        shell.tasks.spawn(async move { match keyring.follow(store.as_ref()).await {} });
-    }
     loop {
         let (stream, permit) = listener.accept().await;
-        let (shell, router) = (shell.clone(), router.clone());
-        shell.offload.clone().spawn(
+        let (transport, routers) = (transport.clone(), routers.clone());
+        offload.spawn(
             Stage::Intake,
             Box::pin(async move {
-                if let Err(error) = converse(&shell.config, router, stream, Arc::new(permit)).await
-                {
+                if let Err(error) = converse(&transport, routers, stream, Arc::new(permit)).await {
                     tracing::debug!("an HTTP connection ended: {error}");
                 }
             }),
@@ -60,21 +59,33 @@ pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
     }
 }
 
+pub(crate) fn guarded_router(shell: &Arc<Shell>) -> Router {
+    let mut router = router(shell.clone());
+    if shell.config.transport.is_secured() {
+        let (keyring, store) = (Arc::<Keyring>::default(), shell.store.clone());
+        router = guard(router, keyring.clone(), needs::of);
+        shell.tasks.spawn(async move { match keyring.follow(store.as_ref()).await {} });
+    }
+    router
+}
+
 async fn converse(
-    config: &Config,
-    router: Router,
+    transport: &Transport,
+    routers: watch::Receiver<Router>,
     stream: TcpStream,
     permit: Arc<OwnedSemaphorePermit>,
 ) -> io::Result<()> {
     let socket = Socket::of(&stream);
-    let stream = config.transport.accept(Port::Http, stream).await?;
-    let entrance = Entrance::new(router, &config.transport, &stream);
+    let stream = transport.accept(Port::Http, stream).await?;
+    let entrance = Entrance::new(Router::new(), transport, &stream);
     let service = service_fn(move |mut request: hyper::Request<_>| {
         if request.uri().path() == leaseflow_protocol::batch::PATH {
             request.extensions_mut().insert(permit.clone());
         }
         request.extensions_mut().insert(socket);
-        entrance.call(request)
+        let mut routers = routers.clone();
+        let router = routers.borrow_and_update().clone();
+        afresh::unless_replaced(entrance.leading_to(router).call(request), routers)
     });
     let mut http = bounded_http();
     http.half_close(true).title_case_headers(true);

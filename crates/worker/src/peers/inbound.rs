@@ -89,10 +89,11 @@ fn check_hello(shell: &Shell, hello: &Hello) -> Welcome {
             hello.format_version
         ));
     }
-    if hello.cluster_id != shell.config.cluster_id {
+    if hello.cluster_id != shell.cluster() {
         return Err(format!(
             "{name} belongs to cluster {} and {sender} to {}; check the peer addresses",
-            shell.config.cluster_id, hello.cluster_id
+            shell.cluster(),
+            hello.cluster_id
         ));
     }
     Ok(())

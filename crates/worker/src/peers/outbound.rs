@@ -181,7 +181,7 @@ pub(super) async fn dial(
     let mut writer = Writer::new(&mut sink);
     writer.push(&Hello {
         format_version: FORMAT_VERSION,
-        cluster_id: shell.config.cluster_id.clone(),
+        cluster_id: shell.cluster(),
         sender: shell.config.name.clone(),
     });
     writer.flush().await?;

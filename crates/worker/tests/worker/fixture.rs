@@ -37,7 +37,7 @@ export const spin = workflow({ keys() { for (;;); }, run: () => "ran" });
 pub(crate) struct TestStore {
     layout: Layout,
     origin: Instant,
-    memory: Mutex<MemoryStore>,
+    pub(crate) memory: Mutex<MemoryStore>,
     pub(crate) down: AtomicBool,
     /// Appends fail, so that requests stay in flight.
     pub(crate) journals_stuck: AtomicBool,

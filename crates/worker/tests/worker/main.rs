@@ -4,5 +4,6 @@ mod batch;
 mod cluster;
 mod fixture;
 mod fuzz;
+mod going_back;
 mod http;
 mod queues;

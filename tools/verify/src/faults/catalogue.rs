@@ -79,6 +79,8 @@ pub enum Fault {
     StaleBesideEmpty,
     /// Start a replica that missed writes beside one whose disk is old, and no other
     StaleBesideOld,
+    /// Freeze a holder, cut the store's power, and go on without a node that does not come back
+    GoOnWithout,
     /// Stop and start every node in turn, as for an upgrade
     RollingRestart,
     /// Grow the store onto all its spares but one, add groups, kill a leader, and replace it with that one
@@ -151,6 +153,7 @@ impl<'a> Nemesis<'a> {
             Fault::FullDisk => self.fill_disk().await,
             Fault::StaleBesideEmpty => self.stale_beside(Fault::EmptyDisk).await,
             Fault::StaleBesideOld => self.stale_beside(Fault::OldDisk).await,
+            Fault::GoOnWithout => self.go_on_without().await,
             Fault::RollingRestart => self.rolling_restart().await,
             Fault::ReshapeStore => self.reshape_store().await,
             Fault::CrashInMove => self.crash_in_move().await,

@@ -2,12 +2,13 @@
 //!
 //! One good copy of every acknowledged write always survives, though it may be down for a time.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use leaseflow_cluster::{Node, Role};
-use tokio::time::sleep;
+use tokio::process::Command;
+use tokio::time::{Instant, sleep};
 
 use super::victims::names;
-use super::{CALM, Damage, Fault, Nemesis, disk};
+use super::{CALM, Damage, Fault, Nemesis, RECOVERY_TIMEOUT, disk};
 
 impl<'a> Nemesis<'a> {
     pub(super) async fn damage_disk(&mut self, damage: Fault) -> Result<Damage<'a>> {
@@ -48,6 +49,35 @@ impl<'a> Nemesis<'a> {
         self.testbed.revive(&starting).await?;
         let description = format!("{first}, write, {second}, {damage}, start {}", names(&starting));
         Ok(Damage { description, is_outage: true, ..Damage::default() })
+    }
+
+    /// The other disks are intact, so nothing is lost. But the store cannot know that, and every
+    /// worker must start afresh, the frozen one too.
+    pub(super) async fn go_on_without(&mut self) -> Result<Damage<'a>> {
+        self.replace_corrupted_disk().await?;
+        let (holder, lost) = (self.aim(Role::Worker).await?, self.aim(Role::Store).await?);
+        let (stores, others) = (self.testbed.nodes(Role::Store), self.others(Role::Store, &[lost]));
+        holder.pause()?;
+        self.testbed.kill(&stores).await?;
+        stores.iter().try_for_each(|store| store.forget_marker())?;
+        disk::wipe(&lost.dir)?;
+        self.testbed.revive(&others).await?;
+
+        let index = stores.iter().position(|store| store.name == lost.name).unwrap_or_default();
+        let addresses: Vec<_> = stores.iter().map(|store| store.peer_address.to_string()).collect();
+        let mut command = Command::new(&lost.command[0]);
+        command.args(["go-on-without", &index.to_string(), "--accept-data-loss"]);
+        command.args(["--stores", &addresses.join(",")]).kill_on_drop(true);
+        // A node that is still starting does not hear the order.
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        while !self.testbed.are_ready(&others).await {
+            ensure!(Instant::now() < deadline, "the store would not go on without {}", lost.name);
+            command.output().await?;
+            sleep(CALM).await;
+        }
+        let description =
+            format!("pause {}, reboot the store, and go on without {}", holder.name, lost.name);
+        Ok(Damage::to(vec![holder, lost], description))
     }
 
     /// The other nodes of one of its groups. In a store that has not grown, that is all of them.

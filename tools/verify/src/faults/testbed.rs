@@ -68,6 +68,12 @@ impl Testbed {
         Ok(groups.map(String::from).collect())
     }
 
+    pub(super) async fn are_ready(&self, nodes: &[&Node]) -> bool {
+        let asking = nodes.iter().map(|node| self.http.get(format!("{}/readyz", node.url)).send());
+        let answers = futures::future::try_join_all(asking).await;
+        answers.is_ok_and(|answers| answers.iter().all(|answer| answer.status().is_success()))
+    }
+
     /// Kills them all at once.
     pub(super) async fn kill(&self, nodes: &[&Node]) -> Result<()> {
         let deaths = nodes.iter().map(|&node| {

@@ -18,7 +18,7 @@ use itertools::Itertools;
 use leaseflow_machines::Claim;
 use leaseflow_protocol::admin::KeyPage;
 use leaseflow_protocol::store::{
-    MetaRequest, PendingReply, RecordRequest, Reply, Request, Shard, Unavailable,
+    JournalRequest, MetaRequest, PendingReply, RecordRequest, Reply, Request, Shard, Unavailable,
 };
 use tokio::runtime::Handle;
 use tokio::time::sleep;
@@ -116,6 +116,9 @@ impl Router {
             Request::Records(_, whole) if is_for_whole_shard(whole) => {
                 return self.send_to_all(root, request);
             }
+            Request::Journal(_, JournalRequest::SealThrough) => {
+                return self.send_to_all_journals(request);
+            }
             _ if !known.contains_key(&root) => root,
             Request::Meta(_) => root,
             Request::Journal(tenure, _) => {
@@ -193,6 +196,16 @@ impl Router {
         replies.map(move |replies| join(replies?, &parts).ok_or_else(|| misfit(first))).boxed()
     }
 
+    /// A child that this misses has only later tenures: its parent leaves it none that it has sealed.
+    fn send_to_all_journals(self: &Arc<Self>, request: Request) -> PendingReply {
+        let groups = self.directory.groups().into_iter();
+        let sent = groups
+            .filter(|group| matches!(group, Group::Journals(_)))
+            .map(|group| self.send_to(group, request.clone(), 0));
+        let merge = |replies| Reply::merge_traces(replies).ok_or(misfit(Group::Journals(0)));
+        try_join_all(sent).map(move |replies| merge(replies?)).boxed()
+    }
+
     fn send_to_all(self: &Arc<Self>, root: Group, request: Request) -> PendingReply {
         let listing = match &request {
             Request::Records(_, RecordRequest::List(listing)) => Some((listing.limit, false)),
@@ -202,6 +215,9 @@ impl Router {
         let sweeping = self.sweep(root, Arc::new(Command::Serve(request)), Place::default());
         Box::pin(async move {
             let mut replies = sweeping.await?;
+            if matches!(replies[0], Reply::Traces(_)) {
+                return Reply::merge_traces(replies).ok_or_else(|| misfit(root));
+            }
             let Some((limit, reverse)) = listing else { return Ok(replies.swap_remove(0)) };
             let pages = replies.into_iter().map(|reply| match reply {
                 Reply::Keys(page) => Ok(page),

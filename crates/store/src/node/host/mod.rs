@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use futures::{FutureExt, Stream, StreamExt};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -77,6 +77,7 @@ impl Host {
         let committer = |tier| Committer::new(disk.clone(), tier, marking.clone(), metrics);
         let (committers, queues) = Tier::ALL.into_iter().map(committer).unzip();
         directory.learn(disk.placement());
+        context.draw_first_incarnation()?;
         for (group, membership) in &directory.placement().moved {
             let has_left = !membership.nodes().contains(&identity.index);
             if has_left && disk.header(*group)? != Header::default() {
@@ -211,8 +212,24 @@ impl Host {
     }
 
     async fn serve(self: Arc<Self>, mut caller: Connection) -> io::Result<()> {
+        let directory = &self.context.directory;
+        let is_current = |named| named == directory.placement().incarnation;
+        let (purpose, named) = caller.accept(self.context.identity, is_current).await?;
+        let superseded = OptionFuture::from(named.map(|named| directory.outlive(named)));
+        tokio::select! {
+            biased;
+            Some(()) = superseded => Err(io::Error::other("the store is a new incarnation")),
+            served = self.clone().serve_for(purpose, caller) => served,
+        }
+    }
+
+    async fn serve_for(
+        self: Arc<Self>,
+        purpose: Purpose,
+        mut caller: Connection,
+    ) -> io::Result<()> {
         let identity = self.context.identity;
-        match caller.accept(identity).await? {
+        match purpose {
             Purpose::Introduction => {
                 let directory = &self.context.directory;
                 let (peers, placement) =

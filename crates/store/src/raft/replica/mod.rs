@@ -15,7 +15,7 @@ mod upkeep;
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -59,6 +59,8 @@ pub(crate) struct Replica {
     mark: Option<HardState>,
     startup: Mutex<Startup>,
     excused: Mutex<Nodes>,
+    /// Whether it has begun an incarnation, since it started or an operator last excused a node.
+    has_drawn: AtomicBool,
     /// Set once the replica is no longer waiting.
     raft: OnceLock<Raft>,
     replays: Queue,
@@ -114,6 +116,7 @@ impl Replica {
             key_range: watch::Sender::default(),
             mark,
             excused: Mutex::default(),
+            has_drawn: false.into(),
             raft: OnceLock::new(),
             replays,
             requests,
@@ -227,7 +230,9 @@ impl Replica {
     pub(crate) fn go_on_without(&self, node: NodeIndex) {
         if self.startup() != Startup::Voting && (self.is_awaiting(node) || self.is_member(node)) {
             tracing::warn!(group = %self.group, node, "an operator gave up on a node's data");
-            self.excused.lock().insert(node);
+            let mut excused = self.excused.lock();
+            excused.insert(node);
+            self.has_drawn.store(false, Ordering::Relaxed);
         }
     }
 
@@ -248,6 +253,11 @@ impl Replica {
 
     fn startup(&self) -> Startup {
         self.startup.lock().clone()
+    }
+
+    /// Whether its disk has all that its marker says it had.
+    fn is_vouched_for(&self) -> bool {
+        self.mark.is_some_and(|mark| self.log.header().hard_state().covers(&mark))
     }
 
     fn is_awaiting(&self, node: NodeIndex) -> bool {
@@ -288,6 +298,7 @@ impl Replica {
 
     async fn report(&self) -> io::Result<Report> {
         let (open, stopping) = (self.startup() == Startup::Voting, self.is_stopping());
+        let is_in_doubt = matches!(self.startup(), Startup::Waiting(_)) && !self.is_vouched_for();
         let lost = self.mark.and_then(|mark| mark.position).filter(|_| !open);
         // In this order, so that the membership is at least as late as the hard state.
         let (hard_state, membership) = (self.log.hard_state().await?, self.membership().await?);
@@ -299,6 +310,7 @@ impl Replica {
             hard_state,
             lost,
             open,
+            is_in_doubt,
             leading,
             membership,
             committed_membership,

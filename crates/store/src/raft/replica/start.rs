@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -118,7 +119,31 @@ impl Replica {
             let committed_membership = self.context.directory.membership(self.group);
             reports.entry(me).and_modify(|own| own.committed_membership = committed_membership);
         }
-        Ok(startup::floor(&reports, &excused))
+        let floor = startup::floor(&reports, &excused);
+        if matches!(floor, Ok(Floor { unanimous: true, .. }))
+            && startup::may_have_gone_back(&reports, &excused)
+        {
+            let untold = self.announce_incarnation(&excused).await?;
+            if !untold.is_empty() {
+                return Ok(Err(Obstacle::Unconsulted(untold.into_iter().collect())));
+            }
+        }
+        Ok(floor)
+    }
+
+    /// Returns the nodes that may not have heard of it, other than the `excused`.
+    async fn announce_incarnation(&self, excused: &Nodes) -> io::Result<Nodes> {
+        if !self.has_drawn.load(Ordering::Relaxed) {
+            tracing::warn!(
+                group = %self.group,
+                "nothing shows that this group has all its writes, so workers will start afresh"
+            );
+            self.context.begin_incarnation().await?;
+            // Only now, since this may be cancelled. And not for a node that was excused meanwhile.
+            let latest = self.excused.lock();
+            self.has_drawn.store(*latest == *excused, Ordering::Relaxed);
+        }
+        Ok(&self.context.consult_everyone().await? - excused)
     }
 
     fn set_startup(&self, startup: Startup) {

@@ -1,0 +1,116 @@
+//! A store that is made again or restored, while a worker that knew the old one is frozen.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use leaseflow_cluster::postgres::find_program;
+use leaseflow_cluster::{Cluster, Node, Role, Spec};
+use reqwest::Method;
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::harness::{
+    Api, BINARY, Place, Reply, TestCluster, WORKERS, WORKFLOWS, eventually, leaseflow,
+};
+
+async fn increment(worker: &Api) -> u64 {
+    worker.run("increment", json!({"keys": ["count"]})).await.result()[0].as_u64().unwrap()
+}
+
+/// Leaves the first worker frozen, with the key.
+async fn freeze_a_holder(test: &TestCluster) -> &Node {
+    test.worker(0).put_and_hold("count", json!(100)).await;
+    let holder = test.cluster.node("worker-0").unwrap();
+    holder.pause().unwrap();
+    holder
+}
+
+/// No worker has been restarted, and all must count on from `start`.
+async fn assert_one_count(test: &TestCluster, frozen: &Node, start: u64) {
+    assert_eq!(increment(test.worker(1)).await, start + 1);
+    frozen.resume().unwrap();
+    for turn in 0..2 * WORKERS {
+        assert_eq!(increment(test.worker(turn)).await, start + 2 + turn as u64);
+    }
+}
+
+#[tokio::test]
+async fn workers_start_afresh_on_a_store_that_is_created_again_under_the_same_id() {
+    let test = TestCluster::start().await;
+    let frozen = freeze_a_holder(&test).await;
+    let stores: Vec<_> = test.cluster.with_role(Role::Store).collect();
+    stores.iter().for_each(|store| store.kill().unwrap());
+    for store in stores {
+        fs::remove_dir_all(store.dir.join("data")).unwrap();
+        store.forget_marker().unwrap();
+        leaseflow(&store.dir, &[&store.command[1..], &["--create".to_owned()]].concat()).succeeds();
+        store.start().await.unwrap();
+    }
+    let worker = test.worker(1);
+    eventually("the new store to be served", async || {
+        let reply = Reply::to(worker.request(Method::GET, "/v1/deployments")).await;
+        (reply.body["deployments"] == json!([])).then_some(())
+    })
+    .await;
+    worker.command(&["deploy", WORKFLOWS]).succeeds();
+    assert_one_count(&test, frozen, 0).await;
+}
+
+/// PostgreSQL does not run as root, so its folder must be where anyone can reach it.
+async fn on_postgres() -> (TempDir, TestCluster, String) {
+    let place = Place::new().await;
+    let dir = TempDir::new().unwrap();
+    let spec = Spec::new(BINARY, dir.path(), WORKERS, 0, place.base_port).on_postgres(Some(1));
+    let test = TestCluster::adopt(Cluster::up(&spec).await.unwrap(), place);
+    let url = test.cluster.with_role(Role::Store).next().unwrap().url.clone();
+    (dir, test, url)
+}
+
+fn run(program: &str, arguments: &[&str]) {
+    let output = Command::new(find_program(program).unwrap()).args(arguments).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[tokio::test]
+async fn workers_start_afresh_on_a_database_that_is_restored_in_place() {
+    let (_dir, test, url) = on_postgres().await;
+    let dump = test.place.write("dump.sql", "");
+    test.worker(1).put("count", json!(10)).await;
+    run("pg_dump", &["--schema=leaseflow", "--file", &dump, &url]);
+    let frozen = freeze_a_holder(&test).await;
+    // Every connection is left open.
+    let drop = "drop schema leaseflow cascade";
+    eventually("a turn between the workers' locks", async || {
+        test.cluster.with_role(Role::Store).next()?.sql(drop).await.ok()
+    })
+    .await;
+    run("psql", &["-Xq", "--set=ON_ERROR_STOP=1", "--file", &dump, &url]);
+    assert_one_count(&test, frozen, 10).await;
+}
+
+#[tokio::test]
+async fn a_worker_on_a_copy_of_the_database_leaves_the_live_cluster_alone() {
+    let (_dir, test, url) = on_postgres().await;
+    let (dump, copy) =
+        (test.place.write("dump.sql", ""), format!("{}/drill", url.rsplit_once('/').unwrap().0));
+    test.worker(0).put_and_hold("count", json!(10)).await;
+    run("pg_dump", &["--schema=leaseflow", "--file", &dump, &url]);
+    run("psql", &["-Xq", "--command=create database drill", &url]);
+    run("psql", &["-Xq", "--set=ON_ERROR_STOP=1", "--file", &dump, &copy]);
+
+    let ports = leaseflow_harness::Ports::reserve(2).unwrap();
+    let [listen, peer_listen] = [0, 1].map(|step| format!("127.0.0.1:{}", ports.base() + step));
+    let flags = ["worker", "--name", "drill", "--listen", &listen, "--peer-listen", &peer_listen];
+    let mut drill = tokio::process::Command::new(BINARY);
+    let _drill = drill
+        .args(flags)
+        .args(["--store", &copy])
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    eventually("the drill's port", async || tokio::net::TcpStream::connect(&listen).await.ok())
+        .await;
+    assert_eq!(increment(&Api::new(format!("http://{listen}"))).await, 11);
+    assert_eq!(increment(test.worker(1)).await, 11);
+}

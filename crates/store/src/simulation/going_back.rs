@@ -1,0 +1,228 @@
+//! Scripts in which the store goes back beneath a worker, which must never be served again.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use leaseflow_contract::insist;
+use leaseflow_contract::records::{put, scan_all};
+use leaseflow_protocol::store::{
+    Incarnation, JournalRequest, MetaRequest, RecordRequest, Request, Sequence, Shard, Store,
+};
+use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Space, Tenure};
+use tokio::time::sleep;
+
+use super::disk::Durable;
+use super::scripts::SHAPE;
+use super::seeds;
+use super::spreading::{await_handovers, is_amid_a_handover};
+use super::world::World;
+use crate::client::{Client, GroupCounts};
+use crate::command::Step;
+use crate::membership::{FIRST_LOG_ID, Membership};
+use crate::rebalance::placement::PlacementMap;
+use crate::shape::{Group, Shape};
+
+const NODES: [usize; 3] = [0, 1, 2];
+
+/// What has become of a client that is bound to its incarnation, and calls every kind of group.
+#[derive(Default)]
+struct Worker {
+    replies: Cell<u64>,
+    is_superseded: Cell<bool>,
+}
+
+/// Also gives its machine.
+fn add_worker(world: &mut World) -> (Rc<Worker>, usize) {
+    let worker = Rc::<Worker>::default();
+    let seen = worker.clone();
+    let machine = world.add_client(async move |unbound| {
+        let (client, key) = (unbound.successor().await.unwrap(), Key::user("key"));
+        let shard = client.layout().shard_of(&key);
+        let calls = [
+            Request::Meta(MetaRequest::View),
+            Request::Journal(Tenure(1), JournalRequest::Read { after: Sequence(0) }),
+            Request::Records(shard, RecordRequest::claim(Tenure(1), vec![key], Vec::new())),
+        ];
+        let calling = calls.map(async |call| {
+            loop {
+                let is_served = client.call(call.clone()).await.is_ok();
+                seen.replies.update(|replies| replies + u64::from(is_served));
+                sleep(Duration::from_millis(20)).await;
+            }
+        });
+        futures::join!(join_all(calling), async {
+            client.superseded().await;
+            seen.is_superseded.set(true);
+        });
+    });
+    world.run_until("served the worker", |_| worker.replies.get() > 30);
+    (worker, machine)
+}
+
+fn started(seed: u64) -> World {
+    let mut world = World::new(seed, SHAPE, 1 << 20);
+    world.run_until("became ready", World::is_ready);
+    world
+}
+
+/// Stops every node, and gives some of them other disks, with no markers.
+fn replace_disks(world: &mut World, disks: impl IntoIterator<Item = (usize, Durable)>) {
+    world.kill(&NODES);
+    for (node, durable) in disks {
+        let mut disk = world.nodes[node].disk.state();
+        disk.durable = durable;
+        disk.marks.clear();
+    }
+    world.run_for(100);
+}
+
+fn disks(world: &World) -> Vec<(usize, Durable)> {
+    world.nodes.iter().map(|node| node.disk.state().durable.clone()).enumerate().collect()
+}
+
+fn start_all(world: &mut World) {
+    NODES.into_iter().for_each(|node| world.start(node));
+}
+
+fn assert_superseded(world: &mut World, worker: &Worker, replies: u64) {
+    world.run_until("became ready", World::is_ready);
+    world.heal();
+    world.run_until("told the worker", |_| worker.is_superseded.get());
+    add_worker(world);
+    world.run_for(2000);
+    assert_eq!(worker.replies.get(), replies, "the worker was served by another history");
+}
+
+/// The order reaches some nodes, which may then crash, and is given again.
+#[test]
+fn going_on_without_a_node_is_a_new_incarnation_however_it_is_interrupted() {
+    for seed in seeds(0..8) {
+        let mut world = started(seed);
+        let (worker, machine) = add_worker(&mut world);
+        if seed % 2 == 0 {
+            NODES.into_iter().for_each(|node| world.cut(machine, node));
+        }
+        world.kill(&[0]);
+        world.run_for(1000);
+        replace_disks(&mut world, [1, 2].map(|node| (node, Durable::default())));
+        let replies = worker.replies.get();
+        start_all(&mut world);
+        world.run_for(2000);
+
+        let operator = world.add_client(async |client| drop(client.go_on_without(1).await));
+        world.cut(operator, seed as usize % 3);
+        world.run_for(seed * 53);
+        world.kill(&NODES);
+        start_all(&mut world);
+        world.run_for(2000);
+        world.add_client(async |client| drop(client.go_on_without(1).await));
+        assert_superseded(&mut world, &worker, replies);
+    }
+}
+
+#[test]
+fn a_store_that_is_created_again_is_a_new_incarnation() {
+    let mut world = World::new(0, SHAPE, 1 << 20);
+    let created = disks(&world);
+    world.run_until("became ready", World::is_ready);
+    let (worker, _) = add_worker(&mut world);
+    replace_disks(&mut world, created);
+    let replies = worker.replies.get();
+    start_all(&mut world);
+    assert_superseded(&mut world, &worker, replies);
+}
+
+#[test]
+fn a_store_whose_disks_are_all_old_is_a_new_incarnation() {
+    let mut world = started(1);
+    let copies = disks(&world);
+    let (worker, _) = add_worker(&mut world);
+    replace_disks(&mut world, copies);
+    let replies = worker.replies.get();
+    start_all(&mut world);
+    assert_superseded(&mut world, &worker, replies);
+}
+
+#[test]
+fn a_store_that_has_lost_only_a_minority_of_its_disks_keeps_its_workers() {
+    for seed in seeds(0..8) {
+        let mut world = started(seed);
+        let (worker, _) = add_worker(&mut world);
+        replace_disks(&mut world, [(0, Durable::default())]);
+        let replies = worker.replies.get();
+        start_all(&mut world);
+        world.run_until("served it again", |world| {
+            world.is_ready() && worker.replies.get() > replies
+        });
+        assert!(!worker.is_superseded.get());
+    }
+}
+
+#[test]
+fn an_incarnation_that_was_drawn_in_ignorance_of_a_move_does_not_outlast_the_news() {
+    let since = Some(crate::consensus::LogId { index: 9, ..FIRST_LOG_ID });
+    let moved = PlacementMap::of_group(Group::Meta, Membership { since, ..Membership::default() });
+    let knowing = PlacementMap { incarnation: Incarnation(10), ..moved };
+    let removed = PlacementMap { incarnation: Incarnation(20), ..PlacementMap::default() };
+    let (mut one, mut other) = (knowing.clone(), removed.clone());
+    one.merge(removed.clone());
+    other.merge(knowing.clone());
+    assert!(one == other && one.incarnation > removed.incarnation);
+    assert!(!one.merge(removed) && !one.merge(knowing));
+}
+
+/// Fills a child on node 1 from its parent on node 0, and then puts one of their disks back as it
+/// was early on. After a succession every key must take writes, and keep them through a spread.
+fn go_back_across_a_handover(node: usize) {
+    const PARENT: Group = Group::Records(Shard(0));
+    const CHILD: Group = Group::Records(Shard(1));
+    let shape = Shape { nodes: 2, replicas: 1, journal_groups: 1, record_groups: 1 };
+    let mut world = World::new(0, shape, 1 << 10);
+    let keys = || (0..100).map(|number| Key::user(&number.to_string()));
+    let spread = async |client: Client| {
+        client.spread(GroupCounts { journals: 1, records: 2 }, drop).await.unwrap();
+    };
+    let writer = world.add_client(async move |client| {
+        join_all(keys().map(async |key| put(&client, &key, "old".into()).await)).await;
+    });
+    await_handovers(&mut world, writer);
+    let mut copies = disks(&world);
+    world.add_client(async |client| {
+        client.take(PARENT, Step::CreateChild(CHILD, [1].into())).await.unwrap();
+    });
+    world.run_until("began a handover", is_amid_a_handover);
+    copies[1] = disks(&world).remove(1);
+    let operator = world.add_client(spread);
+    await_handovers(&mut world, operator);
+
+    world.kill(&[node]);
+    let mut disk = world.nodes[node].disk.state();
+    (disk.durable, disk.marks) = (copies.remove(node).1, Default::default());
+    drop(disk);
+    world.start(node);
+    world.run_until("became ready", World::is_ready);
+    let worker = world.add_client(async move |unbound| {
+        let client = unbound.successor().await.unwrap();
+        insist(&client, Request::Records(Shard(0), RecordRequest::RetireThrough(Tenure(9)))).await;
+        let record =
+            Record { value: Some("new".into()), token: FencingToken(99), ..Record::default() };
+        let images = keys().map(|key| AfterImage { key, record: record.clone() }).collect();
+        insist(&client, Request::Records(Shard(0), RecordRequest::WriteBack(images))).await;
+        spread(client.clone()).await;
+        let values = scan_all(&client, Space::User).await;
+        assert_eq!(values, keys().map(|key| (key, "new".into())).collect());
+    });
+    await_handovers(&mut world, worker);
+}
+
+#[test]
+fn a_parent_that_has_forgotten_a_handover_leaves_those_keys_to_its_child() {
+    go_back_across_a_handover(0);
+}
+
+#[test]
+fn a_child_that_has_forgotten_a_handover_serves_those_keys_all_the_same() {
+    go_back_across_a_handover(1);
+}

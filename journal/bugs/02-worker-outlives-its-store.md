@@ -1,0 +1,53 @@
+# 02. A running worker was never told that the store had gone back
+
+## How it showed
+
+After `go-on-without --accept-data-loss`, or after the store was created again under its old id for a restore, with a worker still running:
+
+- Two workers had one tenure and one journal, and each took the other's appends for its own. An account was spent twice.
+- A record group that had lost leases granted them again. Two workers held one key, and new commits were lost.
+- A journal ended before what its worker knew to be durable, so the worker sent its appends again for ever.
+
+## Cause
+
+Every rule assumed that the store keeps what it has acknowledged, and nothing said when it had not. The cluster's id stayed the same. The
+store gave out tenures and leases again, and what it had left did not fit together: journals of tenures that the membership service had never
+begun, with after-images above whatever their records would now grant, and records held by tenures that nobody would retire.
+
+## Fix
+
+[Rules 15 and 16](../../docs/architecture.md#a-store-that-goes-back).
+
+- **An incarnation** names one unbroken history. Ours is in the placement map. It is drawn at a founder's first start, and before a group goes on
+  without a node, or from a majority of disks that no marker vouches for, which may all be old copies. Every node that is not given up on has it
+  on disk first, so an interruption does no harm. On PostgreSQL it is a digest of each shard's server start, database, table and row ids.
+- **A worker names its incarnation on every connection**, to the store and to its peers, and is turned away or hung up on by any other. So nothing
+  that it sends is applied, however long it was paused. It then starts afresh in its process: a new client, engine, view, code and keyring.
+  Comparing numbers in replies was not needed, and would have had to tell a late reply from a loss.
+- **A succession** comes before any new tenure. It numbers tenures 10,000 above the last that any shard knows of, seals every journal up to there,
+  writes back what they have, and retires them all. It also moves snapshot epochs on, keeps the id window's horizon above the ids that records have
+  forgotten, and mends a handover that a parent or a child has forgotten.
+
+What the store lost stays lost. If the meta group goes back, so does its logical clock, and events that were leased come back that much later.
+A child that goes back to before it was filled comes back without those keys, and the worker logs an error.
+
+Two things are still not noticed. One is a store brought back from snapshots of *running* machines, with their memory, which the runbook forbids.
+The other is a PostgreSQL that loses commits in a crash of one backend under `--accept-weaker-durability`.
+
+## Test
+
+- `crates/cli/tests/end_to_end/going_back.rs`: a store created again, and a database restored in place, beneath a frozen holder.
+- `crates/worker/tests/worker/going_back.rs`: the meta shard, the journals and the records go back, alone and together, and a succession is
+  interrupted.
+- `crates/store/src/simulation/going_back.rs`: an interrupted `go-on-without`, with a worker that is cut off or not; a store created again; all disks
+  old; forgotten handovers.
+- The contract has the three new requests, and `verify` has the fault `go-on-without`.
+
+## Cost
+
+- Workers start afresh, with empty caches and metrics, after any reboot of most of a group's nodes, and after **every restart or failover of a
+  PostgreSQL primary**, though nothing was lost. Requests in progress are answered `unknown`, and batched connections are closed.
+- After that, nothing is served until every group or shard answers.
+- Each call to PostgreSQL has one more small query, in the same round trip.
+- Tenure numbers jump by 10,000 each time, which allows about 400,000 incarnations. A member's `verdict` may be `Superseded`.
+- The store's greeting, placement map and state, and PostgreSQL's schema, have changed.
