@@ -31,3 +31,6 @@ The simulator's checks took any value of an id for an outcome, and now leave pla
 A timer with a made-up id costs a claim, a record and a second run of the workflow that sets it, as a named one always did. A named one costs a
 claim less, and so does a cancel. Backups have placeholders among their ids, so an earlier version cannot restore them. Restoring an old backup
 claims each timer's id.
+
+In one run of 3 s each, on a crowded machine and with other fixes in between, workflows that set one timer went from 11,400 a second to 9,500 on cold
+keys, and from 15,800 to 14,700 on a hot one. That rules out only a large cost.
