@@ -8,7 +8,7 @@
 //!
 //! It also changes what a workflow sees:
 //!
-//! - Local time is UTC, and a date's negative offset is never taken for a separator or a year.
+//! - Local time is UTC, and a date's offset is never taken for a separator or a year.
 //! - A string that is too long passes the memory limit, and so cannot be caught.
 //!
 //! The source is `rquickjs-sys`'s, which also supplies the bindings and the other C files. The

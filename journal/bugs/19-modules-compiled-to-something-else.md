@@ -25,10 +25,17 @@ Any diagnostic fails the compilation, and `compile/typescript.rs` refuses or men
 `quickjs.patch` makes local time UTC, reads offsets, and ends a call whose string is too long, so both guesses are gone.
 Of 3,803 spellings of a date that Node accepts, 3,787 now give its answer and 9 are invalid. The other 7 have an offset joined to the year, as in `Jan 5 2024-0500`.
 
+A comparison with `tsc` and Node then found four more:
+
+- That offset, and the one in `Jan 5 2024 -0500`, replaced the year. A date with two years is now invalid.
+- A tag saw `<\/script>` where its template had `</script>`. `compile/adapt.rs` hides that from oxc's printer.
+- In `enum Fee { Fee = f(), More = Fee + 1 }` the member was taken for the enum, and a namespace's `export declare const` for an outer variable. Both are refused.
+
 ## Test
 
 In `crates/runtime/tests/runtime`: all of `typescript.rs`; `a_namespace_of_commonjs_has_all_of_its_exports` and
-`a_name_that_a_star_would_leave_out_fails_the_load`; `the_clock_is_the_invocations_and_the_zone_is_utc`; and
+`a_name_that_a_star_would_leave_out_fails_the_load`; `the_clock_is_the_invocations_and_the_zone_is_utc`;
+`an_offset_is_never_taken_for_a_second_year`; `a_tag_is_given_its_template_as_it_was_written`; and
 `a_users_own_error_is_no_limit_whatever_it_says`. Without the fix the modules compiled, and gave the wrong values.
 
 ## Cost

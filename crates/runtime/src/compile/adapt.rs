@@ -4,7 +4,7 @@ use oxc::allocator::{Allocator, CloneIn, TakeIn, Vec};
 use oxc::ast::ast::{
     ExportAllDeclaration, ExportFromDeclaration, ExportSpecifier, Expression, ImportDeclaration,
     ImportDeclarationSpecifier, ImportOrExportKind, ModuleExportName, NewExpression, Program,
-    Statement, Str, StringLiteral,
+    Statement, Str, StringLiteral, TaggedTemplateExpression,
 };
 use oxc::ast::builder::AstBuilder;
 use oxc::ast_visit::{VisitMut, walk_mut};
@@ -12,15 +12,33 @@ use oxc::span::GetSpan;
 
 use super::commonjs::{NAMESPACE, NAMESPACE_SUFFIX};
 
+/// oxc prints `</script` in a template as `<\/script`, and a tag can tell them apart. So a tagged
+/// template has this in place of each `</` while it is printed. It holds a noncharacter.
+const MASKED_END_TAG: &str = "<\u{10ffff}/";
+
+/// What is left to do once the program is printed.
+pub(super) struct Adapted {
+    has_masks: bool,
+}
+
+impl Adapted {
+    pub(super) fn finish(self, code: String) -> String {
+        if self.has_masks { code.replace(MASKED_END_TAG, "</") } else { code }
+    }
+}
+
 pub(super) fn adapt<'a>(
     allocator: &'a Allocator,
     program: &mut Program<'a>,
     is_commonjs: &dyn Fn(&str) -> bool,
-) {
+) -> Adapted {
     for statement in &mut program.body {
         name_namespace(allocator, statement, is_commonjs);
     }
     Adapter(AstBuilder::new(allocator)).visit_program(program);
+    let mut masker = Masker { allocator, has_masks: false };
+    masker.visit_program(program);
+    Adapted { has_masks: masker.has_masks }
 }
 
 /// A true namespace has only names that are known before anything runs. So `* as name` of a
@@ -66,6 +84,23 @@ fn name_namespace<'a>(
             }
         }
         _ => {}
+    }
+}
+
+struct Masker<'a> {
+    allocator: &'a Allocator,
+    has_masks: bool,
+}
+
+impl<'a> VisitMut<'a> for Masker<'a> {
+    fn visit_tagged_template_expression(&mut self, tagged: &mut TaggedTemplateExpression<'a>) {
+        walk_mut::walk_tagged_template_expression(self, tagged);
+        for raw in tagged.quasi.quasis.iter_mut().map(|part| &mut part.value.raw) {
+            if raw.to_ascii_lowercase().contains("</script") {
+                *raw = Str::from(self.allocator.alloc_str(&raw.replace("</", MASKED_END_TAG)));
+                self.has_masks = true;
+            }
+        }
     }
 }
 

@@ -129,7 +129,7 @@ fn script_module(
     let defines = ReplaceGlobalDefinesConfig::new(&DEFINES).expect("they are well formed");
     let _ = ReplaceGlobalDefines::new(&allocator, defines).build(scoping, &mut program);
     typescript::mend_enums(&allocator, &mut program);
-    adapt(&allocator, &mut program, is_commonjs);
+    let adapted = adapt(&allocator, &mut program, is_commonjs);
 
     let options = CodegenOptions {
         source_map_path: Some(file.to_owned()),
@@ -147,7 +147,7 @@ fn script_module(
         .collect();
     origins.dedup_by_key(|origin| (origin.line, origin.source_line));
     let usage = Usage::of(&program, format == Format::CommonJs);
-    Ok(Output { code: generated.code, origins, format, usage })
+    Ok(Output { code: adapted.finish(generated.code), origins, format, usage })
 }
 
 /// oxc warns where it goes on with code that means something else, so a warning is an error too.

@@ -20,8 +20,8 @@ use oxc::span::Span;
 
 /// For a program that has not been transformed.
 pub(super) fn check(program: &Program<'_>, scoping: &Scoping) -> Diagnostics {
-    let (exports, open, flaws) = Default::default();
-    let mut checker = Checker { scoping, exports, open, flaws };
+    let (exports, open, hidden_member, flaws) = Default::default();
+    let mut checker = Checker { scoping, exports, open, hidden_member, flaws };
     checker.collect("", &program.body);
     checker.visit_program(program);
     checker.flaws
@@ -33,6 +33,8 @@ struct Checker<'a> {
     exports: BTreeSet<String>,
     /// The full name and the extent of each block around this point, outermost first.
     open: Vec<(String, Span)>,
+    /// A member that has the name of the enum around this point. oxc takes it for the enum.
+    hidden_member: Option<String>,
     flaws: Diagnostics,
 }
 
@@ -99,6 +101,9 @@ impl Checker<'_> {
 
 impl<'a> Visit<'a> for Checker<'_> {
     fn visit_ts_namespace_declaration(&mut self, namespace: &TSNamespaceDeclaration<'a>) {
+        if namespace.declare {
+            return;
+        }
         let outer = self.open.last().map_or("", |(prefix, _)| prefix);
         let inside = Span::new(namespace.id.span.end, namespace.span.end);
         self.open.push((format!("{outer}{}.", namespace.id.name), inside));
@@ -109,7 +114,14 @@ impl<'a> Visit<'a> for Checker<'_> {
     fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
         let reference = identifier.reference_id.get().map(|id| self.scoping.get_reference(id));
         let Some(reference) = reference.filter(|it| it.is_value()) else { return };
-        let declared = reference.symbol_id().map(|symbol| self.scoping.symbol_span(symbol));
+        if self.hidden_member.as_deref() == Some(&*identifier.name) {
+            let what = "is both this enum and one of its members; rename one";
+            self.refuse(identifier.span, format!("{} {what}", identifier.name));
+        }
+        // What a block only declares is made elsewhere, and leaves no variable in it.
+        let symbol =
+            reference.symbol_id().filter(|it| !self.scoping.symbol_flags(*it).is_ambient());
+        let declared = symbol.map(|symbol| self.scoping.symbol_span(symbol));
         let missed = (self.open.iter().rev())
             .take_while(|(_, block)| !declared.is_some_and(|it| block.contains_inclusive(it)))
             .map(|(prefix, _)| format!("{prefix}{}", identifier.name))
@@ -129,7 +141,11 @@ impl<'a> Visit<'a> for Checker<'_> {
                 self.refuse(declaration.id.span, message);
             }
         }
+        let name = declaration.id.name.as_str();
+        let is_hidden = declaration.body.members.iter().any(|it| it.id.static_name() == name);
+        let outer = mem::replace(&mut self.hidden_member, is_hidden.then(|| name.to_owned()));
         walk::walk_ts_enum_declaration(self, declaration);
+        self.hidden_member = outer;
     }
 }
 

@@ -76,6 +76,12 @@ fn new_takes_its_own_arguments() {
 }
 
 #[test]
+fn a_tag_is_given_its_template_as_it_was_written() {
+    let body = r"return String.raw`</script>${1}<\/script></SCRIPT>` + `</script>`";
+    assert_eq!(run_body(body), committed(r#""</script>1<\\/script></SCRIPT></script>""#));
+}
+
+#[test]
 fn a_bundle_does_not_depend_on_where_it_was_compiled() {
     assert_eq!(
         compile_files(&PROJECT).unwrap().encode(),

@@ -27,6 +27,12 @@ fn what_would_be_compiled_to_something_else_is_an_error() {
             "write A.B.n",
         ),
         ("namespace A { export enum E { X } }\nnamespace A { export enum E { Y = 1 } }", "join"),
+        ("enum Fee { Fee = Number('3'),\nMore = Fee + 1 }", "rename"),
+        (
+            "const fee = 0; namespace A { export declare const fee: number
+            export const total = () => fee }",
+            "write A.fee",
+        ),
         ("\ndeclare const enum Fee { Small = 1 } Fee.Small", "remove `declare`"),
     ] {
         let error = compile_files(&[("main.ts", source)]).err().map(|error| error.to_string());
@@ -39,6 +45,7 @@ fn what_would_be_compiled_to_something_else_is_an_error() {
 fn a_namespace_may_have_several_blocks() {
     let top = "namespace A { export const fee = 1, tip = 2; export type Cents = number }
         namespace A { const tip = 4; export const total = (n: Cents) => A.fee + tip + n }
+        declare namespace Types { export class Fare {} export class Tip extends Fare {} }
         namespace A.B { export const fee = 8, twice = fee * 2 }";
     assert_eq!(value_after(top, "[A.total(10), A.B.twice]"), committed("[15,16]"));
 }

@@ -214,6 +214,13 @@ fn the_clock_is_the_invocations_and_the_zone_is_utc() {
     }
 }
 
+#[test]
+fn an_offset_is_never_taken_for_a_second_year() {
+    for date in ["Jan 5 2024-0500", "Jan 5 2024 -0500", "Jan 5 2024 +0500", "Jan 5 2024-00"] {
+        assert_eq!(run_body(&format!("return isNaN(Date.parse('{date}'))")), committed("true"));
+    }
+}
+
 /// A process has one zone, and on most machines that run tests it is UTC already.
 #[test]
 fn the_machines_own_zone_makes_no_difference() {
