@@ -249,6 +249,10 @@ paths:
           in: query
           description: Without it, code that lacks a workflow which is served now is refused.
           schema: { type: boolean, default: false }
+        - name: was_accepted
+          in: query
+          description: For code that a cluster has served before. It may then be slower to load than new code.
+          schema: { type: boolean, default: false }
         - { name: author, in: query, schema: { type: string } }
         - { name: message, in: query, schema: { type: string } }
       requestBody:

@@ -38,7 +38,8 @@ pub(crate) struct Note {
 impl Note {
     pub(crate) fn options(self, allow_removing: bool) -> DeployOptions {
         let author = self.author.or_else(|| std::env::var("USER").ok()).unwrap_or_default();
-        DeployOptions { allow_removing, author, message: self.message.unwrap_or_default() }
+        let message = self.message.unwrap_or_default();
+        DeployOptions { allow_removing, was_accepted: false, author, message }
     }
 }
 

@@ -15,6 +15,8 @@ pub const HEARTBEAT_HEADER: &str = "leaseflow-heartbeat-ms";
 pub struct DeployOptions {
     /// Whether it may lack workflows that are served now.
     pub allow_removing: bool,
+    /// Whether a cluster has served it before, as with a backup's. It may then be slow to load.
+    pub was_accepted: bool,
     /// Who is deploying.
     pub author: String,
     /// Why.

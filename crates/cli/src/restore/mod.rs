@@ -180,7 +180,8 @@ impl Restore {
             self.progress.suspend(|| eprintln!("deployment {} {news}", id.0));
             return Ok(());
         }
-        let options = Note { message: Some(message), author: None }.options(true);
+        let mut options = Note { message: Some(message), author: None }.options(true);
+        options.was_accepted = true;
         Ok(self.client.deploy(code.to_vec(), &options).await.map(drop)?)
     }
 

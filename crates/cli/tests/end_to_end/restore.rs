@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use leaseflow_client::{Client, Id, Value, unix_ms};
+use leaseflow_client::{Client, DeployOptions, Id, Value, unix_ms};
 use leaseflow_cluster::{Cluster, Guard, Spec};
 use leaseflow_harness::Ports;
 use leaseflow_protocol::backup::{Reader, Section, Writer};
@@ -92,6 +92,26 @@ async fn a_used_cluster_is_refused_though_it_has_no_keys_left() {
     assert_eq!(used.run(&["export"]).await.succeeds(), "");
     used.run(&["restore", "monday"]).await.fails_saying("has data");
     assert_eq!(used.api.get("wallet").await, None);
+}
+
+/// It passes the limit on memory, since whether it passed that on time would depend on the machine.
+#[tokio::test]
+async fn accepted_code_is_restored_and_rolled_back_to_though_it_would_now_fail_its_trial() {
+    let place = Place::new().await;
+    let old = Small::new(&place).await;
+    let table = "export const table = new Uint8Array(80 << 20);";
+    let module = place.write("large.ts", &format!("{TIMERS}{table}"));
+    old.run(&["deploy", &module]).await.fails_saying("memory");
+    let bundle = leaseflow_runtime::compile(module.as_ref()).unwrap().encode().to_vec();
+    let options = DeployOptions { was_accepted: true, ..DeployOptions::default() };
+    Client::connect([&old.api.url]).await.unwrap().deploy(bundle, &options).await.unwrap();
+    old.run(&["backup", "monday"]).await.succeeds();
+    drop(old);
+
+    let new = Small::new(&place).await;
+    new.run(&["restore", "monday"]).await.succeeds();
+    new.run(&["rollback", "1"]).await.succeeds();
+    new.api.run("close", json!({})).await.result();
 }
 
 #[tokio::test]

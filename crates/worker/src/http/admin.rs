@@ -37,7 +37,7 @@ type Reply<T> = Result<Json<T>, Failure>;
 pub(super) async fn deploy(call: Call, body: Body) -> Reply<Deployed> {
     let (code, _reservation) = call.read(body, DEPLOYMENT_BYTES_MAX).await?;
     let (options, permit) = (call.query()?, call.acquire(&call.shell.limits.trial_loads).await?);
-    switch_to(&call, code.into(), Limits::default(), options, permit).await
+    switch_to(&call, code.into(), options, permit).await
 }
 
 /// Deploys old code under a new number, so that the numbers that workers follow only rise.
@@ -49,17 +49,18 @@ pub(super) async fn roll_back(call: Call) -> Reply<Deployed> {
     let message = format!("rollback to {number}{reason}{}", options.message);
     let permit = call.acquire(&call.shell.limits.trial_loads).await?;
     let code = call.ask(deployments::code_of(&call.shell, DeploymentId(number))).await?;
-    let options = DeployOptions { allow_removing: true, message, ..options };
-    switch_to(&call, code, Limits::default().once_accepted(), options, permit).await
+    let options = DeployOptions { allow_removing: true, was_accepted: true, message, ..options };
+    switch_to(&call, code, options, permit).await
 }
 
 async fn switch_to(
     call: &Call,
     code: Value,
-    limits: Limits,
     options: DeployOptions,
     permit: OwnedSemaphorePermit,
 ) -> Reply<Deployed> {
+    let limits = Limits::default();
+    let limits = if options.was_accepted { limits.once_accepted() } else { limits };
     let workflows = deployments::try_out(code.clone(), limits, permit).await?;
     let [author, message] = [options.author, options.message]
         .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
