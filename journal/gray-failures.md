@@ -49,7 +49,7 @@ second's p99 of 19.7 ms. After a leader was killed, the longest wait was 165 ms,
 
 ## Limits
 
-- With one replica of three down, an impaired leader stays. If workers cannot reach it, its groups are down.
+- With one replica of three down, a leader that is slow for its last follower stays, since every commit needs it anyway. One that only workers cannot reach [hands over](bugs/new-impaired-leader-stays-while-a-replica-is-down.md).
 - A minority of workers that cannot reach a leader move nothing. `status` names the link, and the roster deals with those workers.
 - Probes do not touch the disk, so a leader with a slow disk is not replaced.
 - The simulation and `verify` turn loss into the delay that TCP would make of it. They have no congestion window.

@@ -109,6 +109,8 @@ pub(crate) enum Service {
     TransferLeader,
     /// The caller names its aim and the voters that it wants, and a leader takes one step towards them.
     Move,
+    /// The caller says who it is, and how many clients it serves. A leader with fewer hands over to it.
+    StepAside,
 }
 
 /// What a client sends to a leader, to be logged.

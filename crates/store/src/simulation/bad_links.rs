@@ -23,6 +23,8 @@ const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const SYN_TIMEOUT: Duration = Duration::from_secs(1);
 const CHUNK_BYTES: usize = 16 << 10;
 pub(super) const NARROW_BYTES_PER_SECOND: usize = 160_000;
+/// Only jumbo frames that are all but full are lost.
+const MTU_BYTES: usize = 8900;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Harm {
@@ -32,6 +34,8 @@ pub(super) enum Harm {
     Delays,
     /// Each connection carries [`NARROW_BYTES_PER_SECOND`], however much its sender's machine takes.
     Narrows,
+    /// As on a path with a wrong MTU.
+    LosesLargePackets,
 }
 
 struct Links {
@@ -100,6 +104,11 @@ async fn carry(
                 sleep(Duration::from_secs(chunk.len() as u64) / NARROW_BYTES_PER_SECOND as u32)
                     .await;
             }
+            while chunk.len() > MTU_BYTES
+                && with_links(|it| matches!(it.harms.get(link), Some(Harm::LosesLargePackets)))
+            {
+                sleep(RETRANSMISSION_TIMEOUT).await;
+            }
             sink.write_all(&chunk).await?;
         }
         Ok(())
@@ -114,7 +123,7 @@ fn delay(link: &(String, String), timeout: Duration) -> Duration {
             timeout * ((1 << losses) - 1)
         }
         Some(Harm::Delays) => Duration::from_millis(random.random_range(50..=100)),
-        Some(Harm::Silent | Harm::Narrows) | None => Duration::ZERO,
+        Some(Harm::Silent | Harm::Narrows | Harm::LosesLargePackets) | None => Duration::ZERO,
     })
 }
 

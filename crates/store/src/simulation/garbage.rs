@@ -39,6 +39,7 @@ const SERVICES: &[Service] = &[
     Service::Snapshot,
     Service::TransferLeader,
     Service::Move,
+    Service::StepAside,
 ];
 
 /// Mostly small bytes, which get further into a decoder than uniform ones.

@@ -142,6 +142,42 @@ fn a_leader_that_is_slow_only_for_its_peers_gives_way() {
 }
 
 #[test]
+fn a_leader_whose_large_packets_are_lost_gives_way() {
+    gives_way(|world| harm_links(world, 0, NODES.chain(CLIENTS), Harm::LosesLargePackets));
+    gives_way(|world| {
+        let lose = |client| bad_links::harm(client, &world.names[0], Harm::LosesLargePackets);
+        world.names[CLIENTS].iter().for_each(|client| lose(client));
+    });
+}
+
+#[test]
+fn a_leader_that_no_client_can_reach_gives_way_while_a_replica_is_down() {
+    for stop in [World::end_process, |world: &mut World, node| world.cut_power(&[node])] {
+        let (mut world, waits) = under_load(0);
+        stop(&mut world, 2);
+        harm_links(&world, 0, CLIENTS, Harm::Silent);
+        world.run_for(2 * REACTION_MS);
+        let (first, settled_terms) = (waits.borrow().len(), terms(&world));
+        world.run_for(REACTION_MS);
+        let end = waits.borrow().len();
+        world.run_for(1000);
+        assert!(waits.borrow()[first..end].iter().all(|(_, wait)| wait.is_some()), "it stays");
+        assert_eq!(terms(&world), settled_terms);
+    }
+}
+
+#[test]
+fn two_replicas_that_each_reach_half_of_the_clients_do_not_take_turns_to_lead() {
+    let (mut world, _) = under_load(0);
+    let before = terms(&world);
+    world.end_process(2);
+    harm_links(&world, 0, CLIENTS.take(2), Harm::Silent);
+    harm_links(&world, 1, CLIENTS.skip(2), Harm::Silent);
+    world.run_for(FAULT_MS / 2);
+    assert_eq!(terms(&world), before);
+}
+
+#[test]
 fn one_bad_client_or_link_moves_no_leader() {
     for harm in [Harm::Silent, Harm::LosesAQuarter, Harm::Delays] {
         let client = CLIENTS.start;

@@ -20,7 +20,7 @@ use super::rivals::{KEYS, Rival, Truth};
 use super::runtime::BLOCKING_MS_MAX;
 use super::spreading::{await_handovers, is_amid_a_handover, operate};
 use super::world::{World, directory};
-use crate::net::detector::{CLIENTS_PER_INTERVAL_MS, Probe};
+use crate::net::detector::{CLIENTS_PER_INTERVAL_MS, Echo, Probe};
 use crate::net::{Purpose, within};
 
 const RIVALS: u64 = 4;
@@ -45,8 +45,10 @@ pub(super) fn add_crowd(world: &mut World, call_interval_ms: usize) {
     let probe = async move |node| {
         let mut connection = directory(shape).dial(node, Purpose::Probes).await?;
         loop {
-            connection.send::<Probe>(&Some(Default::default())).await?;
-            within(Duration::from_secs(1), connection.receive::<u64>()).await?;
+            connection
+                .send(&Probe { suspects: Some([].into()), padding: Default::default() })
+                .await?;
+            within(Duration::from_secs(1), connection.receive::<Echo>()).await?;
             sleep(Duration::from_millis(700)).await;
         }
     };

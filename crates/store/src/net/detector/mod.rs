@@ -5,6 +5,8 @@
 //! median node's. That compares nodes with their peers, so a process that is itself slow or cut
 //! off suspects nobody, and nor does an overload of the whole store.
 //!
+//! Some probes, and their answers, are padded to fill a packet, since a path may lose only those.
+//!
 //! A client's probes also name the nodes that it suspects. A node takes another for *impaired*
 //! if it suspects that one itself, or if most of the clients that reach it do. What follows from
 //! that is in `replica::succession`, and affects nothing that is correct.
@@ -20,6 +22,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use leaseflow_protocol::Value;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -43,6 +46,9 @@ const SUSPECTING_ROUNDS: u32 = 20;
 /// It stays so until it has been in time for this many in a row. That is short, since it cannot
 /// stand in for another meanwhile. It must stay clear for longer before it is given groups back.
 const CLEARING_ROUNDS: u32 = 10;
+/// A lossy link has quiet spells. So for this many rounds after a node is cleared, one late round
+/// makes it a suspect again, and it then takes this many to clear. This is flap damping.
+const PROBATION_ROUNDS: u32 = 30;
 /// How long a client counts after its last probe.
 const OPINION_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -51,8 +57,15 @@ const OPINION_LIFETIME: Duration = Duration::from_secs(1);
 pub(crate) const CLIENTS_PER_INTERVAL_MS: usize = 8;
 const CALL_INTERVAL_MS_MAX: u64 = 8;
 
-/// Whom the sender suspects, if it is a client. The answer is the node's call interval.
-pub(crate) type Probe = Option<Nodes>;
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Probe {
+    /// Whom the sender suspects, if it is a client.
+    pub suspects: Option<Nodes>,
+    pub padding: Value,
+}
+
+/// The node's call interval, and the probe's padding.
+pub(crate) type Echo = (u64, Value);
 
 /// What one process knows of the links to the store's nodes.
 #[derive(Default)]
@@ -76,6 +89,8 @@ struct Link {
     /// One bit for each round, the latest lowest.
     late_rounds: u32,
     is_suspect: bool,
+    /// How many rounds of it are left. They do not pass while the node is a suspect.
+    probation_rounds: u32,
     /// Whether the last dial was refused, as by a machine whose node is not running.
     is_down: bool,
     call_interval_ms: u64,
@@ -108,10 +123,22 @@ impl Link {
     fn end_round(&mut self, is_late: bool) {
         self.late_rounds = self.late_rounds << 1 | u32::from(is_late);
         let late_in_last = |rounds: u32| (self.late_rounds & ((1 << rounds) - 1)).count_ones();
-        self.is_suspect = match self.is_suspect {
-            false => is_late && late_in_last(SUSPECTING_ROUNDS) >= LATE_ROUNDS_MIN,
-            true => late_in_last(CLEARING_ROUNDS) > 0,
-        };
+        let is_on_probation = self.probation_rounds > 0;
+        if self.is_suspect {
+            let rounds = if is_on_probation { PROBATION_ROUNDS } else { CLEARING_ROUNDS };
+            if late_in_last(rounds) == 0 {
+                (self.is_suspect, self.probation_rounds) = (false, PROBATION_ROUNDS);
+            }
+        } else if is_late && (is_on_probation || late_in_last(SUSPECTING_ROUNDS) >= LATE_ROUNDS_MIN)
+        {
+            self.is_suspect = true;
+        } else {
+            self.probation_rounds = self.probation_rounds.saturating_sub(1);
+        }
+    }
+
+    fn is_answering(&self) -> bool {
+        !self.is_down && self.delay() < PROBE_TIMEOUT
     }
 }
 
@@ -127,7 +154,10 @@ impl State {
 
     fn end_round(&mut self) {
         self.opinions.retain(|_, (heard_at, _)| heard_at.elapsed() < OPINION_LIFETIME);
-        let mut delays: Vec<_> = self.links.values().map(Link::delay).collect();
+        // With one node of three dead, the median would otherwise be the slower of the other two.
+        let is_any_answering = self.links.values().any(Link::is_answering);
+        let compared = self.links.values().filter(|link| link.is_answering() || !is_any_answering);
+        let mut delays: Vec<_> = compared.map(Link::delay).collect();
         delays.sort_unstable();
         let Some(median) = delays.get(delays.len().saturating_sub(1) / 2) else { return };
         let margin = LATE_MARGIN.max(LOAD_MARGIN_MAX.min(LOAD_MARGIN_MEDIANS * *median));
@@ -174,6 +204,18 @@ impl Detector {
         suspicion.is_first_hand || suspicion.affects_most_clients()
     }
 
+    /// Whether most clients suspect `node`, though it answers this one at once.
+    pub(crate) fn is_impaired_only_for_clients(&self, node: NodeIndex) -> bool {
+        let is_prompt = self.lock().links.get(&node).is_some_and(|it| it.delay() < LATE_MARGIN);
+        is_prompt && self.suspicion(node).affects_most_clients()
+    }
+
+    /// How many clients reach this node, which is `me`, and do not suspect it.
+    pub(crate) fn clients_served(&self, me: NodeIndex) -> usize {
+        let Suspicion { clients, clients_affected, .. } = self.suspicion(me);
+        clients - clients_affected
+    }
+
     /// Leaves out the nodes that are plainly down.
     pub(crate) fn suspicions(&self) -> Vec<Suspicion> {
         let is_up = |(node, link): (&NodeIndex, &Link)| (!link.is_down).then_some(*node);
@@ -193,12 +235,13 @@ impl Detector {
     pub(crate) async fn serve(&self, mut prober: Connection) -> io::Result<()> {
         let number = self.connections.fetch_add(1, Ordering::Relaxed);
         loop {
-            if let Some(suspects) = within(2 * PROBE_TIMEOUT, prober.receive::<Probe>()).await? {
+            let Probe { suspects, padding } = within(2 * PROBE_TIMEOUT, prober.receive()).await?;
+            if let Some(suspects) = suspects {
                 prober.admit_client()?;
                 self.lock().opinions.insert(number, (Instant::now(), suspects));
             }
             let interval_ms = self.lock().own_call_interval_ms();
-            prober.send(&interval_ms).await?;
+            prober.send::<Echo>(&(interval_ms, padding)).await?;
         }
     }
 
@@ -221,6 +264,18 @@ mod tests {
         let mut state = State { links, ..State::default() };
         (0..SUSPECTING_ROUNDS).for_each(|_| state.end_round());
         state.suspects().into_iter().collect()
+    }
+
+    #[test]
+    fn a_node_that_is_late_again_just_after_it_was_cleared_is_suspected_at_once_and_for_longer() {
+        let mut link = Link::default();
+        let mut after = |rounds: u32, is_late| {
+            (0..rounds).for_each(|_| link.end_round(is_late));
+            link.is_suspect
+        };
+        assert!(after(SUSPECTING_ROUNDS, true) && !after(SUSPECTING_ROUNDS, false));
+        assert!(after(1, true) && after(CLEARING_ROUNDS, false));
+        assert!(!after(100, false) && !after(1, true));
     }
 
     #[test]

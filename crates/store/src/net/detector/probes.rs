@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
-use super::{Link, PROBE_INTERVAL, PROBE_TIMEOUT, Probe};
+use super::{Echo, Link, PROBE_INTERVAL, PROBE_TIMEOUT, Probe};
 use crate::membership::Nodes;
 use crate::net::directory::Directory;
 use crate::net::{Purpose, within};
@@ -15,6 +15,11 @@ use crate::shape::NodeIndex;
 
 /// A crowd's probes add up, so its members skip rounds while a node has not been late.
 const SKIPPED_ROUNDS_MAX: u64 = 3;
+/// Fills even a jumbo frame.
+const PADDING_BYTES: usize = 9000;
+/// One probe in so many is padded, beginning with a connection's first. One that is lost holds up
+/// the rest, so the node stays late.
+const PROBES_PER_PADDED: usize = 10;
 
 impl Directory {
     /// Probes every other node that has a replica. `me` is `None` in a client.
@@ -50,15 +55,20 @@ impl Directory {
             |link: &mut Link| _ = link.unanswered_since.get_or_insert(Instant::now());
         self.detector.change(node, await_answer);
         let mut connection = self.dial(node, Purpose::Probes).await?;
+        let mut sent = 0_usize;
         loop {
             self.detector.change(node, await_answer);
-            let probe: Probe = is_client.then(|| self.detector.lock().suspects());
+            let padding_bytes =
+                if sent.is_multiple_of(PROBES_PER_PADDED) { PADDING_BYTES } else { 0 };
+            sent += 1;
+            let suspects = is_client.then(|| self.detector.lock().suspects());
+            let probe = Probe { suspects, padding: vec![0; padding_bytes].into() };
             let sent_at = Instant::now();
             let exchange = async {
                 connection.send(&probe).await?;
                 connection.receive().await
             };
-            let call_interval_ms = within(PROBE_TIMEOUT, exchange).await?;
+            let (call_interval_ms, _): Echo = within(PROBE_TIMEOUT, exchange).await?;
             self.detector.change(node, |link| {
                 // That a node was down says nothing of its links.
                 if link.is_down {

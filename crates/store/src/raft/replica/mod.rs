@@ -174,6 +174,7 @@ impl Replica {
             }
             (_, None) => Err(io::Error::other("this replica is waiting to start")),
             (Service::Requests, Some(raft)) => self.serve_requests(caller, raft).await,
+            (Service::StepAside, Some(raft)) => self.serve_step_aside(caller, raft).await,
             (Service::Move, Some(raft)) => self.serve_move(caller, raft).await,
             (Service::Append, Some(raft)) => {
                 let served = append::serve(caller, raft, self.validator(raft)).await;

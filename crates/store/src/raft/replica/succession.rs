@@ -5,6 +5,7 @@
 //!
 //! An impaired leader is not asked to hand over, since its network is what has failed. Once a
 //! quorum of its followers agree, they stop taking its entries, and so it is as good as gone.
+//! Only if they are no quorum without it, and it is clients that it fails, do they ask.
 
 use std::convert::Infallible;
 use std::io;
@@ -17,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::Replica;
 use crate::consensus::Vote;
 use crate::membership::Nodes;
-use crate::net::Purpose;
+use crate::net::{Connection, Purpose, Service};
 use crate::raft::Raft;
 use crate::shape::NodeIndex;
 use crate::startup::{NOBODY, Startup};
@@ -53,7 +54,12 @@ impl Replica {
             if !self.is_impaired(leader) || !self.may_succeed(vote) {
                 continue;
             }
-            if self.has_quorum_against(vote).await {
+            let membership = self.context.directory.membership(self.group);
+            let sound = membership.nodes().into_iter().filter(|node| !self.is_impaired(*node));
+            let sound: Nodes = sound.collect();
+            if !membership.is_quorum(&sound) {
+                self.ask_to_step_aside(leader).await;
+            } else if membership.is_quorum(&self.voters_against(vote, &sound).await) {
                 tracing::warn!(
                     group = %self.group,
                     "replacing store node {leader} as leader, since it is slow or out of reach"
@@ -70,17 +76,42 @@ impl Replica {
         }
     }
 
-    /// Whether enough sound voters follow the leader with `vote`, and want another.
-    async fn has_quorum_against(&self, vote: Vote) -> bool {
-        let membership = self.context.directory.membership(self.group);
-        let sound: Nodes =
-            membership.nodes().into_iter().filter(|node| !self.is_impaired(*node)).collect();
-        if !membership.is_quorum(&sound) {
-            return false;
-        }
-        let mut reports = self.ask_for_reports(&sound).await;
+    /// Those of `sound` that follow the leader with `vote`, and want another.
+    async fn voters_against(&self, vote: Vote, sound: &Nodes) -> Nodes {
+        let mut reports = self.ask_for_reports(sound).await;
         reports.retain(|_, it| it.open && it.wants_new_leader && it.hard_state.vote == Some(vote));
-        membership.is_quorum(&reports.into_keys().collect())
+        reports.into_keys().collect()
+    }
+
+    /// Every commit will still need that node, so this helps only if its link to this one is good.
+    async fn ask_to_step_aside(&self, leader: NodeIndex) {
+        let (directory, me) = (&self.context.directory, self.context.identity.index);
+        if directory.detector.is_impaired_only_for_clients(leader) && !self.is_stopping() {
+            let purpose = Purpose::Replica(self.group, Service::StepAside);
+            let offer = (me, directory.detector.clients_served(me));
+            directory.converse::<()>(leader, purpose, &offer).await.ok();
+        }
+    }
+
+    /// Two nodes that each reach some of the clients would take turns for ever, were it not for the count.
+    pub(super) async fn serve_step_aside(
+        &self,
+        mut caller: Connection,
+        raft: &Raft,
+    ) -> io::Result<()> {
+        let (successor, clients): (NodeIndex, usize) = caller.receive().await?;
+        let (directory, me) = (&self.context.directory, self.context.identity.index);
+        if self.leading().is_some()
+            && directory.membership(self.group).voters.contains(&successor)
+            && clients > directory.detector.clients_served(me)
+        {
+            tracing::warn!(
+                group = %self.group,
+                "handing over to store node {successor}, which more workers can reach"
+            );
+            self.transfer_to(successor, raft).await;
+        }
+        caller.send(&()).await
     }
 
     fn may_succeed(&self, vote: Vote) -> bool {
