@@ -55,6 +55,11 @@ impl Directory {
         Self { placement: watch::Sender::new(self.placement()), ..self.clone() }
     }
 
+    /// One that looks for `node` at `address`, and is of no use for any other.
+    pub(crate) fn with_address(&self, node: NodeIndex, address: &str) -> Self {
+        Self { given: vec![address.to_owned(); usize::from(node) + 1].into(), ..self.clone() }
+    }
+
     pub(crate) fn placement(&self) -> Arc<PlacementMap> {
         self.placement.borrow().clone()
     }

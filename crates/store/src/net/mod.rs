@@ -76,6 +76,8 @@ pub(crate) fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
 pub(crate) enum Purpose {
     /// The node sends an [`Introduction`].
     Introduction,
+    /// The node sends the id of its run, by which it can be told from another with its index.
+    Run,
     /// The node sends its status.
     Status,
     /// The node's starting replicas stop waiting for this one. It sends `()`.

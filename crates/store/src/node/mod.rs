@@ -206,6 +206,7 @@ impl Supervisor {
             name: self.config.name.clone(),
             zone: self.config.zone.clone(),
             identity: self.config.identity(),
+            run_id: rand::random(),
             directory: self.config.peer_directory(),
             disk: disk.clone(),
             log_retained_bytes: self.config.log_retained_bytes,

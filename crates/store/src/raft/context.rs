@@ -18,6 +18,8 @@ pub(crate) struct Context {
     pub name: String,
     pub zone: Option<String>,
     pub identity: Identity,
+    /// Drawn at random at each start.
+    pub run_id: u64,
     pub directory: Directory,
     pub disk: Arc<dyn Disk>,
     pub log_retained_bytes: u64,

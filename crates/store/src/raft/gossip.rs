@@ -26,8 +26,9 @@ impl Context {
     pub(crate) async fn gossip(&self) -> io::Result<Infallible> {
         loop {
             self.announce().await?;
+            let was_in_touch = self.is_in_touch();
             self.exchange_placements(&self.other_nodes()).await?;
-            sleep(if self.is_in_touch() { GOSSIP_INTERVAL } else { FIRST_GOSSIP_INTERVAL }).await;
+            sleep(if was_in_touch { GOSSIP_INTERVAL } else { FIRST_GOSSIP_INTERVAL }).await;
         }
     }
 
@@ -90,11 +91,17 @@ impl Context {
         .await
     }
 
+    /// An address has revision 0 until its node is in touch, so that an empty disk's first word never
+    /// displaces that of a node that is running.
     async fn announce(&self) -> io::Result<()> {
+        let (is_in_touch, placement) = (self.is_in_touch(), self.directory.placement());
+        self.check_former_address().await?;
         let me = self.identity.index;
         let Some(text) = self.directory.address(me) else { return Ok(()) };
-        let revision = match self.directory.placement().addresses.get(&me) {
-            Some(known) if known.text == text => return Ok(()),
+        let revision = match placement.addresses.get(&me) {
+            Some(known) if known.text == text && (known.revision > 0 || !is_in_touch) => {
+                return Ok(());
+            }
             Some(known) => known.revision.saturating_add(1),
             None => 0,
         };

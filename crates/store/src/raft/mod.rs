@@ -10,6 +10,7 @@ pub(crate) mod incarnation;
 pub(crate) mod log;
 pub(crate) mod peer;
 pub(crate) mod replica;
+mod twins;
 
 use std::time::Duration;
 

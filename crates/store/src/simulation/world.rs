@@ -141,6 +141,7 @@ impl World {
             let context = Context {
                 name: name.clone(),
                 zone: None,
+                run_id: 0,
                 identity,
                 directory: directory_of(&name, node.addresses_given.get(), identity.shape),
                 disk: Arc::new(node.disk.clone()),

@@ -81,7 +81,12 @@ async fn a_list_with_a_gap_is_not_taken_for_the_order_of_indexes() {
     cluster.start([0]).await;
     let mut peers = cluster.configs[0].peers.clone();
     peers.remove(2);
-    let client = Client::connect(&peers).await.unwrap();
+    cluster.until(|| !cluster.status(0).groups.is_empty()).await;
+    let client = loop {
+        if let Ok(client) = Client::connect(&peers).await {
+            break client;
+        }
+    };
     assert_eq!(client.address(3).as_ref(), Some(&cluster.configs[0].peers[3]));
 }
 
@@ -103,5 +108,32 @@ async fn an_operator_may_list_any_nodes_in_any_order_and_by_any_name() {
         for (node, peer) in (0..).zip(peers) {
             assert_eq!(&client.address(node).unwrap().replace(":0", ":"), peer);
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_node_with_a_live_ones_index_stops_and_says_why() {
+    let mut cluster = Cluster::plan(5, |config| config.shape = Shape::for_nodes(3));
+    let spare = cluster.configs.pop().unwrap();
+    // So the initial nodes know node 3 only by what it announces.
+    for founder in &mut cluster.configs[..3] {
+        founder.peers.truncate(3);
+        Node::create(founder).unwrap();
+    }
+    cluster.configs[3].peers.truncate(4);
+    cluster.start(0..4).await;
+    cluster.ready().await;
+    let original = cluster.configs[3].peers[3].clone();
+    while cluster.client().await.address(3).is_none() {}
+
+    for address in [spare.peer_listen.to_string(), original.clone()] {
+        let peers = [&spare.peers[..3], &[address]].concat();
+        let config = NodeConfig { index: 3, peers, marker_directory: None, ..spare.clone() };
+        let twin = Node::start(config).await.unwrap();
+        cluster
+            .until(|| twin.status().fault.is_some_and(|it| it.contains("already running")))
+            .await;
+        assert_eq!(cluster.client().await.address(3).as_ref(), Some(&original));
+        assert_eq!(cluster.status(3).fault, None);
     }
 }

@@ -162,11 +162,16 @@ impl Host {
         self: Arc<Self>,
         mut callers: impl Stream<Item = Connection> + Unpin,
     ) -> io::Error {
+        if let Err(twin) = self.context.check_former_address().await {
+            return twin;
+        }
         let (mut replicas, mut connections) = (JoinSet::new(), JoinSet::new());
         let mut unrun: Vec<_> = self.slots().values().cloned().collect();
         let mut checks = interval(MEMBERSHIP_CHECK_INTERVAL);
         let context = self.context.clone();
         replicas.spawn(async move { context.gossip().await });
+        let context = self.context.clone();
+        replicas.spawn(async move { context.watch_own_address().await });
         let Context { directory, identity, .. } = self.context.as_ref();
         replicas.spawn(directory.clone().probe_nodes(Some(identity.index)).map(Ok));
         loop {
@@ -244,6 +249,7 @@ impl Host {
                 let serving = async move { detector.serve(caller.moved_here()?).await };
                 AbortOnDropHandle::new(runtime.spawn(serving)).await?
             }
+            Purpose::Run => caller.send(&self.context.run_id).await,
             Purpose::Status => caller.send(&self.status()).await,
             Purpose::GoOnWithout(node) => {
                 self.replicas().iter().for_each(|replica| replica.go_on_without(node));

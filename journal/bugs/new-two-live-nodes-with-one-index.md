@@ -1,0 +1,26 @@
+# Two live store nodes with one index both acted as it
+
+## How it showed
+
+It was found by reading. A second process started with node 3's index, at another address, ran on with no complaint.
+
+## Cause
+
+A node that found another address under its index announced its own again, one revision higher. So the two took turns, and a leader could count one's
+acknowledgements and the other's votes.
+
+## Fix
+
+Each run of a node has a random id. A node stops, and says why, if another answers with its index at the address that its peers have for it, or at the one that it gives for
+itself. The first is checked before it runs any replica, and before it takes an address over. An empty disk announces itself at revision 0, which never displaces a running node's.
+
+## Test
+
+`a_second_node_with_a_live_ones_index_stops_and_says_why`, in `crates/store/tests/store/operation.rs`. Without the fix, the second node never stopped.
+
+## Cost
+
+Each node dials itself once a second. One whose address has changed starts up to two seconds later, if the old address is silent.
+
+A node that does not answer cannot be told from one that has gone, so its index can still be taken over, as moving a node requires. If it comes back, one of the two stops
+once they are in touch. If the other has gone by then, the first is an old disk with [a marker that vouches for it](../start-up-rule.md#limits).
