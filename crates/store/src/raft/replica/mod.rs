@@ -72,6 +72,8 @@ pub(crate) struct Replica {
     receiving_snapshot: tokio::sync::Mutex<()>,
     seeking_leader: tokio::sync::Mutex<()>,
     ignored_leader: watch::Sender<Option<Vote>>,
+    /// When it last had a leader.
+    led_at: Mutex<Option<tokio::time::Instant>>,
 }
 
 impl Replica {
@@ -126,6 +128,7 @@ impl Replica {
             receiving_snapshot: tokio::sync::Mutex::default(),
             seeking_leader: tokio::sync::Mutex::default(),
             ignored_leader: watch::Sender::default(),
+            led_at: Mutex::default(),
         })
     }
 
@@ -191,6 +194,9 @@ impl Replica {
                 let slack = self.context.directory.patience(candidate, Duration::ZERO);
                 if self.log.is_vote_settling(slack) {
                     return Err(io::Error::other("the last election has not had time to end"));
+                }
+                if self.awaits_better_than(candidate) {
+                    return Err(io::Error::other("that candidate is impaired"));
                 }
                 let voting = raft.pre_vote(request).map_err(io::Error::other);
                 let response = caller.while_open(voting).await?;

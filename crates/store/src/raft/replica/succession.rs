@@ -13,13 +13,13 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::TransferLeaderRequest;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Replica;
 use crate::consensus::Vote;
 use crate::membership::Nodes;
 use crate::net::{Connection, Purpose, Service};
-use crate::raft::Raft;
+use crate::raft::{Raft, leader_in_touch};
 use crate::shape::NodeIndex;
 use crate::startup::{NOBODY, Startup};
 
@@ -34,6 +34,8 @@ const IMPAIRMENT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const ATTEMPT_PAUSE: Duration = Duration::from_millis(200);
 /// If no other leader is elected in this time, the impaired one is better than none.
 const IGNORING_MAX: Duration = Duration::from_secs(1);
+/// After this long with no leader, an impaired candidate is better than none.
+const SHUNNING_MAX: Duration = Duration::from_secs(2);
 
 impl Replica {
     /// Call it when a leader's connection ends.
@@ -49,14 +51,16 @@ impl Replica {
     pub(super) async fn replace_impaired_leaders(&self, raft: &Raft) -> io::Result<Infallible> {
         loop {
             sleep(IMPAIRMENT_CHECK_INTERVAL).await;
+            if leader_in_touch(raft, IMPAIRMENT_CHECK_INTERVAL).is_some() {
+                *self.led_at.lock() = Some(Instant::now());
+            }
             let vote = current_vote(raft);
             let leader = vote.leader_id.node_id;
             if !self.is_impaired(leader) || !self.may_succeed(vote) {
                 continue;
             }
             let membership = self.context.directory.membership(self.group);
-            let sound = membership.nodes().into_iter().filter(|node| !self.is_impaired(*node));
-            let sound: Nodes = sound.collect();
+            let sound = self.sound_nodes();
             if !membership.is_quorum(&sound) {
                 self.ask_to_step_aside(leader).await;
             } else if membership.is_quorum(&self.voters_against(vote, &sound).await) {
@@ -76,10 +80,27 @@ impl Replica {
         }
     }
 
-    /// Those of `sound` that follow the leader with `vote`, and want another.
+    fn sound_nodes(&self) -> Nodes {
+        let nodes = self.context.directory.membership(self.group).nodes();
+        nodes.into_iter().filter(|node| !self.is_impaired(*node)).collect()
+    }
+
+    /// An impaired node that won would only be replaced. One that lost would have a later term, and
+    /// depose the winner with it when its packets got through.
+    pub(super) fn awaits_better_than(&self, candidate: NodeIndex) -> bool {
+        self.is_impaired(candidate)
+            && self.led_at.lock().is_some_and(|at| at.elapsed() < SHUNNING_MAX)
+            && self.context.directory.membership(self.group).is_quorum(&self.sound_nodes())
+    }
+
+    /// Those of `sound` that want another leader than that of `vote`, or are campaigning against it.
     async fn voters_against(&self, vote: Vote, sound: &Nodes) -> Nodes {
         let mut reports = self.ask_for_reports(sound).await;
-        reports.retain(|_, it| it.open && it.wants_new_leader && it.hard_state.vote == Some(vote));
+        reports.retain(|node, report| {
+            let Some(theirs) = report.hard_state.vote.filter(|_| report.open) else { return false };
+            let is_campaigning = !theirs.committed && theirs.leader_id.node_id == *node;
+            theirs == vote && report.wants_new_leader || theirs > vote && is_campaigning
+        });
         reports.into_keys().collect()
     }
 
