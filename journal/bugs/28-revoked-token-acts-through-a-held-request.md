@@ -14,12 +14,17 @@ The token is checked again after the body, at each turn of `receive`, and before
 A keyring that is out of date fails these as it does the first check, so a run with an id is then `unknown`.
 
 The batched protocol already checked each call once its frame was whole. But by either protocol a request could wait in the engine for as long as its timeout.
-The sweep that drops the requests of callers who have hung up now drops those of revoked tokens too. It cannot take back one that is running, or has been forwarded.
+A first fix dropped those only at the worker that had let them in. So one that had been forwarded could still begin days later, as could the steps of an `ack`.
+Now a request carries its token's hash, and whichever worker has it gives it up once that token is gone from its own list, or that list is out of date.
+The request also has the list's revision, so that a worker which has yet to hear of a new token does not take it for revoked.
+
+A call with a node's certificate is asked again at the same points, and dropped if it is still waiting at the worker that let it in.
 
 ## Test
 
 The three tests in `crates/cli/tests/end_to_end/security/held.rs`. Without the fix the late body's run committed, and the waiting calls were still waiting after a minute.
+`crates/engine/src/scripts/revoking.rs` has the forwarded requests, which committed. `a_call_that_is_waiting_is_no_longer_allowed_once_its_certificate_is_revoked` is in `crates/net/src/tls/tests.rs`.
 
 ## Cost
 
-On a secured worker, each request keeps a reference to the keyring. A deploy or other change whose token is revoked, or cannot be checked for 5 s, while it waits ends as `unknown`.
+On a secured worker, each request keeps a reference to the keyring, and a forward is some 34 bytes longer. A deploy or other change whose token is revoked, or cannot be checked for 5 s, while it waits ends as `unknown`.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::access::GoodTokens;
 use leaseflow_protocol::membership::{DeploymentId, View};
+use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::store::Layout;
 
 use crate::barrier::Barrier;
@@ -15,6 +17,7 @@ use crate::peers::Peers;
 use crate::placement::Placement;
 use crate::snapshots::Snapshots;
 use crate::stats::Stats;
+use crate::submission::Submission;
 
 /// One tenure's surroundings, and its lower parts, none of which knows of the others' users.
 pub(crate) struct Context {
@@ -22,6 +25,8 @@ pub(crate) struct Context {
     pub config: Config,
     pub layout: Layout,
     pub view: Arc<View>,
+    /// `None` while the shell's list of them is out of date.
+    pub access_tokens: Option<Arc<GoodTokens>>,
     pub now_ms: u64,
     pub pace: Pace,
     pub stats: Stats,
@@ -33,6 +38,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Fails if it was sent with a token that has been revoked since, or may have been.
+    pub(crate) fn check_access(&self, submission: &Submission) -> Result<(), Problem> {
+        submission.bearer.as_ref().map_or(Ok(()), |it| it.check(self.access_tokens.as_deref()))
+    }
+
     pub(crate) fn send(&mut self, to: Tenure, message: Message) {
         self.peers.send(to, message, &self.view, self.now_ms);
     }

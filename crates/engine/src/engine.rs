@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use leaseflow_protocol::access::GoodTokens;
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::Code;
@@ -143,6 +144,14 @@ impl Engine {
     /// Whether the shell's code is recent enough for this tenure. Until then, give it no requests.
     pub fn has_code(&self) -> bool {
         self.current.as_ref().is_none_or(Coordinator::has_code)
+    }
+
+    /// Says which access tokens are good, or `None` if that is not known. A request with any
+    /// other is given up, unless it is running or has run. Say it before each batch of events.
+    pub fn handle_access_tokens(&mut self, tokens: Option<Arc<GoodTokens>>) {
+        if let Some(current) = &mut self.current {
+            current.handle_access_tokens(tokens);
+        }
     }
 
     /// Changes [`Config::call_interval_ms`].

@@ -1,5 +1,6 @@
 //! A client's request, checked and ready for the engine.
 
+use leaseflow_protocol::access::Bearer;
 use leaseflow_protocol::id::{PLACEHOLDER, is_id};
 use leaseflow_protocol::limits::{
     ARGUMENTS_BYTES_MAX, ID_BYTES_MAX, IMPORT_BYTES_MAX, IMPORT_KEYS_MAX, KEY_BYTES_MAX,
@@ -37,6 +38,7 @@ pub struct Submission {
     pub(crate) keys: Vec<Key>,
     pub(crate) priority: Priority,
     pub(crate) timeout_ms: u32,
+    pub(crate) bearer: Option<Bearer>,
     /// See [`workflow_hash`].
     pub(crate) workflow: u64,
     /// See [`shape_hash`].
@@ -120,10 +122,16 @@ impl Submission {
             keys,
             priority,
             timeout_ms,
+            bearer: None,
             workflow,
             shape,
             bytes,
         })
+    }
+
+    /// Lets it begin only while `bearer`'s token is good, at whichever worker it has come to.
+    pub fn on_behalf_of(self, bearer: Option<Bearer>) -> Self {
+        Self { bearer, ..self }
     }
 
     /// What the client asked for.

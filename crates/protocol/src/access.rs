@@ -3,12 +3,13 @@
 //! Ids are global, and an outcome does not say whose it is. So the right to run a
 //! workflow shows only the outcome of a request that its bearer can repeat in full.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::request::Operation;
+use crate::request::{Code, Operation, Problem};
 use crate::workflow::is_topic;
 
 /// One thing that a token allows. In text: `monitor`, `read`, `run:NAME`, `run`,
@@ -176,6 +177,47 @@ pub struct TokenList {
     pub revision: u64,
     /// The oldest first.
     pub tokens: Vec<(TokenHash, TokenSpec)>,
+}
+
+/// The token that a request was let in with. It goes wherever the request does, since the
+/// worker that let it in may be cut off or dead by the time that the token is revoked.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Bearer {
+    /// Its token's.
+    pub hash: TokenHash,
+    /// That of a [`TokenList`] which has it.
+    pub revision: u64,
+}
+
+/// What a [`TokenList`] says of requests that have been let in already.
+#[derive(Debug, Default)]
+pub struct GoodTokens {
+    /// The list's.
+    pub revision: u64,
+    /// Its tokens'.
+    pub hashes: BTreeSet<TokenHash>,
+}
+
+impl Bearer {
+    /// Fails unless its request may still begin. `tokens` is `None` if they are out of date.
+    pub fn check(&self, tokens: Option<&GoodTokens>) -> Result<(), Problem> {
+        let GoodTokens { revision, hashes } = tokens.ok_or_else(cannot_check)?;
+        // An earlier list lacks a token that is new.
+        let is_good = *revision <= self.revision || hashes.contains(&self.hash);
+        is_good.then_some(()).ok_or_else(wrong_or_revoked)
+    }
+}
+
+/// For a token that is on no list.
+pub fn wrong_or_revoked() -> Problem {
+    let message = "the token is wrong or revoked; see `leaseflow tokens --help`";
+    Problem::new(Code::Unauthenticated, message)
+}
+
+/// For any token, at a node whose list is out of date.
+pub fn cannot_check() -> Problem {
+    let message = "this node cannot reach the store to check the token; try again";
+    Problem::new(Code::Unavailable, message)
 }
 
 /// The answer to `GET /v1/tokens`, and to revoking one.

@@ -42,6 +42,7 @@ impl<'a> Intake<'a> {
         let submission = admitted.and_then(|()| {
             let (now_unix_ms, seed) = (self.now_unix_ms, rand::random());
             Submission::new(operation, responder.timeout_ms, now_unix_ms, seed, &mut *self.sandbox)
+                .map(|submission| submission.on_behalf_of(responder.caller.bearer()))
                 .map_err(Answer::Refused)
         });
         match submission {

@@ -50,7 +50,7 @@ type Pending = Result<oneshot::Receiver<Answer>, Problem>;
 /// Submits operations for one time slice. `keys` is user code, so a whole batch could take longer
 /// than the worker's lease, and any that it leaves no time for are not submitted.
 fn submit_slice(
-    shell: &Shell,
+    &OnBehalf { shell, caller }: &OnBehalf<'_>,
     operations: &mut impl Iterator<Item = Operation>,
     (unix_ms, deadline): (u64, Instant),
     pending: &mut Vec<Pending>,
@@ -73,7 +73,7 @@ fn submit_slice(
             received,
             timeout_ms,
             reservation,
-            caller: Caller::default(),
+            caller: caller.clone(),
             may_read: true,
         };
         intake.submit(operation, responder);
@@ -90,6 +90,54 @@ fn submit_slice(
 impl Host for Shell {
     fn unix_ms(&self) -> u64 {
         unix_ms()
+    }
+
+    async fn perform(
+        &self,
+        operations: Vec<Operation>,
+        unix_ms: u64,
+        timeout_ms: u32,
+    ) -> Vec<Answer> {
+        OnBehalf { shell: self, caller: &Caller::default() }
+            .perform(operations, unix_ms, timeout_ms)
+            .await
+    }
+
+    async fn call_store(&self, request: Request) -> Option<Reply> {
+        self.store.call(request).await.ok()
+    }
+
+    async fn wait(&self, timeout_ms: Option<u64>, is_over: impl Fn() -> bool) {
+        let waiting = async move {
+            loop {
+                let mut news = pin!(self.queue_news.notified());
+                news.as_mut().enable();
+                if is_over() {
+                    return;
+                }
+                news.await;
+            }
+        };
+        match timeout_ms {
+            Some(timeout_ms) => drop(timeout(Duration::from_millis(timeout_ms), waiting).await),
+            None => waiting.await,
+        }
+    }
+
+    fn wake(&self) {
+        self.queue_news.notify_waiters();
+    }
+}
+
+/// The worker as the host of one client's call, whose steps begin only while that client may.
+pub(crate) struct OnBehalf<'a> {
+    pub(crate) shell: &'a Shell,
+    pub(crate) caller: &'a Caller,
+}
+
+impl Host for OnBehalf<'_> {
+    fn unix_ms(&self) -> u64 {
+        self.shell.unix_ms()
     }
 
     async fn perform(
@@ -117,27 +165,14 @@ impl Host for Shell {
     }
 
     async fn call_store(&self, request: Request) -> Option<Reply> {
-        self.store.call(request).await.ok()
+        self.shell.call_store(request).await
     }
 
     async fn wait(&self, timeout_ms: Option<u64>, is_over: impl Fn() -> bool) {
-        let waiting = async move {
-            loop {
-                let mut news = pin!(self.queue_news.notified());
-                news.as_mut().enable();
-                if is_over() {
-                    return;
-                }
-                news.await;
-            }
-        };
-        match timeout_ms {
-            Some(timeout_ms) => drop(timeout(Duration::from_millis(timeout_ms), waiting).await),
-            None => waiting.await,
-        }
+        self.shell.wait(timeout_ms, is_over).await;
     }
 
     fn wake(&self) {
-        self.queue_news.notify_waiters();
+        self.shell.wake();
     }
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use leaseflow_net::access::Caller;
-use leaseflow_protocol::access::Need;
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::batch::Return;
 use leaseflow_protocol::request::{Answer, Code, Problem};
@@ -36,18 +35,13 @@ pub(crate) enum ReplyTo {
 }
 
 impl Responder {
-    /// Whether the client has hung up, or its token has been revoked.
+    /// Whether the client has hung up, or its certificate has been revoked.
     pub(crate) fn is_abandoned(&self) -> bool {
         let has_hung_up = match &self.reply_to {
             ReplyTo::Http(sender) | ReplyTo::Step(sender) => sender.is_closed(),
             ReplyTo::Batch { outbox, .. } => outbox.is_closed(),
         };
-        has_hung_up || self.revocation().is_some()
-    }
-
-    /// What to tell a client whose token has been revoked since it asked.
-    pub(crate) fn revocation(&self) -> Option<Problem> {
-        self.caller.rights().check(Need::Token).err()
+        has_hung_up || self.caller.is_shut_out()
     }
 }
 

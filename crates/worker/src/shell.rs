@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leaseflow_engine::{Queues, Quotas};
-use leaseflow_net::access::Caller;
+use leaseflow_net::access::{Caller, Keyring};
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::membership::View;
@@ -31,6 +31,8 @@ const STORE_RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub(crate) struct Shell {
     pub(crate) config: Config,
     pub(crate) store: Arc<dyn Store>,
+    /// Only a secured worker has one.
+    pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) tasks: Tasks,
     pub(crate) offload: Arc<Offload>,
     pub(crate) sandboxes: Arc<Sandboxes>,
@@ -113,13 +115,6 @@ impl Responder {
     pub(crate) fn send(self, mut answer: Answer, advice: Option<Advice>, shell: &Shell) {
         if !self.may_read && matches!(answer, Answer::IdReused { .. }) {
             answer = Answer::Refused(Problem::id_reused());
-        }
-        // The engine takes every request that is abandoned for one that has run out of time.
-        if let Answer::Refused(problem) | Answer::Unknown(problem) = &mut answer
-            && problem.code == Code::Timeout
-            && let Some(revocation) = self.revocation()
-        {
-            *problem = revocation;
         }
         if answer.is_overloaded() && !matches!(self.reply_to, ReplyTo::Step(_)) {
             let Self { reply_to, received, timeout_ms, .. } = self;

@@ -167,6 +167,7 @@ fn start_shell(
         queues: Queues::new(gate.layout().clone()),
         queued: Default::default(),
         queue_news: Default::default(),
+        keyring: config.transport.is_secured().then(Arc::default),
         config,
         store: gate.clone(),
         tasks,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::access::GoodTokens;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::Code;
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
@@ -51,6 +52,10 @@ impl Coordinator {
         cx.peers.handle_view(&view, cx.now_ms);
         self.admission.window.share_among(view.live().count());
         self.leases.handle_view();
+    }
+
+    pub(crate) fn handle_access_tokens(&mut self, tokens: Option<Arc<GoodTokens>>) {
+        self.cx.access_tokens = tokens;
     }
 
     pub(crate) fn handle_peer(&mut self, envelope: Envelope) {

@@ -134,7 +134,8 @@ impl Coordinator {
         }
     }
 
-    /// Deals with jobs that are out of time or slow to gather, or whose forward has come to nothing.
+    /// Deals with jobs that are out of time or slow to gather, whose token has been revoked, or
+    /// whose forward has come to nothing.
     pub(super) fn review_jobs(&mut self) {
         let now_ms = self.cx.now_ms;
         if now_ms / REVIEW_INTERVAL_MS == self.ticked_ms / REVIEW_INTERVAL_MS {
@@ -144,6 +145,12 @@ impl Coordinator {
             let job = &mut self.jobs[id];
             let stage =
                 matches!(job.phase, Phase::Started).then(|| self.leases.stage(id)).flatten();
+            let has_begun =
+                stage == Some(Stage::Running) || matches!(job.phase, Phase::Committing(_));
+            if !has_begun && let Err(problem) = self.cx.check_access(&job.task.submission) {
+                self.give_up(id, problem.code, &problem.message);
+                continue;
+            }
             match (&job.phase, stage) {
                 (_, Some(Stage::Running)) => {}
                 _ if now_ms >= job.deadline_ms => {

@@ -59,6 +59,9 @@ impl Coordinator {
     }
 
     fn admit(&mut self, origin: Origin, timeout_ms: u32, task: Task) {
+        if let Err(problem) = self.cx.check_access(&task.submission) {
+            return self.reply(origin, task.submission.not_run(problem.code, &problem.message));
+        }
         let hottest = self.hottest_key_of(&task);
         let place = match self.seek_place(&task, hottest.as_ref(), timeout_ms) {
             Ok(place) => place,

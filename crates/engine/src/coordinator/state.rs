@@ -61,6 +61,7 @@ impl Coordinator {
             cx: Context {
                 tenure,
                 view: Arc::default(),
+                access_tokens: None,
                 now_ms,
                 pace: Pace::default(),
                 stats: Stats::default(),

@@ -23,6 +23,7 @@ mod pipeline;
 mod placement;
 mod rejoining;
 mod retention;
+mod revoking;
 mod rules;
 mod sharing;
 mod snapshots;

@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use leaseflow_machines::MemoryStore;
+use leaseflow_protocol::access::{Bearer, GoodTokens};
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::request::{Answer, Operation, Outcome};
 use leaseflow_protocol::store::{
@@ -33,6 +35,8 @@ pub(super) struct World {
     /// Calls to this record shard wait in the network.
     pub lost_shard: Option<Shard>,
     pub store_clock_error_ms: i64,
+    /// The token that requests are sent with.
+    pub bearer: Option<Bearer>,
     store: MemoryStore,
     engines: Vec<Engine>,
     paused: Vec<usize>,
@@ -72,6 +76,7 @@ impl World {
             broken_links: Vec::new(),
             store_clock_error_ms: 0,
             lost_shard: None,
+            bearer: None,
             engines: (0..3).map(engine).collect(),
             store: MemoryStore::new(layout),
             paused: Vec::new(),
@@ -136,7 +141,8 @@ impl World {
             seed,
             &mut Workflows { are_deployed: true, runs: 0 },
         );
-        self.engines[worker].handle_request(self.now_ms, Ticket(self.tickets), submission.unwrap());
+        let submission = submission.unwrap().on_behalf_of(self.bearer);
+        self.engines[worker].handle_request(self.now_ms, Ticket(self.tickets), submission);
         Ticket(self.tickets)
     }
 
@@ -225,6 +231,10 @@ impl World {
 
     pub(super) fn abandon(&mut self, worker: usize, ticket: Ticket) {
         self.engines[worker].handle_abandoned(self.now_ms, ticket);
+    }
+
+    pub(super) fn tell_tokens(&mut self, worker: usize, tokens: Option<GoodTokens>) {
+        self.engines[worker].handle_access_tokens(tokens.map(Arc::new));
     }
 
     /// Deploys, and has all but `laggard` load the code.

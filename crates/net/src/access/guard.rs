@@ -17,49 +17,63 @@ use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn};
 use axum::response::IntoResponse;
 use futures::StreamExt;
-use leaseflow_protocol::access::{Need, TokenHash};
+use leaseflow_protocol::access::{Bearer, Need, cannot_check};
 use leaseflow_protocol::request::{Code, Problem};
 
-use crate::access::keyring::{Basis, cannot_check};
+use crate::access::keyring::Basis;
 use crate::access::{Failure, Keyring, Rights, tokens};
+use crate::tls::PeerCertificate;
 
 /// How long a refused call's body is read for. Closing a socket on unread bytes
 /// resets it, and the client would see that instead of the reason.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// No token has this hash, so its bearer has no rights.
-const NO_TOKEN: TokenHash = [0; 32];
-
-/// Marks a request that came over a connection with a node's certificate.
-#[derive(Clone, Copy)]
-pub(crate) struct FromNode;
+const NOBODY: Bearer = Bearer { hash: [0; 32], revision: 0 };
 
 /// Whoever made a call. A handler takes it as an argument. The default may do anything.
 #[derive(Clone, Default)]
-pub struct Caller(Option<Bearer>);
+pub struct Caller(Option<Credential>);
 
 #[derive(Clone)]
-struct Bearer {
-    keyring: Arc<Keyring>,
-    hash: TokenHash,
-    /// Whether a keyring that is out of date can allow its call.
-    only_monitors: bool,
+enum Credential {
+    Certificate(PeerCertificate),
+    Token {
+        keyring: Arc<Keyring>,
+        bearer: Bearer,
+        /// Whether a keyring that is out of date can allow its call.
+        only_monitors: bool,
+    },
 }
 
 impl Caller {
-    /// What it may do now. Ask again for later work, since its token may be revoked.
+    /// What it may do now. Ask again for later work, since its credential may be revoked.
     pub fn rights(&self) -> Rights {
-        self.0.as_ref().map_or(Rights(Basis::Everything), |it| it.keyring.rights(&it.hash))
+        match &self.0 {
+            Some(Credential::Token { keyring, bearer, .. }) => keyring.rights(&bearer.hash),
+            _ if self.is_shut_out() => Rights(Basis::Unknown),
+            _ => Rights(Basis::Everything),
+        }
+    }
+
+    /// Its token, if it has one.
+    pub fn bearer(&self) -> Option<Bearer> {
+        let Some(Credential::Token { bearer, .. }) = self.0 else { return None };
+        Some(bearer)
+    }
+
+    /// Whether it showed a certificate that is no longer good. It can then be sent no answer.
+    pub fn is_shut_out(&self) -> bool {
+        matches!(&self.0, Some(Credential::Certificate(shown)) if shown.check().is_err())
     }
 
     /// Fails unless its call would still be let in. A token's scopes never change.
     pub fn confirm(&self) -> Result<(), Problem> {
-        let rights = self.rights();
-        match rights.0 {
-            Basis::Stale(_) if self.0.as_ref().is_some_and(|it| !it.only_monitors) => {
+        match (self.rights(), &self.0) {
+            (Rights(Basis::Stale(_)), Some(Credential::Token { only_monitors: false, .. })) => {
                 Err(cannot_check())
             }
-            _ => rights.check(Need::Token),
+            (rights, _) => rights.check(Need::Token),
         }
     }
 
@@ -78,20 +92,24 @@ impl Caller {
 
     /// Fails unless the call in `head` has a credential that meets `need`.
     async fn of(head: &Parts, keyring: Arc<Keyring>, need: Need<'_>) -> Result<Self, Problem> {
-        let Some(hash) = bearer(head).map(tokens::hash) else {
+        let Some(hash) = token_in(head).map(tokens::hash) else {
             let message = "this node needs a token; pass --token, set LEASEFLOW_TOKEN, \
                            or send `Authorization: Bearer TOKEN`";
-            let node = head.extensions.get::<FromNode>().map(|_| Self(None));
-            return node.ok_or_else(|| Problem::new(Code::Unauthenticated, message));
+            let shown = head.extensions.get().cloned().map(Credential::Certificate);
+            return shown
+                .map(|shown| Self(Some(shown)))
+                .ok_or_else(|| Problem::new(Code::Unauthenticated, message));
         };
-        let mut rights = keyring.rights(&hash);
+        let (mut rights, mut bearer) = keyring.admit(hash);
         if matches!(rights.0, Basis::Unknown) {
             // It may have been made a moment ago, through another node.
             keyring.catch_up().await?;
-            rights = keyring.rights(&hash);
+            (rights, bearer) = keyring.admit(hash);
         }
         let only_monitors = matches!(need, Need::Token | Need::Monitor);
-        rights.check(need).map(|()| Self(Some(Bearer { keyring, hash, only_monitors })))
+        rights
+            .check(need)
+            .map(|()| Self(Some(Credential::Token { keyring, bearer, only_monitors })))
     }
 }
 
@@ -117,7 +135,7 @@ pub fn guard(
             let (mut head, body) = request.into_parts();
             let path = percent_encoding::percent_decode_str(head.uri.path()).decode_utf8_lossy();
             let Some(need) = need_of(&head, &path) else {
-                let nobody = Bearer { keyring, hash: NO_TOKEN, only_monitors: true };
+                let nobody = Credential::Token { keyring, bearer: NOBODY, only_monitors: true };
                 head.extensions.insert(Caller(Some(nobody)));
                 return next.run(Request::from_parts(head, body)).await;
             };
@@ -141,7 +159,7 @@ pub fn guard(
     }))
 }
 
-fn bearer(head: &Parts) -> Option<&str> {
+fn token_in(head: &Parts) -> Option<&str> {
     let (scheme, token) = head.headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
 }

@@ -10,7 +10,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use leaseflow_protocol::access::{Need, TokenHash, TokenList, TokenSpec};
+use leaseflow_protocol::access::{
+    Bearer, GoodTokens, Need, TokenHash, TokenList, TokenSpec, cannot_check, wrong_or_revoked,
+};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 use tokio::sync::{Notify, watch};
@@ -23,6 +25,8 @@ const REFRESH_PAUSE: Duration = Duration::from_millis(50);
 const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
 /// Outlasts an election in the store.
 const TRUSTED_FOR: Duration = Duration::from_secs(5);
+/// A request that waits is not checked at every moment, so it is given up this much sooner.
+const RECHECK_MARGIN: Duration = Duration::from_millis(100);
 
 /// Knows no token until it [follows](Keyring::follow) a store.
 #[derive(Default)]
@@ -33,7 +37,7 @@ pub struct Keyring {
 
 #[derive(Default)]
 struct Known {
-    revision: u64,
+    good: Arc<GoodTokens>,
     specs: HashMap<TokenHash, Arc<TokenSpec>>,
     /// When the last question that the store answered was sent.
     confirmed: Option<Instant>,
@@ -53,7 +57,7 @@ impl Keyring {
     /// Keeps the copy up to date.
     pub async fn follow(&self, store: &dyn Store) -> Infallible {
         loop {
-            let (asked, known) = (Instant::now(), Some(self.known.borrow().revision));
+            let (asked, known) = (Instant::now(), Some(self.known.borrow().good.revision));
             match store.call(Request::Meta(MetaRequest::Tokens { known })).await {
                 Ok(Reply::Tokens(list)) => self.confirm(asked, Some(list)),
                 Ok(Reply::Done) => self.confirm(asked, None),
@@ -68,10 +72,18 @@ impl Keyring {
         self.known.send_modify(|known| {
             known.confirmed = Some(asked);
             if let Some(TokenList { revision, tokens }) = changed {
+                let hashes = tokens.iter().map(|(hash, _)| *hash).collect();
                 let specs = tokens.into_iter().map(|(hash, spec)| (hash, Arc::new(spec)));
-                (known.revision, known.specs) = (revision, specs.collect());
+                (known.good, known.specs) =
+                    (Arc::new(GoodTokens { revision, hashes }), specs.collect());
             }
         });
+    }
+
+    /// For the requests that are waiting. `None` if the copy is out of date.
+    pub fn good_tokens(&self) -> Option<Arc<GoodTokens>> {
+        let known = self.known.borrow();
+        (known.confirmed?.elapsed() + RECHECK_MARGIN < TRUSTED_FOR).then(|| known.good.clone())
     }
 
     /// Waits a short while for a copy that has every change made before now.
@@ -82,10 +94,21 @@ impl Keyring {
         caught_up.await.map(drop).map_err(|_| cannot_check())
     }
 
-    pub(crate) fn rights(&self, hash: &TokenHash) -> Rights {
+    /// A token's rights, with the revision of the very copy that gave them.
+    pub(crate) fn admit(&self, hash: TokenHash) -> (Rights, Bearer) {
         let known = self.known.borrow();
-        let is_fresh = known.confirmed.is_some_and(|confirmed| confirmed.elapsed() < TRUSTED_FOR);
-        Rights(match known.specs.get(hash).cloned() {
+        (known.rights(&hash), Bearer { hash, revision: known.good.revision })
+    }
+
+    pub(crate) fn rights(&self, hash: &TokenHash) -> Rights {
+        self.known.borrow().rights(hash)
+    }
+}
+
+impl Known {
+    fn rights(&self, hash: &TokenHash) -> Rights {
+        let is_fresh = self.confirmed.is_some_and(|confirmed| confirmed.elapsed() < TRUSTED_FOR);
+        Rights(match self.specs.get(hash).cloned() {
             Some(spec) if is_fresh => Basis::Fresh(spec),
             Some(spec) => Basis::Stale(spec),
             None => Basis::Unknown,
@@ -122,19 +145,9 @@ impl Rights {
                     format!("the token {:?} may not do this; use one with {need}", spec.name);
                 Err(Problem::new(Code::Forbidden, message))
             }
-            _ => {
-                let message = "the token is wrong or revoked; see `leaseflow tokens --help`";
-                Err(Problem::new(Code::Unauthenticated, message))
-            }
+            _ => Err(wrong_or_revoked()),
         }
     }
-}
-
-pub(crate) fn cannot_check() -> Problem {
-    Problem::new(
-        Code::Unavailable,
-        "this node cannot reach the store to check the token; try again",
-    )
 }
 
 #[cfg(test)]
@@ -175,9 +188,11 @@ mod tests {
             *store.1.lock().unwrap() = None;
             sleep(TRUSTED_FOR / 2).await;
             assert_eq!(check(Need::Read), Ok(()));
+            assert!(keyring.good_tokens().is_some_and(|good| good.hashes.contains(&hash)));
             sleep(TRUSTED_FOR / 2).await;
             assert_eq!(check(Need::Read), Err(Code::Unavailable));
             assert_eq!(check(Need::Monitor), Ok(()));
+            assert!(keyring.good_tokens().is_none());
             assert!(keyring.catch_up().await.is_err());
         };
         tokio::select! {

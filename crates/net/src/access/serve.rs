@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use crate::tls::{Exposure, Port, Stream, Transport};
+use crate::tls::{Exposure, PeerCertificate, Port, Stream, Transport};
 use axum::Router;
 use axum::response::Response;
 use futures::StreamExt;
@@ -17,7 +17,6 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 
 use crate::access::browsers::turn_away_other_origins;
-use crate::access::guard::FromNode;
 
 const HEAD_BYTES_MAX: usize = 64 << 10;
 /// Longer than clients' pools keep a connection, so that they are the ones to close it.
@@ -27,19 +26,23 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 pub struct Entrance {
     router: TowerToHyperService<Router>,
     exposure: Exposure,
-    is_node: bool,
+    certificate: Option<PeerCertificate>,
 }
 
 impl Entrance {
     /// The way from `stream` to `router`.
     pub fn new(router: Router, transport: &Transport, stream: &Stream) -> Self {
-        let (exposure, is_node) = (transport.exposure, stream.is_node());
-        Self { router: TowerToHyperService::new(router), exposure, is_node }
+        let (exposure, certificate) = (transport.exposure, stream.certificate().cloned());
+        Self { router: TowerToHyperService::new(router), exposure, certificate }
     }
 
     /// The way from the same stream to another router.
     pub fn leading_to(&self, router: Router) -> Self {
-        Self { router: TowerToHyperService::new(router), ..*self }
+        Self {
+            router: TowerToHyperService::new(router),
+            certificate: self.certificate.clone(),
+            ..*self
+        }
     }
 
     /// Answers `request`.
@@ -50,8 +53,8 @@ impl Entrance {
         if let Some(refusal) = turn_away_other_origins(&request, self.exposure) {
             return Either::Left(ok(refusal));
         }
-        if self.is_node {
-            request.extensions_mut().insert(FromNode);
+        if let Some(certificate) = &self.certificate {
+            request.extensions_mut().insert(certificate.clone());
         }
         Either::Right(self.router.call(request))
     }

@@ -15,6 +15,7 @@
 //! What a client may do once connected is left to `access`.
 
 mod authority;
+mod folder;
 mod listener;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 pub use authority::Authority;
+pub(crate) use folder::PeerCertificate;
 pub use listener::descriptors_max;
 pub(crate) use transport::Exposure;
 pub use transport::{Port, Stream, Transport};

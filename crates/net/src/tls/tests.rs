@@ -1,14 +1,21 @@
 //! Who gets through a peer port, over real sockets.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
+use axum::Router;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use leaseflow_protocol::access::Need;
 use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, KeyPair};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
 
+use crate::access::{Caller, Entrance, bounded_http, guard};
 use crate::tls::{AUTHORITIES_FILE, Authority, NODE_FILE, NODE_NAME, Port, Stream, Transport};
 
 /// Only a test that is going to fail waits this long.
@@ -108,6 +115,28 @@ async fn revoking_cuts_a_nodes_open_connections_and_no_others() {
     assert!(carries(&mut kept).await);
     assert_shut_out(&stolen, &own).await;
     assert!(carries(&mut link(&node(&issue(&authority, "c")), &own).await).await);
+}
+
+#[tokio::test]
+async fn a_call_that_is_waiting_is_no_longer_allowed_once_its_certificate_is_revoked() {
+    let (authority, _dir) = authority();
+    let own = node(&issue(&authority, "a"));
+    let (near, far) = link(&node(&issue(&authority, "b")), &own).await;
+    let (mut near, far) = (near.unwrap(), far.unwrap());
+    let (sender, mut callers) = mpsc::unbounded_channel();
+    let router = Router::new().fallback(async move |caller: Caller| sender.send(caller).unwrap());
+    let router = guard(router, Arc::default(), |_, _| Some(Need::Admin));
+    let entrance = Entrance::new(router, &own, &far);
+    let service = service_fn(move |request| entrance.call(request));
+    tokio::spawn(bounded_http().serve_connection(TokioIo::new(far), service));
+    near.write_all(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n").await.unwrap();
+    near.flush().await.unwrap();
+    let caller = callers.recv().await.unwrap();
+    assert!(caller.confirm().is_ok());
+
+    authority.revoke("b").unwrap();
+    until(async || caller.confirm().is_err()).await;
+    assert!(caller.is_shut_out());
 }
 
 #[tokio::test]

@@ -5,16 +5,13 @@
 //! Every other connection stays open, so changing certificates costs no outage.
 
 use std::os::fd::AsFd;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
-use std::{fmt, io, thread};
+use std::{fmt, io};
 
-use parking_lot::RwLock;
-use rustls::pki_types::UnixTime;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -22,10 +19,10 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use crate::tls::Error;
+use crate::tls::folder::{Folder, PeerCertificate};
 use crate::tls::listener::{Probation, is_kept_for_peers, outside_reserve};
-use crate::tls::trust::{Files, Trust, first_expiry_seconds, node_name};
+use crate::tls::trust::node_name;
 
-const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How a node makes and takes connections. The default is in the clear, and local. Cheap to clone.
@@ -59,30 +56,15 @@ pub struct Stream {
     pub(crate) probation: Option<Probation>,
 }
 
-struct Folder {
-    trust: RwLock<Arc<Trust>>,
-    /// Rises after `trust` has changed.
-    generation: AtomicU64,
-}
-
 struct Secured {
     stream: TlsStream<TcpStream>,
-    folder: Arc<Folder>,
-    checked_generation: Option<u64>,
-    /// When the other end's certificate expires, in Unix seconds, if it showed one.
-    expiry_seconds: Option<u64>,
+    certificate: Option<PeerCertificate>,
 }
 
 impl Transport {
     /// TLS, with the certificates in a node's folder, whatever they become.
     pub fn secured(dir: &Path) -> Result<Self, Error> {
-        let files = Files::read(dir)?;
-        let trust = RwLock::new(Arc::new(Trust::new(&files)?));
-        let folder = Arc::new(Folder { trust, generation: AtomicU64::new(0) });
-        let (followed, path) = (Arc::downgrade(&folder), dir.to_owned());
-        let thread = thread::Builder::new().name("certificates".into());
-        thread.spawn(move || follow(followed, path, files)).map_err(Error::at(dir))?;
-        Ok(Self { folder: Some(folder), exposure: Exposure::Secured })
+        Ok(Self { folder: Some(Folder::follow(dir)?), exposure: Exposure::Secured })
     }
 
     /// In the clear, and yet open to other machines.
@@ -131,51 +113,27 @@ impl fmt::Debug for Transport {
     }
 }
 
-impl Folder {
-    fn trust(&self) -> Arc<Trust> {
-        self.trust.read().clone()
-    }
-}
-
-/// Ends with the last user of `folder`.
-fn follow(folder: Weak<Folder>, dir: PathBuf, first: Files) {
-    let mut last = Ok(first);
-    loop {
-        thread::sleep(REREAD_INTERVAL);
-        let Some(folder) = folder.upgrade() else { return };
-        let files = Files::read(&dir);
-        if files == last {
-            continue;
-        }
-        last = files.clone();
-        match files.and_then(|files| Trust::new(&files)) {
-            Ok(trust) => {
-                *folder.trust.write() = Arc::new(trust);
-                folder.generation.fetch_add(1, Ordering::Release);
-                tracing::info!("using the new certificates in {}", dir.display());
-            }
-            Err(error) => tracing::error!("keeping the old certificates: {error}"),
-        }
-    }
-}
-
 impl Stream {
     fn plain(stream: TcpStream) -> Self {
         Self { socket: Either::Left(stream), probation: None }
     }
 
     fn secured(stream: TlsStream<TcpStream>, folder: &Arc<Folder>) -> io::Result<Self> {
-        let expiry_seconds = stream.get_ref().1.peer_certificates().and_then(first_expiry_seconds);
-        let folder = folder.clone();
-        let mut secured = Secured { stream, folder, checked_generation: None, expiry_seconds };
+        let chain = stream.get_ref().1.peer_certificates();
+        let certificate = chain.map(|chain| PeerCertificate::new(chain, folder));
+        let mut secured = Secured { stream, certificate };
         secured.checked()?;
         Ok(Self { socket: Either::Right(Box::new(secured)), probation: None })
     }
 
     /// Whether the other end has shown a node's certificate.
     pub fn is_node(&self) -> bool {
-        let Either::Right(secured) = &self.socket else { return false };
-        secured.stream.get_ref().1.peer_certificates().is_some()
+        self.certificate().is_some()
+    }
+
+    pub(crate) fn certificate(&self) -> Option<&PeerCertificate> {
+        let Either::Right(secured) = &self.socket else { return None };
+        secured.certificate.as_ref()
     }
 
     /// Whether it has one of the last descriptors that callers get, which no client may keep.
@@ -207,14 +165,7 @@ impl Stream {
 
 impl Secured {
     fn checked(&mut self) -> io::Result<&mut TlsStream<TcpStream>> {
-        let generation = Some(self.folder.generation.load(Ordering::Acquire));
-        let is_past = |expiry_seconds| UnixTime::now().as_secs() > expiry_seconds;
-        if self.checked_generation != generation || self.expiry_seconds.is_some_and(is_past) {
-            if let Some(chain) = self.stream.get_ref().1.peer_certificates() {
-                self.folder.trust().check_node(chain)?;
-            }
-            self.checked_generation = generation;
-        }
+        self.certificate.as_ref().map_or(Ok(()), PeerCertificate::check)?;
         Ok(&mut self.stream)
     }
 }

@@ -24,7 +24,7 @@ use axum::routing::{delete, get, post, put};
 use axum::{Extension, Router};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use leaseflow_net::access::{Entrance, Keyring, bounded_http, guard};
+use leaseflow_net::access::{Entrance, bounded_http, guard};
 use leaseflow_net::tls::{Port, Transport};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, watch};
@@ -61,8 +61,8 @@ pub(crate) async fn serve(
 
 pub(crate) fn guarded_router(shell: &Arc<Shell>) -> Router {
     let mut router = router(shell.clone());
-    if shell.config.transport.is_secured() {
-        let (keyring, store) = (Arc::<Keyring>::default(), shell.store.clone());
+    if let Some(keyring) = shell.keyring.clone() {
+        let store = shell.store.clone();
         router = guard(router, keyring.clone(), needs::of);
         shell.tasks.spawn(async move { match keyring.follow(store.as_ref()).await {} });
     }

@@ -14,13 +14,14 @@ use axum::response::{IntoResponse, Response};
 use futures::stream;
 use leaseflow_engine::{Event, Receive};
 use leaseflow_protocol::limits::{ARGUMENTS_BYTES_MAX, EVENTS_PER_CALL_MAX};
-use leaseflow_protocol::request::Problem;
+use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::workflow::is_topic;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
+use crate::queues::OnBehalf;
 use crate::shell::Shell;
 
 const WAIT_MS_MAX: u64 = 60_000;
@@ -79,11 +80,17 @@ pub(super) async fn receive(
     check("leaseMs", lease_ms, 1..=LEASE_MS_MAX)?;
     let deadline = Instant::now() + Duration::from_millis(wait_ms);
     let (ask, line) = (Receive { max: max as usize, lease_ms }, waiting.line(&topic));
-    let mut turn = None;
+    let (host, mut turn) = (OnBehalf { shell, caller: &call.caller }, None);
     let events = loop {
         call.caller.confirm()?;
         let (events, has_more) =
-            shell.queues.receive(shell, &topic, ask).await.map_err(Failure::Unknown)?;
+            shell.queues.receive(&host, &topic, ask).await.map_err(|problem| {
+                match problem.code {
+                    // It was given nothing, and asking again cannot change that.
+                    Code::Unauthenticated => Failure::Refused(problem),
+                    _ => Failure::Unknown(problem),
+                }
+            })?;
         if !events.is_empty() {
             break events;
         } else if has_more {
@@ -148,7 +155,8 @@ pub(super) async fn acknowledge(call: Call, body: Body) -> Result<Response, Fail
     let Acknowledging { ids } = call.json(body, ARGUMENTS_BYTES_MAX).await?;
     let (topic, shell) = (topic(&call, "/ack")?, &*call.shell);
     check("the number of ids", ids.len() as u64, 0..=EVENTS_PER_CALL_MAX as u64)?;
-    shell.queues.acknowledge(shell, &topic, &ids).await.map_err(Failure::Unknown)?;
+    let host = OnBehalf { shell, caller: &call.caller };
+    shell.queues.acknowledge(&host, &topic, &ids).await.map_err(Failure::Unknown)?;
     Ok(spelling::json(StatusCode::OK, br#"{"status":"committed"}"#.to_vec()))
 }
 

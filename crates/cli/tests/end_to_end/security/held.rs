@@ -1,11 +1,13 @@
 //! A request that is kept waiting does nothing once its token has been revoked.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{FutureExt, stream};
 use leaseflow_client::{Answer, Code, Operation};
 use leaseflow_cluster::{Role, Spec};
+use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use reqwest::{Body, Method};
 use serde_json::json;
 use tempfile::TempDir;
@@ -93,8 +95,14 @@ async fn calls_that_wait_for_the_store_are_given_up() {
     let (workflow, arguments) = ("increment".into(), arguments.as_str().into());
     let run = Operation::Run { workflow, arguments, id: None };
     let batched = tokio::spawn(async move { client.submit(run).await });
+    let ids: Vec<_> = keys.iter().map(|chunk| format!("{chunk}-0")).collect();
+    let ack = thief.request(Method::POST, "/v1/topics/news/ack");
+    let (ack, began) = (ack.body(json!({ "ids": ids }).to_string()), Instant::now());
+    let ack = tokio::spawn(Reply::to(ack));
     revoke(&test, &thief).await;
-    for reply in join_all(held).await {
+    // An acknowledgement's timeout is fixed, so on a slow machine that may come first.
+    let was_prompt = began.elapsed() < Duration::from_millis(TIMEOUT_MS_DEFAULT.into()) / 2;
+    for reply in join_all(held.into_iter().chain(was_prompt.then_some(ack))).await {
         assert_eq!(reply.unwrap().body["code"], "unauthenticated");
     }
     let (Answer::Refused(problem) | Answer::Unknown(problem)) = batched.await.unwrap() else {

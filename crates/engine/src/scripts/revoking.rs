@@ -1,0 +1,82 @@
+//! A request that has not begun is given up once its token is revoked, wherever it is waiting.
+
+use leaseflow_protocol::access::{Bearer, GoodTokens};
+use leaseflow_protocol::request::{Answer, Code};
+
+use super::packet::Kind;
+use super::world::World;
+use super::{A, B, FAILOVER_MS};
+use crate::{Counter, Ticket};
+
+const BEARER: Bearer = Bearer { hash: [1; 32], revision: 5 };
+
+fn list(revision: u64, has_it: bool) -> Option<GoodTokens> {
+    Some(GoodTokens { revision, hashes: has_it.then_some(BEARER.hash).into_iter().collect() })
+}
+
+/// B has let a request in and forwarded it to A, the home of "hot". It also needs "new".
+fn forwarded(held: Kind) -> (World, Ticket) {
+    let mut world = World::new();
+    for _ in 0..200 {
+        for worker in [A, A, A, B] {
+            world.run(worker, "add", &["hot"]);
+        }
+        world.wait(10);
+    }
+    let forwards = world.count(Counter::Forwards);
+    world.tell_tokens(A, list(5, true));
+    world.tell_tokens(B, list(5, true));
+    world.hold(A, held);
+    world.bearer = Some(BEARER);
+    let ticket = world.start(B, "add", &["hot", "new"]);
+    world.bearer = None;
+    assert_eq!((world.count(Counter::Forwards), world.answer(ticket)), (forwards + 1, None));
+    (world, ticket)
+}
+
+#[test]
+fn a_forwarded_request_does_not_begin_with_a_token_that_is_or_may_be_revoked() {
+    for held in [Kind::Forward, Kind::Claim] {
+        for (tokens, code) in [(list(6, false), Code::Unauthenticated), (None, Code::Unavailable)] {
+            let (mut world, ticket) = forwarded(held);
+            world.tell_tokens(A, tokens);
+            world.wait(50);
+            world.release(A, held);
+            let answer = world.answer(ticket);
+            assert!(matches!(answer, Some(Answer::Refused(it)) if it.code == code), "{answer:?}");
+            assert_eq!(world.run(A, "read", &["new"]), [0]);
+        }
+    }
+}
+
+#[test]
+fn nor_does_it_if_the_worker_that_let_it_in_has_died() {
+    let (mut world, _) = forwarded(Kind::Claim);
+    world.pause(B);
+    world.tell_tokens(A, list(6, false));
+    world.wait(FAILOVER_MS);
+    world.release(A, Kind::Claim);
+    assert_eq!(world.run(A, "read", &["new"]), [0]);
+}
+
+#[test]
+fn a_token_is_not_taken_for_revoked_because_it_is_new_or_another_was() {
+    for tokens in [list(4, false), list(6, true)] {
+        let (mut world, ticket) = forwarded(Kind::Claim);
+        world.tell_tokens(A, tokens);
+        world.wait(50);
+        world.release(A, Kind::Claim);
+        assert_eq!(world.result(ticket)[1], 1);
+    }
+}
+
+#[test]
+fn a_request_that_has_run_is_not_said_to_be_refused() {
+    for held in [Kind::Results, Kind::Append] {
+        let (mut world, ticket) = forwarded(held);
+        world.tell_tokens(A, list(6, false));
+        world.wait(50);
+        world.release(A, held);
+        assert_eq!(world.result(ticket)[1], 1);
+    }
+}
