@@ -3,7 +3,7 @@
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::request::Answer;
-use leaseflow_protocol::store::Request;
+use leaseflow_protocol::store::{Request, Shard};
 
 use crate::calls::CallId;
 use crate::commit::Append;
@@ -49,4 +49,6 @@ pub(crate) enum OwnPurpose {
     Append(Append),
     Claim(ClaimCall),
     WriteBack(CallId),
+    /// For that other worker, which cannot reach the shard.
+    Probe(Tenure, Shard),
 }

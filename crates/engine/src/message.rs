@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::request::Answer;
+use leaseflow_protocol::store::Shard;
 use leaseflow_protocol::{FencingToken, Key, Record, SnapshotEpoch, Stamp, Tenure, Value};
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +59,10 @@ pub(crate) enum Message {
     },
     Ping,
     Pong,
+    /// My claims of these keys go unanswered. Can you read them?
+    Probe(Shard, Vec<Key>),
+    /// I could. If not, nothing is said.
+    Reached(Shard),
 }
 
 impl Message {

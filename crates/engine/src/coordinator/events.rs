@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::access::GoodTokens;
-use leaseflow_protocol::membership::View;
+use leaseflow_protocol::membership::{View, rendezvous_hash};
 use leaseflow_protocol::request::Code;
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
 
@@ -81,6 +81,8 @@ impl Coordinator {
             }
             Message::Answer(job, answer) => self.handle_answer(job, answer),
             Message::Placement(notice) => cx.placement.handle_notice(from, notice, cx.now_ms),
+            Message::Probe(shard, keys) => self.handle_probe(from, shard, keys),
+            Message::Reached(shard) => cx.placement.loads.handle_reached(from, shard, cx.now_ms),
             Message::Relayed { .. } | Message::Ping | Message::Pong => {}
         }
     }
@@ -105,6 +107,7 @@ impl Coordinator {
         match purpose {
             OwnPurpose::Append(append) => self.handle_appended(append, reply),
             OwnPurpose::Claim(call) => self.leases.handle_claimed(cx, call, reply),
+            OwnPurpose::Probe(asker, shard) => self.handle_probed(asker, shard, reply.is_ok()),
             OwnPurpose::WriteBack(call) => {
                 cx.commit.write_back.handle_reply(call, reply == Ok(Reply::Done), cx.now_ms)
             }
@@ -213,13 +216,21 @@ impl Coordinator {
             .into_iter()
             .for_each(|(worker, notice)| cx.send(worker, Message::Placement(notice)));
         if cx.placement.loads.seeks_relief() {
-            let mut others: Vec<_> =
-                cx.view.live().map(|it| it.tenure).filter(|it| *it != cx.tenure).collect();
-            others.sort_by_key(|other| {
-                leaseflow_protocol::membership::rendezvous_hash(Tenure(cx.now_ms as u32), *other)
-            });
-            others.into_iter().take(LOAD_PROBES).for_each(|other| cx.send(other, Message::Ping));
+            self.some_others().into_iter().for_each(|other| self.cx.send(other, Message::Ping));
         }
+        if self.cx.placement.seeks_successors() {
+            self.ask_for_probes(&self.some_others());
+        }
+    }
+
+    /// A few live workers, and different ones each time.
+    fn some_others(&self) -> Vec<Tenure> {
+        let cx = &self.cx;
+        let mut others: Vec<_> =
+            cx.view.live().map(|it| it.tenure).filter(|it| *it != cx.tenure).collect();
+        others.sort_by_key(|other| rendezvous_hash(Tenure(cx.now_ms as u32), *other));
+        others.truncate(LOAD_PROBES);
+        others
     }
 
     /// Answers every job, and gives up the counts. Whatever was appended or

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, Stall};
-use leaseflow_protocol::store::Layout;
+use leaseflow_protocol::store::{Layout, Shard};
 use leaseflow_protocol::{Key, Record, SnapshotEpoch, Tenure};
 
 use crate::action::Action;
@@ -34,6 +34,9 @@ pub(crate) struct Coordinator {
     /// The forwarded jobs that we have yet to answer. Their senders repeat them
     /// when we are slow, which is just when more copies would do most harm.
     pub(super) forwards_open: Set<(Tenure, JobId)>,
+    /// The shards that are being read for another worker.
+    pub(super) probing: Set<Shard>,
+    /// What goes out last at the next poll.
     pub(super) answers: Vec<Action>,
     pub(super) ticked_ms: u64,
     /// When a call to the store last got no reply.
@@ -76,6 +79,7 @@ impl Coordinator {
             jobs: Jobs::with_key(),
             by_ticket: Map::default(),
             forwards_open: Set::default(),
+            probing: Set::default(),
             answers: Vec::new(),
             ticked_ms: now_ms,
             failed_ms: 0,

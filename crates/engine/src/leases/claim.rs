@@ -3,10 +3,11 @@
 //! A key is adopted, or its holder is asked for it, or it is claimed again after a pause. Whether
 //! the store gave it from memory is hidden by the store's client. `claims` batches the calls.
 
+use std::collections::BTreeSet;
 use std::iter;
 
 use leaseflow_protocol::store::{Claimed, RecordRequest, Reply, Request, Shard, Unavailable};
-use leaseflow_protocol::{AfterImage, Stamp};
+use leaseflow_protocol::{AfterImage, Key, Stamp};
 
 use super::claims::{ClaimCall, Wanted};
 use super::entry::Step;
@@ -36,6 +37,13 @@ impl Leases {
         (acquisition.terms, acquisition.step, acquisition.hint) = (terms, Step::Claiming, None);
         let attempt = acquisition.attempt;
         self.claims.push(cx.layout.shard_of(&self.cache[slot].key), (slot, Some(attempt)));
+    }
+
+    /// A call's worth of the keys that `shard` has yet to answer for.
+    pub(crate) fn unanswered_keys(&self, shard: Shard) -> Vec<Key> {
+        let entries = self.claims.unanswered(shard).filter_map(|slot| self.cache.get(slot));
+        let keys: BTreeSet<_> = entries.take(CLAIM_KEYS_MAX).map(|entry| &entry.key).collect();
+        keys.into_iter().cloned().collect()
     }
 
     pub(crate) fn poll_claims(

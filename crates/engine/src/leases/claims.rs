@@ -61,9 +61,19 @@ impl Claims {
         self.keys.saturating_sub(self.stalled_keys)
     }
 
-    /// Whether some shard has long left our claims unanswered.
-    pub(super) fn is_cut_off(&self, now_ms: u64) -> bool {
-        self.queues.iter().any(|queue| now_ms < queue.cut_off_until_ms)
+    /// The shards that have long left our claims unanswered.
+    pub(super) fn cut_off_from(&self, now_ms: u64) -> Vec<Shard> {
+        let queues = (0..).map(Shard).zip(&self.queues);
+        queues
+            .filter(|(_, queue)| now_ms < queue.cut_off_until_ms)
+            .map(|(shard, _)| shard)
+            .collect()
+    }
+
+    /// Those in flight come first.
+    pub(super) fn unanswered(&self, shard: Shard) -> impl Iterator<Item = Slot> {
+        let Queue { calls, unsent, .. } = &self.queues[usize::from(shard.0)];
+        calls.iter().flat_map(|(_, batch)| batch).chain(unsent).map(|(slot, _)| *slot)
     }
 
     pub(super) fn tick(&mut self, now_ms: u64) {

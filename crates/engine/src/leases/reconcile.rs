@@ -49,7 +49,7 @@ impl Leases {
             self.wake(slot);
         }
         self.claims.tick(cx.now_ms);
-        cx.placement.loads.is_cut_off = self.claims.is_cut_off(cx.now_ms);
+        cx.placement.loads.cut_off_from = self.claims.cut_off_from(cx.now_ms);
         // These can wait, and would keep new work from starting.
         if !cx.commit.journal.is_congested() {
             self.evict_idle(cx, elapsed_ms);

@@ -35,7 +35,7 @@ impl Placement {
         self.forget_idle_escrows(now_ms);
         self.residents.retain(|_, resident| resident.usage.decay(elapsed_ms));
         self.loads.review(elapsed_ms, |tenure| view.has_ended(tenure));
-        if self.loads.is_leaving || self.loads.is_cut_off {
+        if self.loads.is_leaving || self.loads.is_cut_off() {
             self.shed_all(view);
         } else if config.rebalances {
             self.invite(now_ms, config, view);
@@ -50,11 +50,19 @@ impl Placement {
         self.hints_to_send().collect()
     }
 
+    /// Whether it has hot keys that it would shed to a worker which can reach more of the store.
+    pub(crate) fn seeks_successors(&self) -> bool {
+        self.loads.is_cut_off() && !self.residents.is_empty()
+    }
+
     fn shed_all(&mut self, view: &View) {
         let others = view
             .live()
             .map(|member| member.tenure)
-            .filter(|other| *other != self.tenure && self.loads.can_run(*other, self.reviewed_ms));
+            .filter(|other| *other != self.tenure && self.loads.can_run(*other, self.reviewed_ms))
+            .filter(|other| {
+                self.loads.is_leaving || self.loads.is_better_connected(*other, self.reviewed_ms)
+            });
         let (busy, roomy): (Vec<_>, Vec<_>) = others.partition(|other| self.loads.is_busy(*other));
         let successors = if roomy.is_empty() { busy } else { roomy };
         for (key, resident) in &mut self.residents {

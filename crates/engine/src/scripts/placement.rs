@@ -1,6 +1,7 @@
 //! Cold keys follow the work, hot keys stay, and idle keys go to nobody.
 
 use leaseflow_protocol::request::Answer;
+use leaseflow_protocol::store::Shard;
 
 use super::packet::Kind;
 use super::world::World;
@@ -213,6 +214,24 @@ fn a_worker_whose_claims_go_unanswered_gives_up_its_hot_keys_until_they_are() {
     world.release(A, Kind::Claim);
     assert!(drive_with_ids(&mut world, 10));
     assert_eq!((world.holder("hot"), world.tenure(A)), (Some(A), tenure));
+}
+
+/// One of the two shards has the key's own record, which whoever took the key would have to claim.
+#[test]
+fn a_shard_that_is_down_for_all_neither_stops_a_hot_key_nor_moves_it() {
+    for shard in [0, 1] {
+        let mut world = World::new();
+        assert!(drive_with_ids(&mut world, 3));
+        let handoffs = world.count(Counter::Handoffs);
+        world.lost_shard = Some(Shard(shard));
+        for _ in 0..10 {
+            drive_with_ids(&mut world, 1);
+            for worker in [A, B, C] {
+                world.run(worker, "add", &["hot"]);
+            }
+        }
+        assert_eq!(world.count(Counter::Handoffs), handoffs);
+    }
 }
 
 #[test]
