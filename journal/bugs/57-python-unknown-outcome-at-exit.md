@@ -10,12 +10,13 @@ asyncio looks names up in a pool of threads, which Python closes as the main thr
 
 ## Fix
 
-That is now a failure to connect like any other, so other workers are tried. Once a copy is in doubt, any exception from an attempt becomes an `UnknownError` with the id. An answer that is nested too deeply, or has no code, counts as a proxy's.
+With the pool closed, the name is now looked up on the event loop's own thread, so the call goes through. An exception while an answer is read counts as a lost answer. Once a copy is in doubt, any exception from an attempt becomes an `UnknownError` with the id. An answer that is nested too deeply, or has no code, counts as a proxy's.
 
 ## Test
 
-`test_any_exception_that_follows_a_lost_answer_is_unknown` in `sdk/python/tests/test_client.py`, and `test_a_name_that_cannot_be_looked_up_at_exit_is_a_refusal` in `test_processes.py`. Without the fix the bare exception came out.
+`test_any_exception_that_follows_a_lost_answer_is_unknown` in `sdk/python/tests/test_client.py`, with `test_an_exception_while_the_first_answer_is_read_is_a_lost_answer`,
+and `test_a_worker_is_reached_by_name_after_the_main_thread_has_ended` in `test_processes.py`. Without the fix the bare exception came out.
 
 ## Cost
 
-None.
+After the main thread has ended, a slow lookup holds up the loop's other calls.

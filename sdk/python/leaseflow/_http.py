@@ -6,7 +6,9 @@ comes in the same turn of the event loop as the result.
 
 import asyncio
 import json
+import socket
 import ssl
+from contextlib import suppress
 from typing import NamedTuple, cast
 from urllib.parse import quote
 
@@ -53,21 +55,16 @@ class Link(asyncio.Protocol):
 
     @staticmethod
     async def open(host: str, port: int, tls: ssl.SSLContext | None, timeout_s: float) -> "Link":
-        loop = asyncio.get_running_loop()
-        connecting = loop.create_task(loop.create_connection(Link, host, port, ssl=tls))
+        connecting = asyncio.create_task(_connect(host, port, tls))
         try:
             await asyncio.wait([connecting], timeout=timeout_s)
             if not connecting.done():
                 raise TimeoutError
+            return connecting.result()[1]
         except BaseException:
             connecting.cancel()
             connecting.add_done_callback(_close_unwanted)
             raise
-        try:
-            return connecting.result()[1]
-        except RuntimeError as error:
-            # Names are looked up in a pool of threads, which closes when the main thread ends.
-            raise ConnectionError(f"{error}; join your threads, or use an IP address") from error
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -140,6 +137,24 @@ class Link(asyncio.Protocol):
             is_closed = self.transport.is_closing()
             reason = "it closed the connection" if is_closed else "it does not speak HTTP"
             raise ConnectionError(reason) from None
+
+
+async def _connect(
+    host: str, port: int, tls: ssl.SSLContext | None
+) -> tuple[asyncio.Transport, Link]:
+    connect = asyncio.get_running_loop().create_connection
+    try:
+        return await connect(Link, host, port, ssl=tls)
+    except RuntimeError:
+        # Names are looked up in a pool of threads, which closes when the main thread ends.
+        # Some versions then start no other thread either, so the loop itself must wait.
+        found = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    *others, last = (str(address[0]) for *_, address in found)
+    name = host if tls else None
+    for address in others:
+        with suppress(OSError):
+            return await connect(Link, address, port, ssl=tls, server_hostname=name)
+    return await connect(Link, last, port, ssl=tls, server_hostname=name)
 
 
 def _close_unwanted(connecting: "asyncio.Task[tuple[asyncio.Transport, Link]]") -> None:

@@ -142,7 +142,7 @@ class Worker:
             return self._silence("refused", error)
         try:
             return await self._send(link, request, deadline)
-        except OSError as error:
+        except Exception as error:  # noqa: BLE001 - whatever it is, the request may have arrived
             # If the worker has restarted unseen, each of the others would waste an attempt.
             self._close_idle()
             return self._silence("unknown", error)

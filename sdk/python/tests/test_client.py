@@ -179,6 +179,19 @@ def test_a_refusal_that_follows_a_lost_answer_is_unknown(cluster, connect, relay
         client.run("increment", {"keys": ["doubt"]})
 
 
+def test_an_exception_while_the_first_answer_is_read_is_a_lost_answer(
+    cluster, connect, monkeypatch, kind
+):
+    def fail_once(*_):
+        monkeypatch.undo()
+        raise MemoryError
+
+    client = connect(cluster.urls[0], batching=False)
+    client.get("absent")
+    monkeypatch.setattr("leaseflow._http._parse", fail_once)
+    assert client.run("increment", {"keys": [f"unread:{kind}"]}) == [1]
+
+
 @pytest.mark.parametrize("error", [RuntimeError, MemoryError])
 def test_any_exception_that_follows_a_lost_answer_is_unknown(
     cluster, connect, relay, monkeypatch, error

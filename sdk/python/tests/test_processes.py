@@ -57,16 +57,13 @@ import leaseflow, threading
 
 def finish():
     threading.main_thread().join()
-    try:
-        leaseflow.Client().run("increment", {"keys": []})
-    except leaseflow.RefusedError:
-        print("refused")
+    print(*leaseflow.Client().run("increment", {"keys": ["last"]}))
 
 import concurrent.futures.thread
 threading.Thread(target=finish).start()
 """
 
 
-def test_a_name_that_cannot_be_looked_up_at_exit_is_a_refusal(cluster):
+def test_a_worker_is_reached_by_name_after_the_main_thread_has_ended(cluster):
     url = cluster.urls[0].replace("127.0.0.1", "localhost")
-    assert printed_by(AFTER_THE_MAIN_THREAD, url) == "refused\n"
+    assert printed_by(AFTER_THE_MAIN_THREAD, url) == "1\n"
