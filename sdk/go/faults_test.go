@@ -106,6 +106,31 @@ func TestTheWayToAWorker(t *testing.T) {
 		as[*leaseflow.UnknownError](t, err)
 	})
 
+	t.Run("advice about a URL that was not given is ignored", func(t *testing.T) {
+		stranger := newTunnel(t, c.urls[1], nil)
+		seen := newTunnel(t, c.urls[0], func(_ int32, sent []byte, client net.Conn) {
+			if len(sent) < 5 {
+				return
+			}
+			// It commits with the result [0], and says that such runs belong at the stranger's.
+			frame := []byte{sent[4], 0, 0, 3, '[', '0', ']', 0, 1}
+			for _, text := range []string{"increment", "keys", "lure", stranger.url} {
+				frame = append(append(frame, byte(len(text))), text...)
+			}
+			frame = append(frame, 9)
+			_, _ = client.Write(append([]byte{byte(len(frame)), 0, 0, 0}, frame...))
+		})
+		client := connect(t, at(seen.url))
+		for advised := 0; advised < 20; {
+			count, err := increment(client, "lure")
+			ok(t, err)
+			if count == 0 {
+				advised++
+			}
+		}
+		equal(t, stranger.connections.Load(), int32(0))
+	})
+
 	t.Run("a proxy that switches protocols unasked does not hold a call", func(t *testing.T) {
 		var runs atomic.Int32
 		hungUp := make(chan error, 1)

@@ -150,6 +150,23 @@ def test_a_refusal_that_follows_a_lost_return_is_unknown(connect, tunnel):
     assert unknown.value.id == "doubt"
 
 
+def test_advice_about_a_url_that_was_not_given_is_ignored(connect, tunnel):
+    def advise(_, data, client):
+        """Commits with the result 7, and says that such runs belong at the stranger's."""
+        texts = [b"increment", b"keys", b"lure", b"http://127.0.0.1:%d" % stranger.getsockname()[1]]
+        advice = b"".join(bytes([len(text)]) + text for text in texts)
+        frame = bytes([data[4], 0, 0, 1, ord("7"), 0, 1]) + advice + bytes([9])
+        client.sendall(len(frame).to_bytes(4, "little") + frame)
+
+    with socket.create_server(("127.0.0.1", 0)) as stranger:
+        tunnel.meddle, client, advised = advise, connect(tunnel.url), 0
+        while advised < 20:
+            advised += client.run("increment", {"keys": ["lure"]}) == 7
+        stranger.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            stranger.accept()
+
+
 PROGRAMS = {
     "sync": """
 client = leaseflow.Client()

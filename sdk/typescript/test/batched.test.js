@@ -138,6 +138,22 @@ test("a refusal that follows a lost return is unknown", async (t) => {
   await assert.rejects(run, { code: "unknown_workflow", id: "doubt" });
 });
 
+test("advice about a URL that was not given is ignored", patient, async (t) => {
+  const stranger = await tunnel(t, cluster.urls[1]);
+  const texts = ["increment", "keys", "lure", stranger.url];
+  const advice = texts.flatMap((text) => [text.length, ...Buffer.from(text)]);
+  const seen = await tunnel(t, cluster.urls[0], (bytes, client) => {
+    // It commits with the result 7, and says that such runs belong at the stranger's.
+    const frame = [bytes[4], 0, 0, 1, ...Buffer.from("7"), 0, 1, ...advice, 9];
+    client.write(Buffer.of(frame.length, 0, 0, 0, ...frame));
+  });
+  const client = connect([seen.url]);
+  for (let advised = 0; advised < 20;) {
+    if (Object.is(await client.run("increment", { keys: ["lure"] }), 7)) advised += 1;
+  }
+  assert.equal(stranger.connections, 0);
+});
+
 test("the package loads as CommonJS, and an idle client lets Node exit", () => {
   // Jest's `require` cannot load an ES module, though that of a recent Node can.
   const flags = ["--no-experimental-require-module"];
