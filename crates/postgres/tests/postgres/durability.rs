@@ -1,8 +1,12 @@
 //! No answer rests on a commit that the standbys may lack (rule 11).
+//!
+//! A store that accepts weaker durability does not look at what the standbys have flushed. So some
+//! tests have one too, to show that the barrier holds by itself.
 
 use futures::future::join_all;
 use leaseflow_cluster::Node;
 use leaseflow_contract::insist;
+use leaseflow_postgres::Durability;
 use leaseflow_protocol::store::{
     JournalRequest, MetaRequest, RecordRequest, Reply, Request, Sequence, Store,
 };
@@ -39,6 +43,7 @@ async fn cancel_waits(primary: &Node) -> ! {
 async fn rule_11_a_cancelled_wait_answers_nothing_not_even_a_repeat_or_a_read() {
     let servers = Servers::start().await;
     let mut calls = vec![(servers.connected(&append(1)).await, append(2))];
+    calls.push((servers.connected_for(Durability::AsConfigured, &append(1)).await, append(2)));
     for request in requests() {
         calls.push((servers.connected(&request).await, request));
     }
@@ -57,9 +62,11 @@ async fn rule_11_a_cancelled_wait_answers_nothing_not_even_a_repeat_or_a_read() 
 async fn rule_11_a_deposed_primary_answers_nothing_and_its_heir_is_found() {
     let servers = Servers::start().await;
     let store = servers.connected(&append(1)).await;
+    let trusting = servers.connected_for(Durability::AsConfigured, &append(1)).await;
     servers.shard().fail_over().await.unwrap();
 
-    assert!(store.call(append(2)).await.is_err());
+    let replies = join_all([&store, &trusting].map(|store| store.call(append(2)))).await;
+    assert!(replies.iter().all(Result::is_err), "{replies:?}");
     assert_eq!(insist(&store, append(1)).await, ends_at(1));
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use leaseflow_cluster::{Cluster, Guard, Node, Spec};
 use leaseflow_contract::insist;
 use leaseflow_harness::{Ports, Shard};
-use leaseflow_postgres::{Config, Error, PostgresStore};
+use leaseflow_postgres::{Config, Durability, Error, PostgresStore};
 use leaseflow_protocol::store::{
     self, Claimed, JournalRequest, RecordRequest, Reply, Request, Sequence,
 };
@@ -57,7 +57,15 @@ impl Servers {
 
     /// A store whose connections are open, so that what is tested is a call and not a login.
     pub(crate) async fn connected(&self, request: &Request) -> PostgresStore {
-        let store = self.open().await;
+        self.connected_for(Durability::Majority, request).await
+    }
+
+    pub(crate) async fn connected_for(
+        &self,
+        durability: Durability,
+        request: &Request,
+    ) -> PostgresStore {
+        let store = open(&Config { durability, ..self.config() }).await.unwrap();
         // Pools have up to four connections, which take turns.
         for _ in 0..4 {
             insist(&store, request.clone()).await;
