@@ -77,6 +77,11 @@ async fn workers_start_afresh_on_a_database_that_is_restored_in_place() {
     let dump = test.place.write("dump.sql", "");
     test.worker(1).put("count", json!(10)).await;
     run("pg_dump", &["--schema=leaseflow", "--file", &dump, &url]);
+    // So that its tenure is one that the dump has never heard of.
+    let holder = test.cluster.node("worker-0").unwrap();
+    holder.kill().unwrap();
+    holder.start().await.unwrap();
+    test.cluster.wait_until_ready().await.unwrap();
     let frozen = freeze_a_holder(&test).await;
     // Every connection is left open.
     let drop = "drop schema leaseflow cascade";
