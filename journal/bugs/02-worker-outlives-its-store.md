@@ -23,6 +23,7 @@ begun, with after-images above whatever their records would now grant, and recor
   on disk first, so an interruption does no harm. On PostgreSQL it is a digest of each shard's server start, database, table and row ids.
 - **A worker names its incarnation on every connection**, to the store and to its peers, and is turned away or hung up on by any other. So nothing
   that it sends is applied, however long it was paused. It then starts afresh in its process: a new client, engine, view, code and keyring.
+  It finds the store at any address that it had heard of, and tells nodes that differ what the others know.
   Comparing numbers in replies was not needed, and would have had to tell a late reply from a loss.
 - **A succession** comes before any new tenure. It numbers tenures 10,000 above the last that any shard knows of, seals every journal up to there,
   writes back what they have, and retires them all. It also moves snapshot epochs on, keeps the id window's horizon above the ids that records have
@@ -36,11 +37,12 @@ The other is a PostgreSQL that loses commits in a crash of one backend under `--
 
 ## Test
 
-- `crates/cli/tests/end_to_end/going_back.rs`: a store created again, and a database restored in place, beneath a frozen holder.
+- `crates/cli/tests/end_to_end/going_back.rs`: a store created again, and a database restored in place, beneath a frozen holder. With the old
+  program, a deploy never reached the old workers, and a request never got an outcome.
 - `crates/worker/tests/worker/going_back.rs`: the meta shard, the journals and the records go back, alone and together, and a succession is
-  interrupted.
+  interrupted. With no recovery in the succession, writes that the journals had were lost.
 - `crates/store/src/simulation/going_back.rs`: an interrupted `go-on-without`, with a worker that is cut off or not; a store created again; all disks
-  old; forgotten handovers.
+  old; forgotten handovers. With no incarnation drawn the worker was never told, and with no mending a write or a spread never ended.
 - The contract has the three new requests, and `verify` has the fault `go-on-without`.
 
 ## Cost

@@ -17,7 +17,7 @@ has nobody to ask. And workers greet each other with their incarnation, and turn
 
 ## Test
 
-`a_worker_on_a_copy_of_the_database_leaves_the_live_cluster_alone`, in `crates/cli/tests/end_to_end/going_back.rs`.
+`a_worker_on_a_copy_of_the_database_leaves_the_live_cluster_alone`, in `crates/cli/tests/end_to_end/going_back.rs`. With the old program, a request for the key never got an outcome.
 
 ## Cost
 

@@ -30,14 +30,23 @@ impl Client {
     /// A client of the latest incarnation that any node knows of. It asks all that this one has
     /// heard of, since those that a worker was first given may have been removed.
     pub async fn successor(&self) -> Result<Self, Unavailable> {
-        let met: Vec<_> = self.meet_all().map(|(_, met)| met).collect().await;
-        let latest = met.into_iter().max_by_key(|met| met.placement.incarnation);
+        let mut met: Vec<_> = self.meet_all().map(|(_, met)| met).collect().await;
+        met.sort_by_key(|met| met.placement.incarnation);
         let Introduction { identity, peers, placement } =
-            latest.ok_or_else(|| Unavailable("no store node answered".to_owned()))?;
+            met.pop().ok_or_else(|| Unavailable("no store node answered".to_owned()))?;
+        met.retain(|other| {
+            other.identity.shape == identity.shape
+                && other.placement.incarnation != placement.incarnation
+        });
         let Directory { network, given, cluster, .. } = self.directory.clone();
         let given = if given.len() >= identity.shape.nodes.into() { given } else { peers.into() };
         let directory = Directory::new(network, cluster, identity.shape, given);
         directory.learn(placement);
+        // Nodes that differ may be cut off from each other, and the latest be only a few of them.
+        if !met.is_empty() {
+            met.into_iter().for_each(|other| directory.learn(other.placement));
+            directory.survey().await;
+        }
         Ok(Self::over(directory).bound_to_incarnation())
     }
 

@@ -160,6 +160,21 @@ fn a_store_that_has_lost_only_a_minority_of_its_disks_keeps_its_workers() {
     }
 }
 
+/// Or every worker would join the one node, and be served by no group.
+#[test]
+fn a_worker_spreads_an_incarnation_that_the_nodes_cannot_tell_each_other_of() {
+    let mut world = started(4);
+    world.kill(&[2]);
+    world.nodes[2].disk.state().durable.placement.incarnation.0 += 1;
+    for node in [0, 1] {
+        world.cut(node, 2);
+        world.cut(2, node);
+    }
+    world.start(2);
+    world.run_for(100);
+    add_worker(&mut world);
+}
+
 #[test]
 fn an_incarnation_that_was_drawn_in_ignorance_of_a_move_does_not_outlast_the_news() {
     let since = Some(crate::consensus::LogId { index: 9, ..FIRST_LOG_ID });
