@@ -16,7 +16,9 @@ A shard that has taken no write-back for two seconds is *stuck*.
 
 - What it lacks is [carried forward](../../crates/engine/src/commit/tail.rs): appended again, in entries of a new kind, once that frees at
   least as much. The journal is then trimmed up to those entries.
-- Its bytes do not count towards the 32 MiB. At 8 MiB of them, work that needs a stuck shard is turned away as `unavailable`. Its keys are not evicted.
+- Its bytes do not count towards the 32 MiB. At its worker's share of 16 MiB, and 8 at most, work that needs a stuck shard is turned away as `unavailable`. Its keys are not evicted.
+- That bound is shared because journal nodes still take several times the backlog in memory, in the copies that a checkpoint makes. With 8 MiB for each
+  of six workers, and large values, the journals came to 78 MiB and their nodes to 800. They now come to 27 and 460.
 - A key that has left is forgotten once its own shard has it.
 - A backup or a listing reads a live journal up to the end that it first saw, and would have missed what was carried past that. So a
   [scan](../../crates/engine/src/commit/scan.rs) reads on through carried entries, and takes each key's highest stamp.
@@ -25,10 +27,10 @@ Trimming holes out of a journal was the other way. It would have kept whole entr
 
 ## Test
 
-[`scripts/lost_shard.rs`](../../crates/engine/src/scripts/lost_shard.rs). All five failed before, most with "expected a commit, not None".
+[`scripts/lost_shard.rs`](../../crates/engine/src/scripts/lost_shard.rs). All failed before, most with "expected a commit, not None".
 The simulator checks that each carried after-image was already durable, and two bugs are planted in the new code.
 
 ## Cost
 
-A new kind of journal entry. While a shard is stuck, a worker may append about twice as much. A shard that is slow, but takes a call
+A new kind of journal entry. While a shard is stuck, a worker may append about twice as much, and the more workers there are, the sooner that shard's work is turned away. A shard that is slow, but takes a call
 every two seconds, still slows all of a worker's work, as before.

@@ -27,8 +27,9 @@ use self::write_back::WriteBack;
 pub(crate) use self::write_back::{CALL_BYTES_MAX, CALL_KEYS_MAX};
 use crate::config::Config;
 
-/// What waits for stuck shards may come to this part of the journal's bound, beside it.
-const STUCK_SHARE: usize = 4;
+/// What waits for stuck shards may come to this part of one journal's bound, in all journals
+/// together. Their store nodes keep it in memory, several times over, for as long as that lasts.
+const STUCK_SHARE: usize = 2;
 
 pub(crate) struct Commit {
     pub journal: Journal,
@@ -58,8 +59,8 @@ impl Commit {
     }
 
     /// Whether work that needs a stuck shard is turned away.
-    pub(crate) fn is_full_for_stuck_shards(&self) -> bool {
-        self.write_back.stuck_bytes() >= self.bytes_max.div_ceil(STUCK_SHARE)
+    pub(crate) fn is_full_for_stuck_shards(&self, tenures: usize) -> bool {
+        self.write_back.stuck_bytes() * STUCK_SHARE * tenures.max(2) >= self.bytes_max
     }
 
     /// Appends again all that stuck shards lack, if the entries that it pins have grown large.

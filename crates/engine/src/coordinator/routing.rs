@@ -160,7 +160,9 @@ impl Coordinator {
             (_, hottest) => hottest.as_ref().map_or(Weight::COLD, |hottest| hottest.weight),
         };
         let is_stuck = |(key, _)| cx.commit.write_back.is_stuck(cx.layout.shard_of(key));
-        if cx.commit.is_full_for_stuck_shards() && task.wants(&cx.placement).any(is_stuck) {
+        if cx.commit.is_full_for_stuck_shards(cx.view.members.len())
+            && task.wants(&cx.placement).any(is_stuck)
+        {
             let message = "the store's group for one of its keys is out of reach; try again later";
             return self.give_up(id, Code::Unavailable, message);
         }

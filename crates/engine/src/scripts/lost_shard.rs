@@ -115,6 +115,18 @@ fn only_the_lost_shards_work_is_turned_away_once_much_waits_for_it() {
 }
 
 #[test]
+fn workers_share_one_bound_on_what_waits_for_a_lost_shard() {
+    // Under a quarter of the journal's bound, but over half of it if all three had as much.
+    let (mut world, held) = lose_a_shard(3, JOURNAL_BYTES_MAX);
+    for key in &held {
+        world.run(A, "bloat", &[key]);
+    }
+    world.wait(3000);
+    let add = world.start(A, "add", &[&held[0]]);
+    assert!(matches!(world.answer(add), Some(Answer::Refused(_))), "{:?}", world.answer(add));
+}
+
+#[test]
 fn keys_that_leave_are_forgotten_if_their_own_shard_has_them() {
     let (mut world, held) = lose_a_shard(1, JOURNAL_BYTES_MAX);
     world.run(A, "add", &[&held[0]]);
