@@ -4,6 +4,7 @@
 
 Over links of 100 Mbit/s: four commits of 15 MB stopped the cluster, a dead worker's journal with such an entry was never recovered, and 24 workers never
 loaded a deployment of 3 MB. With slow followers, Raft did the same at 2 s. Between workers, a backlog made a sound link look broken, and a worker was fenced.
+On PostgreSQL, a commit of 16 MB over 25 Mbit/s cost each worker that tried it its tenure.
 
 ## Cause
 
@@ -20,6 +21,7 @@ what has arrived, the receiver says so.
 | Claims | Parts of a notice, and `Progress` |
 | Raft's appends and snapshots | A notice from the follower, which the leader now reads while it writes |
 | Between workers | An echo that was not asked for. Both ends also tell their engines, which then count no ignored pings. |
+| PostgreSQL | Bytes that move on the socket. A server sends no notices, so after a long call has failed, the next get twice the silence or twice the `statement_timeout`. |
 
 - A write fails only if it makes no progress.
 - While a long message is crossing, a silence of 4 s is borne, doubling to 64 s each time that one is cut off. A node that shows no progress gets what it did
@@ -32,6 +34,7 @@ what has arrived, the receiver says so.
 `crates/store/src/simulation/narrow_links.rs` has a message of 20 s for each exchange. Without the fix six of its tests failed, most with "it never crossed".
 The seventh checks that failover is as quick in the middle of one. `a_peer_is_told_that_its_long_message_is_arriving` is in
 `crates/worker/tests/worker/cluster.rs`, and the engine's two are at the end of `crates/engine/src/scripts/links.rs`.
+`crates/postgres/tests/postgres/slow_links.rs` also failed with "it never crossed".
 
 ## Cost
 

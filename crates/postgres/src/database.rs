@@ -17,6 +17,7 @@ use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::session::{Session, in_time};
+use crate::transfer::{Link, Meter};
 use crate::{Config, Durability, Error};
 
 const PORT_DEFAULT: u16 = 5432;
@@ -28,6 +29,7 @@ pub(crate) struct Database {
     servers: Vec<(String, u16)>,
     tls: MakeRustlsConnect,
     durability: Durability,
+    pub link: Arc<Link>,
 }
 
 impl Database {
@@ -54,7 +56,7 @@ impl Database {
         })?;
         let no_servers = || Error::Refused(format!("the URL must name TCP hosts; {URL_ADVICE}"));
         let servers = servers(&login).ok_or_else(no_servers)?;
-        Ok(Self { login, servers, tls, durability: config.durability })
+        Ok(Self { login, servers, tls, durability: config.durability, link: Arc::default() })
     }
 
     /// Tries every server at once, and takes the first that can pass a barrier. Asking
@@ -95,8 +97,9 @@ impl Database {
             .map_err(|error| Error::Unavailable(error.to_string()))?;
         let tls = MakeTlsConnect::<TcpStream>::make_tls_connect(&mut self.tls.clone(), host)
             .map_err(|error| Error::Refused(format!("{error}; {URL_ADVICE}")))?;
+        let (meter, socket) = Meter::on(socket, self.link.clone());
         let (client, connection) = self.login.connect_raw(socket, tls).await?;
-        Session::begin(client, connection, self.durability).await
+        Session::begin(client, connection, meter, self.durability).await
     }
 }
 

@@ -25,6 +25,7 @@ mod records;
 mod rows;
 mod session;
 mod store;
+mod transfer;
 
 pub use durability::Durability;
 pub use error::Error;

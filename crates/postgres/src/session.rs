@@ -15,13 +15,11 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_postgres::error::Severity;
@@ -29,10 +27,8 @@ use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{AsyncMessage, Client, Connection, Row, Statement};
 
 use crate::incarnation::{Binding, LIFE};
+use crate::transfer::{Meter, REPLY_TIMEOUT};
 use crate::{Durability, Error, durability};
-
-/// A little longer than `statement_timeout`, so that a server that is up gives the reason.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The timeouts end the backends of workers that have given up or vanished. The
 /// planner's settings keep every plan on an index, and so its locks in key order.
@@ -40,7 +36,6 @@ const SET_UP: &str = "
     set synchronous_commit = off;
     set client_min_messages = warning;
     set default_transaction_isolation = 'read committed';
-    set statement_timeout = '3s';
     set tcp_keepalives_idle = 10; set tcp_keepalives_interval = 5; set tcp_user_timeout = '30s';
     set enable_seqscan = off; set enable_bitmapscan = off;
     set enable_hashjoin = off; set enable_mergejoin = off;
@@ -66,6 +61,7 @@ pub(crate) struct Session {
     prepared: HashMap<&'static str, Statement>,
     /// Set before the reply that the warning came with is delivered.
     warning: Arc<Mutex<Option<String>>>,
+    meter: Meter,
     turn: Option<Box<dyn Send + Sync>>,
     /// Dropping this closes the socket, even in the middle of a call.
     _connection: JoinSet<()>,
@@ -75,7 +71,11 @@ impl Session {
     /// `None` if the server is a standby. Fails unless it can get a commit confirmed.
     pub(crate) async fn begin(
         client: Client,
-        mut connection: Connection<TcpStream, impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
+        mut connection: Connection<
+            impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+            impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        >,
+        meter: Meter,
         durability: Durability,
     ) -> Result<Option<Self>, Error> {
         let warning = Arc::new(Mutex::new(None));
@@ -91,7 +91,8 @@ impl Session {
             }
         });
         // First, since a standby refuses every query while the isolation is serializable.
-        client.batch_execute(SET_UP).await?;
+        let timeout_ms = meter.statement_timeout().as_millis();
+        client.batch_execute(&format!("{SET_UP}; set statement_timeout = {timeout_ms}")).await?;
         if client.query_typed_one("select pg_is_in_recovery()", &[]).await?.try_get(0)? {
             return Ok(None);
         }
@@ -104,6 +105,7 @@ impl Session {
             binding: None,
             prepared,
             warning,
+            meter,
             turn: None,
             _connection: task,
         };
@@ -128,8 +130,9 @@ impl Session {
         let life = if self.binding.is_some() { Some(self.prepare(LIFE).await?) } else { None };
         self.warning.lock().take();
         let turn = self.turn.take();
+        let is_append = turn.is_some();
         // A prepared statement is sent when first polled, and this macro polls in order.
-        let (rows, barrier, standing, life) = in_time(async {
+        let call = async {
             Ok(futures::try_join!(
                 self.client.query(&statement, arguments).inspect_ok(|_| drop(turn)),
                 self.client.query_one(&barrier, &[]),
@@ -137,8 +140,8 @@ impl Session {
                 OptionFuture::from(life.as_ref().map(|life| self.client.query_one(life, &[])))
                     .map(Option::transpose),
             )?)
-        })
-        .await?;
+        };
+        let (rows, barrier, standing, life) = self.meter.watch(is_append, call).await?;
         if let Some(warning) = self.warning.lock().take() {
             return Err(Error::Unavailable(format!("{warning}; check the standbys")));
         }

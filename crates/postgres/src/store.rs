@@ -5,6 +5,8 @@
 
 use std::future::{pending, ready};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::TryFutureExt;
 use futures::future::{BoxFuture, try_join_all};
@@ -19,6 +21,7 @@ use crate::database::Database;
 use crate::identity::{self, Identity, in_shard};
 use crate::incarnation::Binding;
 use crate::pool::Pool;
+use crate::transfer::Link;
 use crate::{Durability, Error};
 
 /// With two, an append need not wait for the one before it to be replicated.
@@ -72,6 +75,7 @@ pub struct PostgresStore {
 }
 
 struct Pools {
+    link: Arc<Link>,
     appends: Pool,
     claims: Pool,
     background: Pool,
@@ -96,6 +100,7 @@ impl PostgresStore {
             Pool::start(&databases[index], identity, bindings.get(index), connections)
         };
         let pools = |index| Pools {
+            link: databases[usize::from(index)].link.clone(),
             appends: pool(index, APPEND_CONNECTIONS),
             claims: pool(index, CLAIM_CONNECTIONS),
             background: pool(index, BACKGROUND_CONNECTIONS),
@@ -133,6 +138,10 @@ impl PostgresStore {
 impl Store for PostgresStore {
     fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    fn journal_progress(&self) -> u64 {
+        self.shards.iter().map(|pools| pools.link.append_progress.load(Ordering::Relaxed)).sum()
     }
 
     fn has_durable_claims(&self) -> bool {

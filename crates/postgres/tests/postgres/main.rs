@@ -5,6 +5,7 @@ mod concurrency;
 mod durability;
 mod opening;
 mod servers;
+mod slow_links;
 
 mod contract {
     leaseflow_contract::tests!(crate::servers::open_two_shards);
