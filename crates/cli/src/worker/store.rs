@@ -89,7 +89,7 @@ impl Args {
     }
 
     async fn open_built_in(&self, transport: &Transport) -> Result<Result<Opened, Unavailable>> {
-        let store = match Client::connect_over(transport, &self.stores).await {
+        let store = match Client::connect_to(transport, &self.stores, self.cluster_id).await {
             Ok(store) => store,
             Err(unavailable) => return Ok(Err(unavailable)),
         };

@@ -145,3 +145,41 @@ async fn a_copy_of_a_folder_neither_stops_nor_runs_the_original() {
     cluster("up", "copy").fails_saying("is a copy");
     assert!(!nodes.iter().any(is_listening));
 }
+
+#[tokio::test]
+async fn a_worker_passes_over_another_cluster_at_one_of_its_addresses() {
+    let place = Place::new().await;
+    let ports = Spec::port_count(1, STORES) as u16;
+    let specs =
+        [("ours", 1, STORES, 0), ("other", 1, 1, ports)].map(|(name, workers, stores, offset)| {
+            Spec::new(BINARY, place.path(name), workers, stores, place.base_port + offset)
+        });
+    let ours = Cluster::up(&specs[0]).await.unwrap().down_on_drop();
+    let other = Cluster::up(&specs[1]).await.unwrap().down_on_drop();
+    ours.nodes().iter().for_each(|node| node.kill().unwrap());
+    let address = |cluster: &Cluster| cluster.node("store-0").unwrap().peer_address.to_string();
+    let worker = ours.node("worker-0").unwrap();
+    let words = worker.command.iter().map(|word| word.replace(&address(&ours), &address(&other)));
+    let mut words = Vec::from_iter(words.skip(1));
+
+    // At first the stranger is the only one to answer.
+    let mut command = tokio::process::Command::new(BINARY);
+    let mut process =
+        command.args(&words).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    let api = Api::new(worker.url.clone());
+    for (path, stores) in [("/healthz", 0..0), ("/readyz", 0..STORES)] {
+        for index in stores {
+            ours.node(&format!("store-{index}")).unwrap().start().await.unwrap();
+        }
+        eventually(path, async || {
+            assert_eq!(process.try_wait().unwrap(), None, "it gave up");
+            api.request(Method::GET, path).send().await.ok()?.error_for_status().ok()
+        })
+        .await;
+    }
+    process.kill().await.unwrap();
+
+    let flag = words.iter().position(|word| word == "--stores").unwrap();
+    words[flag + 1] = address(&other);
+    leaseflow(&place.path(""), &words).fails_saying("belongs to another cluster");
+}

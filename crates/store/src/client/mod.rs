@@ -5,6 +5,7 @@
 
 mod compression;
 mod incarnation;
+mod introduction;
 mod mend;
 mod operator;
 mod plan;
@@ -16,25 +17,24 @@ mod spread;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{self, BoxFuture, join_all};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use leaseflow_net::tls::Transport;
 use leaseflow_protocol::store::{
     Incarnation, Layout, PendingHealth, PendingReply, RecordRequest, Request, Store, Unavailable,
 };
 use tokio_util::task::AbortOnDropHandle;
 
+use self::introduction::introduce;
 pub use self::rearrange::Progress;
 pub(crate) use self::router::Router;
 pub use self::spread::GroupCounts;
 use crate::net::directory::Directory;
-use crate::net::{Connection, Introduction, Network, Purpose, within};
+use crate::net::{Introduction, Purpose};
 use crate::shape::{ClusterId, NodeIndex, Shape};
 use crate::status::{NodeStatus, health};
 
@@ -43,7 +43,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a leader may owe a reply before the session looks for a later one. Half of
 /// what an election takes: any sooner, and a leader that is only slow gets a crowd of callers.
 const QUIET_MAX: Duration = Duration::from_millis(250);
-const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A connection to a store. Clones share it, and it closes with the last of them.
 #[derive(Clone)]
@@ -55,8 +54,8 @@ pub struct Client {
 }
 
 impl Client {
-    /// Learns about a store from whichever of `addresses` answers first. Fails within
-    /// about a second if none does. Its tasks run on the caller's runtime.
+    /// Learns about a store from the nodes at `addresses`. Fails within about a second
+    /// if none answers. Its tasks run on the caller's runtime.
     ///
     /// Given the peer addresses of the first nodes in order, the initial nodes at least, it
     /// uses those. For the rest, it uses the addresses that the nodes have for each other.
@@ -69,38 +68,32 @@ impl Client {
         transport: &Transport,
         addresses: &[String],
     ) -> Result<Self, Unavailable> {
-        let network = Arc::new(transport.clone());
-        let mut attempts: FuturesUnordered<_> = (0..)
-            .zip(addresses)
-            .map(|(place, address)| {
-                introduce(transport, address).map(move |met| (place, address, met))
-            })
-            .collect();
-        let mut failures = Vec::new();
-        while let Some((place, address, met)) = attempts.next().await {
-            let Introduction { identity, peers, placement } = match met {
-                Ok(introduction) => introduction,
-                Err(error) => {
-                    failures.push(format!("{address}: {error}"));
-                    continue;
-                }
-            };
-            let is_in_order = identity.index == place;
-            if addresses.len() == peers.len() && !is_in_order {
-                let index = identity.index;
-                let advice = "list the store's nodes in the order of their indexes";
-                return Err(Unavailable(format!("{address} is store node {index}; {advice}")));
-            }
-            let (cluster, shape) = (identity.cluster, identity.shape);
-            let is_complete = is_in_order
-                && addresses.len() >= usize::from(shape.nodes)
-                && !is_any_misplaced(addresses, &peers);
-            let given = if is_complete { addresses.into() } else { peers.into() };
-            let directory = Directory::new(network, cluster, shape, given);
-            directory.learn(placement);
-            return Ok(Self::over(directory).probing());
+        Self::connect_to(transport, addresses, None).await
+    }
+
+    /// Like [`Client::connect_over`], but passes over the nodes of any cluster but `expected`. It
+    /// gives another cluster only if that has every address, so that waiting would be of no use.
+    pub async fn connect_to(
+        transport: &Transport,
+        addresses: &[String],
+        expected: Option<ClusterId>,
+    ) -> Result<Self, Unavailable> {
+        let (place, Introduction { identity, peers, placement }) =
+            introduction::meet(transport, addresses, expected).await?;
+        let is_in_order = identity.index == place;
+        if addresses.len() == peers.len() && !is_in_order {
+            let (address, index) = (&addresses[usize::from(place)], identity.index);
+            let advice = "list the store's nodes in the order of their indexes";
+            return Err(Unavailable(format!("{address} is store node {index}; {advice}")));
         }
-        Err(Unavailable(format!("no store node answered ({})", failures.join("; "))))
+        let (cluster, shape) = (identity.cluster, identity.shape);
+        let is_complete = is_in_order
+            && addresses.len() >= usize::from(shape.nodes)
+            && !is_any_misplaced(addresses, &peers);
+        let given = if is_complete { addresses.into() } else { peers.into() };
+        let directory = Directory::new(Arc::new(transport.clone()), cluster, shape, given);
+        directory.learn(placement);
+        Ok(Self::over(directory).probing())
     }
 
     pub(crate) fn over(directory: Directory) -> Self {
@@ -210,13 +203,4 @@ impl Store for Client {
 fn is_any_misplaced(addresses: &[String], peers: &[String]) -> bool {
     let mut places = addresses.iter().enumerate();
     places.any(|(place, address)| peers.get(place) != Some(address) && peers.contains(address))
-}
-
-async fn introduce(network: &dyn Network, address: &str) -> io::Result<Introduction> {
-    let introduction: Introduction = within(INTRODUCTION_TIMEOUT, async {
-        Connection::dial(network, address, None, Purpose::Introduction).await?.receive().await
-    })
-    .await?;
-    introduction.identity.shape.check().map_err(io::Error::other)?;
-    Ok(introduction)
 }
