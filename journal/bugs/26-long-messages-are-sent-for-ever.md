@@ -27,6 +27,9 @@ what has arrived, the receiver says so.
 - While a long message is crossing, a silence of 4 s is borne, doubling to 64 s each time that one is cut off. A node that shows no progress gets what it did
   before. The search for a later leader still begins after 250 ms, so failover is no slower.
 - Progress at a journal's group resets the worker's stall. Otherwise it was fenced after 5 s, and the largest commit never finished.
+- On a link with a deep queue, a long message makes its leader's probes late, so the leader was replaced and the message begun again. At 25 Mbit/s and 200 ms,
+  leaders were replaced 2,356 times in six minutes, and a journal was never recovered. Now a leader that turns impaired just after another is
+  [held](../../crates/store/src/raft/replica/hold_down.rs) for 1 s, and each further one for twice as long.
 - Code is fetched and deployed on a session apart from renewals. We did not add jitter: the link is the limit, and each worker now gets its copy once.
 
 ## Test
@@ -35,8 +38,10 @@ what has arrived, the receiver says so.
 The seventh checks that failover is as quick in the middle of one. `a_peer_is_told_that_its_long_message_is_arriving` is in
 `crates/worker/tests/worker/cluster.rs`, and the engine's two are at the end of `crates/engine/src/scripts/links.rs`.
 `crates/postgres/tests/postgres/slow_links.rs` also failed with "it never crossed".
+In `if_every_leader_turns_slow_each_is_given_longer_than_the_last` (`gray_failures.rs`), none led for more than 1.5 s.
 
 ## Cost
 
 The store's protocol has new notices. A worker on a link that only trickles keeps its keys while its append is getting on, where it used to be fenced.
 A worker that fetches code keeps one more connection.
+If two leaders in a row are impaired within 10 s, the second is replaced a second later.

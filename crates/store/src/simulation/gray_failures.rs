@@ -108,6 +108,25 @@ fn gives_way(harm: impl Fn(&World)) {
     }
 }
 
+/// As when a long message fills the queue of whichever link it is sent over.
+#[test]
+fn if_every_leader_turns_slow_each_is_given_longer_than_the_last() {
+    let (mut world, _) = under_load(0);
+    let (mut led, mut longest_ms, mut reign_ms) = (None, 0, 0);
+    for _ in 0..600 {
+        let leader = world.status(1).unwrap().groups[1].leader;
+        if let Some(node) = leader.filter(|_| leader != led) {
+            bad_links::heal();
+            harm_links(&world, node.into(), CLIENTS, Harm::Delays);
+            (led, reign_ms) = (leader, 0);
+        }
+        world.run_for(100);
+        reign_ms += 100;
+        longest_ms = longest_ms.max(reign_ms);
+    }
+    assert!(longest_ms >= 15_000, "none led for more than {longest_ms} ms");
+}
+
 #[test]
 fn a_leader_that_only_its_peers_can_reach_gives_way() {
     gives_way(|world| harm_links(world, 0, CLIENTS, Harm::Silent));

@@ -4,6 +4,7 @@
 //! make it a voter or a leader passes the startup check here.
 
 mod children;
+mod hold_down;
 mod leading;
 mod moves;
 mod proposer;
@@ -26,6 +27,7 @@ use openraft::raft::VoteRequest;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, watch};
 
+use self::hold_down::HoldDown;
 use self::proposer::{Queue, Submitted};
 use crate::command::ClaimOutcome;
 use crate::consensus::HardState;
@@ -74,6 +76,7 @@ pub(crate) struct Replica {
     ignored_leader: watch::Sender<Option<Vote>>,
     /// When it last had a leader.
     led_at: Mutex<Option<tokio::time::Instant>>,
+    hold_down: Mutex<HoldDown>,
 }
 
 impl Replica {
@@ -129,6 +132,7 @@ impl Replica {
             seeking_leader: tokio::sync::Mutex::default(),
             ignored_leader: watch::Sender::default(),
             led_at: Mutex::default(),
+            hold_down: Mutex::default(),
         })
     }
 
@@ -289,6 +293,12 @@ impl Replica {
         node != self.context.identity.index && self.context.directory.detector.is_impaired(node)
     }
 
+    fn wants_to_replace(&self, vote: Vote) -> bool {
+        vote.committed
+            && self.is_impaired(vote.leader_id.node_id)
+            && self.hold_down.lock().has_run_out(vote.leader_id)
+    }
+
     fn preferred_leader(&self) -> Option<NodeIndex> {
         self.context.directory.placement().preferred_leader(self.context.identity.shape, self.group)
     }
@@ -311,8 +321,7 @@ impl Replica {
         let (hard_state, membership) = (self.log.hard_state().await?, self.membership().await?);
         let (leading, committed_membership) =
             (self.leading(), self.context.directory.membership(self.group));
-        let wants_new_leader =
-            hard_state.vote.is_some_and(|vote| self.is_impaired(vote.leader_id.node_id));
+        let wants_new_leader = hard_state.vote.is_some_and(|vote| self.wants_to_replace(vote));
         Ok(Report {
             hard_state,
             lost,

@@ -56,7 +56,7 @@ impl Replica {
             }
             let vote = current_vote(raft);
             let leader = vote.leader_id.node_id;
-            if !self.is_impaired(leader) || !self.may_succeed(vote) {
+            if !self.may_succeed(vote) || !self.wants_to_replace(vote) {
                 continue;
             }
             let membership = self.context.directory.membership(self.group);
