@@ -25,7 +25,7 @@ what has arrived, the receiver says so.
 
 - A write fails only if it makes no progress.
 - While a long message is crossing, a silence of 4 s is borne, doubling to 64 s each time that one is cut off. A node that shows no progress gets what it did
-  before. The search for a later leader still begins after 250 ms, so failover is no slower.
+  before. The search for a later leader still begins after 250 ms, so failover from a dead or frozen node is no slower.
 - Progress at a journal's group resets the worker's stall. Otherwise it was fenced after 5 s, and the largest commit never finished.
 - On a link with a deep queue, a long message makes its leader's probes late, so the leader was replaced and the message begun again. At 25 Mbit/s and 200 ms,
   leaders were replaced 2,356 times in six minutes, and a journal was never recovered. Now a leader that turns impaired just after another is
@@ -45,3 +45,4 @@ In `if_every_leader_turns_slow_each_is_given_longer_than_the_last` (`gray_failur
 The store's protocol has new notices. A worker on a link that only trickles keeps its keys while its append is getting on, where it used to be fenced.
 A worker that fetches code keeps one more connection.
 If two leaders in a row are impaired within 10 s, the second is replaced a second later.
+A leader that loses its majority in the middle of a long message is left up to 750 ms later.

@@ -32,6 +32,8 @@ const UNANSWERED_SUBMISSIONS_MAX: usize = 256;
 const REASSURE_INTERVAL: Duration = Duration::from_millis(100);
 /// Shorter than an election, so that a client is looking by the time that one ends.
 const QUORUM_SILENCE_MAX: Duration = Duration::from_millis(250);
+/// The same while a long message is crossing, since heartbeats queue behind it.
+const CROSSING_QUORUM_SILENCE_MAX: Duration = Duration::from_secs(1);
 /// Longer than a client usually bears silence.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 const WRITE_STALL_MAX: Duration = Duration::from_secs(10);
@@ -96,7 +98,7 @@ impl Replica {
         parts: &Notify,
         raft: &Raft,
     ) -> io::Result<()> {
-        let has_quorum = || leader_in_touch(raft, QUORUM_SILENCE_MAX) == Some(*raft.node_id());
+        let has_quorum = |silence_max| leader_in_touch(raft, silence_max) == Some(*raft.node_id());
         let parts_replicated = || self.peers.parts_replicated.load(Ordering::Relaxed);
         loop {
             let mut next = tokio::select! {
@@ -104,7 +106,7 @@ impl Replica {
                 pending = answerable.recv() => Some(pending.ok_or(io::ErrorKind::BrokenPipe)?),
                 () = parts.notified() => None,
             };
-            if next.is_none() && has_quorum() {
+            if next.is_none() && has_quorum(CROSSING_QUORUM_SILENCE_MAX) {
                 writer.push(&Response::Progress);
                 writer.flush_steadily(WRITE_STALL_MAX).await?;
             }
@@ -116,18 +118,18 @@ impl Replica {
                         answers.into_iter().for_each(|it| writer.push(&Response::Answer(it)));
                         answerable.try_recv().ok()
                     }
-                    Err(_) if has_quorum() => {
+                    Err(_) => {
                         let is_crossing = parts.notified().now_or_never().is_some()
                             | (mem::replace(&mut replicated, parts_replicated()) != replicated);
-                        writer.push(if is_crossing {
-                            &Response::Progress
-                        } else {
-                            &Response::Busy
-                        });
+                        if is_crossing && has_quorum(CROSSING_QUORUM_SILENCE_MAX) {
+                            writer.push(&Response::Progress);
+                        } else if has_quorum(QUORUM_SILENCE_MAX) {
+                            writer.push(&Response::Busy);
+                        } else if spoke_at.elapsed() >= SILENCE_MAX {
+                            return Err(io::Error::other("this leader has no quorum"));
+                        }
                         Some(pending)
                     }
-                    Err(_) if spoke_at.elapsed() < SILENCE_MAX => Some(pending),
-                    Err(_) => return Err(io::Error::other("this leader has no quorum")),
                 };
                 // Those that shared an entry share a write too.
                 if writer.queued_bytes() > 0 && next.as_ref().is_none_or(Pending::is_empty) {
