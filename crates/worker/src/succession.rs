@@ -78,6 +78,10 @@ impl Store for Gate {
         self.store.call_interval_ms()
     }
 
+    fn journal_progress(&self) -> u64 {
+        self.store.journal_progress()
+    }
+
     fn call(&self, request: Request) -> PendingReply {
         // An operator needs a token to ask what is wrong.
         if *self.is_open.borrow() || matches!(request, Request::Meta(MetaRequest::Tokens { .. })) {

@@ -273,6 +273,13 @@ async fn a_run_with_large_arguments_does_not_hold_the_networks_thread() {
     assert!(cpu_time() - began < Duration::from_millis(500), "the run took all of that");
 }
 
+/// A store that wraps another gets a default, which would hide all progress.
+#[tokio::test]
+async fn the_engine_watches_the_progress_of_the_store_itself() {
+    let (store, [_node]) = cluster().await;
+    assert!(store.is_progress_watched.load(SeqCst));
+}
+
 #[tokio::test]
 async fn a_peer_is_told_that_its_long_message_is_arriving() {
     let (_store, [node]) = cluster().await;

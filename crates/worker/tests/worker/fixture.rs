@@ -49,6 +49,7 @@ pub(crate) struct TestStore {
     pub(crate) scans_stuck: AtomicBool,
     /// Deployments cannot be fetched.
     pub(crate) code_stuck: AtomicBool,
+    pub(crate) is_progress_watched: AtomicBool,
 }
 
 impl TestStore {
@@ -64,6 +65,7 @@ impl TestStore {
             claims_stuck: AtomicBool::new(false),
             scans_stuck: AtomicBool::new(false),
             code_stuck: AtomicBool::new(false),
+            is_progress_watched: AtomicBool::new(false),
         })
     }
 
@@ -79,6 +81,11 @@ impl TestStore {
 impl Store for TestStore {
     fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    fn journal_progress(&self) -> u64 {
+        self.is_progress_watched.store(true, Ordering::SeqCst);
+        0
     }
 
     fn call(&self, request: Request) -> PendingReply {
