@@ -18,16 +18,19 @@ sync and before the acknowledgement, so it is never ahead. It is itself synced o
 A cut before that point is damage, and nothing is changed. So is a cut in the append queue with a batch behind it that bears this
 file's signature, which covers the last second before a power cut. A file that is missing or too short is damage too.
 
-One case cannot be told from a torn write: damage to the very last batch, when a power cut came within a second of it.
+That leaves damage to the very last batch, when a power cut came within a second of it. With peers that makes an old disk, which
+the startup check repairs. The only replica syncs `extents` before each acknowledgement.
 
 ## Test
 
 In `crates/store/src/storage/folder/log_faults.rs`, `a_flipped_bit_in_an_appended_batch_is_never_taken_for_a_torn_end` and
 `a_flipped_bit_in_a_rewritten_batch_…` flip four places in every batch. They and `a_sound_batch_shows_that_a_broken_one_before_it_was_not_torn`
 failed without the fix. `a_torn_write_is_not_damage` guards against false alarms.
+`the_only_replica_acknowledges_nothing_until_its_extents_are_durable` in `power_cuts.rs` failed without that last sync.
 
 ## Cost
 
-A write of some 30 bytes to the page cache for each sync of the log, and a sync a second for each log. A node with peers now sets a
+**With one replica, as in `dev`, each commit takes two syncs in a row, where it took one.**
+Otherwise, a write of some 30 bytes to the page cache for each sync of the log, and a sync a second for each log. A node with peers now sets a
 damaged log aside and copies everything, where it used to fetch only the end. A folder that was copied file by file while its node
 ran is more likely to count as damaged. The folder has one more file for each log.

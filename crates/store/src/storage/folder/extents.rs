@@ -6,8 +6,8 @@
 //!
 //! - It is never ahead of the log: a sync is noted only after it has ended.
 //! - It is durable before any file is deleted or used again.
-//! - Otherwise it is synced only now and then, so that no commit waits for it. Killing the process
-//!   loses nothing of it, and a power cut loses the last second or so.
+//! - With one replica, it is durable before each acknowledgement. With more, no commit waits for
+//!   it: killing the process loses nothing of it, and a power cut loses the last second or so.
 //!
 //! One that is missing or damaged says nothing, and is filled in again.
 
@@ -15,7 +15,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -39,7 +39,9 @@ pub(super) struct Extents {
     file: File,
     /// By queue.
     known: Mutex<[Extent; 2]>,
-    has_changed: AtomicBool,
+    changes: AtomicU64,
+    /// Rises only once a sync has ended, so that no thread relies on one that another has begun.
+    synced_changes: AtomicU64,
 }
 
 impl Extents {
@@ -49,7 +51,7 @@ impl Extents {
             File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         file.read_to_end(&mut bytes).map_err(|error| Fault::of_read(path.display(), &error))?;
         let known = Mutex::new(seal::open(&bytes).unwrap_or_default());
-        Ok(Self { file, known, has_changed: false.into() })
+        Ok(Self { file, known, changes: 0.into(), synced_changes: 0.into() })
     }
 
     pub(super) fn of(&self, queue: Queue) -> Extent {
@@ -68,18 +70,23 @@ impl Extents {
     /// Durably. It also makes durable how much was rewritten, which purging relies on.
     pub(super) fn note_first_file(&self, queue: Queue, number: u64) -> io::Result<()> {
         self.change(queue, |extent| extent.first_file = extent.first_file.max(Some(number)))?;
-        self.file.sync_data()
+        self.sync_if_changed()
     }
 
     pub(super) fn sync_if_changed(&self) -> io::Result<()> {
-        if self.has_changed.swap(false, Ordering::Relaxed) { self.file.sync_data() } else { Ok(()) }
+        let changes = self.changes.load(Ordering::Acquire);
+        if self.synced_changes.load(Ordering::Acquire) < changes {
+            self.file.sync_data()?;
+            self.synced_changes.fetch_max(changes, Ordering::Release);
+        }
+        Ok(())
     }
 
     fn change(&self, queue: Queue, change: impl FnOnce(&mut Extent)) -> io::Result<()> {
         let mut known = self.known.lock();
         change(&mut known[queue as usize]);
         self.file.write_all_at(&seal::close(&*known), 0)?;
-        self.has_changed.store(true, Ordering::Relaxed);
+        self.changes.fetch_add(1, Ordering::Release);
         Ok(())
     }
 }

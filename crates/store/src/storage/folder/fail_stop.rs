@@ -69,7 +69,6 @@ impl FailStop {
         Ok(Self { spare_files: spare_count, extents, fault: Arc::default(), unopened })
     }
 
-    /// Call it now and then.
     pub(super) fn sync_extents(&self) -> io::Result<()> {
         self.attempt("the log's extents".as_ref(), || self.extents.sync_if_changed())
     }

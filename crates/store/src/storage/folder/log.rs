@@ -40,6 +40,7 @@ const SYNC_REGION: u64 = u64::MAX;
 pub(super) struct Logs {
     engine: Engine<FailStop>,
     guard: Guard,
+    is_only_replica: bool,
     /// The fewest files that the rewrite queue has had since it was last compacted here.
     compacted_files: AtomicU64,
 }
@@ -84,7 +85,12 @@ impl Logs {
         };
         let files = guard.files.clone().into();
         let engine = guard.run(|| Engine::open_with_file_system(config, files))?;
-        let logs = Self { engine, guard, compacted_files: 1.into() };
+        let logs = Self {
+            engine,
+            guard,
+            is_only_replica: node.shape.replicas == 1,
+            compacted_files: 1.into(),
+        };
         // A killed process may have left writes that can be read and are not durable.
         // `Engine::sync` does nothing, so this writes something.
         logs.write(|batch| batch.put(SYNC_REGION, HEADER_KEY.into(), Vec::new()))?;
@@ -201,7 +207,13 @@ impl Logs {
         self.guard.run(|| {
             let mut batch = LogBatch::default();
             fill(&mut batch)?;
-            self.engine.write(&mut batch, true).map(drop)
+            self.engine.write(&mut batch, true)?;
+            // After a power cut, damage to this batch would pass for a torn write. That leaves an
+            // old disk, which only peers can repair.
+            if self.is_only_replica {
+                self.guard.files.sync_extents()?;
+            }
+            Ok(())
         })
     }
 }

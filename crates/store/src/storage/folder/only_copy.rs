@@ -8,7 +8,7 @@ use crate::storage::changes::Change;
 
 const GROUP: Group = Group::Meta;
 
-fn only_replica_in(directory: &Path) -> Folder {
+pub(super) fn only_replica_in(directory: &Path) -> Folder {
     let mut folder = folder_in(directory);
     (folder.config.shape.nodes, folder.config.shape.replicas) = (1, 1);
     folder

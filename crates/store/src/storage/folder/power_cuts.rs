@@ -3,6 +3,7 @@
 use parking_lot::Mutex;
 
 use super::inject::{Injection, Operation};
+use super::only_copy::only_replica_in;
 use super::sabotage::folder_in;
 use super::shortages::append;
 use super::*;
@@ -50,5 +51,15 @@ fn every_folder_that_leads_to_a_new_log_is_synced() -> io::Result<()> {
             assert!(operations.contains(&(Operation::Sync, folder.into())), "{folder:?}");
         }
     }
+    Ok(())
+}
+
+/// Or damage to its last commit before a power cut would be taken for a torn write.
+#[test]
+fn the_only_replica_acknowledges_nothing_until_its_extents_are_durable() -> io::Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let disk = only_replica_in(scratch.path()).open()?;
+    let operations = trace(scratch.path(), || append(&disk, Group::Meta, 1).map(drop))?;
+    assert_eq!(operations.last(), Some(&(Operation::Sync, "data/log/journals/extents".into())));
     Ok(())
 }
