@@ -3,94 +3,55 @@
 //! A job is on disk before its first run is sent. Losing it then would have the same command make
 //! up another id, and so do every key again. How far it has got is not kept: only the cluster's
 //! ids know that, since a restore may have taken it back.
-//!
-//! A cluster that a job has not met may have been restored from one that it has, so it gets the
-//! same id. That is harmless on any other. A job is dropped once it has ended wherever it began.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use leaseflow_client::{Client, new_id, unix_ms};
-use serde::{Deserialize, Serialize};
+use leaseflow_client::{Id, new_id, unix_ms};
+use serde::Serialize;
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_128;
 
-/// A cluster, known by when it took each deployment, newest first. Its address and its id may
-/// have been another's, but even a restore deploys anew.
-pub(super) struct Cluster(Vec<u64>);
-
-impl Cluster {
-    pub(super) async fn of(client: &Client) -> Result<Self> {
-        let deployments = client.deployments().await?.deployments;
-        Ok(Self(deployments.iter().map(|deployment| deployment.deployed_unix_ms).collect()))
-    }
-
-    /// Zero for all that have no code, where nothing can have run.
-    fn stamp(&self) -> u64 {
-        self.0.first().copied().unwrap_or(0)
-    }
-
-    fn has(&self, stamp: u64) -> bool {
-        stamp == self.stamp() || self.0.contains(&stamp)
-    }
-
-    fn among(&self, stamps: &[u64]) -> Option<u64> {
-        stamps.iter().copied().find(|stamp| self.has(*stamp))
-    }
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Job {
-    pub id: String,
-    /// Every run's id counts as first sent then.
-    pub began_ms: u64,
-    /// The stamps of clusters. A file from before there were any has none.
-    #[serde(default)]
-    open_on: Vec<u64>,
-    #[serde(default)]
-    ended_on: Vec<u64>,
-}
+use super::jobs::{Cluster, Job, choose};
 
 /// One job, as it is being run on one cluster.
 pub(super) struct Checkpoint {
     pub job: Job,
     pub is_resumed: bool,
     pub path: PathBuf,
+    cluster: Cluster,
     stamp: u64,
     /// Held if the id is made up. Of two runs at once, the first to end would drop the job, and
     /// taking the other up again would then do every key twice.
     running: Option<(PathBuf, File)>,
 }
 
+pub(super) fn path_of(dir: &Path, command: &impl Serialize, id: Option<&str>) -> Result<PathBuf> {
+    let digest = xxh3_128(&serde_json::to_vec(&(command, id))?);
+    Ok(dir.join(format!("{digest:032x}.json")))
+}
+
 impl Checkpoint {
     /// The job that this command left open, or else a new one.
-    pub(super) fn open(
-        dir: &Path,
-        command: &impl Serialize,
-        id: Option<&str>,
-        cluster: &Cluster,
-    ) -> Result<Self> {
-        let digest = xxh3_128(&serde_json::to_vec(&(command, id))?);
-        let path = dir.join(format!("{digest:032x}.json"));
+    pub(super) fn open(path: PathBuf, id: Option<&str>, cluster: Cluster) -> Result<Self> {
         let (job, is_resumed, stamp, running) = change(&path, |jobs| {
-            let found = choose(jobs, cluster)?;
+            let found = choose(jobs, &cluster)?;
             if found.is_none() {
-                let id = id.map_or_else(|| new_id().name, str::to_owned);
-                jobs.push(Job { id, began_ms: unix_ms(), open_on: vec![], ended_on: vec![] });
+                jobs.push(Job::new(id.map_or_else(|| new_id().name, str::to_owned), unix_ms()));
             }
-            let place = found.unwrap_or(jobs.len() - 1);
-            let job = &mut jobs[place];
-            let stamp = cluster.among(&job.open_on).unwrap_or(cluster.stamp());
-            if !job.open_on.contains(&stamp) {
-                job.open_on.push(stamp);
-            }
+            let index = found.unwrap_or(jobs.len() - 1);
+            let (stamp, job) = (jobs[index].begin_on(&cluster), &jobs[index]);
             let lock = path.with_extension(format!("{stamp}.lock"));
             let running = id.is_none().then(|| hold(lock, &job.id)).transpose()?;
             Ok((job.clone(), found.is_some(), stamp, running))
         })?;
-        Ok(Self { job, is_resumed, path, stamp, running })
+        Ok(Self { job, is_resumed, path, cluster, stamp, running })
+    }
+
+    pub(super) fn needs_receipt(&self) -> bool {
+        self.running.is_some() && self.job.is_open_beyond(&self.cluster)
     }
 
     pub(super) fn is_on(&self, cluster: &Cluster) -> bool {
@@ -98,37 +59,15 @@ impl Checkpoint {
     }
 
     /// A job with a name stays open. It keeps its time, or an id window would take it for new.
-    pub(super) fn finish(self) -> Result<()> {
+    pub(super) fn finish(self, receipt: Option<Id>) -> Result<()> {
         let Some((lock, _held)) = &self.running else { return Ok(()) };
         change(&self.path, |jobs| {
-            if let Some(place) = jobs.iter().position(|job| job.id == self.job.id) {
-                jobs[place].open_on.retain(|stamp| ![0, self.stamp].contains(stamp));
-                jobs[place].ended_on.push(self.stamp);
-                if jobs[place].open_on.is_empty() {
-                    jobs.remove(place);
-                }
-            }
+            jobs.retain_mut(|job| {
+                job.id != self.job.id || job.end_on(&self.cluster, receipt.clone())
+            });
             Ok(fs::remove_file(lock)?)
         })
     }
-}
-
-/// The place of the job to go on with, if there is one.
-fn choose(jobs: &[Job], cluster: &Cluster) -> Result<Option<usize>> {
-    if let Some(place) = jobs.iter().position(|job| cluster.among(&job.open_on).is_some()) {
-        return Ok(Some(place));
-    }
-    let places = (0..jobs.len()).filter(|place| cluster.among(&jobs[*place].ended_on).is_none());
-    let places: Vec<_> = places.collect();
-    if places.len() > 1 {
-        let ids: Vec<_> = places.iter().map(|place| jobs[*place].id.as_str()).collect();
-        bail!(
-            "this command has left jobs open on other clusters: {}; if this cluster was restored \
-             from one of them, pass its job as --id, and if not, pass another --dir",
-            ids.join(", ")
-        );
-    }
-    Ok(places.first().copied())
 }
 
 fn hold(path: PathBuf, job: &str) -> Result<(PathBuf, File)> {
@@ -142,19 +81,23 @@ fn hold(path: PathBuf, job: &str) -> Result<(PathBuf, File)> {
     }
 }
 
-/// Changes the jobs in a file durably, and with no other command in between.
-fn change<T>(path: &Path, edit: impl FnOnce(&mut Vec<Job>) -> Result<T>) -> Result<T> {
-    let dir = path.parent().expect("it was joined to a folder");
-    let folder = fs::create_dir_all(dir).and_then(|()| File::open(dir));
-    let folder = folder.and_then(|folder| folder.lock().map(|()| folder));
-    let folder = folder.with_context(|| unwritable(path))?;
+pub(super) fn read(path: &Path) -> Result<Vec<Job>> {
     let unreadable = || format!("cannot read {}", path.display());
     let text = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         read => read.with_context(unreadable)?,
     };
     let jobs = serde_json::Deserializer::from_slice(&text).into_iter().collect::<Result<_, _>>();
-    let mut jobs = jobs.with_context(unreadable)?;
+    jobs.with_context(unreadable)
+}
+
+/// Changes the jobs in a file durably, and with no other command in between.
+fn change<T>(path: &Path, edit: impl FnOnce(&mut Vec<Job>) -> Result<T>) -> Result<T> {
+    let dir = path.parent().expect("it was joined to a folder");
+    let folder = fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let folder = folder.and_then(|folder| folder.lock().map(|()| folder));
+    let folder = folder.with_context(|| unwritable(path))?;
+    let mut jobs = read(path)?;
     let edited = edit(&mut jobs)?;
     let write = || {
         if jobs.is_empty() {
@@ -179,7 +122,9 @@ mod tests {
     use super::*;
 
     fn open(dir: &Path, deployments: &[u64]) -> Result<Checkpoint> {
-        Checkpoint::open(dir, &"command", None, &Cluster(deployments.to_vec()))
+        let path = path_of(dir, &"command", None)?;
+        let cluster = Cluster::with_stamps(deployments).with_own_receipts(&read(&path)?);
+        Checkpoint::open(path, None, cluster)
     }
 
     #[test]
@@ -189,7 +134,7 @@ mod tests {
         let complete = |deployments: &[u64]| {
             let checkpoint = open(dir.path(), deployments).unwrap();
             let id = checkpoint.job.id.clone();
-            checkpoint.finish().map(|()| id).unwrap()
+            checkpoint.finish(Some(new_id())).map(|()| id).unwrap()
         };
         let (live, redeployed, staging, restored) = ([1], [4, 1], [2], [3]);
         let first = begin(&live);

@@ -5,6 +5,7 @@
 //! from its first key, and those that are done only replay.
 
 mod checkpoint;
+mod jobs;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -13,12 +14,13 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use leaseflow_client::{Client, Code, Error, Id, KeyPage, Outcome, Problem};
+use leaseflow_client::{Client, Code, Error, Id, KeyPage, Outcome, Problem, new_id};
 use leaseflow_protocol::id::is_id;
 use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::xxh3_128;
 
-use self::checkpoint::{Checkpoint, Cluster, Job};
+use self::checkpoint::Checkpoint;
+use self::jobs::{Cluster, Job};
 use crate::remote::Remote;
 use crate::run::EXIT_ABORTED;
 use crate::terminal::time;
@@ -67,8 +69,9 @@ fn job_id(text: &str) -> Result<String> {
 pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     let client = args.remote.connect().await?;
     let command = [&args.prefix, &args.run, &args.args];
-    let cluster = Cluster::of(&client).await?;
-    let checkpoint = Checkpoint::open(&args.dir, &command, args.id.as_deref(), &cluster)?;
+    let path = checkpoint::path_of(&args.dir, &command, args.id.as_deref())?;
+    let cluster = Cluster::of(&client, &args.remote.urls, &checkpoint::read(&path)?).await?;
+    let checkpoint = Checkpoint::open(path, args.id.as_deref(), cluster)?;
     let Job { id, began_ms, .. } = &checkpoint.job;
     if checkpoint.is_resumed {
         eprintln!("job {id} of {} resumes; keys that are done only replay", time(*began_ms));
@@ -80,7 +83,7 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     let ended = async {
         let counts = run_pages(&client, &args, &checkpoint.job, &progress).await?;
         // Retries could have carried it over to a cluster that took this one's place.
-        let cluster = Cluster::of(&client).await?;
+        let cluster = Cluster::of(&client, &args.remote.urls, &[]).await?;
         ensure!(checkpoint.is_on(&cluster), "another cluster now answers at that address");
         Ok(counts)
     };
@@ -90,7 +93,10 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
 
     eprintln!("job {id} is done: {} committed, {aborted} aborted", keys - aborted);
     let code = if aborted > 0 { ExitCode::from(EXIT_ABORTED) } else { ExitCode::SUCCESS };
-    checkpoint.finish().map(|()| code)
+    // Without one, a later command that needed it asks the operator.
+    let receipt = new_id();
+    let has_receipt = checkpoint.needs_receipt() && client.cancel(receipt.clone()).await.is_ok();
+    checkpoint.finish(has_receipt.then_some(receipt)).map(|()| code)
 }
 
 fn with_advice(error: anyhow::Error, checkpoint: &Checkpoint) -> anyhow::Error {

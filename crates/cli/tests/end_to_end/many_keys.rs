@@ -177,6 +177,56 @@ async fn each_does_no_key_twice_after_it_has_run_on_another_cluster() {
 }
 
 #[tokio::test]
+async fn each_does_no_key_twice_after_it_has_run_on_a_clone_of_the_disks() {
+    let test = TestCluster::start().await;
+    let (worker, cluster, _ports) = small_cluster(&test).await;
+    let proxy = interrupt_a_job(&test, &worker).await;
+    // One folder runs in turn as the clone, at the worker's own address, and as the original.
+    let (spec, original) = (&cluster.spec, test.place.path("original"));
+    cluster.down().unwrap();
+    assert!(Command::new("cp").arg("-a").args([&spec.dir, &original]).status().unwrap().success());
+    let clone = Cluster::up(spec).await.unwrap().down_on_drop();
+    worker.spawn(&test.place.path(""), &EACH).finished().await.succeeds();
+    drop(clone);
+    std::fs::remove_dir_all(&spec.dir).unwrap();
+    std::fs::rename(original, &spec.dir).unwrap();
+    let _original = Cluster::up(spec).await.unwrap().down_on_drop();
+    proxy.api.spawn(&test.place.path(""), &EACH).finished().await.succeeds();
+    assert_eq!(worker.get("visits").await, Some(json!(2500)));
+}
+
+#[tokio::test]
+async fn each_begins_a_new_job_wherever_the_data_says_that_the_last_has_ended() {
+    let test = TestCluster::start().await;
+    let (worker, folder) = (test.worker(0), test.place.path(""));
+    let _lost = interrupt_a_job(&test, worker).await;
+    // It is left open at the proxy's address, and ends on a restored cluster.
+    let (restored, cluster, _ports) = small_cluster(&test).await;
+    for command in [&["restore", "monday"][..], &EACH, &["backup", "tuesday"]] {
+        restored.spawn(&folder, command).finished().await.succeeds();
+    }
+    let spec = cluster.spec.clone();
+    drop(cluster);
+    std::fs::remove_dir_all(&spec.dir).unwrap();
+    let _upgraded = Cluster::up(&spec).await.unwrap().down_on_drop();
+    for command in [&["restore", "tuesday"][..], &EACH] {
+        restored.spawn(&folder, command).finished().await.succeeds();
+    }
+    assert_eq!(restored.get("visits").await, Some(json!(5000)));
+}
+
+#[tokio::test]
+async fn each_may_end_a_job_through_another_worker() {
+    let test = TestCluster::start().await;
+    let proxy = interrupt_a_job(&test, test.worker(0)).await;
+    for (worker, visits) in [(test.worker(1), 2500), (&proxy.api, 5000)] {
+        worker.spawn(&test.place.path(""), &EACH).finished().await.succeeds();
+        assert_eq!(test.worker(0).get("visits").await, Some(json!(visits)));
+    }
+    assert_eq!(std::fs::read_dir(test.place.path(".leaseflow/each")).unwrap().count(), 0);
+}
+
+#[tokio::test]
 async fn keys_from_a_start_reflects_every_acknowledged_write() {
     let test = TestCluster::start().await;
     for round in 0..20 {
