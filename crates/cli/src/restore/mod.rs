@@ -147,20 +147,24 @@ impl Restore {
         self.reach(Stage::Loaded).await?;
         self.load(&[Kind::Markers], &mut number).await?;
         if self.reach(Stage::Loaded).await? == Stage::Loaded {
-            // It stands still for now, since the outcome of a timer may not be pinned yet.
+            // Its own length comes last, since the outcome of a timer may not be pinned yet.
             if window.is_in_force() {
-                self.client.set_id_window(None, window.horizon_ms).await?;
+                self.client
+                    .set_id_window(self.window_length_ms().await?, window.horizon_ms)
+                    .await?;
             }
             self.deploy().await?;
             self.reach(Stage::Deployed).await?;
         }
         self.load(&[Kind::Chunks], &mut number).await?;
-        if window.length_ms.is_some()
-            && self.client.status().await?.view.id_window.length_ms.is_none()
-        {
+        if window.length_ms.is_some() && self.window_length_ms().await?.is_none() {
             self.client.set_id_window(window.length_ms, window.horizon_ms).await?;
         }
         self.reach(Stage::Ended).await.map(drop)
+    }
+
+    async fn window_length_ms(&self) -> Result<Option<u64>> {
+        Ok(self.client.status().await?.view.id_window.length_ms)
     }
 
     /// Gives the stage that it is then at, which another run may have taken further.

@@ -224,6 +224,22 @@ async fn a_restore_goes_on_after_an_id_window_and_keeps_what_was_set_since() {
 }
 
 #[tokio::test]
+async fn a_restore_keeps_an_id_window_that_was_set_before_it_came_to_its_own() {
+    let place = Place::new().await;
+    let old = Small::backed_up(&place).await;
+    old.run(&["id-window", "1h", "--yes"]).await.succeeds();
+    old.run(&["backup", "monday"]).await.succeeds();
+    let new = Small::new(&place).await;
+    new.abandon_restore("monday", "PUT /v1/id-window").await;
+    new.run(&["id-window", "5h", "--yes"]).await.succeeds();
+    new.run(&["restore", "monday"]).await.succeeds();
+    let window =
+        Client::connect([&new.api.url]).await.unwrap().status().await.unwrap().view.id_window;
+    assert_eq!(window.length_ms, Some(5 * 3_600_000));
+    assert!(window.horizon_ms > unix_ms() - 2 * 3_600_000, "the backup's horizon holds too");
+}
+
+#[tokio::test]
 async fn a_backup_passes_its_check_only_if_it_can_be_restored() {
     let place = Place::new().await;
     drop(Small::backed_up(&place).await);
