@@ -122,6 +122,7 @@ pub struct View {
     /// How long ids are kept.
     pub id_window: IdWindow,
     /// About the time now, if there is a window. An id with this date is kept for a whole one.
+    #[serde(default)]
     pub id_date_ms: u64,
     /// A horizon that every member has heard of. Ids dated before it may be forgotten.
     pub forget_ids_before_ms: u64,

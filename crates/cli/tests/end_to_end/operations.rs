@@ -5,8 +5,10 @@ use std::net::TcpStream;
 
 use leaseflow_cluster::{Cluster, Role, Spec};
 use serde_json::json;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
 
-use crate::harness::{Api, Finished, Place, TestCluster, leaseflow};
+use crate::harness::{Api, Finished, Place, TestCluster, eventually, leaseflow};
 
 fn run(place: &Place, command: &str) -> Finished {
     leaseflow(&place.path(""), &command.split(' ').collect::<Vec<_>>())
@@ -63,6 +65,28 @@ async fn every_node_tells_a_peer_of_another_version_what_to_do() {
         peer.read_to_end(&mut reply).unwrap();
         let reply = String::from_utf8_lossy(&reply);
         assert!(reply.contains("99; run") && reply.contains("version"), "{name}: {reply}");
+    }
+}
+
+#[tokio::test]
+async fn a_store_node_says_why_a_peer_of_another_version_turns_it_away() {
+    let test = TestCluster::start().await;
+    let [node, peer] = ["store-0", "store-2"].map(|name| test.cluster.node(name).unwrap());
+    peer.kill().unwrap();
+    let bind = async || TcpListener::bind(peer.peer_address).await.ok();
+    let (listener, mut callers) = (eventually("its port", bind).await, Vec::new());
+    let refusing = async {
+        loop {
+            let (mut caller, _) = listener.accept().await.unwrap();
+            // A frame's length, and then a refusal.
+            caller.write_all(b"\x15\0\0\0\x01\x13it speaks format 99").await.ok();
+            callers.push(caller);
+        }
+    };
+    let log = || std::fs::read_to_string(&node.log).unwrap();
+    tokio::select! {
+        () = eventually("the reason", async || log().contains("format 99").then_some(())) => {}
+        () = refusing => {}
     }
 }
 

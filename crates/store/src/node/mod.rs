@@ -221,6 +221,7 @@ impl Supervisor {
             metrics: self.watch.metrics.clone(),
             saving_placement: Arc::default(),
             has_gossiped: false.into(),
+            refusals: Default::default(),
             is_stopping: false.into(),
         };
         let Opened { host, committers } = Host::open(context, self.folder.marker())?;

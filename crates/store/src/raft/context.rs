@@ -1,5 +1,6 @@
 //! What all of a node's replicas share.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -11,7 +12,7 @@ use crate::machine::CacheBudget;
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::raft::epochs::Epochs;
-use crate::shape::{Group, Identity, Tier};
+use crate::shape::{Group, Identity, NodeIndex, Tier};
 use crate::storage::Disk;
 
 pub(crate) struct Context {
@@ -38,6 +39,8 @@ pub(crate) struct Context {
     pub metrics: Metrics,
     pub saving_placement: Arc<Mutex<()>>,
     pub has_gossiped: AtomicBool,
+    /// Why each node is turning this one away, so that each reason is logged once.
+    pub refusals: parking_lot::Mutex<BTreeMap<NodeIndex, String>>,
     pub is_stopping: AtomicBool,
 }
 

@@ -15,6 +15,7 @@ use crate::membership::Nodes;
 use crate::net::Connection;
 use crate::raft::context::Context;
 use crate::rebalance::placement::{Address, PlacementMap};
+use crate::shape::NodeIndex;
 use crate::threads::blocking;
 
 const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,16 +45,26 @@ impl Context {
     /// Returns those that did not answer.
     pub(crate) async fn exchange_placements(&self, nodes: &Nodes) -> io::Result<Nodes> {
         let exchanges = nodes.iter().map(async |&node| {
-            let Ok(theirs) =
-                self.directory.swap_placements(node, &self.directory.placement()).await
-            else {
+            let swapped = self.directory.swap_placements(node, &self.directory.placement()).await;
+            let Ok(theirs) = swapped.inspect_err(|error| self.log_refusal(node, error)) else {
                 return Ok(Some(node));
             };
+            self.refusals.lock().remove(&node);
             self.learn(theirs).await?;
             self.has_gossiped.store(true, Ordering::Relaxed);
             io::Result::Ok(None)
         });
         Ok(try_join_all(exchanges).await?.into_iter().flatten().collect())
+    }
+
+    /// A node of another version or cluster would otherwise only seem to be down.
+    fn log_refusal(&self, node: NodeIndex, error: &io::Error) {
+        let reason = error.to_string();
+        if error.kind() == io::ErrorKind::Other
+            && self.refusals.lock().insert(node, reason.clone()).is_none_or(|last| last != reason)
+        {
+            tracing::warn!("this node is turned away by {reason}");
+        }
     }
 
     /// Learns all that any node knows. Returns those that did not answer, and have not left.

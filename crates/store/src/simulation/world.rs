@@ -157,6 +157,7 @@ impl World {
                 metrics: metrics.clone(),
                 saving_placement: Arc::default(),
                 has_gossiped: false.into(),
+                refusals: Default::default(),
                 is_stopping: false.into(),
             };
             let node = node.clone();

@@ -100,8 +100,11 @@ mod tests {
         Node::create(&config).unwrap();
         let (file, other) = (scratch.path().join("data").join(NAME), seal(99, identity()));
         fs::write(&file, &other).unwrap();
-        let refusal = futures::executor::block_on(Node::start(config)).err().unwrap().to_string();
-        assert!(refusal.contains("in format 99") && refusal.contains("run the version"));
+        let created = Node::create(&config).err();
+        for refusal in [created, futures::executor::block_on(Node::start(config)).err()] {
+            let refusal = refusal.unwrap().to_string();
+            assert!(refusal.contains("in format 99") && refusal.contains("run the version"));
+        }
         assert_eq!(fs::read(&file).unwrap(), other);
     }
 

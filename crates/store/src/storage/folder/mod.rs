@@ -129,6 +129,9 @@ impl Folder {
     /// Builds `data` under another name, so that a crash leaves all of it or none.
     pub(crate) fn create(&self) -> Result<(), Error> {
         if self.data.exists() {
+            if let Ok(format @ Found::Format(_)) = identity::read(&self.data) {
+                return self.accept(format);
+            }
             if !self.data.join(log::DIRECTORY).exists()
                 && cluster_of(&self.config.directory).is_none()
             {
