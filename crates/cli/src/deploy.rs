@@ -8,6 +8,7 @@ use anyhow::Result;
 use leaseflow_client::{DeployOptions, Deployed};
 use leaseflow_runtime::compile;
 
+use crate::output;
 use crate::remote::Remote;
 use crate::terminal::{printable, time};
 
@@ -65,7 +66,7 @@ pub(crate) struct RollbackArgs {
 
 pub(crate) async fn list(remote: Remote) -> Result<()> {
     let listed = remote.connect().await?.deployments().await?;
-    let mut out = io::stdout();
+    let mut out = output::stdout()?;
     writeln!(out, "NUMBER  DEPLOYED              DIGEST            CODE     BY AND WHY")?;
     for (index, deployment) in listed.deployments.iter().enumerate() {
         let deployed = time(deployment.deployed_unix_ms);

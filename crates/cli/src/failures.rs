@@ -1,13 +1,14 @@
 //! `leaseflow failures`: the exceptions and passed limits that workers have lately logged.
 
 use std::collections::HashSet;
-use std::io::{self, Write};
+use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use leaseflow_protocol::failure::{FAILURE_CODES, Failure};
 use leaseflow_protocol::overview::Overview;
 
+use crate::output;
 use crate::remote::Remote;
 use crate::terminal::{printable, time};
 
@@ -70,7 +71,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         let wanted = || overview.failures.iter().rev().filter(|it| args.filter.admits(it));
         for failure in wanted().filter(|failure| !shown.contains(*failure)) {
             let text = if args.json { serde_json::to_string(failure)? } else { describe(failure) };
-            writeln!(io::stdout(), "{text}")?;
+            writeln!(output::stdout()?, "{text}")?;
         }
         if shown.len() > REMEMBERED_MAX {
             shown.clear();

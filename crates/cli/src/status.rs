@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
-use std::io::{self, Write};
+use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -16,6 +16,7 @@ use leaseflow_store::NodeStatus;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::output;
 use crate::remote::Remote;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -67,7 +68,7 @@ pub(crate) async fn run(Args { json, remote }: Args) -> Result<()> {
         Answer::Waiting(problem) => bail!(problem.message),
     };
     let printed = if json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
-    Ok(writeln!(io::stdout(), "{}", printed.trim_end())?)
+    Ok(writeln!(output::stdout()?, "{}", printed.trim_end())?)
 }
 
 async fn get<T: DeserializeOwned>(remote: &Remote, url: &str, what: &str) -> Result<T> {

@@ -1,6 +1,6 @@
 //! `leaseflow tokens`: who may do what on a secured cluster.
 
-use std::io::{self, Write};
+use std::io::Write;
 
 use anyhow::Result;
 use leaseflow_client::{Scope, TokenSpec};
@@ -41,7 +41,7 @@ pub(crate) async fn run(command: Command) -> Result<()> {
         Command::List(remote) => {
             for TokenSpec { name, scopes } in remote.connect().await?.tokens().await? {
                 let scopes: Vec<String> = scopes.into_iter().map(String::from).collect();
-                writeln!(io::stdout(), "{name:<24} {}", scopes.join(","))?;
+                writeln!(output::stdout()?, "{name:<24} {}", scopes.join(","))?;
             }
         }
         Command::Revoke { name, remote } => {

@@ -192,6 +192,8 @@ async fn a_backup_reaches_whatever_its_name_stands_for_or_fails() {
         "ln -s disk/new dangling; lf backup dangling; lf restore --check disk/new",
         "ln -s /proc/self/fd/1 stdout; lf backup stdout | lf restore --check -",
         "lf backup /dev/fd/3 3>held; lf restore --check held",
+        "! lf backup /dev/fd/3 3<>held",
+        "! lf deployments >&-",
         "mkfifo fifo; timeout 60 \"$0\" restore --check fifo >&- 2>&- & lf backup fifo; test -p fifo; wait $!",
         "lf export >/dev/null; ! lf export >&-",
         "! lf export 1</dev/null",
