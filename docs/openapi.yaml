@@ -255,6 +255,7 @@ paths:
           schema: { type: boolean, default: false }
         - { name: author, in: query, schema: { type: string } }
         - { name: message, in: query, schema: { type: string } }
+        - $ref: "#/components/parameters/Replaces"
       requestBody:
         description: A bundle, as `leaseflow deploy` compiles it.
         required: true
@@ -272,6 +273,7 @@ paths:
         - { name: number, in: path, required: true, schema: { type: integer } }
         - { name: author, in: query, schema: { type: string } }
         - { name: message, in: query, schema: { type: string } }
+        - $ref: "#/components/parameters/Replaces"
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200": { $ref: "#/components/responses/Deployed" }
@@ -330,6 +332,10 @@ paths:
       x-scope: admin
       summary: Set how long ids are kept
       parameters:
+        - name: Leaseflow-Seen-Revision
+          in: header
+          description: If the window was set after this revision of the view, nothing changes.
+          schema: { type: integer, minimum: 0 }
         - $ref: "#/components/parameters/Timeout"
       requestBody:
         description: Give the time now, less the length, as the horizon. It can never be lowered.
@@ -489,6 +495,11 @@ components:
         When the id was first sent, in Unix milliseconds. The same on each retry.
         With an id window, it is required to run or to cancel.
       schema: { type: integer }
+    Replaces:
+      name: Leaseflow-Replaces
+      in: header
+      description: Unless the deployment with this number is current, nothing is deployed.
+      schema: { type: integer, minimum: 0 }
     Timeout:
       name: Leaseflow-Timeout-Ms
       in: header

@@ -1,13 +1,16 @@
 //! The calls that are not transactions, which go over plain HTTP.
 //!
 //! Each tries every worker at most once. A deploy that may have been stored is
-//! not tried again, since a repeat could undo somebody else's newer one.
+//! not tried again, since a repeat could undo somebody else's newer one. So could a request
+//! that a network delivers late. Hence a deploy or an id window says what it replaces, and only a
+//! client that is still there to hear of a newer one can send it again.
 
 use std::fmt::Display;
+use std::time::Instant;
 
 use bytes::Bytes;
 use leaseflow_protocol::access::{NewToken, TokenSpec, TokenSpecs};
-use leaseflow_protocol::admin::HEARTBEAT_HEADER;
+use leaseflow_protocol::admin::{HEARTBEAT_HEADER, REPLACES_HEADER, SEEN_REVISION_HEADER};
 use leaseflow_protocol::limits::{EVENTS_PER_CALL_MAX, LISTING_KEYS_MAX};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::{item_texts, member_text};
@@ -43,7 +46,7 @@ impl Client {
         options: &DeployOptions,
     ) -> Result<Deployed, Error> {
         let path = format!("/v1/deployments?{}", query_of(options));
-        self.call(Method::POST, &path, bundle).await
+        self.replace_deployment(&path, bundle.into()).await
     }
 
     /// The latest deployments.
@@ -54,7 +57,29 @@ impl Client {
     /// Deploys the code of an earlier deployment again, under a new number.
     pub async fn roll_back(&self, number: u64, options: &DeployOptions) -> Result<Deployed, Error> {
         let path = format!("/v1/deployments/{number}/rollback?{}", query_of(options));
-        self.call(Method::POST, &path, "").await
+        self.replace_deployment(&path, Bytes::new()).await
+    }
+
+    async fn replace_deployment(&self, path: &str, body: Bytes) -> Result<Deployed, Error> {
+        let current = async || {
+            let Deployments { deployments } = self.deployments().await?;
+            Ok::<_, Error>(deployments.first().map_or(0, |deployment| deployment.id.0))
+        };
+        let (deadline, mut replaces) = (Instant::now() + self.timeout, current().await?);
+        loop {
+            let condition = Some((REPLACES_HEADER, replaces));
+            match self.request_if(condition, Method::POST, path, body.clone()).await {
+                Err(refusal @ Error::Refused(Problem { code: Code::BadRequest, .. })) => {
+                    match current().await {
+                        Ok(newer) if newer != replaces && Instant::now() < deadline => {
+                            replaces = newer
+                        }
+                        _ => return Err(refusal),
+                    }
+                }
+                answer => return self.json(answer?).await,
+            }
+        }
     }
 
     /// A page of the keys that begin with `prefix`, in order. `start` is empty for
@@ -152,7 +177,17 @@ impl Client {
         let trailing_ms = length_ms.map_or(0, |length_ms| unix_ms().saturating_sub(length_ms));
         let window = IdWindow { length_ms, horizon_ms: horizon_ms.max(trailing_ms) };
         let body = serde_json::to_vec(&window).expect("a window is plain data");
-        self.call(Method::PUT, "/v1/id-window", body).await
+        let deadline = Instant::now() + self.timeout;
+        while Instant::now() < deadline {
+            let condition = Some((SEEN_REVISION_HEADER, self.status().await?.view.revision));
+            let answer = self.request_if(condition, Method::PUT, "/v1/id-window", body.clone());
+            let set: IdWindow = self.json(answer.await?).await?;
+            if set.length_ms == length_ms && set.horizon_ms >= window.horizon_ms {
+                return Ok(set);
+            }
+        }
+        let message = "another id window was set meanwhile, and stays; run it again";
+        Err(Error::Refused(Problem::new(Code::Unavailable, message)))
     }
 
     async fn download(&self, what: &'static str, query: &str) -> Result<Download, Error> {
@@ -183,8 +218,11 @@ impl Client {
         path: &str,
         body: impl Into<Bytes>,
     ) -> Result<T, Error> {
-        let body = body::whole(self.request(verb, path, body).await?, self.timeout).await?;
-        serde_json::from_slice(&body).map_err(unreadable)
+        self.json(self.request(verb, path, body).await?).await
+    }
+
+    async fn json<T: DeserializeOwned>(&self, response: Response) -> Result<T, Error> {
+        serde_json::from_slice(&body::whole(response, self.timeout).await?).map_err(unreadable)
     }
 
     async fn request(
@@ -193,10 +231,24 @@ impl Client {
         path: &str,
         body: impl Into<Bytes>,
     ) -> Result<Response, Error> {
+        self.request_if(None, method, path, body).await
+    }
+
+    /// `condition` is a header.
+    async fn request_if(
+        &self,
+        condition: Option<(&str, u64)>,
+        method: Method,
+        path: &str,
+        body: impl Into<Bytes>,
+    ) -> Result<Response, Error> {
         let (body, mut last) = (body.into(), None);
         for connection in self.connections() {
             let endpoint = connection.endpoint();
-            let request = endpoint.request(method.clone(), path).body(body.clone());
+            let mut request = endpoint.request(method.clone(), path).body(body.clone());
+            if let Some((header, seen)) = condition {
+                request = request.header(header, seen);
+            }
             match self.attempt(endpoint, request).await {
                 Err(error @ Error::Address(_)) => last = last.or(Some(error)),
                 Err(Error::Refused(problem)) if is_passing(problem.code) => {

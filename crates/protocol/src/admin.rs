@@ -8,6 +8,11 @@ use crate::{FencingToken, Tenure};
 /// Asks that a stream be silent for no more than this many milliseconds. It is filled with blank
 /// lines, or in a backup with empty sections.
 pub const HEARTBEAT_HEADER: &str = "leaseflow-heartbeat-ms";
+/// The number of the deployment that a deploy or a rollback is to replace. If another is current
+/// by then, it is refused. So a request that is delivered late undoes no newer one.
+pub const REPLACES_HEADER: &str = "leaseflow-replaces";
+/// The revision of a view that the caller has seen. If the id window was set since, it stays.
+pub const SEEN_REVISION_HEADER: &str = "leaseflow-seen-revision";
 
 /// The query of `POST /v1/deployments`, and of a rollback.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,9 +9,13 @@ use crate::deployments::ROLLOUT_POLL_INTERVAL;
 use crate::shell::{Shell, misfit};
 
 /// Waits until every worker enforces the window, and gives it as it then stands,
-/// which is another's if two were set at once.
-pub(crate) async fn set(shell: &Shell, window: IdWindow) -> Result<IdWindow, Problem> {
-    let revision = shell.current_view().await?.revision;
+/// which is another's if two were set at once, or one was since the revision `seen`.
+pub(crate) async fn set(
+    shell: &Shell,
+    window: IdWindow,
+    seen: Option<u64>,
+) -> Result<IdWindow, Problem> {
+    let revision = shell.current_view().await?.revision.min(seen.unwrap_or(u64::MAX));
     let request = Request::Meta(MetaRequest::SetIdWindow { window, revision });
     let Reply::View(view) = shell.ask_store(request).await else { return Err(misfit()) };
     loop {

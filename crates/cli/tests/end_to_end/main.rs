@@ -14,6 +14,7 @@ mod going_back;
 mod harness;
 mod id_window;
 mod ids;
+mod late;
 mod lifecycle;
 mod many_keys;
 mod operations;

@@ -8,7 +8,10 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use leaseflow_net::access::{Caller, tokens};
 use leaseflow_protocol::access::{Need, NewToken, TokenSpecs};
-use leaseflow_protocol::admin::{DeployOptions, Deployed, Deployments, KeyQuery, Lease, Status};
+use leaseflow_protocol::admin::{
+    DeployOptions, Deployed, Deployments, KeyQuery, Lease, REPLACES_HEADER, SEEN_REVISION_HEADER,
+    Status,
+};
 use leaseflow_protocol::limits::{
     DEPLOYMENT_BYTES_MAX, ID_WINDOW_MS_MIN, KEY_BYTES_MAX, LISTING_KEYS_MAX,
 };
@@ -61,6 +64,7 @@ async fn switch_to(
 ) -> Reply<Deployed> {
     let limits = Limits::default();
     let limits = if options.was_accepted { limits.once_accepted() } else { limits };
+    let seen = call.number(REPLACES_HEADER)?.map(DeploymentId);
     let workflows = deployments::try_out(code.clone(), limits, permit).await?;
     let [author, message] = [options.author, options.message]
         .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
@@ -68,12 +72,19 @@ async fn switch_to(
     let late = "the deployment has not reached every worker yet; see the status for who is behind";
     loop {
         let check = || call.ask(deployments::check_none_is_removed(&call.shell, &workflows));
-        let replaces = if options.allow_removing { None } else { Some(check().await?) };
+        let replaces = if options.allow_removing { seen } else { Some(check().await?) };
+        if seen.is_some() && replaces != seen {
+            break;
+        }
         let publishing = deployments::publish(&call.shell, code.clone(), note.clone(), replaces);
         if let Some(deployment) = call.change(late, publishing).await? {
             return Ok(Json(Deployed { deployment, workflows }));
+        } else if seen.is_some() {
+            break;
         }
     }
+    Err(malformed("another deployment was made meanwhile, so this one was not; run it again")
+        .into())
 }
 
 pub(super) async fn deployments(call: Call) -> Reply<Deployments> {
@@ -115,7 +126,8 @@ pub(super) async fn set_id_window(call: Call, body: Body) -> Reply<IdWindow> {
         return Err(malformed(message).into());
     }
     let late = "the window has not reached every worker yet; check the status, and set it again";
-    call.change(late, id_window::set(&call.shell, window)).await.map(Json)
+    let seen = call.number(SEEN_REVISION_HEADER)?;
+    call.change(late, id_window::set(&call.shell, window, seen)).await.map(Json)
 }
 
 pub(super) async fn create_token(call: Call, body: Body) -> Reply<NewToken> {

@@ -78,6 +78,11 @@ impl Call {
         parsed.map_err(|_| malformed(format!("{header} must be a whole number of milliseconds")))
     }
 
+    pub(super) fn number(&self, header: &'static str) -> Result<Option<u64>, Problem> {
+        let parsed = self.header(header)?.map(str::parse).transpose();
+        parsed.map_err(|_| malformed(format!("{header} must be a whole number")))
+    }
+
     /// The id as it was sent. The engine checks its length and its characters.
     pub(super) fn id(&self, name: String) -> Result<Id, Problem> {
         Ok(Id { name, first_sent_ms: self.milliseconds("leaseflow-first-sent")? })
