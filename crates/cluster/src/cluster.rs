@@ -6,7 +6,6 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Deref;
 use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path, PathBuf};
@@ -17,13 +16,12 @@ use serde::{Deserialize, Serialize};
 use tokio::process::Child;
 
 use crate::node::POLL_INTERVAL;
+use crate::ports::wait_for_ports;
 use crate::{Node, Role, Spec, postgres};
 
 const MANIFEST: &str = "cluster.json";
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A dying process keeps its ports a little longer than its lock.
-const PORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the nodes of one role get to stop by themselves.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -232,23 +230,6 @@ impl Cluster {
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }
-}
-
-/// Without this, another cluster's node could answer in `node`'s place that it is ready.
-async fn wait_for_ports(node: &Node) -> Result<()> {
-    let deadline = Instant::now() + PORT_TIMEOUT;
-    while let Some(port) = node
-        .ports()
-        .into_iter()
-        .find(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_err())
-    {
-        ensure!(
-            Instant::now() < deadline,
-            "port {port} is in use; stop what has it, or pass --base-port with a new --dir"
-        );
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-    Ok(())
 }
 
 async fn probe(http: &reqwest::Client, node: &Node) -> Result<()> {

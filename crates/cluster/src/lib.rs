@@ -15,6 +15,7 @@ mod cluster;
 mod cores;
 mod lock;
 mod node;
+mod ports;
 pub mod postgres;
 mod secrets;
 mod spec;
