@@ -16,6 +16,10 @@ removing the timer takes it off. Every request reads its own id anyway, so no ot
 
 A backup from before this has no placeholders. Restoring one of its markers or timers writes the placeholder, or pins the outcome that is there.
 
+As first written, this fix had two faults. A pin replaced the outcome's date, so a client whose clock was ahead could retry after its id had been
+released and forgotten, and pay twice. A pin is now a bit above the date, which the release keeps. And a restore pinned any number of large outcomes
+in one journal entry, which was refused. It now makes a marker for every old timer, and loads those 128 at a time.
+
 ## Test
 
 In `crates/engine/src/scripts/timers.rs`. Without the fix:
@@ -23,6 +27,8 @@ In `crates/engine/src/scripts/timers.rs`. Without the fix:
 - `an_id_that_a_client_runs_before_its_timer_takes_effect_once` counted 2.
 - `timers_from_a_backup_of_the_first_format_run_once_each` counted 5 for 3 ids.
 - `cancelling_a_timer_that_is_long_gone_does_not_keep_its_id_for_ever` still found the record.
+- `a_fast_client_that_runs_a_timers_id_may_retry_long_after_the_timer_has_gone` counted 2.
+- `old_timers_are_restored_though_their_outcomes_would_not_fit_in_one_entry` was refused as too large.
 
 The simulator's checks took any value of an id for an outcome, and now leave placeholders out.
 

@@ -14,14 +14,15 @@ A timer's time was raised to the scheduling worker's own before it was stored. A
 
 The time is stored as it was given. One that has passed is due at once anyway.
 
-Scheduling the run's own id throws a `TypeError` that says to use another. That holds in a timer's own run too, where it is most likely: a job
-that sets its next run under a constant id used to stop with no sign, and now leaves a dead letter.
+Scheduling the run's own id throws a `TypeError` that says to use another. If that id has been scheduled, as in a timer's own run, the
+contract says that scheduling it again changes nothing. An abort would lose that run's effects, so it commits, and each worker logs the first such run.
 
 ## Test
 
 `a_fast_clock_does_not_put_off_a_timer_that_is_set_for_a_time`, in `crates/engine/src/scripts/timers.rs`: the timer had not run at its time.
 "a timer cannot have the id of the run that sets it", in `sdk/typescript/test/events.test.js`: the run committed.
+"a timer that schedules its own id again commits, whoever runs it" is beside it. On real processes, both such runs aborted while all were made to throw.
 
 ## Cost
 
-A workflow that scheduled its own id, to no effect, now aborts.
+A workflow that scheduled its own id for the first time, to no effect, now aborts.

@@ -13,9 +13,13 @@ Every try had 2 s, and began again with no keys. Only refusals were logged.
 Timers that run out of time are logged, and handed to loops of their own, so that they delay no others. Such a loop renews their lease, and tries
 them for twice as long, up to 512 s. A try counts as first sent at the end of the lease that its message keeps, as before.
 
+A timer's message counts its longer tries. With more slow timers than loops, one may wait until its lease is over, and be taken afresh. Without
+that count it began again at 4 s, and of 14 timers that each needed 5 s, none had run after 160 s.
+
 ## Test
 
 `a_timer_that_runs_out_of_time_is_given_more_and_nobody_else_takes_it`, in `crates/engine/src/scripts/timers.rs`. Given only first tries, as before the fix, it never ran.
+`a_slow_timer_that_changes_hands_does_not_begin_again_with_short_tries` is beside it: without the count it had not run.
 
 ## Cost
 

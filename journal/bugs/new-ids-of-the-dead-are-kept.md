@@ -18,4 +18,5 @@ In both, a retired tenure neither holds nor shares an id.
 
 ## Cost
 
-PostgreSQL's schema has changed. An id that a live worker still shares after its holder died is kept until that worker is retired, or somebody claims it.
+PostgreSQL's schema has changed. A live sharer would still keep an id, but no worker shares one, since an id is never hot.
+`an_id_is_never_shared_however_often_it_is_replayed`, in `crates/engine/src/scripts/id_window.rs`, keeps it so.

@@ -58,11 +58,29 @@ impl IdWindow {
     }
 }
 
-/// The date of an id that is *pinned*: it is not forgotten until it is given another.
-pub const PINNED_DATE_MS: u64 = u64::MAX;
+/// Added to a date, this puts it beyond any horizon.
+const PIN_MS: u64 = 1 << 63;
+/// Pinned, with no date to go back to. Old backups have outcomes like this too.
+const UNDATED_PIN_MS: u64 = u64::MAX;
 
 /// The value of a waiting timer's id until it has an outcome: pinned, with nothing after the date.
-pub const PLACEHOLDER: [u8; 8] = PINNED_DATE_MS.to_be_bytes();
+pub const PLACEHOLDER: [u8; 8] = UNDATED_PIN_MS.to_be_bytes();
+
+/// The date that keeps an id from being forgotten until it is [unpinned].
+pub fn pinned(date_ms: u64) -> u64 {
+    PIN_MS + date_ms.min(PIN_MS - 2)
+}
+
+/// Whether an id with this date is [pinned].
+pub fn is_pinned(date_ms: u64) -> bool {
+    date_ms >= PIN_MS
+}
+
+/// The date as it was before any pin. No later date may be earlier, or a client whose clock is
+/// ahead could retry an id that has been forgotten.
+pub fn unpinned(date_ms: u64) -> u64 {
+    if date_ms == UNDATED_PIN_MS { 0 } else { date_ms % PIN_MS }
+}
 
 /// The start of the value of an id that is dated `date_ms`. Bytes sort as dates do.
 pub fn encode_date(date_ms: u64) -> [u8; 8] {

@@ -67,6 +67,11 @@ pub trait Transaction {
         None
     }
 
+    /// Whether that id has been scheduled, as it has in a timer's own run.
+    fn is_timer(&mut self) -> Result<bool, Stop> {
+        Ok(false)
+    }
+
     /// Adds a JSON value to a [topic](is_topic), if the workflow commits. A transaction with no
     /// queues behind it stops.
     fn emit(&mut self, _topic: &str, _value: Value) -> Result<(), Stop> {

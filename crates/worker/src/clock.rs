@@ -8,6 +8,13 @@ use rustix::time::{ClockId, clock_gettime};
 
 const CPU_TIME_PRECISION: Duration = Duration::from_micros(500);
 
+/// The monotonic clock, as a number.
+pub(crate) fn steady_ms() -> u64 {
+    let time: Duration =
+        clock_gettime(ClockId::Monotonic).try_into().expect("it is never negative");
+    time.as_millis() as u64
+}
+
 /// What this thread has used so far. Reading it takes a system call.
 pub(crate) fn thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is never negative")

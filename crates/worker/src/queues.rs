@@ -11,7 +11,7 @@ use leaseflow_protocol::store::{Reply, Request};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use crate::clock::unix_ms;
+use crate::clock::{steady_ms, unix_ms};
 use crate::intake::Intake;
 use crate::offload::{Stage, TIME_SLICE};
 use crate::responder::{ReplyTo, Responder};
@@ -92,6 +92,10 @@ impl Host for Shell {
         unix_ms()
     }
 
+    fn steady_ms(&self) -> u64 {
+        steady_ms()
+    }
+
     async fn perform(
         &self,
         operations: Vec<Operation>,
@@ -138,6 +142,10 @@ pub(crate) struct OnBehalf<'a> {
 impl Host for OnBehalf<'_> {
     fn unix_ms(&self) -> u64 {
         self.shell.unix_ms()
+    }
+
+    fn steady_ms(&self) -> u64 {
+        self.shell.steady_ms()
     }
 
     async fn perform(

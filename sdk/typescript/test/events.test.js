@@ -63,6 +63,16 @@ test("a timer cannot have the id of the run that sets it", patient, async () => 
   await assert.rejects(one.run("later", timer, { id: "own" }), refusal);
 });
 
+test("a timer that schedules its own id again commits, whoever runs it", patient, async () => {
+  const again = (/** @type {string} */ id) => ({ name: "observe", options: { atMs: 0, id } });
+  const later = (/** @type {string} */ id, /** @type {number} */ afterMs) =>
+    one.run("later", { name: "later", args: again(id), options: { afterMs, id } });
+  await later("due", 0);
+  assert.equal((await eventually(() => other.outcome("due"))).result, "due");
+  await later("early", 1e9);
+  assert.equal(await other.run("later", again("early"), { id: "early" }), "early");
+});
+
 test("bad input aborts or is refused, and says why", async () => {
   /** @type {[string, object, string, RegExp][]} */
   const cases = [

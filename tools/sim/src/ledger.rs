@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use leaseflow_engine::Entry;
 use leaseflow_machines::SoftAnswer;
-use leaseflow_protocol::id::{PINNED_DATE_MS, PLACEHOLDER, forgettable_date_ms, split_date};
+use leaseflow_protocol::id::{PLACEHOLDER, forgettable_date_ms, is_pinned, split_date, unpinned};
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::store::{
     Claimed, JournalRequest, Layout, RecordRequest, Reply, Request, Sequence, Shard,
@@ -171,7 +171,7 @@ impl Ledger {
     pub(crate) fn pinned_id(&self) -> Option<&Key> {
         let date_ms = |key| self.value(key).and_then(split_date).map(|(date_ms, _)| date_ms);
         let ids = self.states.keys().filter(|key| key.space() == Space::Id);
-        ids.filter(|key| date_ms(key) == Some(PINNED_DATE_MS)).min()
+        ids.filter(|key| date_ms(key).is_some_and(is_pinned)).min()
     }
 
     /// How many of the queues' keys that start with `prefix` have ever had a value.
@@ -313,7 +313,6 @@ impl Ledger {
 /// Whether an id's outcome is the same, and is now kept for longer or is no longer pinned.
 fn only_redates(old: &Record, new: &Record) -> bool {
     let [old, new] = [old, new].map(|record| record.value.as_deref().and_then(split_date));
-    old.zip(new).is_some_and(|((old_ms, old), (new_ms, new))| {
-        old == new && (old_ms == PINNED_DATE_MS || old_ms < new_ms)
-    })
+    old.zip(new)
+        .is_some_and(|((old_ms, old), (new_ms, new))| old == new && unpinned(old_ms) <= new_ms)
 }

@@ -9,7 +9,7 @@ use std::io::Read;
 
 use anyhow::Result;
 use leaseflow_client::Client;
-use leaseflow_protocol::id::{PINNED_DATE_MS, split_date};
+use leaseflow_protocol::id::{is_pinned, split_date};
 use leaseflow_protocol::restore::{Batch, Kind, Mark};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
@@ -32,7 +32,7 @@ impl Digest {
         for (name, value) in pairs {
             let hash = xxh3_128_with_seed(value, xxh3_64_with_seed(name.as_bytes(), *kind as u64));
             match split_date(value).filter(|_| *kind == Kind::Ids) {
-                Some((date_ms, _)) if date_ms != PINNED_DATE_MS => {
+                Some((date_ms, _)) if !is_pinned(date_ms) => {
                     self.forgettable = self.forgettable.wrapping_add(hash);
                     self.latest_ms = self.latest_ms.max(date_ms);
                 }

@@ -74,6 +74,10 @@ impl Host for Testbed {
         self.unix_ms.get()
     }
 
+    fn steady_ms(&self) -> u64 {
+        self.unix_ms.get()
+    }
+
     async fn perform(&self, operations: Vec<Operation>, unix_ms: u64, _: u32) -> Vec<Answer> {
         let mut solo = self.solo.borrow_mut();
         operations.into_iter().map(|operation| solo.perform(operation, unix_ms)).collect()

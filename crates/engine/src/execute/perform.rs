@@ -1,6 +1,6 @@
 //! What each kind of operation does to its keys.
 
-use leaseflow_protocol::id::{PINNED_DATE_MS, PLACEHOLDER, encode_date, split_date};
+use leaseflow_protocol::id::{PLACEHOLDER, encode_date, pinned};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
@@ -12,7 +12,7 @@ use super::transaction::Transaction;
 use super::{import, restore};
 use crate::decision::Decision;
 use crate::ids::Priority;
-use crate::queues::{Posting, Step};
+use crate::queues::{Posting, Step, is_timer, with_pin};
 use crate::submission::Submission;
 
 const LIMIT_EXCEEDED: &str = "limit_exceeded";
@@ -29,16 +29,6 @@ pub(super) fn passed_a_limit(answer: &Answer) -> bool {
 /// by this worker's reckoning and the store's. Only the first matters to safety.
 fn date_ms(id: &Id, submission: &Submission, view: &View) -> u64 {
     id.first_sent_ms.unwrap_or(0).max(submission.priority.unix_ms).max(view.id_date_ms)
-}
-
-/// Whoever decides a timer's id, the outcome must last until that timer has left its queue.
-fn is_timer(
-    submission: &Submission,
-    id: &Id,
-    transaction: &mut Transaction<'_>,
-) -> Result<bool, Stop> {
-    let has_placeholder = transaction.read(Space::Id, &id.name)?.is_some();
-    Ok(has_placeholder || submission.mode.as_deref() == Some(&Mode::Timer))
 }
 
 /// The answer for an id with no outcome, if it may have had one that is forgotten (rule 14).
@@ -121,8 +111,9 @@ pub(super) fn perform(
     let decision = Decision { fingerprint: *fingerprint, outcome };
     if let Some(id) = operation.dated_id() {
         assert!(!view.id_window.has_expired(id), "rule 14: an expired id gets no new outcome");
-        let is_pinned = is_timer(submission, id, transaction)?;
-        let date_ms = if is_pinned { PINNED_DATE_MS } else { date_ms(id, submission, view) };
+        // Whoever decides a timer's id, the outcome must last until that timer has left its queue.
+        let date_ms = date_ms(id, submission, view);
+        let date_ms = if is_timer(submission, transaction)? { pinned(date_ms) } else { date_ms };
         store_decision(transaction, id, date_ms, &decision);
     }
     Ok(Answer::Decided { outcome: decision.outcome, replayed: false })
@@ -168,11 +159,9 @@ fn store_decision(transaction: &mut Transaction<'_>, id: &Id, date_ms: u64, deci
 
 fn restore_ids(transaction: &mut Transaction<'_>, pairs: &[(String, Value)]) -> Result<(), Stop> {
     for (name, value) in pairs {
-        let restored = match (transaction.read(Space::Id, name)?, split_date(value)) {
-            (None, _) => value.clone(),
-            (Some(stored), Some((_, outcome))) if *stored == PLACEHOLDER => {
-                [&PLACEHOLDER, outcome].concat().into()
-            }
+        let restored = match transaction.read(Space::Id, name)? {
+            None => value.clone(),
+            Some(stored) if *stored == PLACEHOLDER => with_pin(value).unwrap_or(value.clone()),
             // An outcome is final, whatever a backup says.
             _ => continue,
         };

@@ -2,9 +2,13 @@
 //!
 //! A consumer handles a delivery in order, and one that fails at an event abandons the rest. So when
 //! events come back together, the first of them is taken for the cause, and goes behind the others.
+//!
+//! That is only a guess, and no help to a consumer that crashes before it has acknowledged any. So
+//! an event that keeps coming back is tried alone, and then kept apart from newer ones. Each try
+//! costs its consumer a call, so they grow rarer.
 
 use leaseflow_protocol::Space;
-use leaseflow_protocol::id::{PINNED_DATE_MS, encode_date, split_date};
+use leaseflow_protocol::id::{encode_date, is_pinned, split_date, unpinned};
 use leaseflow_protocol::workflow::Stop;
 
 use super::format::{Message, TIMERS, Timer, chunk_key, decode, pointer_to};
@@ -16,7 +20,33 @@ use crate::ids::Set;
 /// What one step leases.
 const OPENED_BYTES_MAX: usize = 1 << 20;
 
-/// Each chunk gives those that have been due for longest.
+/// An event is tried alone after this many deliveries, and whenever their number has doubled.
+const SUSPECT_DELIVERIES_MIN: u16 = 8;
+
+/// Which messages one may be delivered with.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Company {
+    Ordinary,
+    Alone,
+    Suspects,
+}
+
+impl Company {
+    fn after(deliveries: u16) -> Self {
+        match deliveries {
+            ..SUSPECT_DELIVERIES_MIN => Self::Ordinary,
+            _ if deliveries.is_power_of_two() => Self::Alone,
+            _ => Self::Suspects,
+        }
+    }
+}
+
+/// For a message that has just been leased.
+pub(super) fn is_tried_alone(message: &Message) -> bool {
+    Company::after(message.deliveries.saturating_sub(1)) == Company::Alone
+}
+
+/// Each chunk gives those that have been due for longest. The first decides who may join it.
 pub(super) fn open(
     keys: &mut Transaction<'_>,
     queue: &str,
@@ -25,12 +55,16 @@ pub(super) fn open(
     (now_ms, until_ms): (u64, u64),
 ) -> Result<Opened, Stop> {
     let (mut chunks, mut chosen, mut bytes) = (Vec::new(), Vec::new(), 0);
+    let mut first = None;
     for name in names {
         let chunk: Vec<Message> = read(keys, &chunk_key(queue, *name))?.unwrap_or_default();
         let mut due: Vec<_> = (0..chunk.len()).filter(|at| chunk[*at].due_ms <= now_ms).collect();
         due.sort_by_key(|at| chunk[*at].due_ms);
         for at in due {
-            if chosen.len() < max && bytes < OPENED_BYTES_MAX {
+            let company = Company::after(chunk[at].deliveries);
+            let may_join = first.is_none_or(|first| first == company && first != Company::Alone);
+            if may_join && chosen.len() < max && bytes < OPENED_BYTES_MAX {
+                first = Some(company);
                 bytes += chunk[at].body.len();
                 chosen.push((chunks.len(), at));
             }
@@ -54,12 +88,14 @@ pub(super) fn open(
     Ok(Opened { messages, pointers })
 }
 
-/// Events that were delivered together have one `due_ms`, and were in the order that this gives.
+/// Counts this delivery. Events that were delivered together have one `due_ms`, and were in the
+/// order that this gives.
 fn put_failures_last(chunks: &mut [Vec<Message>], chosen: &mut [(usize, usize)]) {
     chosen.sort_by_key(|&(chunk, at)| (chunks[chunk][at].failures, chunk, at));
     let mut deliveries = Set::default();
     for &(chunk, at) in chosen.iter() {
         let event = &mut chunks[chunk][at];
+        event.deliveries = event.deliveries.checked_add(1).unwrap_or(SUSPECT_DELIVERIES_MIN);
         if event.due_ms > 0 && deliveries.insert(event.due_ms) {
             event.failures = event.failures.saturating_add(1);
         }
@@ -67,7 +103,7 @@ fn put_failures_last(chunks: &mut [Vec<Message>], chosen: &mut [(usize, usize)])
     chosen.sort_by_key(|&(chunk, at)| (chunks[chunk][at].failures, chunk, at));
 }
 
-/// Leaves alone any message that has since been leased to another.
+/// Leaves alone any message that has since been leased to another. For a timer, this is a longer try.
 pub(super) fn renew(
     keys: &mut Transaction<'_>,
     queue: &str,
@@ -82,6 +118,7 @@ pub(super) fn renew(
         for message in &mut chunk {
             if message.due_ms == from_ms && numbers.binary_search(&message.number).is_ok() {
                 message.due_ms = until_ms;
+                message.failures = message.failures.saturating_add((queue == TIMERS).into());
                 messages.push((*name, message.clone()));
             }
         }
@@ -123,9 +160,10 @@ pub(super) fn remove(
 fn release_id(keys: &mut Transaction<'_>, timer: &Timer, date_ms: u64) -> Result<(), Stop> {
     let stored = keys.read(Space::Id, &timer.id)?;
     if let Some((old_ms, outcome)) = stored.as_deref().and_then(split_date)
-        && (old_ms == PINNED_DATE_MS || old_ms < date_ms)
+        && (is_pinned(old_ms) || old_ms < date_ms)
     {
-        keys.write(Space::Id, &timer.id, Some([&encode_date(date_ms), outcome].concat().into()));
+        let date = encode_date(date_ms.max(unpinned(old_ms)));
+        keys.write(Space::Id, &timer.id, Some([&date, outcome].concat().into()));
     }
     Ok(())
 }

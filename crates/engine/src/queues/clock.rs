@@ -9,7 +9,7 @@ use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 
 use super::relay::{Host, Queues};
 
-/// The store's clocks are read again once ours has moved this far, either way.
+/// The store's clocks are read again this long after they were asked for, or if ours jumps.
 const CLOCK_READING_MS: u64 = 1000;
 /// A lead this small may only be the time that the reading took.
 const CLOCK_TOLERANCE_MS: u64 = 100;
@@ -19,7 +19,10 @@ const CLOCK_TOLERANCE_MS: u64 = 100;
 pub(super) struct Reading {
     /// When, by this worker's clock.
     own_ms: u64,
-    /// How far that was ahead of the store's wall clock.
+    /// The same by its steady one.
+    steady_ms: u64,
+    round_trip_ms: u64,
+    /// How far its clock was ahead of the store's wall clock.
     pub lead_ms: u64,
     uptime_ms: u64,
 }
@@ -30,29 +33,41 @@ pub(super) struct Now {
     pub unix_ms: u64,
     /// The store's logical clock.
     pub uptime_ms: u64,
+    /// The most that the reading's way here has left that behind.
+    pub lag_ms: u64,
 }
 
 impl Reading {
-    fn at(self, own_ms: u64) -> Now {
-        let uptime_ms = self.uptime_ms + own_ms.saturating_sub(self.own_ms);
-        Now { unix_ms: own_ms.saturating_sub(self.lead_ms), uptime_ms }
+    fn at(self, own_ms: u64, elapsed_ms: u64) -> Now {
+        let (unix_ms, uptime_ms) =
+            (own_ms.saturating_sub(self.lead_ms), self.uptime_ms + elapsed_ms);
+        // One that took longer serves only the call that waited for it.
+        Now { unix_ms, uptime_ms, lag_ms: self.round_trip_ms.min(CLOCK_READING_MS) }
+    }
+
+    fn counted_on(self, own_ms: u64, steady_ms: u64) -> Option<Now> {
+        let elapsed_ms = steady_ms.checked_sub(self.steady_ms)?;
+        let is_fresh = self.round_trip_ms + elapsed_ms < CLOCK_READING_MS
+            && own_ms.abs_diff(self.own_ms + elapsed_ms) < CLOCK_TOLERANCE_MS;
+        is_fresh.then(|| self.at(own_ms, elapsed_ms))
     }
 }
 
 impl Queues {
     pub(super) async fn now(&self, host: &impl Host) -> Result<Now, Problem> {
-        let (own_ms, reading) = (host.unix_ms(), self.state().clock);
-        if let Some(reading) = reading.filter(|it| own_ms.abs_diff(it.own_ms) < CLOCK_READING_MS) {
-            return Ok(reading.at(own_ms));
+        let (reading, asked_ms) = (self.state().clock, host.steady_ms());
+        if let Some(now) = reading.and_then(|it| it.counted_on(host.unix_ms(), asked_ms)) {
+            return Ok(now);
         }
         let reply = host.call_store(Request::Meta(MetaRequest::Clock)).await;
         let Some(Reply::Clock { unix_ms: store_ms, uptime_ms }) = reply else {
             return Err(Problem::new(Code::Unavailable, "the store cannot be reached; try again"));
         };
-        let own_ms = host.unix_ms();
+        let (own_ms, steady_ms) = (host.unix_ms(), host.steady_ms());
+        let round_trip_ms = steady_ms - asked_ms;
         let lead_ms = own_ms.saturating_sub(store_ms + CLOCK_TOLERANCE_MS);
-        let reading = Reading { own_ms, lead_ms, uptime_ms };
+        let reading = Reading { own_ms, steady_ms, round_trip_ms, lead_ms, uptime_ms };
         self.state().clock = Some(reading);
-        Ok(reading.at(own_ms))
+        Ok(reading.at(own_ms, 0))
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::{Key, Value};
 
+use super::chunks::is_tried_alone;
 use super::format::{Message, TIMERS, event_id, parse_event_id};
 use super::index::{Due, Name, Pointer};
 use super::relay::{Host, Queues, step, steps};
@@ -83,7 +84,10 @@ impl Queues {
         ask: Receive,
     ) -> Result<Batch, Problem> {
         let (Receive { max, lease_ms }, now) = (ask, self.now(host).await?);
-        let now_ms = if queue == TIMERS { now.unix_ms } else { now.uptime_ms };
+        let (now_ms, lease_ms) = match queue {
+            TIMERS => (now.unix_ms, lease_ms),
+            _ => (now.uptime_ms, lease_ms + now.lag_ms),
+        };
         let take = Step::Take { queue: queue.into(), max, now_ms };
         let Taken { pointers: taken, mut next } = step(host, take, now.unix_ms).await?;
         if taken.is_empty() {
@@ -92,13 +96,18 @@ impl Queues {
         let chunks = taken.iter().map(|pointer| pointer.name).collect();
         let open = Step::Open { queue: queue.into(), chunks, max, now_ms, lease_ms };
         let Opened { messages, pointers: left } = step(host, open, now.unix_ms).await?;
-        let gave_a_failure =
-            |chunk| messages.iter().any(|(name, message)| *name == chunk && message.failures > 0);
+        // A chunk keeps its place in line, but not for events that only keep coming back. Those
+        // that are tried alone take a call each, which new events must not wait for.
+        let is_alone = messages.iter().any(|(_, message)| is_tried_alone(message));
+        let keeps_its_place = |left: &Pointer| {
+            let gave_a_failure =
+                messages.iter().any(|(name, message)| *name == left.name && message.failures > 0);
+            left.due <= Due::At(if is_alone { 0 } else { now_ms }) && !gave_a_failure
+        };
         let (mut pointers, mut emptied) = (Vec::new(), Vec::new());
         for (taken, left) in taken.into_iter().zip(left) {
             match left {
-                // It keeps its place in line, but not for events that only keep coming back.
-                Some(left) if left.due <= Due::At(now_ms) && !gave_a_failure(left.name) => {
+                Some(left) if keeps_its_place(&left) => {
                     pointers.push(Pointer { due: taken.due, ..left });
                 }
                 Some(left) => pointers.push(left),

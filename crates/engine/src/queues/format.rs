@@ -73,7 +73,9 @@ pub(super) type Link = (String, Pointer);
 pub(super) struct Message {
     /// Its first place in its chunk. With the chunk's name, that is its id.
     pub number: u16,
-    /// How many deliveries of an event are thought to have ended at it.
+    /// How often an event has been given out.
+    pub deliveries: u16,
+    /// How many of those are thought to have ended at it. For a timer, the longer tries that it has had.
     pub failures: u32,
     /// It is not given out before this, by its queue's [clock](super::clock).
     pub due_ms: u64,
@@ -81,18 +83,19 @@ pub(super) struct Message {
     pub body: Value,
 }
 
-/// `failures` go above `number` in one varint, so that chunks in backups without them still decode.
+/// The counts go above `number` in one varint, so that chunks in backups without them still decode.
 type StoredMessage = (u64, u64, Value);
 
 impl From<StoredMessage> for Message {
     fn from((packed, due_ms, body): StoredMessage) -> Self {
-        Self { number: packed as u16, failures: (packed >> u16::BITS) as u32, due_ms, body }
+        let (number, deliveries) = (packed as u16, (packed >> 16) as u16);
+        Self { number, deliveries, failures: (packed >> 32) as u32, due_ms, body }
     }
 }
 
 impl From<Message> for StoredMessage {
-    fn from(Message { number, failures, due_ms, body }: Message) -> Self {
-        (u64::from(failures) << u16::BITS | u64::from(number), due_ms, body)
+    fn from(Message { number, deliveries, failures, due_ms, body }: Message) -> Self {
+        (u64::from(failures) << 32 | u64::from(deliveries) << 16 | u64::from(number), due_ms, body)
     }
 }
 

@@ -24,7 +24,7 @@
 //! - While a timer's message exists, its id is pinned, so no id window forgets it. It holds a
 //!   placeholder, and then the outcome, whether the timer, a client or a cancel decides that. So a
 //!   timer may run however late. Removing the message unpins the id, at a date no earlier than any
-//!   delivery said that it was first sent (rule 14).
+//!   delivery, or the client that decided it, said that it was first sent (rule 14).
 //!
 //! Nothing is ever scanned, so removed messages cost nothing, and a backlog rests in the store.
 //!
@@ -52,7 +52,7 @@ mod timers;
 pub use self::consumer::{Event, Receive};
 pub(crate) use self::format::{OUTBOXES, is_index, outbox_key, outbox_of};
 pub use self::format::{is_backed_up, is_outbox};
-pub(crate) use self::posting::{Posting, check_restored, restore};
+pub(crate) use self::posting::{Posting, check_restored, is_timer, restore, with_pin};
 pub use self::relay::{Host, Queues};
 pub use self::sorting::{Waiting, batches_of_queues, messages_in};
 pub(crate) use self::steps::Step;

@@ -2,10 +2,13 @@
 //!
 //! Messages are collected while the workflow runs, and reach an outbox only if it commits.
 
-use leaseflow_protocol::id::{PLACEHOLDER, is_id, split_date};
+use std::sync::Once;
+
+use leaseflow_protocol::id::{PLACEHOLDER, encode_date, is_id, is_pinned, pinned, split_date};
 use leaseflow_protocol::limits::{
     KEY_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_MESSAGE_BYTES_MAX, WORKFLOW_MESSAGES_MAX,
 };
+use leaseflow_protocol::request::Mode;
 use leaseflow_protocol::workflow::{self, NotACounter, Schedule, Stop, is_topic};
 use leaseflow_protocol::{Space, Tenure, Value, check_json};
 use xxhash_rust::xxh3::xxh3_64;
@@ -97,6 +100,10 @@ impl workflow::Transaction for Posting<'_, '_> {
         self.submission.operation.id()
     }
 
+    fn is_timer(&mut self) -> Result<bool, Stop> {
+        is_timer(self.submission, self.transaction)
+    }
+
     fn emit(&mut self, topic: &str, body: Value) -> Result<(), Stop> {
         assert!(is_topic(topic), "the runner checks a topic's name");
         self.admit(&body)?;
@@ -111,6 +118,14 @@ impl workflow::Transaction for Posting<'_, '_> {
         let Priority { unix_ms, seed } = self.submission.priority;
         let workflow = workflow.to_owned();
         let made_up = || with_checksum(&format!("timer-{unix_ms}-{seed:016x}-{}", self.count));
+        if let Some(id) = id.filter(|id| Some(*id) == self.id()) {
+            // It may be meant, and so be in every run.
+            static WARNING: Once = Once::new();
+            let advice = "a timer schedules its own id, which changes nothing; to run again it \
+                          needs another";
+            WARNING.call_once(|| tracing::warn!(id, workflow, "{advice}"));
+            return Ok(id.to_owned());
+        }
         if let Some(id) = id.filter(|id| is_made_up(id)) {
             // Whoever has such an id was given it by a call that scheduled it.
             return Ok(id.to_owned());
@@ -119,6 +134,16 @@ impl workflow::Transaction for Posting<'_, '_> {
         self.timers.push(Timer { id: id.clone(), guard, at_ms, workflow, arguments });
         Ok(id)
     }
+}
+
+/// Whether a request that has no outcome yet has the id of a timer.
+pub(crate) fn is_timer(
+    submission: &Submission,
+    transaction: &mut Transaction<'_>,
+) -> Result<bool, Stop> {
+    let Some(id) = submission.operation.id() else { return Ok(false) };
+    let has_placeholder = transaction.read(Space::Id, id)?.is_some();
+    Ok(has_placeholder || submission.mode.as_deref() == Some(&Mode::Timer))
 }
 
 /// Uses any of the tenure's outboxes that is at hand. With none, the run misses one. If it is
@@ -204,8 +229,9 @@ pub(crate) fn restore(
             }
         } else if name.starts_with("o/") {
             sorting.take_all(name, value).expect("a submission has been checked");
+        } else if let Some(id) = name.strip_prefix("t/") {
+            pin_old_timer(transaction, id);
         }
-        pin_old_timers(transaction, name, value);
     }
     // Any links that the outboxes had are to chunks that the backup has too.
     let mut names = Names::of(priority);
@@ -216,17 +242,16 @@ pub(crate) fn restore(
 }
 
 /// A backup from before placeholders has none, and an outcome in it may be a waiting timer's
-/// without being pinned. Every id is touched even if the run misses, so that one miss finds all.
-fn pin_old_timers(transaction: &mut Transaction<'_>, name: &str, value: &[u8]) {
-    let messages = messages_in(name, value).into_iter().flatten();
-    let timers = messages.filter(|it| it.queue == TIMERS).map(|it| decode::<Timer>(&it.body));
-    let ids = timers.filter(|timer| timer.guard != Guard::Placeholder).map(|timer| timer.id);
-    for id in ids.chain(name.strip_prefix("t/").map(str::to_owned)) {
-        if let Ok(stored) = transaction.read(Space::Id, &id)
-            && !stored.as_ref().is_some_and(|stored| stored.starts_with(&PLACEHOLDER))
-        {
-            let outcome = stored.as_deref().and_then(split_date).map_or(&[][..], |(_, it)| it);
-            transaction.write(Space::Id, &id, Some([&PLACEHOLDER, outcome].concat().into()));
-        }
+/// without being pinned. A miss does not stop the run, so that one miss finds all such ids.
+fn pin_old_timer(transaction: &mut Transaction<'_>, id: &str) {
+    let Ok(stored) = transaction.read(Space::Id, id) else { return };
+    if let Some(value) = stored.map_or(Some(PLACEHOLDER[..].into()), |it| with_pin(&it)) {
+        transaction.write(Space::Id, id, Some(value));
     }
+}
+
+/// An id's value once it is pinned, unless it is already.
+pub(crate) fn with_pin(value: &[u8]) -> Option<Value> {
+    let (date_ms, outcome) = split_date(value).filter(|(date_ms, _)| !is_pinned(*date_ms))?;
+    Some([&encode_date(pinned(date_ms)), outcome].concat().into())
 }

@@ -43,6 +43,9 @@ pub trait Host {
     /// The wall clock, in Unix milliseconds. It may be wrong, and may jump.
     fn unix_ms(&self) -> u64;
 
+    /// A monotonic clock, in milliseconds from any start.
+    fn steady_ms(&self) -> u64;
+
     /// Gives the engine these requests, as if they came at `unix_ms`, each with a new random
     /// seed. The answers are in the same order. `timeout_ms` is for them all, and for their `keys`.
     fn perform(

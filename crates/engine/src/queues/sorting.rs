@@ -13,8 +13,8 @@ use leaseflow_protocol::request::import_batches;
 use leaseflow_protocol::restore::{Batch, Kind};
 
 use super::format::{
-    FORMAT, Link, Message, Names, Post, TIMERS, chunk_key, encode, event_id, next_post,
-    parse_chunk, push, try_decode,
+    FORMAT, Guard, Link, Message, Names, Post, TIMERS, Timer, chunk_key, encode, event_id,
+    next_post, parse_chunk, push, try_decode,
 };
 use super::index::Name;
 
@@ -29,6 +29,8 @@ pub(super) const CHUNK_SCATTERED_MAX: usize = 16;
 const CHUNKS_MAX: usize = 256;
 const MESSAGES_MAX: usize = 8192;
 const BYTES_MAX: usize = 1 << 20;
+/// Restoring one may write an outcome again, with its before-image, and all go in one journal entry.
+const BATCH_MARKERS_MAX: usize = 128;
 
 pub(super) struct Chunk<'a> {
     pub queue: &'a str,
@@ -39,7 +41,7 @@ pub(super) struct Chunk<'a> {
 impl Chunk<'_> {
     fn push(&mut self, due_ms: u64, body: Value) {
         let number = self.messages.len() as u16;
-        self.messages.push(Message { number, failures: 0, due_ms, body });
+        self.messages.push(Message { number, deliveries: 0, failures: 0, due_ms, body });
     }
 }
 
@@ -215,8 +217,18 @@ pub fn batches_of_queues(pairs: Vec<(String, Value)>) -> Option<Vec<Batch>> {
             chunks.push((name, value));
         }
     }
-    let cut = |kind, pairs| import_batches(pairs).map(move |pairs| Batch { kind, pairs });
-    Some(cut(Kind::Markers, markers).chain(cut(Kind::Chunks, chunks)).collect())
+    markers.extend(chunks.iter().flat_map(|(name, value)| missing_markers(name, value)));
+    let markers = markers.chunks(BATCH_MARKERS_MAX).map(|pairs| (Kind::Markers, pairs.to_vec()));
+    let chunks = import_batches(chunks).map(|pairs| (Kind::Chunks, pairs));
+    Some(markers.chain(chunks).map(|(kind, pairs)| Batch { kind, pairs }).collect())
+}
+
+/// In a backup from before placeholders, a timer whose id was made up has no marker.
+fn missing_markers(name: &str, value: &[u8]) -> Vec<(String, Value)> {
+    let messages = messages_in(name, value).into_iter().flatten();
+    let timers = messages.filter(|it| it.queue == TIMERS).filter_map(|it| try_decode(&it.body));
+    let timers = timers.filter(|timer: &Timer| timer.guard == Guard::Checksum);
+    timers.map(|timer| (format!("t/{}", timer.id), encode(&timer.at_ms))).collect()
 }
 
 #[cfg(test)]

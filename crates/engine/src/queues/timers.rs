@@ -125,6 +125,9 @@ impl Queues {
     ) {
         // The message keeps this, and so its id is never released at an earlier date.
         let Some(lease_end_ms) = messages.first().map(|(_, it)| it.due_ms) else { return };
+        // A timer may wait so long for its next try that it comes again, with a short one.
+        let doublings = messages.iter().fold(0, |most, (_, it)| it.failures.max(most));
+        let longest_ms = FIRST_TIMEOUT_MS.saturating_mul(2_u32.saturating_pow(doublings));
         let timer = |(name, it): (Name, Message)| ((name, it.number), decode::<Timer>(&it.body));
         let mut timers: Vec<_> = messages.into_iter().map(timer).collect();
         let (mut done, mut late) = (Vec::new(), Vec::new());
@@ -162,7 +165,7 @@ impl Queues {
                           to find its keys, declare them";
             tracing::warn!(id, workflow, timeout_ms, others = late.len() - 1, "{advice}");
             let places = by_chunk(late.into_iter().chain(timers).map(|(place, _)| place).collect());
-            let timeout_ms = TIMEOUT_MS_MAX.min(2 * timeout_ms);
+            let timeout_ms = TIMEOUT_MS_MAX.min(timeout_ms.max(longest_ms).saturating_mul(2));
             self.keep_for_later(host, Late { places, now_ms, lease_end_ms, timeout_ms });
         }
         remove_timers(host, done).await;

@@ -78,3 +78,81 @@ fn events_that_a_consumer_fails_on_go_behind_those_that_it_never_reached() {
         assert_eq!(a.consume(100, 5).len(), 4, "each failure may cost one lease");
     }
 }
+
+/// Once each lease, a consumer that acknowledges what it has handled only if all of it was good.
+fn consume_whole_deliveries(consumer: &Worker<'_>, leases: usize) -> usize {
+    let mut handled = 0;
+    for _ in 0..leases {
+        while let events = consumer.receive(100)
+            && !events.is_empty()
+        {
+            if events.iter().all(|event| !event.value.starts_with(b"-")) {
+                let ids: Vec<_> = events.into_iter().map(|event| event.id).collect();
+                finish(consumer.queues.acknowledge(consumer, "topic", &ids)).unwrap();
+                handled += ids.len();
+            }
+        }
+        consumer.pass(LEASE_MS);
+    }
+    handled
+}
+
+#[test]
+fn good_events_get_through_though_each_delivery_comes_back_split() {
+    let world = RefCell::new(World::new());
+    let [a, ..] = workers(&world);
+    a.emit(&["-1", "-2", "3", "4"]);
+    assert_eq!(a.consume(3, 20).len(), 2);
+}
+
+#[test]
+fn an_event_that_crashes_its_consumer_is_parted_from_the_others() {
+    let values = ["1", "2", "-3", "4", "-5", "6"];
+    for together in [1, values.len()] {
+        let world = RefCell::new(World::new());
+        let [a, ..] = workers(&world);
+        values.chunks(together).for_each(|values| a.emit(values));
+        assert_eq!(consume_whole_deliveries(&a, 10), 4);
+        a.emit(&["7", "8"]);
+        assert_eq!(consume_whole_deliveries(&a, 1), 2, "new events do not share their fate");
+    }
+}
+
+#[test]
+fn a_new_event_does_not_wait_while_many_bad_ones_are_tried_alone() {
+    let world = RefCell::new(World::new());
+    let [a, ..] = workers(&world);
+    (0..10).for_each(|_| a.emit(&["-1"]));
+    a.consume(100, 8);
+    assert_eq!(a.receive(10).len(), 1);
+    a.emit(&["2"]);
+    let mut received = (0..3).flat_map(|_| a.receive(10));
+    assert!(received.any(|event| *event.value == *b"2"));
+}
+
+#[test]
+fn a_small_jump_of_a_clock_does_not_end_a_lease() {
+    let world = RefCell::new(World::new());
+    let [a, b, _] = workers(&world);
+    a.emit(&["1"]);
+    assert_eq!(a.receive(1).len(), 1);
+    a.pass(LEASE_MS - 500);
+    assert!(b.receive(1).is_empty());
+    b.clock_error_ms.set(900);
+    assert!(b.receive(1).is_empty());
+}
+
+#[test]
+fn a_slow_reading_of_the_clock_does_not_shorten_a_later_lease() {
+    for delay_ms in [800, 2 * LEASE_MS] {
+        let world = RefCell::new(World::new());
+        let [a, b, _] = workers(&world);
+        a.reply_delay_ms.set(delay_ms);
+        assert!(a.receive(1).is_empty());
+        a.reply_delay_ms.set(0);
+        b.emit(&["1"]);
+        assert_eq!(a.receive(1).len(), 1);
+        b.pass(LEASE_MS - 500);
+        assert!(b.receive(1).is_empty(), "shared, after a delay of {delay_ms} ms");
+    }
+}

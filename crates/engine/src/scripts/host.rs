@@ -20,12 +20,15 @@ pub(super) struct Worker<'a> {
     pub clock_error_ms: Cell<i64>,
     /// How long a batch of timers takes to find its keys, each time that it is tried.
     pub timers_need_ms: Cell<u32>,
+    /// How long the store's replies take to be seen, as at a worker that is paused.
+    pub reply_delay_ms: Cell<u64>,
 }
 
 pub(super) fn workers(world: &RefCell<World>) -> [Worker<'_>; 3] {
     [0, 1, 2].map(|index| {
         let queues = Queues::new(Layout::even(2));
-        Worker { world, index, queues, clock_error_ms: Cell::new(0), timers_need_ms: Cell::new(0) }
+        let (clock_error_ms, timers_need_ms, reply_delay_ms) = Default::default();
+        Worker { world, index, queues, clock_error_ms, timers_need_ms, reply_delay_ms }
     })
 }
 
@@ -72,6 +75,10 @@ impl Host for Worker<'_> {
         self.world.borrow().now_ms.saturating_add_signed(self.clock_error_ms.get())
     }
 
+    fn steady_ms(&self) -> u64 {
+        self.world.borrow().now_ms
+    }
+
     async fn perform(
         &self,
         operations: Vec<Operation>,
@@ -95,7 +102,9 @@ impl Host for Worker<'_> {
     }
 
     async fn call_store(&self, request: Request) -> Option<Reply> {
-        Some(self.world.borrow_mut().ask(request))
+        let reply = self.world.borrow_mut().ask(request);
+        self.pass(self.reply_delay_ms.get());
+        Some(reply)
     }
 
     async fn wait(&self, timeout_ms: Option<u64>, _: impl Fn() -> bool) {

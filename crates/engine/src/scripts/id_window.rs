@@ -7,6 +7,7 @@ use leaseflow_protocol::{Id, IdWindow, Key};
 use super::packet::Kind;
 use super::world::World;
 use super::{A, B};
+use crate::Counter;
 
 /// Short enough that a worker could miss all of it and keep its tenure.
 const WINDOW_MS: u64 = 200;
@@ -95,4 +96,18 @@ fn a_timer_that_is_delivered_again_after_the_window_does_not_run_again() {
         world.wait(LONG_AFTER_MS);
     }
     assert_eq!(world.run(A, "read", &["x"]), [1]);
+}
+
+/// If its holder then died, a sharer would keep the id from being forgotten.
+#[test]
+fn an_id_is_never_shared_however_often_it_is_replayed() {
+    let mut world = World::new();
+    for round in 0..200 {
+        for worker in [A, A, A, B] {
+            world.submit(worker, "add", &["x"], Some("id"));
+        }
+        world.settle();
+        assert!(world.record(Key::id("id")).sharers().is_empty(), "in round {round}");
+    }
+    assert_eq!(world.count(Counter::ReadLeases), 0);
 }

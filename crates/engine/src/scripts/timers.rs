@@ -54,6 +54,21 @@ fn an_id_that_a_client_runs_before_its_timer_takes_effect_once() {
 }
 
 #[test]
+fn a_fast_client_that_runs_a_timers_id_may_retry_long_after_the_timer_has_gone() {
+    let world = RefCell::new(with_a_window());
+    let [a, fast, _] = workers(&world);
+    a.schedule(a.unix_ms(), "invoice");
+    fast.clock_error_ms.set(3_600_000);
+    let (workflow, arguments, id) = ("add".into(), r#"["x"]"#.into(), Some(fast.id("invoice")));
+    let pay = Operation::Run { workflow, arguments, id };
+    a.ask(pay.clone());
+    a.run_due_timers();
+    a.pass(5 * LONG_AFTER_MS);
+    a.ask(pay);
+    assert_eq!(a.count(), 1);
+}
+
+#[test]
 fn cancelling_a_timer_that_is_long_gone_does_not_keep_its_id_for_ever() {
     let world = RefCell::new(with_a_window());
     let [a, ..] = workers(&world);
@@ -67,27 +82,46 @@ fn cancelling_a_timer_that_is_long_gone_does_not_keep_its_id_for_ever() {
 }
 
 /// Timers had no placeholders then, and a marker only if their workflow named them.
+fn restore_old_timers(worker: &Worker<'_>, at_ms: u64, timers: &[(&str, bool)]) {
+    let encode = |contents: &[u8]| [&[1], contents].concat();
+    let message = |(number, (id, has_marker)): (u16, &(&str, bool))| {
+        let timer = (id, has_marker, at_ms, "add", r#"["x"]"#);
+        (number, at_ms, encode(&postcard::to_stdvec(&timer).unwrap()))
+    };
+    let chunk: Vec<_> = (0..).zip(timers).map(message).collect();
+    let mut pairs =
+        vec![("c/#timers/1".into(), encode(&postcard::to_stdvec(&chunk).unwrap()).into())];
+    for (id, _) in timers.iter().filter(|(_, has_marker)| *has_marker) {
+        pairs.push((format!("t/{id}"), encode(&postcard::to_stdvec(&at_ms).unwrap()).into()));
+    }
+    worker.ask(Operation::RestoreStep(Step::Begin { nonce: 1, deployment: DeploymentId(0) }));
+    for (number, batch) in (0..).zip(batches_of_queues(pairs).unwrap()) {
+        let answer = worker.ask(Operation::RestoreStep(Step::Load { nonce: 1, number, batch }));
+        assert!(matches!(answer, Answer::Found(_)), "{answer:?}");
+    }
+}
+
+#[test]
+fn old_timers_are_restored_though_their_outcomes_would_not_fit_in_one_entry() {
+    let ids: Vec<_> = (0..400).map(|number| number.to_string()).collect();
+    for has_marker in [true, false] {
+        let world = RefCell::new(World::new());
+        let [a, ..] = workers(&world);
+        for id in &ids {
+            let (workflow, arguments, id) = ("boast".into(), "[]".into(), Some(a.id(id)));
+            a.ask(Operation::Run { workflow, arguments, id });
+        }
+        restore_old_timers(&a, 0, &ids.iter().map(|id| (&**id, has_marker)).collect::<Vec<_>>());
+    }
+}
+
 #[test]
 fn timers_from_a_backup_of_the_first_format_run_once_each() {
     let world = RefCell::new(with_a_window());
     let [a, b, _] = workers(&world);
-    let at_ms = a.unix_ms() + LONG_AFTER_MS;
-    let encode = |contents: &[u8]| [&[1], contents].concat();
-    let message = |(number, (id, has_marker)): (u16, (&str, bool))| {
-        let timer = (id, has_marker, at_ms, "add", r#"["x"]"#);
-        (number, at_ms, encode(&postcard::to_stdvec(&timer).unwrap()))
-    };
     let timers = [("paid-before", true), ("paid-after", false), ("unpaid", false)];
-    let chunk: Vec<_> = (0..).zip(timers).map(message).collect();
-    let pairs = vec![
-        ("c/#timers/1".into(), encode(&postcard::to_stdvec(&chunk).unwrap()).into()),
-        ("t/paid-before".into(), encode(&postcard::to_stdvec(&at_ms).unwrap()).into()),
-    ];
     b.commit("add", &["x"], Some("paid-before"));
-    a.ask(Operation::RestoreStep(Step::Begin { nonce: 1, deployment: DeploymentId(0) }));
-    for (number, batch) in (0..).zip(batches_of_queues(pairs).unwrap()) {
-        a.ask(Operation::RestoreStep(Step::Load { nonce: 1, number, batch }));
-    }
+    restore_old_timers(&a, a.unix_ms() + LONG_AFTER_MS, &timers);
     b.commit("add", &["x"], Some("paid-after"));
     a.pass(LONG_AFTER_MS);
     a.run_due_timers();
@@ -155,5 +189,21 @@ fn a_timer_that_runs_out_of_time_is_given_more_and_nobody_else_takes_it() {
         assert_eq!(a.count(), 0);
         finish(a.queues.retry_late_timers(&a));
     }
+    assert_eq!(a.count(), 1);
+}
+
+#[test]
+fn a_slow_timer_that_changes_hands_does_not_begin_again_with_short_tries() {
+    let world = RefCell::new(World::new());
+    let [a, b, _] = workers(&world);
+    a.timers_need_ms.set(12_000);
+    b.timers_need_ms.set(12_000);
+    a.schedule(0, "");
+    a.run_due_timers();
+    (0..2).for_each(|_| finish(a.queues.retry_late_timers(&a)));
+    // Its loops are busy with other timers until the lease is over.
+    a.pass(4000);
+    b.run_due_timers();
+    finish(b.queues.retry_late_timers(&b));
     assert_eq!(a.count(), 1);
 }

@@ -145,20 +145,25 @@ fn emit(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Result<H
 /// The prelude has checked the options, and joined them as "TIME ID WORKFLOW". ID may be empty.
 fn schedule(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Result<Handle, Thrown> {
     let is_near = |at_ms: &u64| *at_ms <= call.now_unix_ms.saturating_add(TIMER_DELAY_MS_MAX);
-    let scheduled = access_with(call, context, arguments, |transaction, options, arguments| {
+    let broken_rule = access_with(call, context, arguments, |transaction, options, arguments| {
         let mut options = options.splitn(3, ' ');
         let at_ms = options.next().and_then(|at_ms| at_ms.parse().ok()).filter(is_near);
         let id = options.next().filter(|id| !id.is_empty());
         let (Some(at_ms), true, Some(workflow)) = (at_ms, id.is_none_or(is_id), options.next())
         else {
-            return Ok(false);
+            return Ok(Some(
+                c"a timer may be at most ten years ahead; its time is in milliseconds",
+            ));
         };
+        // It would only replay this run's outcome. But to schedule an id again is never an error.
+        if id.is_some() && id == transaction.id() && !transaction.is_timer()? {
+            return Ok(Some(c"a timer with this run's own id would never run; give it another id"));
+        }
         let id = transaction.schedule(Schedule { workflow, arguments, at_ms, id })?;
         *call.progress.value_read.borrow_mut() = id.into();
-        Ok(true)
+        Ok(None)
     })?;
-    if !scheduled {
-        let rule = c"a timer may be at most ten years ahead; its time is in milliseconds";
+    if let Some(rule) = broken_rule {
         return Err(context.throw_type_error(rule));
     }
     Ok(context.string(&call.progress.value_read.borrow()))

@@ -51,10 +51,6 @@ function schedule(name, args, options) {
   if (id !== undefined && !(typeof id === "string" && ID.test(id))) {
     throw new TypeError("a timer's id must be 1 to 256 visible ASCII characters");
   }
-  // This run's outcome will be that id's, so the timer would only replay it.
-  if (id !== undefined && id === host.id()) {
-    throw new TypeError("a timer with this run's own id would never run; give it another id");
-  }
   if (target.args) {
     const { fault } = validate(target.args, JSON.parse(JSON.stringify(args ?? null)));
     if (fault) throw new TypeError(`cannot schedule ${name}: ${fault}`);

@@ -80,6 +80,10 @@ impl Host for Mailbox {
         self.unix_ms.get()
     }
 
+    fn steady_ms(&self) -> u64 {
+        self.now_us.get() / MS
+    }
+
     async fn perform(
         &self,
         operations: Vec<Operation>,
