@@ -34,6 +34,8 @@ pub(super) struct World {
     pub broken_links: Vec<(usize, usize)>,
     /// Calls to this record shard wait in the network.
     pub lost_shard: Option<Shard>,
+    /// It comes back by itself then, for a script that is kept waiting meanwhile.
+    pub lost_until_ms: u64,
     pub store_clock_error_ms: i64,
     /// The token that requests are sent with.
     pub bearer: Option<Bearer>,
@@ -76,6 +78,7 @@ impl World {
             broken_links: Vec::new(),
             store_clock_error_ms: 0,
             lost_shard: None,
+            lost_until_ms: u64::MAX,
             bearer: None,
             engines: (0..3).map(engine).collect(),
             store: MemoryStore::new(layout),
@@ -349,6 +352,7 @@ impl World {
             for worker in 0..self.engines.len() {
                 while !self.paused.contains(&worker) && self.poll(worker) {}
             }
+            self.lost_shard.take_if(|_| self.now_ms >= self.lost_until_ms);
             let is_free = |packet: &Packet| {
                 !self.held.contains(&(packet.worker, packet.kind))
                     && !self.paused.contains(&packet.worker)
