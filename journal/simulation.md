@@ -197,8 +197,8 @@ this, as it checks no progress. A page that has left is now sent again at any ti
 
 Of 12 bugs planted in the store, the seeds at first missed six. Late write-backs were drawn from all history, and so were nearly all far
 below the floor. Recent ones catch one more. Two windows are too narrow for chance, and have scripts, and one bug was in code that only RocksDB
-calls. The last two could not be made to show at all, so we cannot say that their guards are tested: a leader that would reuse its epoch
-after a restart, and a reply that the client has in hand just as it hears of a later epoch. The second is caught in the `Keeper` itself.
+calls. No seed shows the last two, which [now have scripts](bugs/new-untested-guards-of-soft-claims.md): a leader that would reuse its epoch
+after a restart, and a reply that the client has in hand just as it hears of a later epoch.
 
 ## 100,000 seeds of the new design
 

@@ -10,6 +10,7 @@
 mod bad_links;
 mod bookkeeper;
 mod disk;
+mod epochs;
 mod faults;
 mod garbage;
 mod going_back;

@@ -1,0 +1,96 @@
+//! Two races of soft claims that are too narrow for seeded faults. Either would give a key two holders.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use leaseflow_protocol::store::{
+    Claimed, RecordRequest, Reply, Request, Shard, Store, Unavailable,
+};
+use leaseflow_protocol::{Key, Tenure};
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use super::scripts::{SHAPE, leads_all};
+use super::world::World;
+use crate::shape::Shape;
+
+const FIRST: Tenure = Tenure(1);
+const RIVAL: Tenure = Tenure(2);
+
+fn settled(nodes: u16) -> World {
+    let mut world = World::new(1, Shape { nodes, replicas: nodes, ..SHAPE }, 1 << 20);
+    world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
+    world
+}
+
+fn claim(tenure: Tenure, name: &str) -> Request {
+    Request::Records(Shard(0), RecordRequest::claim(tenure, vec![Key::user(name)], Vec::new()))
+}
+
+fn holder_in(reply: Result<Reply, Unavailable>) -> Option<Tenure> {
+    let Reply::Claimed(claimed) = reply.ok()? else { unreachable!() };
+    match &claimed[0] {
+        Claimed::Record(record) => record.holder,
+        Claimed::Hint { holder, .. } => Some(*holder),
+    }
+}
+
+/// Has the rival claim "key" until it is told who holds that.
+fn add_rival(world: &mut World) -> Rc<Cell<Option<Tenure>>> {
+    let holder = Rc::new(Cell::new(None));
+    let told = holder.clone();
+    world.add_client(async move |client| {
+        while told.get().is_none() {
+            told.set(holder_in(client.call(claim(RIVAL, "key")).await));
+            sleep(Duration::from_millis(10)).await;
+        }
+    });
+    holder
+}
+
+#[test]
+fn s01_a_leader_that_restarts_begins_a_new_epoch_and_awaits_its_grants() {
+    // With one replica, nobody else can lead in between.
+    let (mut world, holder) = (settled(1), Rc::new(Cell::new(None)));
+    let told = holder.clone();
+    let taker = world.add_client(async move |client| {
+        told.set(holder_in(client.call(claim(FIRST, "key")).await));
+        std::future::pending().await
+    });
+    world.run_until("granted", |_| holder.get() == Some(FIRST));
+    world.kill(&[0]);
+    world.cut(taker, 0);
+    world.start(0);
+    world.run_until("led again", |world| world.is_ready() && leads_all(world, 0));
+    let holder = add_rival(&mut world);
+    world.run_for(1000);
+    assert_eq!(holder.get(), None, "only the taker knows of the grant");
+    world.heal();
+    world.run_until("ended its grace period", |_| holder.get().is_some());
+    assert_eq!(holder.get(), Some(FIRST));
+}
+
+#[test]
+fn s07_a_grant_that_is_still_unread_when_its_client_concludes_is_ignored() {
+    let (mut world, has_arrived) = (settled(3), Rc::new(Cell::new(false)));
+    let (may_read, reply) = (Rc::new(Notify::new()), Rc::new(RefCell::new(None)));
+    let (arrived, reading, slot) = (has_arrived.clone(), may_read.clone(), reply.clone());
+    world.add_client(async move |client| {
+        client.call(claim(FIRST, "registering")).await.unwrap();
+        // It is sent now, but its grant is kept only when this is polled.
+        let unread = client.call(claim(FIRST, "key"));
+        sleep(Duration::from_millis(100)).await;
+        arrived.set(true);
+        reading.notified().await;
+        slot.replace(Some(unread.await));
+    });
+    world.run_until("answered", |_| has_arrived.get());
+    world.kill(&[0]);
+    let holder = add_rival(&mut world);
+    world.run_until("granted again", |_| holder.get().is_some());
+    assert_eq!(holder.get(), Some(RIVAL), "the first grant was meant to be lost");
+    may_read.notify_one();
+    world.run_until("read its reply", |_| reply.borrow().is_some());
+    assert_eq!(holder_in(reply.take().unwrap()), Some(RIVAL));
+}
