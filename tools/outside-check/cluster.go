@@ -115,10 +115,12 @@ func (c *Cluster) start() {
 		log := must(os.OpenFile(node.Log, os.O_APPEND|os.O_WRONLY, 0))
 		command := exec.Command(node.Command[0], node.Command[1:]...)
 		command.Stdout, command.Stderr = log, log
+		// As `cluster up` does. The kernel hangs up on a paused member of a group whose shell has exited.
+		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 		if *postgres && node.Role == "store" && os.Getuid() == 0 {
 			owner := must(os.Stat(node.Dir)).Sys().(*syscall.Stat_t)
 			command.Dir = node.Dir
-			command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: owner.Uid, Gid: owner.Gid}}
+			command.SysProcAttr.Credential = &syscall.Credential{Uid: owner.Uid, Gid: owner.Gid}
 		}
 		try(command.Start())
 		log.Close()
