@@ -67,3 +67,8 @@ threading.Thread(target=finish).start()
 def test_a_worker_is_reached_by_name_after_the_main_thread_has_ended(cluster):
     url = cluster.urls[0].replace("127.0.0.1", "localhost")
     assert printed_by(AFTER_THE_MAIN_THREAD, url) == "1\n"
+
+
+def test_a_worker_that_cannot_be_reached_by_then_is_a_refusal():
+    script = AFTER_THE_MAIN_THREAD + "threading.excepthook = lambda it: print(it.exc_type.__name__)"
+    assert printed_by(script, "http://localhost:1") == "AddressError\n"
