@@ -73,7 +73,8 @@ impl Queues {
         let renew = Step::Renew { queue: topic.into(), messages, from_ms, now_ms: 0, lease_ms: 0 };
         let Ok(Opened { pointers, .. }) = step(host, renew, host.unix_ms()).await else { return };
         let pointers = pointers.into_iter().flatten().collect();
-        let link = Step::Link { queue: topic.into(), pointers, emptied: Vec::new() };
+        let link =
+            Step::Link { queue: topic.into(), pointers, emptied: Vec::new(), are_new: false };
         drop(step::<()>(host, link, host.unix_ms()).await);
     }
 
@@ -116,7 +117,7 @@ impl Queues {
         }
         next = pointers.iter().map(|pointer| pointer.due).chain(next).min();
         // If this fails, the pointers come back by themselves.
-        let link = Step::Link { queue: queue.into(), pointers, emptied };
+        let link = Step::Link { queue: queue.into(), pointers, emptied, are_new: false };
         drop(step::<()>(host, link, now.unix_ms).await);
         Ok((messages, now_ms, next))
     }
@@ -154,7 +155,8 @@ pub(super) async fn remove(
     }
     if !emptied.is_empty() {
         // If this fails, whoever next takes those pointers finds their chunks gone.
-        let unlink = Step::Link { queue: queue.into(), pointers: Vec::new(), emptied };
+        let unlink =
+            Step::Link { queue: queue.into(), pointers: Vec::new(), emptied, are_new: false };
         drop(step::<()>(host, unlink, host.unix_ms()).await);
     }
     Ok(count)

@@ -6,6 +6,8 @@
 //!
 //! A pointer is only a hint. One too many, or too early, costs a look at its chunk.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 /// Names a chunk or a page. None is ever used twice.
@@ -53,9 +55,27 @@ pub(super) struct Index {
     turns: u64,
     /// In order of when they are due, after [`Self::advance`].
     pub pointers: Vec<Pointer>,
+    /// Those of the latest new chunks that went straight into pages, where a repeat cannot see them.
+    buried: Vec<Name>,
 }
 
 impl Index {
+    /// Leaves out of some new chunks those that an earlier try, whose answer was lost, has linked.
+    /// They would be counted twice.
+    pub(super) fn drop_repeats(&mut self, pointers: &mut Vec<Pointer>) {
+        let linked: BTreeSet<_> = self.buried.drain(..).collect();
+        self.buried.extend(pointers.iter().map(|pointer| pointer.name));
+        pointers.retain(|pointer| !linked.contains(&pointer.name));
+    }
+
+    /// For after spilling. What is still in sight need not be remembered.
+    pub(super) fn settle(&mut self) {
+        if !self.buried.is_empty() {
+            let in_sight: BTreeSet<_> = self.pointers.iter().map(|pointer| pointer.name).collect();
+            self.buried.retain(|name| !in_sight.contains(name));
+        }
+    }
+
     /// Puts whatever is due by `now_ms` at the back of the line of those that are ready.
     pub(super) fn advance(&mut self, now_ms: u64) {
         self.pointers.sort_by_key(|pointer| pointer.due);
@@ -102,6 +122,21 @@ mod tests {
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
+
+    #[test]
+    fn chunks_that_are_linked_again_after_they_have_spilled_count_once() {
+        let (mut index, mut pages) = (Index::default(), 1000..);
+        for count in [20, 20, 30] {
+            let pointer = |name| Pointer { due: Due::At(0), name, height: 0, count: 1 };
+            let mut pointers: Vec<_> = (0..count).map(pointer).collect();
+            index.drop_repeats(&mut pointers);
+            index.pointers.retain(|pointer| pointer.height > 0);
+            index.pointers.extend(pointers);
+            while index.spill(pages.next().unwrap()).is_some() {}
+            index.settle();
+            assert_eq!(index.pointers.iter().map(|it| u128::from(it.count)).sum::<u128>(), count);
+        }
+    }
 
     #[test]
     fn pointers_come_out_in_order_and_the_index_stays_small() {

@@ -237,6 +237,7 @@ impl Queues {
             queue: queue.clone(),
             pointers: pointers.clone(),
             emptied: Vec::new(),
+            are_new: true,
         };
         let replies = steps::<()>(host, queues.iter().map(link).collect(), dated_ms).await;
         for ((queue, pointers), _) in queues.iter().zip(replies).filter(|(_, it)| it.is_ok()) {

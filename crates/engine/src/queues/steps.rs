@@ -43,8 +43,8 @@ pub(crate) enum Step {
         /// The tenure is retired, so once it has nothing left, its keys go.
         is_retired: bool,
     },
-    /// Tells an index what has been seen of some chunks. → `()`
-    Link { queue: String, pointers: Vec<Pointer>, emptied: Vec<Name> },
+    /// Tells an index what has been seen of some chunks, which may be new from an outbox. → `()`
+    Link { queue: String, pointers: Vec<Pointer>, emptied: Vec<Name>, are_new: bool },
     /// Picks chunks that should have about `max` messages due, and hides them for a while.
     /// → [`Taken`]
     Take { queue: String, max: usize, now_ms: u64 },
@@ -144,8 +144,11 @@ impl Step {
                 }
                 encode(&sorted)
             }
-            Self::Link { queue, pointers, emptied } => {
+            Self::Link { queue, mut pointers, emptied, are_new } => {
                 encode(&change_index(keys, names, &queue, |_, index| {
+                    if are_new {
+                        index.drop_repeats(&mut pointers);
+                    }
                     let stale: Set<_> = pointers.iter().map(|it| it.name).chain(emptied).collect();
                     index.pointers.retain(|it| it.height > 0 || !stale.contains(&it.name));
                     index.pointers.extend(pointers);
@@ -272,6 +275,7 @@ fn change_index<T>(
     {
         write(keys, &page_key(queue, name), Some(&page));
     }
+    index.settle();
     if index.pointers != before {
         write(keys, &key, Some(&index));
         if is_new {
