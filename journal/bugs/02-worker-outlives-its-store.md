@@ -32,8 +32,9 @@ begun, with after-images above whatever their records would now grant, and recor
 What the store lost stays lost. If the meta group goes back, so does its logical clock, and events that were leased come back that much later.
 A child that goes back to before it was filled comes back without those keys, and the worker logs an error.
 
-Two things are still not noticed. One is a store brought back from snapshots of *running* machines, with their memory, which the runbook forbids.
-The other is a PostgreSQL that loses commits in a crash of one backend under `--accept-weaker-durability`.
+A store that is brought back from snapshots of *running* machines, with their memory, is still not noticed, and the runbook forbids it.
+A crash of one PostgreSQL backend is no new incarnation, and need not be. Each call's barrier has its log written out even under
+`--accept-weaker-durability`, and nothing was lost in such crashes with `fsync` and `synchronous_commit` off.
 
 ## Test
 
@@ -45,11 +46,25 @@ The other is a PostgreSQL that loses commits in a crash of one backend under `--
   old; forgotten handovers. With no incarnation drawn the worker was never told, and with no mending a write or a spread never ended.
 - The contract has the three new requests, and `verify` has the fault `go-on-without`.
 
+## What a review found
+
+Three faults on PostgreSQL, each with a test in `crates/postgres/tests/postgres/going_back.rs` that failed before:
+
+- **A connection that outlasted a restore ran one more statement**, since it was checked only afterwards. A worker that woke with a trim to send deleted
+  entries that the restored records lacked. Every transaction that writes now checks first, under a lock that a restore must wait for.
+- **A commit was acknowledged, and half lost, any time after one of two shards was restored** beneath idle workers. Its journal was on the other shard, and
+  a write-back makes no record, so keys first claimed since the backup were dropped. A succession now makes those whose tokens are above the floor, which
+  cannot have been removed. It removes none meanwhile, so the floor stands still; keys that it deletes keep an empty row until they are next used.
+- **Nothing made such workers look at that shard.** Each now calls every shard once a second.
+
+Reboots that lose nothing were tried on real processes, with TLS, a node dead throughout, a spread under way, carried entries, and further reboots
+during a succession. No commit, id, event or timer was lost or doubled, every export failed or was right, and 36 fresh starts leaked nothing.
+
 ## Cost
 
 - Workers start afresh, with empty caches and metrics, after any reboot of most of a group's nodes, and after **every restart or failover of a
   PostgreSQL primary**, though nothing was lost. Requests in progress are answered `unknown`, and batched connections are closed.
-- After that, nothing is served until every group or shard answers.
-- Each call to PostgreSQL has one more small query, in the same round trip.
+- After that, nothing is served until every group or shard answers. Added record groups are checked one at a time, which took 4 s for 32 on a crowded machine.
+- Each call to PostgreSQL has one more small query, in the same round trip, and one that writes has two. An idle worker calls each shard once a second.
 - Tenure numbers jump by 10,000 each time, which allows about 400,000 incarnations. A member's `verdict` may be `Superseded`.
 - The store's greeting, placement map and state, and PostgreSQL's schema, have changed.

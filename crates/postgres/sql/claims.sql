@@ -47,6 +47,7 @@ create procedure leaseflow.claim(
 ) language plpgsql as $$
 begin
     call leaseflow.write_back(known);
+    perform leaseflow.check_copy();
     if taker <= (select retired_through from leaseflow.succession)
         or exists (select from leaseflow.retired where tenure = taker)
     then
@@ -59,6 +60,7 @@ end $$;
 
 create procedure leaseflow.retire(ended bigint) language plpgsql as $$
 begin
+    perform leaseflow.check_copy();
     insert into leaseflow.retired values (ended) on conflict do nothing;
     commit;
 end $$;
@@ -66,6 +68,7 @@ end $$;
 create procedure leaseflow.retire_through(through bigint, out last_tenure bigint, out forgotten bytea)
 language plpgsql as $$
 begin
+    perform leaseflow.check_copy();
     update leaseflow.succession set retired_through = through where retired_through < through;
     select greatest(retired_through, (select max(tenure) from leaseflow.retired)), ids_forgotten_before
     into last_tenure, forgotten from leaseflow.succession;

@@ -30,6 +30,7 @@ create procedure leaseflow.append(
 declare
     batch_end bigint := first + cardinality(batch) - 1;
 begin
+    perform leaseflow.check_copy();
     loop
         select last, sealed into ends_at, is_sealed
         from leaseflow.journals where tenure = owner for update;
@@ -51,6 +52,7 @@ end $$;
 
 create procedure leaseflow.seal(owner bigint, out ends_at bigint) language plpgsql as $$
 begin
+    perform leaseflow.check_copy();
     insert into leaseflow.journals (tenure, sealed) values (owner, true)
     on conflict (tenure) do update set sealed = true
     returning last into ends_at;
@@ -61,10 +63,12 @@ end $$;
 create procedure leaseflow.seal_through(through bigint, out last_tenure bigint, out untrimmed bigint[])
 language plpgsql as $$
 begin
+    perform leaseflow.check_copy();
     update leaseflow.succession
     set sealed_through = through, incarnation = current_setting('leaseflow.incarnation', true)
     where sealed_through < through;
     commit;
+    perform leaseflow.check_copy();
     update leaseflow.journals set sealed = true where tenure <= through and not sealed;
     untrimmed := array(select tenure from leaseflow.journals where tenure <= through and trimmed < last);
     select greatest(sealed_through, (select max(tenure) from leaseflow.journals))
@@ -77,6 +81,7 @@ create procedure leaseflow.trim(owner bigint, through bigint) language plpgsql a
 declare
     after bigint;
 begin
+    perform leaseflow.check_copy();
     select trimmed, least(last, through) into after, through
     from leaseflow.journals where tenure = owner;
     if through > after then

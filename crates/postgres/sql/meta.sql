@@ -26,6 +26,7 @@ create procedure leaseflow.log_meta(
     out ends_at bigint, out checkpoint bytea, out times_ms bigint[], out logged bytea[]
 ) language plpgsql as $$
 begin
+    perform leaseflow.check_copy();
     update leaseflow.meta_end set last = last + cardinality(requests) returning last into ends_at;
     insert into leaseflow.meta_log
     select ends_at - cardinality(requests) + place, extract(epoch from clock_timestamp()) * 1000, request
@@ -49,6 +50,7 @@ create procedure leaseflow.save_meta(applied bigint, new_state bytea) language p
 declare
     through bigint;
 begin
+    perform leaseflow.check_copy();
     update leaseflow.meta_checkpoint set trimmed = number, number = applied, state = new_state
     where number < applied returning trimmed into through;
     delete from leaseflow.meta_log where number <= through;

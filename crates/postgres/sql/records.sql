@@ -43,13 +43,27 @@ end $$;
 create procedure leaseflow.write_back(facts leaseflow.records[]) language plpgsql as $$
 declare
     slice_facts constant integer := 256;
+    sealed_by text;
+    is_in_succession boolean;
     vacant bytea[];
     vacant_token bigint;
 begin
     for place in 1 .. cardinality(facts) by slice_facts loop
+        perform leaseflow.check_copy();
+        select incarnation, retired_through < sealed_through into sealed_by, is_in_succession
+        from leaseflow.succession;
         -- If only another shard was restored, an earlier incarnation's worker may not know yet.
-        if current_setting('leaseflow.incarnation', true) <> (select incarnation from leaseflow.succession) then
+        if current_setting('leaseflow.incarnation', true) <> sealed_by then
             raise 'the store is another incarnation';
+        end if;
+        -- A key with no record and a token above the floor was not removed: this shard has gone back to
+        -- before its claim. Nothing is removed meanwhile, or the floor could pass another such key.
+        if is_in_succession then
+            insert into leaseflow.records
+            select * from unnest(facts[place : place + slice_facts - 1]) fact
+            where token > (select token from leaseflow.token_floor)
+                and not exists (select from leaseflow.records where key = fact.key)
+            order by key on conflict do nothing;
         end if;
         -- Planned afresh each time: a plan kept from when the table was empty would read it all.
         execute $update$
@@ -66,7 +80,9 @@ begin
             )
             select array_agg(key), max(token) from written where is_vacant
         $update$ into vacant, vacant_token using facts[place : place + slice_facts - 1];
-        perform leaseflow.remove(vacant, vacant_token);
+        if not is_in_succession then
+            perform leaseflow.remove(vacant, vacant_token);
+        end if;
         commit;
     end loop;
 end $$;
@@ -79,8 +95,10 @@ declare
     expired bytea[];
     expired_token bigint;
 begin
+    perform leaseflow.check_copy();
     update leaseflow.succession set ids_forgotten_before = before where ids_forgotten_before < before;
     commit;
+    perform leaseflow.check_copy();
     select key into last_key from (
         select key from leaseflow.records where key >= first and key < beyond order by key limit 2048
     ) page order by key desc limit 1;

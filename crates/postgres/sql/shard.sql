@@ -23,3 +23,15 @@ create table leaseflow.succession (
     ids_forgotten_before bytea not null
 );
 insert into leaseflow.succession values (0, 0, null, '');
+
+-- Names this copy of the tables, since a restore makes the row again.
+create view leaseflow.this_copy as select concat_ws(' ', tableoid, xmin) as name from leaseflow.shard;
+
+-- Every transaction that writes begins with this. A connection outlasts a restore, and its worker
+-- might otherwise trim a journal that the restored records have not had, before it found out.
+create function leaseflow.check_copy() returns void language plpgsql stable as $$
+begin
+    if current_setting('leaseflow.copy', true) <> coalesce((select name from leaseflow.this_copy), '') then
+        raise 'the tables have been restored';
+    end if;
+end $$;

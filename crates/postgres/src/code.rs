@@ -68,7 +68,8 @@ pub(crate) async fn delete_unused(
     let kept = meta.codes().map(|reference| Some(Reference::decode(reference)?.key));
     let kept: Vec<i64> = kept.collect::<Option<_>>().ok_or_else(malformed)?;
     let sql = "delete from leaseflow.code where key in (select key from leaseflow.code \
-        where logged_at <= $1 and key <> all($2) for update skip locked)";
+        where logged_at <= $1 and key <> all($2) for update skip locked) \
+        and leaseflow.check_copy() is not null";
     session.call(sql, &[&applied, &kept]).await.map(drop)
 }
 

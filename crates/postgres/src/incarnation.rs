@@ -3,8 +3,8 @@
 //! A database cannot know that it was restored: to itself, recovery to an earlier moment looks like
 //! a failover, and an old copy of its folder like a restart. So a shard's *life* is one run of one
 //! server over one copy of the tables, and the incarnation is a digest of all the shards' lives.
-//! A connection is checked when it is made, and again at each call, since tables can be
-//! restored beneath it.
+//! A connection is checked when it is made. Tables can be restored beneath it, so each call checks
+//! again before it writes, in `sql/shard.sql`, and before its reply is believed.
 
 use leaseflow_protocol::store::Incarnation;
 use tokio::sync::watch;
@@ -48,7 +48,8 @@ impl Binding {
     /// Fails unless `session` is to the shard's same life, and makes its later calls do so too.
     pub(crate) async fn bind(&self, session: &mut Session) -> Result<(), Error> {
         session.binding = Some(self.clone());
-        let sql = "select set_config('leaseflow.incarnation', $1, false)";
+        let sql = "select set_config('leaseflow.incarnation', $1, false), \
+            set_config('leaseflow.copy', name, false) from leaseflow.this_copy";
         session.call(sql, &[&self.incarnation.to_string()]).await.map(drop)
     }
 

@@ -3,18 +3,22 @@
 //! Renewals, appends and claims each have pools of their own, so that none of them
 //! waits behind another, or behind a write-back.
 
+use std::convert::Infallible;
 use std::future::{pending, ready};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use futures::TryFutureExt;
 use futures::future::{BoxFuture, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use leaseflow_protocol::AfterImage;
 use leaseflow_protocol::store::{
     Incarnation, JournalRequest, Layout, MetaRequest, PendingReply, RecordRequest, Reply, Request,
     Store, Unavailable,
 };
+use tokio::time::sleep;
 
 use crate::batch::Batch;
 use crate::database::Database;
@@ -32,6 +36,7 @@ const CLAIM_CONNECTIONS: usize = 4;
 const BACKGROUND_CONNECTIONS: usize = 4;
 /// A larger write-back is shared among those connections.
 const WRITE_BACK_IMAGES_MAX: usize = 256;
+const TOUCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where the store is, and what is asked of it.
 #[derive(Clone)]
@@ -79,6 +84,17 @@ struct Pools {
     appends: Pool,
     claims: Pool,
     background: Pool,
+}
+
+impl Pools {
+    /// Renewals go only to the first shard. A worker that has its keys cached may have no other
+    /// reason to call this one, and would go on answering from a history that is gone.
+    async fn keep_in_touch(&self) -> Infallible {
+        loop {
+            sleep(TOUCH_INTERVAL).await;
+            self.background.call(Batch::Records(RecordRequest::Read(Vec::new()))).await.ok();
+        }
+    }
 }
 
 impl PostgresStore {
@@ -154,7 +170,15 @@ impl Store for PostgresStore {
 
     fn superseded(&self) -> BoxFuture<'_, ()> {
         let Some(binding) = self.bindings.first() else { return Box::pin(pending()) };
-        Box::pin(async { _ = binding.is_superseded.subscribe().wait_for(|is| *is).await })
+        let mut is_superseded = binding.is_superseded.subscribe();
+        let mut watching =
+            FuturesUnordered::from_iter(self.shards[1..].iter().map(Pools::keep_in_touch));
+        Box::pin(async move {
+            tokio::select! {
+                Some(never) = watching.next() => match never {},
+                _ = is_superseded.wait_for(|is| *is) => {}
+            }
+        })
     }
 
     fn call(&self, request: Request) -> PendingReply {

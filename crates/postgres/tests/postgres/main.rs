@@ -3,6 +3,7 @@
 mod code;
 mod concurrency;
 mod durability;
+mod going_back;
 mod opening;
 mod servers;
 mod slow_links;

@@ -1,0 +1,121 @@
+//! A shard that is restored in place, beneath connections that stay open.
+
+use std::io::Write;
+use std::process::Command;
+use std::time::Duration;
+
+use leaseflow_cluster::postgres::find_program;
+use leaseflow_contract::insist;
+use leaseflow_postgres::{Config, PostgresStore};
+use leaseflow_protocol::store::{
+    JournalRequest, MetaRequest, RecordRequest, Request, Sequence, Store,
+};
+use leaseflow_protocol::{AfterImage, Key, Record, Tenure, Version};
+use tempfile::NamedTempFile;
+use tokio::time::timeout;
+
+use crate::servers::{Servers, append, claim, in_reply, keys, open, records};
+
+fn run(program: &str, arguments: &[&str]) -> String {
+    let output = Command::new(find_program(program).unwrap()).args(arguments).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Without the lines that differ from one dump to the next.
+fn dump(url: &str) -> String {
+    let script = run("pg_dump", &["--schema=leaseflow", url]);
+    let is_random =
+        |line: &&str| line.starts_with("\\restrict") || line.starts_with("\\unrestrict");
+    script.split_inclusive('\n').filter(|line| !is_random(line)).collect()
+}
+
+fn restore(url: &str, dump: &str) {
+    let mut file = NamedTempFile::new().unwrap();
+    write!(file, "drop schema leaseflow cascade; {dump}").unwrap();
+    run("psql", &["-Xq", "--set=ON_ERROR_STOP=1", "--file", file.path().to_str().unwrap(), url]);
+}
+
+async fn as_worker(urls: &[&str]) -> PostgresStore {
+    let config = Config::new(urls.iter().copied().map(String::from).collect());
+    open(&Config { is_bound_to_incarnation: true, ..config }).await.unwrap()
+}
+
+/// Writing back the last version of a record that was claimed, which no longer has a holder.
+fn write_back(key: &Key, claimed: &Record, version: u64, value: Option<&str>) -> Request {
+    let (version, value) = (Version(version), value.map(Into::into));
+    let record = Record { token: claimed.token, version, value, ..Record::default() };
+    records(RecordRequest::WriteBack(vec![AfterImage { key: key.clone(), record }]))
+}
+
+#[tokio::test]
+async fn a_worker_that_wakes_after_a_restore_changes_nothing_in_it() {
+    let servers = Servers::start().await;
+    let (url, keys) = (&servers.primary().url, keys(2));
+    let store = as_worker(&[url]).await;
+    let claimed = in_reply(insist(&store, claim(1, &keys[..1])).await).remove(0);
+    insist(&store, append(1)).await;
+    let backup = dump(url);
+
+    let journal = |request| Request::Journal(Tenure(1), request);
+    let calls = [
+        // The backup has that entry's writes nowhere else.
+        journal(JournalRequest::Trim { through: Sequence(1) }),
+        journal(JournalRequest::Seal),
+        append(2),
+        write_back(&keys[0], &claimed, 1, Some("half of a later workflow")),
+        claim(1, &keys),
+        records(RecordRequest::Retire(Tenure(1))),
+        Request::Meta(MetaRequest::Resign(Tenure(1))),
+    ];
+    let mut workers = Vec::new();
+    for call in &calls {
+        let worker = as_worker(&[url]).await;
+        // Pools have up to four connections, which take turns.
+        for _ in 0..4 {
+            insist(&worker, call.clone()).await;
+        }
+        workers.push(worker);
+    }
+    restore(url, &backup);
+    for (worker, call) in workers.iter().zip(calls) {
+        assert!(worker.call(call).await.is_err());
+    }
+    let after = dump(url);
+    assert!(after == backup, "{:?}", after.lines().zip(backup.lines()).find(|(a, b)| a != b));
+}
+
+#[tokio::test]
+async fn an_idle_worker_finds_out_that_any_shard_was_restored() {
+    let servers = Servers::start().await;
+    let second = servers.database("second").await;
+    let worker = as_worker(&[&servers.primary().url, &second]).await;
+    restore(&second, &dump(&second));
+    timeout(Duration::from_secs(60), worker.superseded()).await.unwrap();
+}
+
+/// Their journals may be on a shard that was not restored, and have taken commits since this was.
+#[tokio::test]
+async fn a_succession_writes_back_keys_that_a_restored_shard_never_had_and_none_that_were_deleted()
+{
+    let servers = Servers::start().await;
+    let (url, keys) = (&servers.primary().url, keys(3));
+    let (store, [deleted_before, deleted_since, kept]) = (servers.open().await, [0, 1, 2]);
+    let mut claimed = in_reply(insist(&store, claim(1, &keys[..1])).await);
+    insist(&store, write_back(&keys[deleted_before], &claimed[deleted_before], 2, None)).await;
+    let backup = dump(url);
+    claimed.extend(in_reply(insist(&store, claim(1, &keys[1..])).await));
+    restore(url, &backup);
+
+    let worker = as_worker(&[url]).await;
+    insist(&worker, Request::Journal(Tenure(9), JournalRequest::SealThrough)).await;
+    // Journals are recovered in any order.
+    insist(&worker, write_back(&keys[deleted_since], &claimed[deleted_since], 2, None)).await;
+    for key in [deleted_before, deleted_since, kept] {
+        insist(&worker, write_back(&keys[key], &claimed[key], 1, Some("written"))).await;
+    }
+    insist(&worker, records(RecordRequest::RetireThrough(Tenure(9)))).await;
+    let read = in_reply(insist(&worker, records(RecordRequest::Read(keys))).await);
+    let values: Vec<_> = read.into_iter().map(|record| record.value).collect();
+    assert_eq!(values, [None, None, Some("written".into())]);
+}
