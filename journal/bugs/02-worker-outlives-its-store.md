@@ -57,6 +57,10 @@ Three faults on PostgreSQL, each with a test in `crates/postgres/tests/postgres/
   cannot have been removed. It removes none meanwhile, so the floor stands still; keys that it deletes keep an empty row until they are next used.
 - **Nothing made such workers look at that shard.** Each now calls every shard once a second.
 
+And one in our own store. **Disks that went back one after the other drew no incarnation**, if the first had found its floor but not reached it:
+it no longer counted as in doubt, and then lowered that floor. It now counts until it has caught up.
+`a_store_whose_disks_go_back_one_after_the_other_is_a_new_incarnation` failed before, with a worker that was never told.
+
 Reboots that lose nothing were tried on real processes, with TLS, a node dead throughout, a spread under way, carried entries, and further reboots
 during a succession. No commit, id, event or timer was lost or doubled, every export failed or was right, and 36 fresh starts leaked nothing.
 

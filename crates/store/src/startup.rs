@@ -37,7 +37,7 @@ pub(crate) struct Report {
     pub lost: Option<LogId>,
     /// Whether it has passed its startup check.
     pub open: bool,
-    /// Whether it has neither a marker that vouches for its disk, nor a floor to catch up with.
+    /// Whether no marker vouches for its disk, and it has neither caught up nor begun an incarnation.
     pub is_in_doubt: bool,
     /// What it leads as, if it does.
     pub leading: Option<Leadership>,

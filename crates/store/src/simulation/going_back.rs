@@ -13,16 +13,18 @@ use leaseflow_protocol::store::{
 use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Space, Tenure};
 use tokio::time::sleep;
 
+use super::bad_links::{self, Harm};
 use super::disk::Durable;
 use super::scripts::SHAPE;
 use super::seeds;
 use super::spreading::{await_handovers, is_amid_a_handover};
-use super::world::World;
+use super::world::{World, incompressible};
 use crate::client::{Client, GroupCounts};
 use crate::command::Step;
 use crate::membership::{FIRST_LOG_ID, Membership};
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{Group, Shape};
+use crate::status::{NodeStatus, Phase};
 
 const NODES: [usize; 3] = [0, 1, 2];
 
@@ -140,6 +142,43 @@ fn a_store_whose_disks_are_all_old_is_a_new_incarnation() {
     let copies = disks(&world);
     let (worker, _) = add_worker(&mut world);
     replace_disks(&mut world, copies);
+    let replies = worker.replies.get();
+    start_all(&mut world);
+    assert_superseded(&mut world, &worker, replies);
+}
+
+/// The first has asked its peers by then, but has not yet fetched what only the second had.
+#[test]
+fn a_store_whose_disks_go_back_one_after_the_other_is_a_new_incarnation() {
+    bad_links::enable(2);
+    let mut world = started(2);
+    let (worker, _) = add_worker(&mut world);
+    world.kill(&[2]);
+    let mut copies = disks(&world);
+    let writer = world.add_client(async |client| {
+        for sequence in (1..=10).map(Sequence) {
+            let append = JournalRequest::Append { sequence, entry: incompressible(64 << 10) };
+            insist(&client, Request::Journal(Tenure(1), append)).await;
+        }
+    });
+    await_handovers(&mut world, writer);
+    let mut put_back = |world: &mut World, node: usize| {
+        world.kill(&[node]);
+        let mut disk = world.nodes[node].disk.state();
+        (disk.durable, disk.marks) = (std::mem::take(&mut copies[node].1), Default::default());
+    };
+
+    put_back(&mut world, 1);
+    ["store-1", "store-2"]
+        .into_iter()
+        .for_each(|node| bad_links::harm("store-0", node, Harm::Narrows));
+    start_all(&mut world);
+    world.run_until("began to catch up", |world| {
+        let has_floors = |node: NodeStatus| node.groups.iter().all(|it| it.phase != Phase::Waiting);
+        world.status(1).is_some_and(has_floors)
+    });
+    put_back(&mut world, 0);
+    bad_links::heal();
     let replies = worker.replies.get();
     start_all(&mut world);
     assert_superseded(&mut world, &worker, replies);

@@ -315,7 +315,7 @@ impl Replica {
 
     async fn report(&self) -> io::Result<Report> {
         let (open, stopping) = (self.startup() == Startup::Voting, self.is_stopping());
-        let is_in_doubt = matches!(self.startup(), Startup::Waiting(_)) && !self.is_vouched_for();
+        let is_in_doubt = self.is_in_doubt();
         let lost = self.mark.and_then(|mark| mark.position).filter(|_| !open);
         // In this order, so that the membership is at least as late as the hard state.
         let (hard_state, membership) = (self.log.hard_state().await?, self.membership().await?);

@@ -84,6 +84,17 @@ impl Replica {
         Ok(())
     }
 
+    /// Whether its disk may lack what it acknowledged in this incarnation. Having a floor does not
+    /// settle that, since the one replica that has those entries may go back before it sends them.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        let is_settled = match self.startup() {
+            Startup::Waiting(_) => false,
+            Startup::CatchingUp(..) => self.has_drawn.load(Ordering::Relaxed),
+            Startup::Voting => true,
+        };
+        !is_settled && !self.is_vouched_for()
+    }
+
     async fn await_floor(&self) -> io::Result<Floor> {
         loop {
             match self.find_floor().await? {
