@@ -46,6 +46,7 @@ pub(super) struct Handle {
     is_unread: AtomicBool,
     /// Where its writer is.
     written: AtomicU64,
+    has_unsynced_write: AtomicBool,
 }
 
 pub(super) struct Reader {
@@ -112,7 +113,7 @@ impl FailStop {
         let mut options = File::options();
         options.read(true).write(permission == Permission::ReadWrite).create(is_new);
         let file = self.attempt(path, || options.open(path))?;
-        let (id, (is_unread, written)) = (FileId::of(path), Default::default());
+        let (id, (is_unread, written, has_unsynced_write)) = (FileId::of(path), Default::default());
         Ok(Handle {
             system: self.clone(),
             file,
@@ -121,6 +122,7 @@ impl FailStop {
             id,
             is_unread,
             written,
+            has_unsynced_write,
         })
     }
 }
@@ -209,6 +211,7 @@ impl env::Handle for Handle {
 
     /// A failure shows only as the [`FailStop::fault`].
     fn sync(&self) -> io::Result<()> {
+        self.has_unsynced_write.store(false, Ordering::Relaxed);
         let written = self.written.load(Ordering::Relaxed);
         let note = |id| self.system.extents.note_synced(id, written);
         self.attempt(|file| file.sync_data().and_then(|()| self.id.map_or(Ok(()), note))).or(Ok(()))
@@ -248,8 +251,14 @@ impl WriteExt for Writer {
 }
 
 impl Write for Writer {
+    /// `bytes` is a whole batch. raft-engine lets rewritten ones share a sync, but after a power
+    /// cut checks the entries of the last alone. So none is begun until the one before is durable.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.handle.has_unsynced_write.load(Ordering::Relaxed) {
+            env::Handle::sync(&*self.handle)?;
+        }
         self.handle.attempt(|_| self.direct.write_all(bytes))?;
+        self.handle.has_unsynced_write.store(true, Ordering::Relaxed);
         self.handle.written.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         Ok(bytes.len())
     }

@@ -14,9 +14,9 @@ const BUSY: Group = Group::Meta;
 const SLOW: Group = Group::Journals(0);
 const JOURNALS: &str = "data/log/journals";
 const FILE_HEADER_BYTES: usize = 69;
-const SECTOR_BYTES: usize = 512;
+pub(super) const SECTOR_BYTES: usize = 512;
 
-fn scratch() -> io::Result<TempDir> {
+pub(super) fn scratch() -> io::Result<TempDir> {
     tempfile::tempdir_in("/dev/shm")
 }
 
@@ -28,7 +28,7 @@ fn live(disk: &OpenFolder, rounds: usize) -> io::Result<()> {
 }
 
 /// What killing the process would leave.
-fn image_of(directory: &Path) -> io::Result<TempDir> {
+pub(super) fn image_of(directory: &Path) -> io::Result<TempDir> {
     let image = scratch()?;
     copy(directory, image.path()).map(|()| image)
 }
@@ -42,7 +42,7 @@ fn log_files(directory: &Path, ending: &str) -> Vec<PathBuf> {
 
 /// Where each batch begins, and where the last one ends. In a file that was used before, some
 /// may be left from then.
-fn batch_bounds(bytes: &[u8]) -> Vec<usize> {
+pub(super) fn batch_bounds(bytes: &[u8]) -> Vec<usize> {
     let next = |start: &usize| {
         let length = (u64::from_be_bytes(*bytes[*start..].first_chunk()?) >> 8) as usize;
         Some(start + length).filter(|end| length > 0 && *end <= bytes.len())

@@ -70,10 +70,6 @@ pub(super) fn may_be_torn(
     if extents.was_synced(file, offset as u64) {
         return Ok(false);
     }
-    if file.queue == Queue::Rewrite {
-        // No file has been deleted on the strength of it.
-        return Ok(true);
-    }
     let bytes = fs::read(path).map_err(|error| Fault::of_read(path.display(), &error))?;
     Ok(!has_later_batch(bytes.get(offset..).unwrap_or_default(), file))
 }

@@ -1,8 +1,11 @@
-//! A name in a folder outlasts a power cut only once that folder has been synced.
+//! A write outlasts a power cut only once its file has been synced, and a name once its folder has.
+
+use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 
 use super::inject::{Injection, Operation};
+use super::log_faults::{SECTOR_BYTES, batch_bounds, image_of, scratch};
 use super::only_copy::only_replica_in;
 use super::sabotage::folder_in;
 use super::shortages::append;
@@ -61,5 +64,46 @@ fn the_only_replica_acknowledges_nothing_until_its_extents_are_durable() -> io::
     let disk = only_replica_in(scratch.path()).open()?;
     let operations = trace(scratch.path(), || append(&disk, Group::Meta, 1).map(drop))?;
     assert_eq!(operations.last(), Some(&(Operation::Sync, "data/log/journals/extents".into())));
+    Ok(())
+}
+
+/// raft-engine checks the entries of a file's last batch alone. It would take an earlier one that
+/// was torn for the latest copy of its entries.
+#[test]
+fn a_power_cut_while_rewritten_entries_are_compacted_is_not_damage() -> io::Result<()> {
+    let open = |directory: &Path| {
+        let mut folder = folder_in(directory);
+        // So that a file holds several batches.
+        folder.config.log_retained_bytes = 512 << 10;
+        folder.open_and_verify()
+    };
+    let first = scratch()?;
+    let disk = open(first.path())?;
+    append(&disk, Group::Journals(0), 3000).and(append(&disk, Group::Journals(1), 3000))?;
+    (0..8).try_for_each(|_| append(&disk, Group::Meta, 3000).map(drop))?;
+
+    let (root, images) = (first.path().to_owned(), Arc::new(Mutex::new(Vec::new())));
+    let taken = images.clone();
+    let injection = Injection::under(first.path(), move |operation, file| {
+        if operation == Operation::Sync && file.extension()? == "rewrite" {
+            taken.lock().push((file.to_owned(), image_of(&root).unwrap()));
+        }
+        None
+    });
+    disk.reclaim()?;
+    drop(injection);
+    assert!(!first.path().join("data/log/journals/0000000000000001.rewrite").exists());
+
+    let mut synced = BTreeMap::new();
+    for (file, image) in images.lock().iter() {
+        let mut bytes = fs::read(image.path().join(file))?;
+        let end = batch_bounds(&bytes).pop().expect("it has a header");
+        let lost = synced.insert(file, end).unwrap_or(0) + SECTOR_BYTES;
+        if lost + SECTOR_BYTES < end {
+            bytes[lost..lost + SECTOR_BYTES].fill(0);
+            fs::write(image.path().join(file), bytes)?;
+            open(image.path())?.logs_of(Group::Meta).verify()?;
+        }
+    }
     Ok(())
 }
