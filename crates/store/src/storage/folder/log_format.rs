@@ -9,6 +9,7 @@
 //! The file's header and the compression type have no checksum. Here they never vary.
 
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::iter;
 use std::path::Path;
 
 /// Its version is 2, and it has no alignment.
@@ -17,11 +18,11 @@ pub(super) const FILE_HEADER: &[u8; 69] =
 const BATCH_HEADER_BYTES: usize = 16;
 const NUMBER_DIGITS: usize = 16;
 
+/// In either, each batch is synced before the next is written.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Queue {
-    /// Each batch is synced before the next is written.
     Append,
-    /// Of entries that were moved so that old files could go. Many batches share a sync.
+    /// Of entries that were moved so that old files could go.
     Rewrite,
 }
 
@@ -65,19 +66,30 @@ impl Batch {
     }
 }
 
-fn is_signed(footer: &[u8], file: FileId) -> bool {
-    footer.split_last_chunk().is_some_and(|(items, checksum)| {
-        !items.is_empty()
-            && crc32fast::hash(items) ^ file.number as u32 == u32::from_le_bytes(*checksum)
-    })
+/// The number of the file that a sound footer was written to. Any other bytes give one at random.
+fn signature(footer: &[u8]) -> Option<u32> {
+    let (items, checksum) = footer.split_last_chunk().filter(|(items, _)| !items.is_empty())?;
+    Some(crc32fast::hash(items) ^ u32::from_le_bytes(*checksum))
 }
 
 /// Whether a batch was written to `file` after the broken one with which `rest` begins. That
 /// one does not count, since a torn write may have left its footer whole.
 pub(super) fn has_later_batch(rest: &[u8], file: FileId) -> bool {
-    (1..rest.len()).map(|start| &rest[start..]).any(|bytes| {
-        Batch::parse(bytes, bytes.len())
-            .is_some_and(|batch| is_signed(&bytes[batch.footer_offset..batch.length], file))
+    later_signatures(rest, file).any(|found| found == file.number as u32)
+}
+
+/// Of whatever looks like a batch, at any byte but the first. A batch from the file's earlier use
+/// is stepped over, since the inside of its header looks like that of one with a huge footer.
+fn later_signatures(rest: &[u8], file: FileId) -> impl Iterator<Item = u32> {
+    let mut next = 1;
+    iter::from_fn(move || {
+        (next..rest.len()).find_map(|start| {
+            let bytes = &rest[start..];
+            let batch = Batch::parse(bytes, bytes.len())?;
+            let found = signature(&bytes[batch.footer_offset..batch.length])?;
+            next = start + if (1..file.number as u32).contains(&found) { batch.length } else { 1 };
+            Some(found)
+        })
     })
 }
 
@@ -97,10 +109,34 @@ pub(super) fn has_compressed_batch(
         if batch.is_compressed {
             let mut footer = vec![0; batch.length - batch.footer_offset];
             reader.seek(SeekFrom::Start((start + batch.footer_offset) as u64))?;
-            return reader.read_exact(&mut footer).map(|()| is_signed(&footer, file));
+            reader.read_exact(&mut footer)?;
+            return Ok(signature(&footer) == Some(file.number as u32));
         }
         reader.seek_relative((batch.length - BATCH_HEADER_BYTES) as i64)?;
         start += batch.length;
     }
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of the size that an idle store writes.
+    fn batch(file_number: u32) -> Vec<u8> {
+        let (entries, items) = ([7; 80], [9; 50]);
+        let footer_offset = (BATCH_HEADER_BYTES + entries.len()) as u64;
+        let length = footer_offset + items.len() as u64 + 4;
+        let checksum = (crc32fast::hash(&items) ^ file_number).to_le_bytes();
+        let header = [length << 8, footer_offset].map(u64::to_be_bytes).concat();
+        [&header[..], &entries, &items, &checksum].concat()
+    }
+
+    #[test]
+    fn the_batches_of_a_files_earlier_use_are_checked_once() {
+        let (file, stale) = (FileId { queue: Queue::Append, number: 9 }, batch(2).repeat(1000));
+        assert_eq!(later_signatures(&stale[50..], file).count(), 999);
+        assert!(!has_later_batch(&stale[50..], file));
+        assert!(has_later_batch(&[stale, batch(9)].concat(), file));
+    }
 }
