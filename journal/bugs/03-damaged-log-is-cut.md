@@ -11,15 +11,20 @@ old disk. With none it loses data.
 
 ## Fix
 
-Looking for a sound batch further on is not enough: it misses damage to the last batch, and in the rewrite queue a power cut can
-honestly leave one. So each log has a small file, `extents`, that says how far each queue has been synced. It is written after each
+Looking for a sound batch further on is not enough: it misses damage to the last batch.
+So each log has a small file, `extents`, that says how far each queue has been synced. It is written after each
 sync and before the acknowledgement, so it is never ahead. It is itself synced once a second, and before any file is purged.
 
-A cut before that point is damage, and nothing is changed. So is a cut in the append queue with a batch behind it that bears this
+A cut before that point is damage, and nothing is changed. So is a cut with a batch behind it that bears this
 file's signature, which covers the last second before a power cut. A file that is missing or too short is damage too.
 
 That leaves damage to the very last batch, when a power cut came within a second of it. With peers that makes an old disk, which
-the startup check repairs. The only replica syncs `extents` before each acknowledgement.
+the startup check repairs. The only replica syncs `extents` before each acknowledgement. If that file is lost as
+well, nothing is left that could tell such damage from a torn write.
+
+A review found two more things. The search for a later batch took a checksum of megabytes for each small batch that was left from a
+file's earlier use: 37 s for one file, after any crash of a quiet store. It now steps over those batches. And `dev` answered a damaged
+`identity.json` with "already holds a store node; start it". It now says that the folder is damaged.
 
 ## Test
 
@@ -27,6 +32,8 @@ In `crates/store/src/storage/folder/log_faults.rs`, `a_flipped_bit_in_an_appende
 `a_flipped_bit_in_a_rewritten_batch_…` flip four places in every batch. They and `a_sound_batch_shows_that_a_broken_one_before_it_was_not_torn`
 failed without the fix. `a_torn_write_is_not_damage` guards against false alarms.
 `the_only_replica_acknowledges_nothing_until_its_extents_are_durable` in `power_cuts.rs` failed without that last sync.
+`the_batches_of_a_files_earlier_use_are_checked_once` in `log_format.rs` covers the search, and `the_only_replica_is_never_set_aside`
+in `crates/store/tests/store/disks.rs` failed on the identity.
 
 ## Cost
 

@@ -32,15 +32,16 @@ pub struct Embedded {
 impl Embedded {
     /// Opens the store in `directory`, or creates one there, and waits until it serves.
     pub async fn open(directory: &Path) -> Result<Self, Error> {
-        let existing = folder::cluster_of(directory);
-        let cluster = existing.unwrap_or_else(ClusterId::random);
+        let cluster = folder::cluster_of(directory).unwrap_or_else(ClusterId::random);
         let (peers, unused) = (vec!["this process".into()], SocketAddr::from(([0; 4], 0)));
         let mut config = NodeConfig::new(cluster, 0, directory.into(), peers, unused, unused);
         // With no peers to repair from, an old copy of the folder is all that there is.
         config.marker_directory = None;
         let folder = Folder::lock(&config)?;
-        if existing.is_none() {
-            folder.create()?;
+        match folder.create() {
+            // One that does not say whose it is has been damaged, and running it says so.
+            Ok(()) | Err(Error::AlreadyCreated(_)) => {}
+            Err(error) => return Err(error),
         }
 
         let (callers, backlog) = mpsc::channel(BACKLOG_MAX);

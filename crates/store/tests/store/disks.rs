@@ -214,13 +214,15 @@ async fn a_marker_folder_that_a_reboot_would_not_clear_is_refused() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_only_replica_is_never_set_aside() {
-    let directory = tempfile::tempdir().unwrap();
-    write(Embedded::open(directory.path()).await.unwrap().client(), 0..5).await;
-    garble(directory.path(), "CURRENT", 0);
-    for _ in 0..2 {
-        assert!(matches!(Embedded::open(directory.path()).await, Err(Error::Stuck(_))));
+    for file in ["CURRENT", "identity.json"] {
+        let directory = tempfile::tempdir().unwrap();
+        write(Embedded::open(directory.path()).await.unwrap().client(), 0..5).await;
+        garble(directory.path(), file, 0);
+        for _ in 0..2 {
+            assert!(matches!(Embedded::open(directory.path()).await, Err(Error::Stuck(_))));
+        }
+        assert!(directory.path().join("data/log").exists());
     }
-    assert!(directory.path().join("data/log").exists());
 }
 
 /// RocksDB takes a manifest that ends early for an older table, and deletes every later file.
