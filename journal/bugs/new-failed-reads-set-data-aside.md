@@ -17,7 +17,8 @@ elsewhere, which then has every acknowledged write. Otherwise it keeps trying it
 ## Test
 
 `data_that_cannot_be_read_is_kept_until_the_others_serve_without_it` in `crates/store/src/storage/folder/only_copy.rs` failed without
-the fix. `the_store_serves_without_a_node_only_while_a_majority_is_left` in `crates/store/src/simulation/scripts.rs` covers the question.
+the fix. `the_store_serves_without_a_node_only_while_a_majority_is_left` in `crates/store/src/simulation/scripts.rs` covers the question,
+and `a_node_with_a_bad_sector_mends_itself_once_the_others_serve` in `crates/store/src/node/tests.rs` covers the two together.
 
 ## Cost
 

@@ -8,6 +8,8 @@ pub(crate) mod embedded;
 pub(crate) mod host;
 mod http;
 mod log_threads;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::net::TcpListener;

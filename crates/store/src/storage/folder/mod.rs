@@ -87,7 +87,7 @@ pub(crate) struct Folder {
     unconfirmed: Option<Fault>,
     /// Since when no open has got past a read error.
     unreadable_since: Option<Instant>,
-    unreadable_patience: Duration,
+    pub unreadable_patience: Duration,
     /// Whether every group was just now seen to serve without this node.
     pub others_serve: bool,
     _lock: File,
