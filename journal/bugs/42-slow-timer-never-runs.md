@@ -24,3 +24,16 @@ that count it began again at 4 s, and of 14 timers that each needed 5 s, none ha
 ## Cost
 
 If a worker dies during a long try, that timer waits out the lease, which is about as long as all its tries so far.
+
+## What is left
+
+Simulator seed 9200025236 passes only because it no longer reaches the queues. With its cluster, an id window and a flood of 4,800 timers forced,
+4 of 300 variants stood still for over 20 s, against 1 before this fix. One worker there does about 50 jobs a second. The step that removes a batch
+times out among the tries of other batches, so its timers come again, and their replays take that worker's time. Given longer, all four emptied
+their queues, by 252 s of simulated time, with every check passing.
+
+Two fixes were tried, and each left 3 of 300: dating the removal as early as its batch and sending it again when refused, and removing 16 at a
+time after a slow batch. A worker probably has to take fewer timers while its batches run out of time.
+
+`timers_that_have_run_leave_their_queue_at_a_worker_too_slow_to_remove_them_all_at_once`, in `crates/engine/src/scripts/timers.rs`, shows the
+removal that never fits, and is expected to fail.

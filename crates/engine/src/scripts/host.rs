@@ -11,6 +11,7 @@ use leaseflow_protocol::store::{Layout, Reply, Request};
 
 use super::world::World;
 use crate::config::TICK_MS;
+use crate::queues::Step;
 use crate::{Host, Queues};
 
 pub(super) struct Worker<'a> {
@@ -22,13 +23,23 @@ pub(super) struct Worker<'a> {
     pub timers_need_ms: Cell<u32>,
     /// How long the store's replies take to be seen, as at a worker that is paused.
     pub reply_delay_ms: Cell<u64>,
+    /// A step with more keys than this cannot gather them in its time.
+    pub step_keys_max: Cell<Option<usize>>,
 }
 
 pub(super) fn workers(world: &RefCell<World>) -> [Worker<'_>; 3] {
     [0, 1, 2].map(|index| {
         let queues = Queues::new(Layout::even(2));
-        let (clock_error_ms, timers_need_ms, reply_delay_ms) = Default::default();
-        Worker { world, index, queues, clock_error_ms, timers_need_ms, reply_delay_ms }
+        let (clock_error_ms, timers_need_ms, reply_delay_ms, step_keys_max) = Default::default();
+        Worker {
+            world,
+            index,
+            queues,
+            clock_error_ms,
+            timers_need_ms,
+            reply_delay_ms,
+            step_keys_max,
+        }
     })
 }
 
@@ -91,6 +102,11 @@ impl Host for Worker<'_> {
             if self.timers_need_ms.get() > timeout_ms {
                 return vec![Answer::Unknown(Problem::new(Code::Timeout, "")); operations.len()];
             }
+        }
+        if let ([Operation::Queue(step)], Some(max)) = (&operations[..], self.step_keys_max.get())
+            && Step::decode(step).unwrap().keys().len() > max
+        {
+            return vec![Answer::Unknown(Problem::new(Code::Timeout, ""))];
         }
         let submit = |operation| world.submit_at(self.index, operation, unix_ms, timeout_ms);
         let tickets: Vec<_> = operations.into_iter().map(submit).collect();

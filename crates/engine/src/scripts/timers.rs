@@ -207,3 +207,18 @@ fn a_slow_timer_that_changes_hands_does_not_begin_again_with_short_tries() {
     finish(b.queues.retry_late_timers(&b));
     assert_eq!(a.count(), 1);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn timers_that_have_run_leave_their_queue_at_a_worker_too_slow_to_remove_them_all_at_once() {
+    let world = RefCell::new(World::new());
+    let [a, ..] = workers(&world);
+    a.commit("schedule_undeclared", &[&["add", "0"], &[""; 200][..]].concat(), None);
+    a.step_keys_max.set(Some(100));
+    for _ in 0..4 {
+        a.run_due_timers();
+        a.pass(5000);
+    }
+    assert_eq!(a.count(), 200);
+    assert_eq!(finish(a.queues.run_due_timers(&a)), Ok(None), "known issue: they are still queued");
+}
