@@ -644,6 +644,7 @@ components:
       type: object
       required: [deployments]
       properties:
+        store_incarnation: { type: [string, "null"], description: Changes whenever the store may have gone back. }
         deployments:
           type: array
           items:

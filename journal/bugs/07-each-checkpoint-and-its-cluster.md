@@ -11,7 +11,7 @@ The checkpoint told clusters apart by their URLs, trusted its own record of how 
 
 ## Fix
 
-It keeps no progress: a job that is taken up starts from its first key, and the cluster's ids say what is done. It keeps the clusters where each job
+On a cluster that may have gone back, a job starts from its first key, and the cluster's ids say what is done. The checkpoint keeps the clusters where each job
 is open and where it has ended, known by the times of their deployments, which a restore does not carry over. A cluster that the job has not met gets
 the same id and the same first-sent time, since it may be a restored copy. A job is dropped only when it is open nowhere. If several jobs could be
 meant, the command refuses. It also refuses a second run at once of a job with a made-up id, and fails if its cluster was replaced while it ran.
@@ -19,16 +19,19 @@ meant, the command refuses. It also refuses a second run at once of a job with a
 Two holes were left by that. A clone of the disks has the same deployments, so ending the job there dropped it, and the original paid twice. And a job
 that was open on a lost cluster was taken up again by every later restore, where next month's command only replayed it, and exited with 0. So a place
 is now a cluster and the URLs that it was given, and a job that ends while it is open elsewhere cancels one id as a receipt, which any copy of that data
-has. A clone that answers at the original's very URL is still taken for it.
+has. A clone that answers at the original's very URL is still taken for it: the job has then ended at that address, and the same command is a new one.
+
+The first fix always went back to the first key, so a job that was stopped more often than one pass takes never ended. It now keeps a bookmark, and uses
+it only if the store is the same incarnation, and the bookmark's own key has an outcome there.
 
 ## Test
 
 `each_skips_no_key_of_a_cluster_that_was_restored_at_the_same_address` and `each_does_no_key_twice_after_it_has_run_on_another_cluster`, in
 `crates/cli/tests/end_to_end/many_keys.rs`. Without the fix the first did 500 keys of 2,500, and the second did them twice. The rules are tested in `each/`.
 Beside those, `each_does_no_key_twice_after_it_has_run_on_a_clone_of_the_disks` and `each_begins_a_new_job_wherever_the_data_says_that_the_last_has_ended`
-failed on the first fix.
+failed on the first fix. `each_does_every_key_once_though_it_is_killed` requires, as it did before that fix, that a job resumes where it was.
 
 ## Cost
 
-Taking a job up replays every key that is done. A job that was open on a lost cluster stays in its file. Older checkpoints are still read.
+After a restore, a reboot of the store or a failover of PostgreSQL, taking a job up replays every key that is done. A job that was open on a lost cluster stays in its file. Older checkpoints are still read.
 Where a receipt is needed and cannot be had, as after an id window, the command refuses and the operator says which job is meant.

@@ -62,7 +62,7 @@ impl Client {
 
     async fn replace_deployment(&self, path: &str, body: Bytes) -> Result<Deployed, Error> {
         let current = async || {
-            let Deployments { deployments } = self.deployments().await?;
+            let Deployments { deployments, .. } = self.deployments().await?;
             Ok::<_, Error>(deployments.first().map_or(0, |deployment| deployment.id.0))
         };
         let (deadline, mut replaces) = (Instant::now() + self.timeout, current().await?);

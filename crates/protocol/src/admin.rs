@@ -42,6 +42,9 @@ pub struct Deployed {
 pub struct Deployments {
     /// Newest first, so the first is current.
     pub deployments: Vec<Deployment>,
+    /// Changes whenever the store may have gone back, after which a number may be given again.
+    #[serde(default)]
+    pub store_incarnation: Option<String>,
 }
 
 /// The answer to `GET /v1/keys`.

@@ -1,8 +1,7 @@
 //! The jobs that a command has left open, in a file that is named after it.
 //!
 //! A job is on disk before its first run is sent. Losing it then would have the same command make
-//! up another id, and so do every key again. How far it has got is not kept: only the cluster's
-//! ids know that, since a restore may have taken it back.
+//! up another id, and so do every key again.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
@@ -14,6 +13,7 @@ use serde::Serialize;
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::bookmark::{Bookmark, Bookmarks};
 use super::jobs::{Cluster, Job, choose};
 
 /// One job, as it is being run on one cluster.
@@ -58,10 +58,27 @@ impl Checkpoint {
         self.stamp == 0 || cluster.has(self.stamp)
     }
 
-    /// A job with a name stays open. It keeps its time, or an id window would take it for new.
-    pub(super) fn finish(self, receipt: Option<Id>) -> Result<()> {
-        let Some((lock, _held)) = &self.running else { return Ok(()) };
+    pub(super) fn bookmarks(&self) -> &[Bookmark] {
+        self.job.bookmarks.of(self.cluster.incarnation.as_deref())
+    }
+
+    pub(super) fn save(&self, bookmark: Bookmark) -> Result<()> {
+        let Some(incarnation) = &self.cluster.incarnation else { return Ok(()) };
         change(&self.path, |jobs| {
+            if let Some(job) = jobs.iter_mut().find(|job| job.id == self.job.id) {
+                job.bookmarks.push(incarnation, bookmark);
+            }
+            Ok(())
+        })
+    }
+
+    /// A job with a name stays open. It keeps its time, or an id window would take it for new. Its
+    /// next pass is from the first key, to find any new ones.
+    pub(super) fn finish(self, receipt: Option<Id>) -> Result<()> {
+        change(&self.path, |jobs| {
+            let own = jobs.iter_mut().filter(|job| job.id == self.job.id);
+            own.for_each(|job| job.bookmarks = Bookmarks::default());
+            let Some((lock, _held)) = &self.running else { return Ok(()) };
             jobs.retain_mut(|job| {
                 job.id != self.job.id || job.end_on(&self.cluster, receipt.clone())
             });

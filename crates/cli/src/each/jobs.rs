@@ -9,7 +9,10 @@ use std::collections::HashMap;
 
 use anyhow::{Result, bail};
 use leaseflow_client::{Client, Code, Error, Id, Problem};
+use leaseflow_protocol::admin::Deployments;
 use serde::{Deserialize, Serialize};
+
+use super::bookmark::Bookmarks;
 
 /// A cluster, as one command finds it.
 #[derive(Default)]
@@ -21,11 +24,12 @@ pub(super) struct Cluster {
     urls: Vec<String>,
     /// Whether it has each receipt, unless an id window may have forgotten that.
     receipts: HashMap<String, bool>,
+    pub incarnation: Option<String>,
 }
 
 impl Cluster {
     pub(super) async fn of(client: &Client, urls: &[String], jobs: &[Job]) -> Result<Self> {
-        let deployments = client.deployments().await?.deployments;
+        let Deployments { deployments, store_incarnation } = client.deployments().await?;
         let stamps = deployments.iter().map(|deployment| deployment.deployed_unix_ms).collect();
         let mut receipts = HashMap::new();
         for id in jobs.iter().flat_map(|job| &job.ends).flat_map(|end| &end.receipt) {
@@ -34,7 +38,7 @@ impl Cluster {
                 found => _ = receipts.insert(id.name.clone(), found?.is_some()),
             }
         }
-        Ok(Self { stamps, urls: urls.to_vec(), receipts })
+        Ok(Self { stamps, urls: urls.to_vec(), receipts, incarnation: store_incarnation })
     }
 
     /// Zero for all that have no code, where nothing can have run.
@@ -91,11 +95,13 @@ pub(super) struct Job {
     places: Vec<Place>,
     #[serde(default)]
     ends: Vec<End>,
+    #[serde(default)]
+    pub bookmarks: Bookmarks,
 }
 
 impl Job {
     pub(super) fn new(id: String, began_ms: u64) -> Self {
-        Self { id, began_ms, places: Vec::new(), ends: Vec::new() }
+        Self { id, began_ms, places: Vec::new(), ends: Vec::new(), bookmarks: Bookmarks::default() }
     }
 
     /// Notes that it is open on this cluster, and gives the stamp that it knows that by.

@@ -2,8 +2,9 @@
 //!
 //! A key's run has an id made of the job's and the key's name, and that alone keeps it from
 //! taking effect twice. The checkpoint remembers the job's id. A job that is taken up again starts
-//! from its first key, and those that are done only replay.
+//! from a [`bookmark`] that the cluster bears out, or else from its first key.
 
+mod bookmark;
 mod checkpoint;
 mod jobs;
 
@@ -19,6 +20,7 @@ use leaseflow_protocol::id::is_id;
 use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::xxh3_128;
 
+use self::bookmark::Bookmark;
 use self::checkpoint::Checkpoint;
 use self::jobs::{Cluster, Job};
 use crate::remote::Remote;
@@ -73,15 +75,18 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     let cluster = Cluster::of(&client, &args.remote.urls, &checkpoint::read(&path)?).await?;
     let checkpoint = Checkpoint::open(path, args.id.as_deref(), cluster)?;
     let Job { id, began_ms, .. } = &checkpoint.job;
+    let start = start_of(&client, &checkpoint).await;
     if checkpoint.is_resumed {
-        eprintln!("job {id} of {} resumes; keys that are done only replay", time(*began_ms));
+        let Bookmark { key, keys, .. } = &start;
+        eprintln!("job {id} of {} resumes at {key:?}, after {keys} keys", time(*began_ms));
     } else {
         eprintln!("job {id} begins");
     }
     let style = ProgressStyle::with_template("{spinner} {human_pos} keys, {per_sec}, at {msg}")?;
-    let progress = ProgressBar::no_length().with_style(style);
+    let progress = ProgressBar::no_length().with_style(style).with_position(start.keys);
+    progress.reset_eta();
     let ended = async {
-        let counts = run_pages(&client, &args, &checkpoint.job, &progress).await?;
+        let counts = run_pages(&client, &args, &checkpoint, start, &progress).await?;
         // Retries could have carried it over to a cluster that took this one's place.
         let cluster = Cluster::of(&client, &args.remote.urls, &[]).await?;
         ensure!(checkpoint.is_on(&cluster), "another cluster now answers at that address");
@@ -110,16 +115,33 @@ fn with_advice(error: anyhow::Error, checkpoint: &Checkpoint) -> anyhow::Error {
     error.context("the job is incomplete; the same command goes on with it")
 }
 
+async fn start_of(client: &Client, checkpoint: &Checkpoint) -> Bookmark {
+    for bookmark in checkpoint.bookmarks() {
+        // Not every token may look an id up, and the first key is always a safe start.
+        if let Ok(Some(_)) = client.outcome(id_of(&checkpoint.job, &bookmark.key)).await {
+            return bookmark.clone();
+        }
+    }
+    Bookmark::default()
+}
+
+fn id_of(job: &Job, key: &str) -> Id {
+    let readable = Some(format!("{}:{key}", job.id)).filter(|name| is_id(name));
+    let name = readable.unwrap_or_else(|| format!("{}#{:032x}", job.id, xxh3_128(key.as_bytes())));
+    Id { name, first_sent_ms: Some(job.began_ms) }
+}
+
 /// Gives how many keys there were, and how many of them aborted.
 async fn run_pages(
     client: &Client,
     args: &Args,
-    job: &Job,
+    checkpoint: &Checkpoint,
+    start: Bookmark,
     progress: &ProgressBar,
 ) -> Result<(u64, u64)> {
     let clients: Vec<Client> = (0..args.remote.urls.len()).map(|it| client.shifted(it)).collect();
-    let mut page = client.keys(&args.prefix, "").await?;
-    let (mut done, mut aborted) = (0, 0);
+    let mut page = client.keys(&args.prefix, &start.key).await?;
+    let (job, mut done, mut aborted) = (&checkpoint.job, start.keys, start.aborted);
     loop {
         let KeyPage { keys, next } = &page;
         let run = async |(key, client)| run_one(client, args, job, key, progress).await;
@@ -134,6 +156,9 @@ async fn run_pages(
         aborted += outcomes?.iter().filter(|committed| !**committed).count() as u64;
         done += keys.len() as u64;
         let (Some(next), Some(following)) = (next, following?) else { return Ok((done, aborted)) };
+        if let Some(key) = following.keys.first().cloned() {
+            checkpoint.save(Bookmark { key, keys: done, aborted })?;
+        }
         if progress.is_hidden() && done_before / KEYS_PER_LINE < done / KEYS_PER_LINE {
             eprintln!("{done} keys, at {next:?}");
         }
@@ -150,16 +175,14 @@ async fn run_one(
     key: &String,
     progress: &ProgressBar,
 ) -> Result<bool> {
-    let readable = Some(format!("{}:{key}", job.id)).filter(|name| is_id(name));
-    let name = readable.unwrap_or_else(|| format!("{}#{:032x}", job.id, xxh3_128(key.as_bytes())));
-    let id = Id { name: name.clone(), first_sent_ms: Some(job.began_ms) };
+    let id = id_of(job, key);
     let arguments = format!(r#"{{"key":{}{}"#, json!(key), args.args);
-    let outcome = client.run_with_id(&args.run, arguments, id).await;
+    let outcome = client.run_with_id(&args.run, arguments, id.clone()).await;
     progress.inc(1);
     let Outcome::Aborted { code, message } = outcome.with_context(|| format!("at {key:?}"))? else {
         return Ok(true);
     };
-    let line = json!({"key": key, "id": name, "code": code, "message": message});
+    let line = json!({"key": key, "id": id.name, "code": code, "message": message});
     progress.suspend(|| writeln!(io::stdout(), "{line}"))?;
     Ok(false)
 }

@@ -113,11 +113,11 @@ async fn each_does_every_key_once_though_it_is_killed() {
     let mut slow = Command::new(BINARY);
     slow.args(each).args(["--parallel", "8"]).current_dir(place.path("")).stderr(Stdio::null());
     let mut slow = slow.spawn().unwrap();
-    let is_under_way = async || worker.get("visits").await.filter(|it| it.as_u64() > Some(1100));
-    eventually("a second page", is_under_way).await;
+    let is_under_way = async || worker.get("visits").await.filter(|it| it.as_u64() > Some(2100));
+    eventually("a third page", is_under_way).await;
     slow.kill().and_then(|()| slow.wait()).unwrap();
     let resumed = run(&[]);
-    assert!(resumed.code == Some(3) && resumed.stderr.contains("resumes"), "{resumed:?}");
+    assert!(resumed.code == Some(3) && resumed.stderr.contains("resumes at \"k:0"), "{resumed:?}");
     assert!(resumed.stderr.contains("11999 committed, 1 aborted"), "{resumed:?}");
     let abort: Value = serde_json::from_str(&resumed.stdout).unwrap();
     assert_eq!((&abort["key"], &abort["code"]), (&json!(name(KEYS - 2)), &json!("negative")));
