@@ -64,6 +64,12 @@ it no longer counted as in doubt, and then lowered that floor. It now counts unt
 Reboots that lose nothing were tried on real processes, with TLS, a node dead throughout, a spread under way, carried entries, and further reboots
 during a succession. No commit, id, event or timer was lost or doubled, every export failed or was right, and 36 fresh starts leaked nothing.
 
+## What is left
+
+A restore of some PostgreSQL shards takes effect when a worker first reaches one of them, and until then workflows may read what it lost.
+Nothing can tell a worker sooner, short of a call to every shard for each answer, and then any one shard's outage would stop every key.
+`a_worker_answers_nothing_from_the_moment_that_another_shard_is_restored` is expected to fail.
+
 ## Cost
 
 - Workers start afresh, with empty caches and metrics, after any reboot of most of a group's nodes, and after **every restart or failover of a

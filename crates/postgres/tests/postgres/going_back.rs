@@ -94,6 +94,18 @@ async fn an_idle_worker_finds_out_that_any_shard_was_restored() {
     timeout(Duration::from_secs(60), worker.superseded()).await.unwrap();
 }
 
+/// An append is all that an answer from the cache waits for, and it goes to one shard.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_worker_answers_nothing_from_the_moment_that_another_shard_is_restored() {
+    let servers = Servers::start().await;
+    let first = servers.database("first").await;
+    let worker = as_worker(&[&first, &servers.primary().url]).await;
+    insist(&worker, append(1)).await;
+    restore(&first, &dump(&first));
+    assert!(worker.call(append(2)).await.is_err(), "known issue: it has yet to hear of that");
+}
+
 /// Their journals may be on a shard that was not restored, and have taken commits since this was.
 #[tokio::test]
 async fn a_succession_writes_back_keys_that_a_restored_shard_never_had_and_none_that_were_deleted()
