@@ -21,7 +21,8 @@ With an empty disk, all but NATS did. openraft has no guard against it either.
 We use the last three together. A starting replica is silent until one of these holds:
 
 1. Its **marker** shows that the disk is current. The marker is in `/dev/shm`, and is
-   written after each sync and before each acknowledgement.
+   written after each sync and before each acknowledgement. It is
+   [checked against the peers that answer](bugs/new-marker-as-old-as-its-disk.md).
 2. A **leader** and a majority of replicas that have finished starting report the same
    term. It then votes once it has all that the leader had.
 3. **Every replica** has reported. It then votes only for a log as long as the longest.
@@ -81,7 +82,7 @@ status from outside the simulated clock, so a dead leader looked as if it were i
 
 ## Limits
 
-A marker must not be restored along with its disk, as it would be with a snapshot of a
-running virtual machine, or left behind on a machine that the node later returns to with
-its old disk. If a majority come back with old disks and no markers, writes that only
+A marker that is restored along with its disk, or left behind on a machine that the node
+returns to, is caught [only if a peer that answers knows better](bugs/new-marker-as-old-as-its-disk.md#what-is-left).
+If a majority come back with old disks and no markers, writes that only
 they had are gone, and nothing can tell. A majority of empty disks waits for an operator.

@@ -23,4 +23,4 @@ itself. The first is checked before it runs any replica, and before it takes an 
 Each node dials itself once a second. One whose address has changed starts up to two seconds later, if the old address is silent.
 
 A node that does not answer cannot be told from one that has gone, so its index can still be taken over, as moving a node requires. If it comes back, one of the two stops
-once they are in touch. If the other has gone by then, the first is an old disk with [a marker that vouches for it](../start-up-rule.md#limits).
+once they are in touch. If the other has gone by then, the first is an old disk with a marker that vouches for it, which is [caught only as it starts](new-marker-as-old-as-its-disk.md).

@@ -14,6 +14,7 @@
 
 use std::collections::BTreeMap;
 
+use leaseflow_protocol::store::Incarnation;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::HardState;
@@ -24,6 +25,8 @@ use crate::shape::NodeIndex;
 /// How many terms a group skips when it goes on without a node. That node may have
 /// seen later terms than the rest, and must not win with them if it comes back.
 const EXCUSAL_TERMS: u64 = 1 << 20;
+/// The most that a group skips when all that it has may be old copies.
+const DOUBT_TERMS_MAX: u64 = 1 << 10;
 /// Whom that later term is given to. A leader that is shown a later vote for itself
 /// neither steps down nor campaigns, and its group would never serve again.
 pub(crate) const NOBODY: NodeIndex = NodeIndex::MAX;
@@ -62,6 +65,20 @@ pub(crate) struct Floor {
     pub position: Option<LogId>,
     /// Whether it is drawn from every replica, for want of a leader to catch up with.
     pub unanimous: bool,
+}
+
+impl Floor {
+    /// Skips as many terms as `incarnation` happens to give. Two boots from the same copies would
+    /// otherwise elect one leader in one term, and Raft would take their entries for the same.
+    pub(crate) fn in_terms_of(self, incarnation: Incarnation) -> Self {
+        let drawn_ms = (incarnation.0 >> 64) as u64;
+        self.skipping(1 + drawn_ms % DOUBT_TERMS_MAX)
+    }
+
+    fn skipping(self, terms: u64) -> Self {
+        let term = self.leadership.map_or(0, |known| known.term).saturating_add(terms);
+        Self { leadership: Some(Leadership { term, node_id: NOBODY }), ..self }
+    }
 }
 
 /// Why a replica has no floor yet.
@@ -116,15 +133,23 @@ pub(crate) fn witnesses(reports: &Reports) -> Nodes {
     later.chain([&committed_membership]).flat_map(Membership::nodes).collect()
 }
 
-/// Finds a floor in `reports`, which include the asker's own. An operator has
-/// given up on whatever the `excused` nodes had.
-pub(crate) fn floor(reports: &Reports, excused: &Nodes) -> Result<Floor, Obstacle> {
-    let (committed_membership, witnesses) = (committed_membership(reports), witnesses(reports));
+/// The floor, if no replica had more than those that have reported.
+pub(crate) fn highest(reports: &Reports) -> Floor {
+    let witnesses = witnesses(reports);
     let heard = || reports.iter().filter(|(node, _)| witnesses.contains(node));
     let leadership = heard().filter_map(|(_, report)| report.hard_state.leadership()).max();
     // What only a learner has was never committed, and no candidate could match it.
     let voters = heard().filter(|(node, report)| report.membership.gives_a_vote(**node));
     let position = voters.filter_map(|(_, report)| report.hard_state.position).max();
+    Floor { leadership, position, unanimous: true }
+}
+
+/// Finds a floor in `reports`, which include the asker's own. An operator has
+/// given up on whatever the `excused` nodes had.
+pub(crate) fn floor(reports: &Reports, excused: &Nodes) -> Result<Floor, Obstacle> {
+    let (committed_membership, witnesses) = (committed_membership(reports), witnesses(reports));
+    let heard = || reports.iter().filter(|(node, _)| witnesses.contains(node));
+    let highest @ Floor { leadership, position, .. } = highest(reports);
 
     let following = heard().filter(|(_, report)| report.hard_state.leadership() == leadership);
     let confirming = following.filter(|(_, report)| report.open).map(|(node, _)| *node).collect();
@@ -151,11 +176,9 @@ pub(crate) fn floor(reports: &Reports, excused: &Nodes) -> Result<Floor, Obstacl
     } else if excused.is_empty() && position < committed_membership.since {
         Err(Obstacle::Lost(committed_membership.voters.into_iter().collect()))
     } else if excused.is_empty() {
-        Ok(Floor { leadership, position, unanimous: true })
+        Ok(highest)
     } else {
-        let term = leadership.map_or(0, |known| known.term).saturating_add(EXCUSAL_TERMS);
-        let leadership = Some(Leadership { term, node_id: NOBODY });
-        Ok(Floor { leadership, position, unanimous: true })
+        Ok(highest.skipping(EXCUSAL_TERMS))
     }
 }
 

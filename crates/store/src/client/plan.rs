@@ -12,7 +12,7 @@ use crate::membership::Nodes;
 use crate::shape::{Group, NodeIndex};
 
 pub(super) type Placement = BTreeMap<Group, Nodes>;
-/// The nodes that may be given replicas, and the zone of each.
+/// The nodes that are to have replicas, and the zone of each.
 pub(super) type Zones = BTreeMap<NodeIndex, Option<String>>;
 
 #[derive(Clone, Copy, Debug)]
@@ -59,8 +59,8 @@ fn best_move(placement: &Placement, zones: &Zones, down: &Nodes) -> Option<Move>
         from.map_or(0, |count| *count as isize) - to.map_or(0, |count| *count as isize) - 1
     };
     let candidates = placement.iter().flat_map(|(&group, voters)| {
-        let pairs =
-            iproduct!(voters.difference(down), zones.keys()).filter(|(_, to)| !voters.contains(to));
+        let has_room = |to: &&NodeIndex| !voters.contains(to) && !down.contains(to);
+        let pairs = iproduct!(voters.difference(down), zones.keys().filter(has_room));
         pairs.map(move |(&from, &to)| Move { group, from, to })
     });
     let gain = |candidate @ Move { group, from, to }: Move| {

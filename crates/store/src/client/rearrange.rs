@@ -45,8 +45,9 @@ pub enum Progress {
 
 /// The nodes that are to have replicas, as they are now.
 pub(super) struct Roll {
+    /// Of those that are down too, as they last gave them.
     pub zones: Zones,
-    /// The others, and what to say of each if it is needed.
+    /// Those that do not answer, and what to say of each if it is needed.
     pub down: BTreeMap<NodeIndex, Unavailable>,
 }
 
@@ -128,7 +129,11 @@ impl Client {
                 Err((node, Unavailable(format!("cannot reach store node {node}; start it first"))))
             }
         };
-        let (zones, down) = nodes.iter().copied().map(zone).partition_result();
+        let (mut zones, down): (Zones, BTreeMap<_, _>) =
+            nodes.iter().copied().map(zone).partition_result();
+        let known = self.directory.placement();
+        let last_zone = |node| known.addresses.get(&node)?.zone.clone();
+        zones.extend(down.keys().map(|node| (*node, last_zone(*node))));
         Ok(Roll { zones, down })
     }
 
@@ -194,7 +199,7 @@ impl Roll {
         for next in &moves {
             placement.insert(next.group, next.applied_to(&placement[&next.group]));
         }
-        let is_kept = |node| self.zones.contains_key(node) || down.contains(node);
+        let is_kept = |node| self.zones.contains_key(node);
         match self.down.values().next() {
             Some(refusal) if !can_move || !placement.values().flatten().all(is_kept) => {
                 Err(refusal.clone())

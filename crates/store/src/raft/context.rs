@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use tokio::runtime::Handle;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, SetOnce};
 use tokio::time::Instant;
 
 use crate::machine::CacheBudget;
@@ -38,6 +38,8 @@ pub(crate) struct Context {
     pub wall_ms: fn() -> u64,
     pub metrics: Metrics,
     pub saving_placement: Arc<Mutex<()>>,
+    /// Whether a peer knows of a later run of this node than its disk does. Set once one has answered.
+    pub is_marker_stale: SetOnce<bool>,
     pub has_gossiped: AtomicBool,
     /// Why each node is turning this one away, so that each reason is logged once.
     pub refusals: parking_lot::Mutex<BTreeMap<NodeIndex, String>>,

@@ -87,7 +87,18 @@ impl Context {
         caller.send(self.directory.placement().as_ref()).await
     }
 
-    pub(crate) async fn learn(&self, news: PlacementMap) -> io::Result<()> {
+    pub(crate) async fn learn(&self, mut news: PlacementMap) -> io::Result<()> {
+        // An old disk must not come to look as if it had been there for a later run.
+        news.runs.remove(&self.identity.index);
+        self.save(news).await
+    }
+
+    pub(crate) async fn record_run(&self, number: u64) -> io::Result<()> {
+        let runs = [(self.identity.index, number)].into();
+        self.save(PlacementMap { runs, ..PlacementMap::default() }).await
+    }
+
+    async fn save(&self, news: PlacementMap) -> io::Result<()> {
         let (saving, directory) =
             (self.saving_placement.clone().lock_owned().await, &self.directory);
         let mut placement = PlacementMap::clone(&directory.placement());
@@ -109,14 +120,16 @@ impl Context {
         self.check_former_address().await?;
         let me = self.identity.index;
         let Some(text) = self.directory.address(me) else { return Ok(()) };
+        let zone = self.zone.clone();
+        let is_right = |known: &Address| known.text == text && known.zone == zone;
         let revision = match placement.addresses.get(&me) {
-            Some(known) if known.text == text && (known.revision > 0 || !is_in_touch) => {
+            Some(known) if is_right(known) && (known.revision > 0 || !is_in_touch) => {
                 return Ok(());
             }
             Some(known) => known.revision.saturating_add(1),
             None => 0,
         };
-        let addresses = [(me, Address { revision, text })].into();
+        let addresses = [(me, Address { revision, text, zone })].into();
         self.learn(PlacementMap { addresses, ..PlacementMap::default() }).await
     }
 }

@@ -21,6 +21,8 @@ use crate::shape::{Group, NodeIndex, Shape};
 pub(crate) struct Address {
     pub revision: u64,
     pub text: String,
+    /// For placing replicas while the node is down.
+    pub zone: Option<String>,
 }
 
 /// Where a group that was added is created, as its parent's log has it.
@@ -55,6 +57,8 @@ impl Aim {
 pub(crate) struct PlacementMap {
     pub aim: Aim,
     pub addresses: BTreeMap<NodeIndex, Address>,
+    /// The number of each node's latest run, which exposes a marker that is as old as its disk.
+    pub runs: BTreeMap<NodeIndex, u64>,
     /// The groups that the store's shape does not have.
     pub added: BTreeMap<Group, Founding>,
     /// Any other group is where it was created.
@@ -88,18 +92,9 @@ impl PlacementMap {
         if self.aim < other.aim {
             (self.aim, is_news) = (other.aim, true);
         }
-        for (node, address) in other.addresses {
-            if self.addresses.get(&node) < Some(&address) {
-                self.addresses.insert(node, address);
-                is_news = true;
-            }
-        }
-        for (group, founding) in other.added {
-            if self.added.get(&group) < Some(&founding) {
-                self.added.insert(group, founding);
-                is_news = true;
-            }
-        }
+        is_news |= keep_later(&mut self.addresses, other.addresses);
+        is_news |= keep_later(&mut self.runs, other.runs);
+        is_news |= keep_later(&mut self.added, other.added);
         let founded = Some(FIRST_LOG_ID);
         for (group, membership) in other.moved {
             if self.moved.get(&group).map_or(founded, |known| known.since) < membership.since {
@@ -168,4 +163,12 @@ impl PlacementMap {
         }
         None
     }
+}
+
+/// Says whether `other` had any later entry.
+fn keep_later<K: Ord, V: Ord>(known: &mut BTreeMap<K, V>, mut other: BTreeMap<K, V>) -> bool {
+    other.retain(|key, value| known.get(key) < Some(value));
+    let is_news = !other.is_empty();
+    known.extend(other);
+    is_news
 }

@@ -16,6 +16,7 @@ mod garbage;
 mod going_back;
 mod gray_failures;
 mod laggards;
+mod markers;
 mod moves;
 mod narrow_links;
 mod operators;

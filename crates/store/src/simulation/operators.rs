@@ -120,3 +120,18 @@ fn a_removal_that_only_a_dead_node_has_room_for_is_refused() {
         assert!(refusal.0.contains("start that node"), "{refusal}");
     });
 }
+
+#[test]
+fn no_replica_is_moved_into_the_zone_of_one_that_is_down() {
+    let mut world = six_nodes();
+    world.kill(&[0, 1, 2, 3, 4, 5]);
+    for (node, zone) in ["a", "b", "c", "b", "c", "c"].into_iter().enumerate() {
+        world.nodes[node].zone.set(Some(zone));
+        world.start(node);
+    }
+    world.run_for(3000);
+    world.kill(&[2]);
+    rearrange(&mut world, &[3, 4], &[1]);
+    world.run_for(1500);
+    assert_empty(&world, &[1, 4]);
+}

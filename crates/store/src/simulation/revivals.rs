@@ -16,8 +16,11 @@ use tokio::time::sleep;
 use super::disk::Durable;
 use super::faults::Run;
 use super::moves::{JOINERS, THREE_REPLICAS, rearrange};
+use super::scripts::{SHAPE, append, call};
 use super::world::World;
+use crate::shape::Group;
 use crate::status::Phase;
+use crate::storage::Disk;
 
 /// Returns the initial nodes' disks as they were before the move. Node 2 is left with no placement
 /// map.
@@ -164,6 +167,59 @@ fn nodes_that_went_on_by_themselves_serve_nothing_once_they_hear_of_the_move() {
     let before = replies.get();
     run.world.run_for(3000);
     assert_eq!(replies.get(), before, "the removed nodes are still a store");
+}
+
+#[test]
+fn nodes_that_went_on_by_themselves_with_their_markers_make_workers_start_afresh() {
+    let (mut run, disks) = leave_the_founders();
+    let world = &mut run.world;
+    restore(world, &disks, true);
+    for (group, node) in itertools::iproduct!(world.shape.groups(), &world.nodes[..2]) {
+        let mark = node.disk.header(group).unwrap().hard_state();
+        node.disk.state().marks.insert(group, mark);
+    }
+    let incarnation = |world: &World| world.nodes[3].disk.state().durable.placement.incarnation;
+    let before = incarnation(world);
+    (0..3).for_each(|node| world.start(node));
+    world.run_for(3000);
+    (3..6).for_each(|node| world.start(node));
+    world.run_until("drew an incarnation", |world| incarnation(world) != before);
+}
+
+/// The real store boots from the same disks first, and so would elect the same leaders.
+#[test]
+fn a_member_that_went_on_with_removed_nodes_sets_its_data_aside() {
+    const FOUNDERS: [usize; 3] = [0, 1, 2];
+    for (seed, real_writes) in [(0, 2), (1, 30), (2, 30), (3, 30)] {
+        let mut world = World::with_joiners(seed, SHAPE, 1 << 20, 2);
+        world.kill(&[3, 4]);
+        world.run_for(2000);
+        world.kill(&FOUNDERS);
+        let images = FOUNDERS.map(|node| world.nodes[node].disk.state().durable.clone());
+        let boot = |world: &mut World, writes| {
+            for node in FOUNDERS {
+                world.nodes[node].disk.state().durable = images[node].clone();
+                world.nodes[node].disk.state().marks.clear();
+                world.start(node);
+            }
+            for sequence in 1..=writes {
+                while call(world, &FOUNDERS, append(sequence)).is_err() {}
+            }
+        };
+        boot(&mut world, real_writes);
+        [3, 4].into_iter().for_each(|node| world.start(node));
+        world.run_for(2000);
+        rearrange(&mut world, &[3, 4], &[0, 1]);
+        world.kill(&[0, 1, 2, 3, 4]);
+
+        world.nodes[2].has_forked.set(true);
+        boot(&mut world, 10);
+        [3, 4].into_iter().for_each(|node| world.start(node));
+        let reason = Some(format!("{} went on without writes applied here", Group::Journals(0)));
+        world.run_until("condemned it", |world| {
+            world.nodes[2].disk.state().condemned.take() == reason
+        });
+    }
 }
 
 /// They cannot be told from a store that never grew, and has rebooted.

@@ -21,7 +21,7 @@ pub(super) const SHAPE: Shape =
     Shape { nodes: 3, replicas: 3, journal_groups: 1, record_groups: 1 };
 
 /// Node 0 leads every group.
-fn settled() -> World {
+pub(super) fn settled() -> World {
     let mut world = World::new(1, SHAPE, 1 << 20);
     world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
     world
@@ -33,7 +33,11 @@ pub(super) fn leads_all(world: &World, node: usize) -> bool {
 }
 
 /// Makes one call from a new client, which can reach only the nodes in `reachable`.
-fn call(world: &mut World, reachable: &[usize], request: Request) -> Result<Reply, Unavailable> {
+pub(super) fn call(
+    world: &mut World,
+    reachable: &[usize],
+    request: Request,
+) -> Result<Reply, Unavailable> {
     let reply = Rc::new(RefCell::new(None));
     let slot = reply.clone();
     let client = world.add_client(async move |client| {
@@ -56,7 +60,7 @@ fn claim(tenure: u32) -> Request {
     Request::Records(Shard(0), RecordRequest::claim(tenure, keys, Vec::new()))
 }
 
-fn append(sequence: u64) -> Request {
+pub(super) fn append(sequence: u64) -> Request {
     let (sequence, entry) = (Sequence(sequence), "entry".into());
     Request::Journal(Tenure(1), JournalRequest::Append { sequence, entry })
 }

@@ -57,6 +57,10 @@ pub(super) struct SimulatedNode {
     pub stopping: Notify,
     /// How many nodes' addresses it is given at its next start.
     pub addresses_given: Cell<NodeIndex>,
+    /// What it is given at its next start.
+    pub zone: Cell<Option<&'static str>>,
+    /// Whether it is meant to set its data aside, which the simulation does not carry out.
+    pub has_forked: Cell<bool>,
     /// Each connection that it has accepted holds a clone.
     connections: Arc<()>,
 }
@@ -133,6 +137,8 @@ impl World {
             has_exited: Cell::new(false),
             stopping: Notify::new(),
             addresses_given: self.shape.nodes.max(index + 1).into(),
+            zone: Cell::default(),
+            has_forked: Cell::new(false),
             connections: Arc::default(),
         });
         self.nodes.push(node.clone());
@@ -140,7 +146,7 @@ impl World {
         self.sim.host(name.clone(), move || {
             let context = Context {
                 name: name.clone(),
-                zone: None,
+                zone: node.zone.get().map(Into::into),
                 run_id: 0,
                 identity,
                 directory: directory_of(&name, node.addresses_given.get(), identity.shape),
@@ -156,6 +162,7 @@ impl World {
                 wall_ms: || turmoil::elapsed().as_millis() as u64,
                 metrics: metrics.clone(),
                 saving_placement: Arc::default(),
+                is_marker_stale: Default::default(),
                 has_gossiped: false.into(),
                 refusals: Default::default(),
                 is_stopping: false.into(),
@@ -307,7 +314,9 @@ impl SimulatedNode {
         let Opened { host, committers } = Host::open(context, Some(marker))?;
         let reporting = async {
             loop {
-                assert_eq!(self.disk.state().condemned, None, "this disk was never damaged");
+                if !self.has_forked.get() {
+                    assert_eq!(self.disk.state().condemned, None, "this disk was never damaged");
+                }
                 self.status.replace(Some(host.status()));
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }

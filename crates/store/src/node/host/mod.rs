@@ -8,6 +8,7 @@
 //! and is erased at the next start.
 
 mod claims;
+mod runs;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -27,7 +28,7 @@ use crate::client::Router;
 use crate::net::{Connection, Introduction, Purpose, Service};
 use crate::raft::context::Context;
 use crate::raft::log::Log;
-use crate::raft::log::commit::{Committer, Queue};
+use crate::raft::log::commit::{Committer, Marking, Queue};
 use crate::raft::replica::Replica;
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{Group, Tier};
@@ -46,6 +47,7 @@ pub(crate) struct Host {
     queues: Vec<Queue>,
     /// What the marker said at the start.
     marks: Marks,
+    marking: Option<Marking>,
     /// One for each group in the placement map.
     slots: RwLock<BTreeMap<Group, Arc<ReplicaSlot>>>,
     claim_connections: AtomicUsize,
@@ -87,7 +89,7 @@ impl Host {
             }
         }
         let (slots, claim_connections, gateway) = Default::default();
-        let host = Self { context, queues, marks, slots, claim_connections, gateway };
+        let host = Self { context, queues, marks, marking, slots, claim_connections, gateway };
         let slots = host.add_slots();
         let mut joined = slots.iter().filter(|slot| host.context.is_member_of(slot.group));
         joined.try_for_each(|slot| host.open_replica(slot).map(drop))?;
@@ -172,6 +174,7 @@ impl Host {
         replicas.spawn(async move { context.gossip().await });
         let context = self.context.clone();
         replicas.spawn(async move { context.watch_own_address().await });
+        replicas.spawn(self.clone().begin_run());
         let Context { directory, identity, .. } = self.context.as_ref();
         replicas.spawn(directory.clone().probe_nodes(Some(identity.index)).map(Ok));
         loop {

@@ -2,7 +2,8 @@
 //!
 //! Given a malformed message it would panic or write a broken log. Given a leader
 //! whose log contradicts what was applied here, it would diverge in silence. That
-//! happens when an operator gave up on this node, and the node came back.
+//! happens when an operator gave up on this node, and the node came back, or when it went
+//! on with old copies of nodes that the group has left.
 
 use std::io;
 use std::sync::Arc;
@@ -58,12 +59,17 @@ impl Validator {
         // A deposed leader may well have entries that lost. A current one cannot.
         if let Some((position, applied)) = position.zip(applied)
             && vote >= own_vote
-            && position > applied
-            && position.index <= applied.index
+            && vote.leader_id >= applied.leader_id
+            && !fit_one_log(position, applied)
         {
             let group = self.group;
             return Err(self.disk.condemn(format!("{group} went on without writes applied here")));
         }
         Ok(())
     }
+}
+
+/// In one log, ids and indexes rise together.
+fn fit_one_log(one: LogId, other: LogId) -> bool {
+    one.cmp(&other) == one.index.cmp(&other.index)
 }

@@ -4,6 +4,7 @@
 //! make it a voter or a leader passes the startup check here.
 
 mod children;
+mod forks;
 mod hold_down;
 mod leading;
 mod moves;
@@ -13,6 +14,7 @@ mod start;
 mod status;
 mod succession;
 mod upkeep;
+mod vouched;
 
 use std::convert::Infallible;
 use std::io;
@@ -139,8 +141,11 @@ impl Replica {
     /// Runs until the disk or Raft fails.
     pub(crate) async fn run(&self) -> io::Result<Infallible> {
         let led_before = self.log.header().vote.map(|vote| epoch_of(vote.leader_id));
-        let raft = self.start().await?;
+        let (raft, is_on_marker) = self.start().await?;
         let living = async {
+            if is_on_marker {
+                self.defer_to_peers().await?;
+            }
             self.catch_up(raft).await?;
             self.balance_leaders(raft).await
         };
@@ -151,6 +156,7 @@ impl Replica {
             failure = living => failure,
             failure = self.replace_impaired_leaders(raft) => failure,
             failure = self.publish_placement(raft) => failure,
+            failure = self.expose_fork(raft) => failure,
             failure = self.raise_children() => failure,
             failure = self.bound_log(raft) => failure,
         }
@@ -264,11 +270,6 @@ impl Replica {
 
     fn startup(&self) -> Startup {
         self.startup.lock().clone()
-    }
-
-    /// Whether its disk has all that its marker says it had.
-    fn is_vouched_for(&self) -> bool {
-        self.mark.is_some_and(|mark| self.log.header().hard_state().covers(&mark))
     }
 
     fn is_awaiting(&self, node: NodeIndex) -> bool {

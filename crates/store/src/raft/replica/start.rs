@@ -16,18 +16,19 @@ use crate::startup::{self, Floor, Obstacle, Reports, Startup};
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
 
 impl Replica {
-    /// Starts Raft, once it is safe to follow a leader.
-    pub(super) async fn start(&self) -> io::Result<&Raft> {
+    /// Starts Raft, once it is safe to follow a leader. Also says whether its marker made it so.
+    pub(super) async fn start(&self) -> io::Result<(&Raft, bool)> {
         let hard_state = self.log.header().hard_state();
+        let mut is_on_marker = false;
         if self.mark.is_some_and(|mark| hard_state.covers(&mark)) {
-            self.start_voting().await?;
-        } else {
-            if self.mark.is_some() {
-                tracing::warn!(
-                    group = %self.group,
-                    "this disk lacks writes that it once acknowledged; they will be fetched from peers"
-                );
-            }
+            is_on_marker = self.start_on_marker().await?;
+        } else if self.mark.is_some() {
+            tracing::warn!(
+                group = %self.group,
+                "this disk lacks writes that it once acknowledged; they will be fetched from peers"
+            );
+        }
+        if !is_on_marker {
             let floor = self.await_floor().await?;
             self.log.raise_vote(floor.leadership).await?;
             self.set_startup(Startup::CatchingUp(floor, None));
@@ -38,7 +39,7 @@ impl Replica {
                 .await;
         let raft = raft.map_err(io::Error::other)?;
         self.peers.metrics.get_or_init(|| raft.metrics());
-        Ok(self.raft.get_or_init(|| raft))
+        Ok((self.raft.get_or_init(|| raft), is_on_marker))
     }
 
     /// Lets the replica campaign, once its log has reached its floor.
@@ -71,7 +72,7 @@ impl Replica {
         Ok(())
     }
 
-    async fn reach(&self, floor: Floor) -> io::Result<()> {
+    pub(super) async fn reach(&self, floor: Floor) -> io::Result<()> {
         while self.log.hard_state().await?.position < floor.position {
             sleep(POLL_INTERVAL).await;
         }
@@ -112,14 +113,7 @@ impl Replica {
         while !self.is_member(me) {
             sleep(POLL_INTERVAL).await;
         }
-        let mut reports = Reports::from([(me, self.report().await?)]);
-        let mut asked = Nodes::from([me]);
-        while let unasked = &startup::witnesses(&reports) - &asked
-            && !unasked.is_empty()
-        {
-            reports.extend(self.ask_for_reports(&unasked).await);
-            asked.extend(unasked);
-        }
+        let mut reports = self.gather_reports().await?;
         let excused = self.excused.lock().clone();
         if startup::floor(&reports, &excused).is_ok_and(|floor| floor.unanimous) {
             // With no leader to vouch for them, these may all be nodes that the group has left.
@@ -138,8 +132,24 @@ impl Replica {
             if !untold.is_empty() {
                 return Ok(Err(Obstacle::Unconsulted(untold.into_iter().collect())));
             }
+            let incarnation = self.context.directory.placement().incarnation;
+            return Ok(floor.map(|floor| floor.in_terms_of(incarnation)));
         }
         Ok(floor)
+    }
+
+    /// Its own, and those of the witnesses that answer.
+    pub(super) async fn gather_reports(&self) -> io::Result<Reports> {
+        let me = self.context.identity.index;
+        let mut reports = Reports::from([(me, self.report().await?)]);
+        let mut asked = Nodes::from([me]);
+        while let unasked = &startup::witnesses(&reports) - &asked
+            && !unasked.is_empty()
+        {
+            reports.extend(self.ask_for_reports(&unasked).await);
+            asked.extend(unasked);
+        }
+        Ok(reports)
     }
 
     /// Returns the nodes that may not have heard of it, other than the `excused`.
@@ -157,7 +167,7 @@ impl Replica {
         Ok(&self.context.consult_everyone().await? - excused)
     }
 
-    fn set_startup(&self, startup: Startup) {
+    pub(super) fn set_startup(&self, startup: Startup) {
         let mut current = self.startup.lock();
         if *current != startup {
             tracing::debug!(group = %self.group, ?startup, "startup moved on");
