@@ -6,11 +6,11 @@ use std::net::{SocketAddr, TcpListener};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicU16, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use leaseflow_contract::{insist, journals, records};
-use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence};
+use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence, Unavailable};
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use leaseflow_store::{Client, ClusterId, GroupStatus, Node, NodeConfig, NodeStatus};
 use rand::rngs::SmallRng;
@@ -121,14 +121,7 @@ impl Cluster {
     }
 
     pub(crate) async fn client(&self) -> Client {
-        let mut failure = None;
-        for _ in 0..PATIENCE.as_secs() {
-            match Client::connect(&self.configs[0].peers).await {
-                Ok(client) => return client,
-                Err(error) => failure = Some(error),
-            }
-        }
-        panic!("{failure:?}");
+        once_answered(|| Client::connect(&self.configs[0].peers)).await.unwrap()
     }
 
     pub(crate) async fn get(&self, index: usize, path: &str) -> (u16, String) {
@@ -136,6 +129,23 @@ impl Cluster {
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
         let response = client.get(url).send().await.unwrap();
         (response.status().as_u16(), response.text().await.unwrap())
+    }
+}
+
+/// One try at connecting waits a second, and a node answers none until it has opened its disk.
+pub(crate) async fn once_answered<F: Future<Output = Result<Client, Unavailable>>>(
+    connect: impl Fn() -> F,
+) -> Result<Client, Unavailable> {
+    let began = Instant::now();
+    loop {
+        match connect().await {
+            Err(Unavailable(why))
+                if why.contains("no store node answered") && began.elapsed() < PATIENCE =>
+            {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            answered => return answered,
+        }
     }
 }
 

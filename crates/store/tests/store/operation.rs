@@ -6,7 +6,7 @@ use leaseflow_protocol::Key;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Request, Shard, Store};
 use leaseflow_store::{Client, ClusterId, Error, Node, NodeConfig, NodeStatus, Shape};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, once_answered};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_refuses_what_is_not_its_own() {
@@ -54,7 +54,7 @@ async fn a_client_never_takes_one_node_for_another() {
     let mut cluster = Cluster::up(3, |_| ()).await;
     let mut rotated = cluster.configs[0].peers.clone();
     rotated.rotate_left(1);
-    assert!(Client::connect(&rotated).await.err().unwrap().0.contains("order"));
+    assert!(once_answered(|| Client::connect(&rotated)).await.err().unwrap().0.contains("order"));
 
     let client = cluster.client().await;
     cluster.stop([0]);
@@ -81,12 +81,7 @@ async fn a_list_with_a_gap_is_not_taken_for_the_order_of_indexes() {
     cluster.start([0]).await;
     let mut peers = cluster.configs[0].peers.clone();
     peers.remove(2);
-    cluster.until(|| !cluster.status(0).groups.is_empty()).await;
-    let client = loop {
-        if let Ok(client) = Client::connect(&peers).await {
-            break client;
-        }
-    };
+    let client = once_answered(|| Client::connect(&peers)).await.unwrap();
     assert_eq!(client.address(3).as_ref(), Some(&cluster.configs[0].peers[3]));
 }
 
@@ -99,12 +94,9 @@ async fn an_operator_may_list_any_nodes_in_any_order_and_by_any_name() {
     let renamed = |node: usize| peers[node].replace(':', ":0");
     for listed in [vec![0, 1, 3, 4], vec![4, 3, 2, 1, 0]] {
         let listed: Vec<_> = listed.into_iter().map(renamed).collect();
-        let client = loop {
-            let met = Client::connect_as_operator(&Default::default(), &listed).await;
-            if let Ok(client) = met {
-                break client;
-            }
-        };
+        let transport = Default::default();
+        let client =
+            once_answered(|| Client::connect_as_operator(&transport, &listed)).await.unwrap();
         for (node, peer) in (0..).zip(peers) {
             assert_eq!(&client.address(node).unwrap().replace(":0", ":"), peer);
         }

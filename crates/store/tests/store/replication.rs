@@ -2,7 +2,7 @@
 
 use leaseflow_store::{Client, Embedded};
 
-use crate::cluster::{Cluster, assert_holds, write};
+use crate::cluster::{Cluster, assert_holds, once_answered, write};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn writes_survive_the_loss_of_each_node_in_turn() {
@@ -57,7 +57,7 @@ async fn a_replica_that_missed_the_log_is_sent_a_snapshot() {
 #[tokio::test(flavor = "multi_thread")]
 async fn groups_spread_over_more_nodes_and_leaders_return_home() {
     let mut cluster = Cluster::up(4, |config| config.shape.record_groups = 4).await;
-    let client = Client::connect(&cluster.configs[0].peers[3..]).await.unwrap();
+    let client = once_answered(|| Client::connect(&cluster.configs[0].peers[3..])).await.unwrap();
     cluster.stop([0]);
     write(&client, 0..10).await;
     cluster.start([0]).await;
