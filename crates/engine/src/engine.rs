@@ -159,8 +159,8 @@ impl Engine {
         self.config.call_interval_ms = interval_ms;
     }
 
-    /// More of a long message to or from a journal has crossed. So the tenure's appends, however
-    /// long they have waited, are not stalled.
+    /// More of a long message to or from a journal has crossed. So the tenure's appends are not
+    /// stalled, unless they have waited far longer than their size explains.
     pub fn handle_journal_progress(&mut self, now_ms: u64) {
         if let Some(current) = self.current_at(now_ms) {
             current.handle_journal_progress();

@@ -30,6 +30,10 @@ use crate::message::Message;
 const QUEUED_ENTRIES_MAX: usize = 14;
 /// Letting a key go closes no entry that is smaller than this.
 const RELEASE_BYTES_MIN: usize = 16 << 10;
+/// How long progress excuses any append, since it may be behind another worker's long one.
+const EXCUSED_MS_MIN: u64 = 30_000;
+/// Its own bytes earn it more, at 2 Mbit/s. On a slower link its keys are better off elsewhere.
+const EXCUSED_BYTES_PER_MS: usize = 250;
 
 /// What one append holds. A new format is a new variant.
 #[derive(Debug, Serialize, Deserialize)]
@@ -111,8 +115,10 @@ pub(crate) struct Journal {
     /// How often sending has started over, so that one loss does not cause that twice.
     rewinds: u64,
     backoff: Backoff,
-    /// Since when appends have been in flight without any becoming durable, or getting on.
-    stalled_since_ms: Option<u64>,
+    /// Since when appends have been in flight without any becoming durable.
+    waiting_since_ms: Option<u64>,
+    /// When they were last seen to get on, within the time that this excuses.
+    progressed_ms: u64,
 }
 
 impl Journal {
@@ -136,11 +142,17 @@ impl Journal {
     }
 
     pub(crate) fn stalled_since_ms(&self) -> Option<u64> {
-        self.stalled_since_ms
+        self.waiting_since_ms.map(|since_ms| since_ms.max(self.progressed_ms))
     }
 
+    /// Bytes that move are no excuse for ever: they may only trickle, or be sent again and again.
     pub(crate) fn handle_progress(&mut self, now_ms: u64) {
-        self.stalled_since_ms = self.stalled_since_ms.and(Some(now_ms));
+        let in_flight = self.closed.iter().take(self.in_flight_max);
+        let bytes: usize = in_flight.map(|entry| entry.encoded.len()).sum();
+        let excused_ms = EXCUSED_MS_MIN + (bytes / EXCUSED_BYTES_PER_MS) as u64;
+        if self.waiting_since_ms.is_some_and(|since_ms| now_ms <= since_ms + excused_ms) {
+            self.progressed_ms = now_ms;
+        }
     }
 
     pub(crate) fn open_sequence(&self) -> Sequence {
@@ -252,7 +264,7 @@ impl Journal {
         let entry = self.closed.get(self.sent)?.encoded.clone();
         self.backoff.take_turn(now_ms);
         self.sent += 1;
-        self.stalled_since_ms.get_or_insert(now_ms);
+        self.waiting_since_ms.get_or_insert(now_ms);
         let sequence = Sequence(self.durable.0 + self.sent as u64);
         Some((
             Append { sequence, rewinds: self.rewinds },
@@ -290,7 +302,7 @@ impl Journal {
         self.durable = self.durable.next();
         self.closed_bytes -= batch.bytes;
         self.sent = self.sent.saturating_sub(1);
-        self.stalled_since_ms = (!self.closed.is_empty()).then_some(now_ms);
+        self.waiting_since_ms = (!self.closed.is_empty()).then_some(now_ms);
         Some((batch, waiters))
     }
 }

@@ -18,8 +18,11 @@ const PINGS_IGNORED_MAX: u32 = 5;
 
 /// A relay that has brought no answer to this many pings is given up.
 const RELAYED_PINGS_IGNORED_MAX: u32 = 5;
+/// How long bytes that move may stand in for a response. A link that only trickles is broken.
+const EXCUSED_MS_MAX: u64 = 30_000;
 
 struct Probe {
+    owed_since_ms: u64,
     /// When it was last pinged, or else first asked.
     asked_ms: u64,
     pings: u32,
@@ -40,6 +43,7 @@ impl Reach {
     /// Starts pinging `tenure`, unless it responds soon.
     pub(super) fn expect(&mut self, tenure: Tenure, now_ms: u64) {
         self.probes.entry(tenure).or_insert(Probe {
+            owed_since_ms: now_ms,
             asked_ms: now_ms,
             pings: 0,
             refused: false,
@@ -55,7 +59,10 @@ impl Reach {
 
     /// Its pings, or their answers, are only behind a long message.
     pub(super) fn handle_progress(&mut self, tenure: Tenure, now_ms: u64) {
-        if let Some(probe) = self.probes.get_mut(&tenure).filter(|probe| probe.relay.is_none()) {
+        if let Some(probe) = self.probes.get_mut(&tenure)
+            && probe.relay.is_none()
+            && now_ms <= probe.owed_since_ms + EXCUSED_MS_MAX
+        {
             (probe.asked_ms, probe.pings) = (now_ms, 0);
         }
     }

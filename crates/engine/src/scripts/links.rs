@@ -90,3 +90,40 @@ fn a_link_that_is_busy_with_a_long_message_is_not_broken_until_that_stops() {
     world.wait(3000);
     assert_eq!(world.result(waiting), [2]);
 }
+
+/// How many seconds A keeps its tenure, while an append gets on and never arrives.
+fn seconds_excused(workflow: &str, keys: &[&str]) -> usize {
+    let mut world = World::new();
+    keys.iter().for_each(|key| world.place(A, key));
+    world.hold(A, Kind::Append);
+    world.start(A, workflow, keys);
+    let has_ended = |_: &usize| {
+        for _ in 0..5 {
+            world.wait(200);
+            world.show_journal_progress(A);
+        }
+        world.count(Counter::TenuresEnded) > 0
+    };
+    (0..120).find(has_ended).expect("it kept its keys")
+}
+
+#[test]
+fn an_append_that_only_trickles_is_excused_for_as_long_as_its_size_earns() {
+    let small = seconds_excused("add", &["x"]);
+    assert!((30..40).contains(&small), "{small}");
+    let large = seconds_excused("flood", &["a", "b", "c", "d", "e"]);
+    assert!(large >= small + 15, "{large}");
+}
+
+#[test]
+fn a_link_that_only_trickles_is_got_round_in_the_end() {
+    let mut world = World::new();
+    world.place(A, "x");
+    world.broken_links = vec![(A, B)];
+    world.start(B, "add", &["x"]);
+    for _ in 0..350 {
+        world.wait(100);
+        world.show_peer_progress(B, A);
+    }
+    assert!(world.count(Counter::Relayed) > 0);
+}
