@@ -20,6 +20,8 @@ use tokio::time::{Instant, timeout};
 
 const HEADER_BYTES: usize = 4;
 const READ_BYTES: usize = 64 << 10;
+/// All that a caller can make a process keep before it has said who it is.
+const GREETING_BYTES_MAX: usize = READ_BYTES;
 /// The least time between two reports of a part. Most frames take less, and so cause none.
 const PART_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -55,7 +57,17 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         }
     }
 
-    /// The same, but gives `None` now and then while bytes keep coming and more are still to come.
+    /// The same for a greeting, which must be short.
+    pub async fn greeting<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        loop {
+            if let Some(message) = self.buffered_within(GREETING_BYTES_MAX)? {
+                return Ok(message);
+            }
+            self.read().await?;
+        }
+    }
+
+    /// Like [`Reader::next`], but gives `None` now and then while a message is still arriving.
     pub async fn next_or_part<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
         loop {
             if let Some(message) = self.buffered()? {
@@ -102,11 +114,15 @@ impl<R: AsyncRead + Unpin> Reader<R> {
 
     /// The next message, if it has already arrived.
     pub fn buffered<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        self.buffered_within(self.frame_bytes_max)
+    }
+
+    fn buffered_within<T: DeserializeOwned>(&mut self, bytes_max: usize) -> io::Result<Option<T>> {
         let Some((header, rest)) = self.buffer.split_first_chunk::<HEADER_BYTES>() else {
             return Ok(None);
         };
         let bytes = u32::from_le_bytes(*header) as usize;
-        if bytes > self.frame_bytes_max {
+        if bytes > bytes_max {
             return Err(malformed(format!("its {bytes} bytes are over the limit")));
         }
         let Some(frame) = rest.get(..bytes) else { return Ok(None) };

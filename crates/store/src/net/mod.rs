@@ -266,12 +266,12 @@ impl Connection {
         is_current: impl FnOnce(Incarnation) -> bool,
     ) -> io::Result<(Purpose, Option<Incarnation>)> {
         let greeting = within(PATIENCE_MAX, async {
-            let Preamble { magic, format } = self.receive().await?;
+            let Preamble { magic, format } = self.reader.greeting().await?;
             if (magic, format) != (MAGIC, FORMAT) {
                 let advice = "run one version of Leaseflow everywhere";
                 return Ok(Err(format!("it speaks format {FORMAT}, not {format}; {advice}")));
             }
-            Ok(match self.receive().await? {
+            Ok(match self.reader.greeting().await? {
                 Hello { to: None, purpose: purpose @ Purpose::Introduction } => Ok((purpose, None)),
                 Hello { to: Some(Callee { identity, incarnation }), purpose } if identity == me => {
                     if incarnation.is_none_or(is_current) {

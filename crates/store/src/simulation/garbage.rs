@@ -13,7 +13,7 @@ use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::bad_links::PORT;
 use super::world::{World, directory};
@@ -93,6 +93,16 @@ fn survives(attack: impl Future<Output = ()> + 'static) {
     world.run_until("ended the attack", |_| over.get());
     world.run_for(200);
     world.run_until("recovered", World::is_ready);
+}
+
+#[test]
+fn a_long_greeting_is_not_waited_for() {
+    survives(async {
+        let mut stream = turmoil::net::TcpStream::connect(("store-0", PORT)).await.unwrap();
+        stream.write_all(&(1_u32 << 20).to_le_bytes()).await.unwrap();
+        let closed = tokio::time::timeout(Duration::from_secs(1), stream.read_u8()).await;
+        assert!(closed.is_ok(), "a stranger may fill its memory");
+    });
 }
 
 proptest! {

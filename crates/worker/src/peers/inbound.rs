@@ -42,7 +42,7 @@ pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
 async fn receive(shell: &Shell, stream: Stream, places: &Semaphore) -> io::Result<Infallible> {
     let (source, sink) = tokio::io::split(stream);
     let (mut reader, mut writer) = (Reader::new(source, FRAME_BYTES_MAX), Writer::new(sink));
-    let hello = timeout(GREETING_PATIENCE, reader.next()).await??;
+    let hello = timeout(GREETING_PATIENCE, reader.greeting()).await??;
     // Only now, so that callers who say nothing keep no peer out.
     let _place = places.try_acquire().map_err(io::Error::other)?;
     let welcome = check_hello(shell, &hello);

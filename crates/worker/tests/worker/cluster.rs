@@ -302,3 +302,14 @@ async fn a_peer_is_told_that_its_long_message_is_arriving() {
         () = trickling => panic!("it hung up"),
     }
 }
+
+#[tokio::test]
+async fn a_long_greeting_is_not_read() {
+    const BYTES: u32 = 128 << 20;
+    let (_store, [node]) = cluster().await;
+    let view = node.client.status().await.unwrap().view;
+    let mut peer = TcpStream::connect(&view.members[0].profile.peer_address).await.unwrap();
+    peer.write_u32_le(BYTES).await.unwrap();
+    let sent = peer.write_all(&vec![0; BYTES as usize - 1]).await;
+    assert!(sent.is_err(), "a stranger may fill its memory");
+}
