@@ -27,6 +27,8 @@ what has arrived, the receiver says so.
 - While a long message is crossing, a silence of 4 s is borne, doubling to 64 s each time that one is cut off. A node that shows no progress gets what it did
   before. The search for a later leader still begins after 250 ms, so failover from a dead or frozen node is no slower.
 - Progress at a journal's group resets the worker's stall. Otherwise it was fenced after 5 s, and the largest commit never finished.
+  At first that had no bound, and a review found a worker keeping its keys on a link of 130 kbit/s until its commit had crossed, after 79 s. Now progress excuses
+  30 s since the last durable append, and 4 s more for each megabyte in flight. Between workers it excuses 30 s.
 - On a link with a deep queue, a long message makes its leader's probes late, so the leader was replaced and the message begun again. At 25 Mbit/s and 200 ms,
   leaders were replaced 2,356 times in six minutes, and a journal was never recovered. Now a leader that turns impaired just after another is
   [held](../../crates/store/src/raft/replica/hold_down.rs) for 1 s, and each further one for twice as long.
@@ -36,13 +38,19 @@ what has arrived, the receiver says so.
 
 `crates/store/src/simulation/narrow_links.rs` has a message of 20 s for each exchange. Without the fix six of its tests failed, most with "it never crossed".
 The seventh checks that failover is as quick in the middle of one. `a_peer_is_told_that_its_long_message_is_arriving` is in
-`crates/worker/tests/worker/cluster.rs`, and the engine's two are at the end of `crates/engine/src/scripts/links.rs`.
+`crates/worker/tests/worker/cluster.rs`, and the engine's four are at the end of `crates/engine/src/scripts/links.rs`.
 `crates/postgres/tests/postgres/slow_links.rs` also failed with "it never crossed".
 In `if_every_leader_turns_slow_each_is_given_longer_than_the_last` (`gray_failures.rs`), none led for more than 1.5 s.
+The two about links that only trickle failed without the bounds, one with "it kept its keys".
+`a_leader_shows_progress_while_its_heartbeats_are_late_but_not_once_its_quorum_is_gone` fails if the leader's bound of 1 s is 250 ms, and if there is none.
+
+By hand, on a crowded machine, with each store node's port limited to 100 Mbit/s: a commit of 80 MiB during a backup took 15 s once and 50 s once, the backup finished, and
+after a full restart just behind that commit, all four workers served in 52 s, with every key right. At 10 Mbit/s, 24 workers loaded the largest deployment in 187 s and
+none was fenced, though leaders were replaced 81 times and much was sent again.
 
 ## Cost
 
-The store's protocol has new notices. A worker on a link that only trickles keeps its keys while its append is getting on, where it used to be fenced.
+The store's protocol has new notices. A worker on a link that only trickles keeps its keys for 30 s and more, by the bound above, where it used to be fenced within seconds.
 A worker that fetches code keeps one more connection.
 If two leaders in a row are impaired within 10 s, the second is replaced a second later.
 A leader that loses its majority in the middle of a long message is left up to 750 ms later.

@@ -1,6 +1,6 @@
 //! A message that takes longer to cross than any timeout still arrives, and crosses once.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
 use itertools::iproduct;
@@ -166,4 +166,30 @@ fn a_leader_that_dies_in_the_middle_of_a_large_call_is_left_as_soon_as_any() {
     world.cut_power(&[0]);
     world.run_for(1000);
     assert!(*is_done.borrow());
+}
+
+/// A long call is under way at node 0. Gives its client's count of progress.
+fn crossing() -> (World, impl Fn() -> u64) {
+    let mut world = settled(64 << 20);
+    narrow(&["client-3"], &["store-0"]);
+    let shared = Rc::new(OnceCell::new());
+    let slot = shared.clone();
+    world.add_client(async move |client| {
+        insist(slot.get_or_init(|| client), append(1, LARGE_BYTES)).await;
+    });
+    world.run_for(3000);
+    (world, move || shared.get().unwrap().journal_progress())
+}
+
+#[test]
+fn a_leader_shows_progress_while_its_heartbeats_are_late_but_not_once_its_quorum_is_gone() {
+    let (mut world, progress) = crossing();
+    world.cut_power(&[1, 2]);
+    world.run_for(500);
+    let early = progress();
+    world.run_for(700);
+    let late = progress();
+    assert!(late > early, "half a second without its quorum silenced it");
+    world.run_for(5000);
+    assert_eq!(progress(), late, "it shows progress that can lead to nothing");
 }

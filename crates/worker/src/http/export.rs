@@ -139,7 +139,7 @@ async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
     }
     let permit = call.acquire(&call.shell.limits.exports).await?;
     let late = "no snapshot was taken in time; another backup or export may be running, \
-                or the store may be down";
+                or the store may be down; if it is only slow or busy, allow a longer timeout";
     call.within(late, Snapshot::take(call.shell.clone(), permit)).await
 }
 
