@@ -65,3 +65,20 @@ fn nor_does_a_node_whose_disk_hangs_keep_its_callers() {
         gathers_no_connections(&mut world, node);
     }
 }
+
+#[test]
+fn nor_does_it_take_entries_that_could_only_queue_for_raft() {
+    let (mut world, answered) = under_load(256 << 10);
+    world.nodes[1].disk.state().entry_ms = 1_000_000;
+    world.run_for(1000);
+    // Its Raft then waits to save a vote.
+    world.kill(&[0]);
+    world.start(0);
+    let before = answered.get();
+    world.run_until("served again", |_| answered.get() > before + 20);
+    world.run_for(3000);
+    let early = world.nodes[1].bytes_read();
+    world.run_for(10_000);
+    let kib = (world.nodes[1].bytes_read() - early) >> 10;
+    assert!(kib < 1024, "it took {kib} KiB, which probes and heartbeats do not explain");
+}

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -62,7 +63,7 @@ pub(super) struct SimulatedNode {
     /// Whether it is meant to set its data aside, which the simulation does not carry out.
     pub has_forked: Cell<bool>,
     /// Each connection that it has accepted holds a clone.
-    connections: Arc<()>,
+    bytes_read: Arc<AtomicUsize>,
 }
 
 thread_local! {
@@ -139,7 +140,7 @@ impl World {
             addresses_given: self.shape.nodes.max(index + 1).into(),
             zone: Cell::default(),
             has_forked: Cell::new(false),
-            connections: Arc::default(),
+            bytes_read: Arc::default(),
         });
         self.nodes.push(node.clone());
         let (name, metrics) = (self.names[usize::from(index)].clone(), self.metrics.clone());
@@ -297,14 +298,20 @@ impl World {
 impl SimulatedNode {
     /// How many of those that it accepted are open.
     pub(super) fn connections(&self) -> usize {
-        Arc::strong_count(&self.connections) - 1
+        Arc::strong_count(&self.bytes_read) - 1
+    }
+
+    /// From those connections, and all before them.
+    pub(super) fn bytes_read(&self) -> usize {
+        self.bytes_read.load(Ordering::Relaxed)
     }
 
     async fn run(&self, context: Context) -> io::Result<()> {
         let listener = TcpListener::bind(("0.0.0.0", PORT)).await?;
         let callers = stream::unfold(listener, |listener| async {
-            let (socket, counted) = (listener.accept().await.ok()?.0, self.connections.clone());
-            Some((Connection::over(InspectReader::new(socket, move |_| _ = &counted)), listener))
+            let (socket, read) = (listener.accept().await.ok()?.0, self.bytes_read.clone());
+            let count = move |bytes: &[u8]| _ = read.fetch_add(bytes.len(), Ordering::Relaxed);
+            Some((Connection::over(InspectReader::new(socket, count)), listener))
         });
         let marker = Arc::new(self.disk.clone());
         let here = || vec![Handle::current()];

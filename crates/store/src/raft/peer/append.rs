@@ -18,7 +18,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::{Stream, StreamExt, future, stream};
+use futures::{Stream, StreamExt, TryFutureExt, future, stream};
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
@@ -26,8 +26,8 @@ use tokio::time::{Instant, sleep_until};
 
 use super::validator::Validator;
 use crate::consensus::{LogId, Types, Vote, entry_bytes};
-use crate::net::Connection;
 use crate::net::timeouts::Transfer;
+use crate::net::{Connection, within};
 use crate::raft::Raft;
 
 const UNANSWERED_MAX: usize = 32;
@@ -36,6 +36,8 @@ const UNANSWERED_MAX: usize = 32;
 const UNANSWERED_BYTES_MAX: usize = 4 << 20;
 /// Between requests to a spare. It is also the most that a stalled follower delays a commit.
 const SPARE_INTERVAL: Duration = Duration::from_millis(4);
+/// How long a new connection waits, unread, for Raft to have taken all that earlier ones brought.
+const STUCK_MAX: Duration = Duration::from_secs(2);
 
 type Request = AppendEntriesRequest<Types>;
 
@@ -194,6 +196,9 @@ pub(crate) async fn serve(
     raft: &Raft,
     validator: Validator,
 ) -> io::Result<()> {
+    // Raft may be waiting for a disk that hangs. Its queue is bounded by count only, and would
+    // keep a copy of the same entries from every connection that the leader gives up on.
+    within(STUCK_MAX, raft.with_raft_state(|_| ()).map_err(io::Error::other)).await?;
     let Connection { mut reader, mut writer, .. } = connection;
     // It has room for all that a leader leaves unanswered, so a hang-up is seen though Raft is stuck.
     let (arrivals, mut arrived) = mpsc::channel(UNANSWERED_MAX);
