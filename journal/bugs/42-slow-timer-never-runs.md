@@ -31,6 +31,7 @@ Simulator seed 9200025236 passes only because it no longer reaches the queues. W
 4 of 300 variants stood still for over 20 s, against 1 before this fix. One worker there does about 50 jobs a second. The step that removes a batch
 times out among the tries of other batches, so its timers come again, and their replays take that worker's time. Given longer, all four emptied
 their queues, by 252 s of simulated time, with every check passing.
+In 5 of the 300 (1 before), a client's request also timed out with no fault. In the one that was traced, it was queued for 9.8 s at that same worker.
 
 Two fixes were tried, and each left 3 of 300: dating the removal as early as its batch and sending it again when refused, and removing 16 at a
 time after a slow batch. A worker probably has to take fewer timers while its batches run out of time.
