@@ -5,6 +5,8 @@ wrong. An entry tells how things stood when it was written, and says when its fi
 from a busy machine. [The architecture](../docs/architecture.md) is how they stand now.
 Older entries use older words, which [one entry](words.md) translates.
 
+[The bugs](bugs/README.md) have entries of their own.
+
 **The protocol**
 
 - [One append commits; sealing fences](commit-protocol.md). Start here.

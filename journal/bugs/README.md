@@ -1,3 +1,114 @@
 # Bugs
 
-One entry for each: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+One entry for each: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The numbered ones come from a review
+of `7d5cfc5`, worst first. Those that are open are among [the known issues](../../README.md#known-issues). [What is not promised](exclusions.md) has its
+reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what the fixes cost together.
+
+**Lost data and wrong answers**
+
+- [1. A power cut while the log reused a file made healthy nodes discard their data](01-power-cut-at-log-rotation.md)
+- [2. A running worker was never told that the store had gone back](02-worker-outlives-its-store.md). **Open in part.**
+- [3. One flipped bit in the only replica's newest log file dropped acknowledged commits in silence](03-damaged-log-is-cut.md)
+- [4. With an id window, an id that a client ran before its timer took effect twice](04-timer-id-runs-twice.md)
+- [5. In the TypeScript SDK, all runs with `{ id: null }` shared the id "null"](05-null-id.md)
+- [6. A batch of an import that had failed landed later, and undid confirmed payments](06-late-import-batch.md)
+- [7. `each` skipped keys, or did them twice, since its checkpoint did not know its cluster](07-each-checkpoint-and-its-cluster.md)
+- [8. `restore` accepted a used cluster whose keys had been deleted](08-restore-into-an-emptied-cluster.md)
+- [9. An abandoned restore turned its guard off for good, and later overwrote a live cluster](09-abandoned-restore.md)
+- [10. A restore ran timers before the other timers' markers were back](10-restore-runs-timers-too-soon.md)
+- [11. Removed nodes that booted from old images went on committing after they had learned of the move](11-removed-nodes-form-a-second-store.md). **Open in part.**
+- [12. A running `stores spread` put groups on nodes that had been removed meanwhile](12-spread-uses-removed-nodes.md)
+- [13. On PostgreSQL, commits that no standby had were acknowledged just after `synchronous_standby_names` was put back](13-postgres-acknowledges-before-standbys.md)
+- [14. `cluster up --dir COPY` ran, and changed, the original's data](14-cluster-up-on-a-copy.md)
+- [15. `backup` to a link or a pipe said "saved", and wrote nothing there](15-backup-to-a-link-or-a-pipe.md)
+- [16. A backup passed `--check`, and could never be restored](16-backup-that-cannot-be-restored.md)
+- [17. The only replica deleted its own table if the file `adopted` was missing](17-only-replica-deletes-its-table.md)
+- [18. `dev --dir X` and `store --create` deleted a user's own `X/draft`](18-dev-deletes-draft-folder.md)
+- [19. Some modules deployed in silence, and committed other values than their code said](19-modules-compiled-to-something-else.md)
+- [20. Old code committed after `deploy` had returned, so a migration missed that key](20-old-code-commits-after-deploy.md)
+- [21. Over HTTP/1.0, an export that was cut looked whole](21-cut-export-over-http-1-0.md)
+- [22. Departed workers' escrows made a read of counters abort for good, as "an endless loop"](22-old-escrows-abort-a-read.md)
+- [23. A timer set for a fixed time through a fast clock was put off by as much](23-timer-put-off-by-a-fast-clock.md)
+- [24. One worker's slow clock gave an event to two consumers at once](24-slow-clock-shares-event.md)
+
+**Outages that did not end, crashes and security**
+
+- [25. After some minutes without a majority, the store stayed down though every node was back](25-store-stays-down-after-a-long-outage.md)
+- [26. A message that took over a second to cross was sent again for ever](26-long-messages-are-sent-for-ever.md)
+- [27. Key names that shared a hash passed the key limit, and one request to each worker stopped the cluster](27-colliding-names-pass-the-key-limit.md)
+- [28. A revoked token still acted 20 s later, and could make its own successor](28-revoked-token-acts-through-a-held-request.md)
+- [29. Due timers with a slow `keys` or schema never ran, and fenced every worker in turn](29-timers-with-slow-keys.md)
+- [30. Timers with large results fenced one worker after another, for ever](30-timers-with-large-results.md)
+- [31. One request with many different member names fenced every worker that it was sent to](31-many-member-names-fence-workers.md)
+- [32. A new node's log grew with every import or large write, until the disk was full](32-log-grows-until-restart.md)
+- [33. Crashes leaked log files for ever](33-crashes-leak-log-files.md)
+- [34. One event that was never acknowledged starved its topic](34-one-event-starves-its-topic.md)
+- [35. Scheduling an id that had an outcome spun until the timeout](35-scheduling-a-decided-id-spins.md)
+- [36. On Kubernetes, an `apply` while store pod 0 or 1 was down stopped the store](36-kubernetes-apply-stops-the-store.md)
+- [37. Two dead store nodes could not be replaced](37-two-dead-nodes-cannot-be-replaced.md)
+- [38. One record group without a majority soon stopped every key](38-one-record-group-stops-every-key.md)
+- [39. On PostgreSQL, after eight large deploys, a restart left the cluster down for good](39-postgres-large-deployments.md)
+- [40. A dead store node whose name was slow to look up stopped a crowded store](40-slow-name-stops-the-store.md)
+- [41. A worker that could not load the code was given hot keys, and kept them](41-worker-without-code-keeps-hot-keys.md)
+- [42. A timer that needed over 2 s never ran, and was never logged](42-slow-timer-never-runs.md). **Open in part.**
+- [43. On Python 3.10 and 3.11, cancelling a consumer of events was often ignored](43-consumer-ignores-cancel.md)
+- [44. Python's blocking client hung for ever after a fork made in C](44-python-fork-made-in-c.md)
+- [45. One flipped bit in an unchecked field of the log left a node out for good](45-flipped-log-bit-strands-node.md)
+- [46. A nested relay frame overflowed a worker's stack](46-nested-relay-frame.md)
+- [47. Tokens went out in the clear, `--insecure` let web pages in, and connections outlived their certificates](47-token-in-the-clear-rebinding-and-expiry.md)
+
+**Other broken promises**
+
+- [48. An accepted deployment could be too slow to load again, so a restarted worker never returned](48-accepted-deployment-cannot-be-loaded.md)
+- [49. A leader whose large packets were lost was never replaced or named](49-leader-that-loses-large-packets.md)
+- [50. A worker on a restored copy of PostgreSQL froze keys in the live cluster](50-restore-drill-freezes-live-keys.md)
+- [51. With two PostgreSQL shards, a worker that was cut from the one without its journal kept its hot keys](51-cut-off-worker-keeps-hot-keys.md)
+- [52. `backup`, `export`, `keys` and `dead-letters` waited for ever on a frozen worker](52-backup-hangs-on-a-frozen-worker.md)
+- [53. A restore could not go on after its id window](53-restore-and-its-id-window.md)
+- [54. A discarded dead letter came back](54-discarded-dead-letter-comes-back.md)
+- [55. `stores remove` and `replace` waited for ever if `--stores` listed only the live nodes](55-stores-hangs-on-a-list-of-live-nodes.md)
+- [56. A valid enum panicked the compiler, and killed `dev`](56-enum-panics-the-compiler.md)
+- [57. In Python, a run that had committed could raise a bare `RuntimeError` with no id](57-python-unknown-outcome-at-exit.md)
+- [58. On PostgreSQL, a worker that started while the primary was down exited on a standby's error](58-postgres-worker-exits-on-a-standbys-error.md)
+- [59. One flapping link kept an unreachable worker from ever being fenced](59-flapping-link-saves-an-unreachable-worker.md)
+
+**Tests that could not be trusted**
+
+- [T1. Forgotten ids kept their disk on a quiet store, so a test failed at random](t01-forgotten-ids-keep-their-disk.md)
+- [T2. The test of paced refusals took a worker for full too soon](t02-retry-test-took-a-lull-for-full.md)
+- [T3. The test of a client that does not read rejected a legal answer](t03-slow-reader-test-rejected-a-legal-answer.md)
+- [T4. The test of ended threads could still see its thread](t04-joined-thread-is-still-listed.md)
+- [T5. The store's simulation took a deposed leader's legal answer for a bug](t05-bookkeeper-trusts-deposed-leaders.md)
+- [T6. A node that lost a quarter of its packets now and then caused extra elections, or was taken for sound](t06-lossy-leader-is-cleared-too-soon.md)
+- [T7. A request in a long burst timed out, with no fault](t07-a-long-burst-times-out-with-no-fault.md)
+- [T8. The simulator wanted more than a window of two allows](t08-simulator-wanted-more-than-a-window-allows.md)
+- [T9. A bound on waits was loosened after it failed](t09-congestion-bound-was-loosened.md)
+- [T10. `verify` could pass with no fault at all](t10-verify-passes-with-no-fault.md)
+- [T11. The outside check panicked on a sabotaged history](t11-outside-check-panics.md)
+
+**Seen once, only read, or found while fixing the others**
+
+- [With another cluster at one of its addresses, a starting worker sometimes exited](new-another-cluster-at-one-address.md)
+- [Two refusals of another format did not say so](new-another-format-is-not-named.md)
+- [A long backlog was counted too high after a slow step](new-backlog-counts-chunks-twice.md)
+- [A group that goes back to before a spread filled it loses keys of any age](new-child-goes-back-to-before-it-was-filled.md). **Open.**
+- [A damaged manifest made RocksDB delete a table's later files](new-damaged-manifest-deletes-runs.md)
+- [After an id window was enlarged, ids were kept twice as long as documented](new-enlarged-window-keeps-ids-twice.md)
+- [Five minutes of failed reads set data aside, even on every node at once](new-failed-reads-set-data-aside.md)
+- [`cluster up --stores 1` and then `--stores 3` left one replica](new-grown-cluster-keeps-one-replica.md)
+- [An id window never forgot an id that a dead worker had held or shared](new-ids-of-the-dead-are-kept.md)
+- [A leader that workers could not reach stayed while another replica was down](new-impaired-leader-stays-while-a-replica-is-down.md)
+- [`keys --start` missed an acknowledged write](new-keys-from-a-start-misses-a-write.md)
+- [A deploy, a rollback or an id window that was delivered late undid a newer one](new-late-deploy-undoes-a-newer-one.md)
+- [A caller who had not said who it was could make a node keep a frame of any legal length](new-long-greeting-fills-memory.md)
+- [While one record group has no majority, every topic and timer waits](new-lost-group-stalls-queues.md). **Open.**
+- [A node with an old disk and a marker just as old voted at once, and acknowledged writes were lost](new-marker-as-old-as-its-disk.md). **Open in part.**
+- [Two `stores` commands with opposed aims undid each other's work, and both succeeded](new-opposed-stores-commands-fight.md)
+- [A paused store node was ended by a SIGHUP](new-paused-node-gets-a-sighup.md)
+- [The check that a port was free could keep the node from it](new-port-probe-keeps-a-node-out.md)
+- [`verify` once took 105 s to get past killing every store node during a split](new-slow-crash-in-a-spread.md)
+- [A power cut while the log compacted its rewritten entries could pass for damage](new-torn-rewrite-is-taken-for-damage.md)
+- [Two live store nodes with one index both acted as it](new-two-live-nodes-with-one-index.md)
+- [The TypeScript and Go SDKs hung when a proxy answered an ordinary request with 101](new-unasked-upgrade-hangs-sdks.md)
+- [Two guards of soft claims had no test that could fail](new-untested-guards-of-soft-claims.md)
+- [A worker's clients could take the descriptors that it needed to reach the store](new-worker-keeps-no-descriptors.md)
