@@ -6,13 +6,16 @@
 use std::io;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep};
 
 use super::Replica;
-use crate::startup::{self, Obstacle, Startup};
+use crate::startup::{self, Floor, Obstacle, Startup};
 
 /// The peer that is ahead may never be able to lead, and most likely the marker is right.
-const DEFERENCE_MAX: Duration = Duration::from_secs(5);
+const DEFERENCE_MAX: Duration = Duration::from_secs(15);
+/// The same, once that peer has stopped answering.
+const SILENCE_MAX: Duration = Duration::from_secs(5);
+const ASKING_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Replica {
     /// Whether its disk has all that its marker says it had, and no peer has shown both to be old.
@@ -50,8 +53,24 @@ impl Replica {
 
     pub(super) async fn defer_to_peers(&self) -> io::Result<()> {
         if let Startup::CatchingUp(floor, _) = self.startup() {
-            timeout(DEFERENCE_MAX, self.reach(floor)).await.unwrap_or(Ok(()))?;
+            tokio::select! {
+                biased;
+                reached = self.reach(floor) => reached?,
+                silent = self.until_no_peer_shows(floor) => silent?,
+                () = sleep(DEFERENCE_MAX) => {}
+            }
             self.set_startup(Startup::Voting);
+        }
+        Ok(())
+    }
+
+    async fn until_no_peer_shows(&self, floor: Floor) -> io::Result<()> {
+        let mut shown_at = Instant::now();
+        while shown_at.elapsed() < SILENCE_MAX {
+            sleep(ASKING_INTERVAL).await;
+            if startup::highest(&self.gather_reports().await?).position >= floor.position {
+                shown_at = Instant::now();
+            }
         }
         Ok(())
     }
