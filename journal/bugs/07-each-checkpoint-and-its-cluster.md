@@ -22,7 +22,8 @@ is now a cluster and the URLs that it was given, and a job that ends while it is
 has. A clone that answers at the original's very URL is still taken for it: the job has then ended at that address, and the same command is a new one.
 
 The first fix always went back to the first key, so a job that was stopped more often than one pass takes never ended. It now keeps a bookmark, and uses
-it only if the store is the same incarnation, and the bookmark's own key has an outcome there.
+it only if the store is the same incarnation, and the bookmark's own key has an outcome there. A run during which the incarnation changed fails at its end, since
+keys that it did may have been undone.
 
 ## Test
 
@@ -33,5 +34,5 @@ failed on the first fix. `each_does_every_key_once_though_it_is_killed` requires
 
 ## Cost
 
-After a restore, a reboot of the store or a failover of PostgreSQL, taking a job up replays every key that is done. A job that was open on a lost cluster stays in its file. Older checkpoints are still read.
+After a restore, a reboot of the store or a failover of PostgreSQL, a job must be run again, and replays every key that is done. A job that was open on a lost cluster stays in its file. Older checkpoints are still read.
 Where a receipt is needed and cannot be had, as after an id window, the command refuses and the operator says which job is meant.

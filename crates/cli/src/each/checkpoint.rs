@@ -55,7 +55,8 @@ impl Checkpoint {
     }
 
     pub(super) fn is_on(&self, cluster: &Cluster) -> bool {
-        self.stamp == 0 || cluster.has(self.stamp)
+        (self.stamp == 0 || cluster.has(self.stamp))
+            && cluster.incarnation == self.cluster.incarnation
     }
 
     pub(super) fn bookmarks(&self) -> &[Bookmark] {
@@ -170,6 +171,16 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let _running = open(dir.path(), &[1]).unwrap();
         assert!(open(dir.path(), &[2, 1]).is_err() && open(dir.path(), &[3]).is_ok());
+    }
+
+    #[test]
+    fn a_job_has_not_ended_on_a_store_that_went_back_while_it_ran() {
+        let dir = tempfile::tempdir().unwrap();
+        let (checkpoint, mut cluster) =
+            (open(dir.path(), &[1]).unwrap(), Cluster::with_stamps(&[2, 1]));
+        assert!(checkpoint.is_on(&cluster));
+        cluster.incarnation = Some("another".to_owned());
+        assert!(!checkpoint.is_on(&cluster));
     }
 
     #[test]

@@ -89,7 +89,10 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
         let counts = run_pages(&client, &args, &checkpoint, start, &progress).await?;
         // Retries could have carried it over to a cluster that took this one's place.
         let cluster = Cluster::of(&client, &args.remote.urls, &[]).await?;
-        ensure!(checkpoint.is_on(&cluster), "another cluster now answers at that address");
+        ensure!(
+            checkpoint.is_on(&cluster),
+            "the cluster was replaced meanwhile, or may have gone back"
+        );
         Ok(counts)
     };
     let ended = ended.await;
