@@ -34,6 +34,14 @@ what has arrived, the receiver says so.
   [held](../../crates/store/src/raft/replica/hold_down.rs) for 1 s, and each further one for twice as long.
 - Code is fetched and deployed on a session apart from renewals. We did not add jitter: the link is the limit, and each worker now gets its copy once.
 
+## What is left
+
+The hold-down forgets a series once a leader has been sound for 10 s. On a starved machine, four commits of 15 MB over 100 Mbit/s once had no end in 70 s:
+leaders were replaced 15 times, some after more than 10 s, and each change began the transfers again. Nine other runs passed. A longer memory was not tried, since it would also slow
+the replacement of leaders that fail in turn for reasons of their own. A leader that is making progress with a long message probably should not count as impaired at all.
+
+`each_is_given_longer_even_if_it_takes_a_while_to_turn_slow`, in `gray_failures.rs`, is expected to fail.
+
 ## Test
 
 `crates/store/src/simulation/narrow_links.rs` has a message of 20 s for each exchange. Without the fix six of its tests failed, most with "it never crossed".

@@ -49,6 +49,7 @@ Two billion keys at 400,000 a second have never been run. None of [these](../../
 
 If no disk that is left has a write, no program can serve it. It can wait, which is what the store does by itself and keeps every promise, or go on without the write. Only an operator can choose the second.
 If the other disks are intact there is no such write, since each is on a majority.
+For a group that a spread has just filled, those writes have [keys of any age](new-child-goes-back-to-before-it-was-filled.md), and part of that could be fixed.
 
 Half of a workflow is lost when its keys are in two groups, its journal entry has been trimmed, and one group goes back. The other cannot be put back to match without undoing acknowledged commits that
 survived, and all that read them. Nor can the entry be kept until it is safe, since a group may go back by any amount. A [backup](../../docs/operations/backup.md) is the consistent state to go back to.

@@ -12,6 +12,9 @@ The test was wrong. Of 2,000 reads of one key at once, admission may refuse some
 
 It allows that one refusal too. It still requires that some answers were dropped for lack of room, that a bystander is served, and one answer for each call.
 
+On a starved machine it then failed once more, since no answer was ever dropped. Refusals have no values, so with enough of them the rest fit. Each
+call that is refused is now replaced by another, so 2,000 are still admitted at most.
+
 ## Test
 
 That test, in `crates/worker/tests/worker/batch.rs`.

@@ -108,23 +108,38 @@ fn gives_way(harm: impl Fn(&World)) {
     }
 }
 
-/// As when a long message fills the queue of whichever link it is sent over.
-#[test]
-fn if_every_leader_turns_slow_each_is_given_longer_than_the_last() {
+/// Slows each leader's links once it has led for `sound_ms`, as a long message that fills their
+/// queues does. Gives the longest that any then went on leading.
+fn longest_slow_reign_ms(sound_ms: u64, length_ms: u64) -> u64 {
     let (mut world, _) = under_load(0);
     let (mut led, mut longest_ms, mut reign_ms) = (None, 0, 0);
-    for _ in 0..600 {
+    for _ in 0..length_ms / 100 {
         let leader = world.status(1).unwrap().groups[1].leader;
-        if let Some(node) = leader.filter(|_| leader != led) {
+        if leader.is_some() && leader != led {
             bad_links::heal();
-            harm_links(&world, node.into(), CLIENTS, Harm::Delays);
             (led, reign_ms) = (leader, 0);
+        }
+        if let Some(node) = led.filter(|_| reign_ms == sound_ms) {
+            harm_links(&world, node.into(), CLIENTS, Harm::Delays);
         }
         world.run_for(100);
         reign_ms += 100;
         longest_ms = longest_ms.max(reign_ms);
     }
+    longest_ms.saturating_sub(sound_ms)
+}
+
+#[test]
+fn if_every_leader_turns_slow_each_is_given_longer_than_the_last() {
+    let longest_ms = longest_slow_reign_ms(0, 60_000);
     assert!(longest_ms >= 15_000, "none led for more than {longest_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn each_is_given_longer_even_if_it_takes_a_while_to_turn_slow() {
+    let longest_ms = longest_slow_reign_ms(11_000, 100_000);
+    assert!(longest_ms >= 6000, "known issue: none was given more than {longest_ms} ms");
 }
 
 #[test]

@@ -59,25 +59,33 @@ async fn a_client_that_does_not_read_holds_bounded_memory() {
     node.client.import([("large".to_owned(), value.clone())]).await.unwrap();
     let (source, sink) = upgraded(&node).await.into_split();
     let mut writer = Writer::new(sink);
-    for number in 0..CALLS {
-        let operation = Operation::Get { key: "large".to_owned() };
-        writer.push(&Call { number, timeout_ms: 60_000, operation });
+    let answered = async |status| {
+        node.metric(&format!(r#"leaseflow_answers_total{{status="{status}"}}"#)).await
+    };
+    // A slow worker refuses some as overloaded. Those have no values, so others take their place.
+    let (mut sent, start) = (0, Instant::now());
+    while answered("unknown").await == 0.0 {
+        assert!(start.elapsed() < PATIENCE, "none of {sent} answers was dropped");
+        let due = CALLS + answered("refused").await as u64;
+        for number in std::mem::replace(&mut sent, due)..due {
+            let operation = Operation::Get { key: "large".to_owned() };
+            writer.push(&Call { number, timeout_ms: 60_000, operation });
+        }
+        writer.flush().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    writer.flush().await.unwrap();
-    eventually(async || node.metric(r#"leaseflow_answers_total{status="unknown"}"#).await > 0.0)
-        .await;
     assert_eq!(node.add(&["bystander"]).await, [1]);
 
     let mut reader = Reader::new(source, FRAME_BYTES_MAX);
     let mut numbers = Vec::new();
-    for _ in 0..CALLS {
+    for _ in 0..sent {
         let Return { number, answer, .. } = reader.next().await.unwrap();
         let is_turned_away = matches!(answer, Answer::Unknown(_)) || answer.is_overloaded();
         assert!(is_turned_away || answer == Answer::Found(Some(value.clone())), "{answer:?}");
         numbers.push(number);
     }
     numbers.sort_unstable();
-    assert!(numbers.into_iter().eq(0..CALLS));
+    assert!(numbers.into_iter().eq(0..sent));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
