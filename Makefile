@@ -8,7 +8,7 @@ PYTHON_READY := target/python/installed
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
-.PHONY: build demo dist dist-test test test-rust test-typescript test-python test-go program-for-tests planted audit setup
+.PHONY: build demo dist dist-test test test-rust test-typescript test-python test-go program-for-tests planted promises audit setup
 .NOTPARALLEL:
 
 ## Leaves the one program at target/release/leaseflow.
@@ -48,10 +48,13 @@ test-python: program-for-tests $(PYTHON_READY)
 	cd sdk/python && $(PYTHON) -m ruff format --check --no-cache && $(PYTHON) -m ruff check --no-cache
 	cd sdk/python && $(PYTHON) -m mypy --cache-dir $(CURDIR)/target/mypy leaseflow
 	cd sdk/python && $(PYTHON) -m pytest -p no:cacheprovider
+	cd tools/promise-check && $(PYTHON) -m ruff format --check --no-cache && $(PYTHON) -m ruff check --no-cache
+	cd tools/promise-check && $(PYTHON) -m pytest -p no:cacheprovider
 
 test-go: program-for-tests
 	cd sdk/go && ! gofmt -l . | grep . && go vet ./... && go test -race -count=1 ./...
 	cd tools/outside-check && ! gofmt -l . | grep . && go vet . && go test -count=1 .
+	cd tools/promise-check/sdk-clients && ! gofmt -l . | grep . && go vet .
 
 # Built as `cargo test` builds it, so that nothing is compiled twice.
 program-for-tests: setup
@@ -70,6 +73,12 @@ $(PYTHON_READY): sdk/python/tests/requirements.txt
 ## Plants each known bug in a copy of the source, and checks that it is caught.
 planted: setup
 	tools/planted/run
+
+## Checks each row of docs/promise-list.md against real processes. Needs root, and over an hour.
+## With ONLY="probe faults:endure P47", it runs just those parts, and the checks of that row.
+promises: program-for-tests $(PYTHON_READY) node_modules
+	@scripts/setup promises
+	tools/promise-check/run $(ONLY)
 
 ## Checks the dependencies' licences and sources, and then known advisories, which need the network.
 audit: setup
