@@ -37,8 +37,9 @@ pub struct Limits {
     pub stack_bytes: usize,
     /// CPU time for parsing its arguments. The densest 1 MiB takes a few hundred milliseconds.
     pub input_cpu_ms: u32,
-    /// The same for `keys`, and for small arguments. Those calls may be on the thread that renews.
-    pub quick_input_cpu_ms: u32,
+    /// The same for `keys`, which may be given arguments of any size on the thread that renews.
+    /// A run there has only small ones, and to cut that short would abort it for good.
+    pub hint_input_cpu_ms: u32,
     /// CPU time for parsing a bundle and running its top-level code.
     pub load_cpu_ms: u32,
     /// Memory for the same.
@@ -57,7 +58,7 @@ impl Default for Limits {
             result_bytes: RESULT_BYTES_MAX,
             stack_bytes: 4 << 20,
             input_cpu_ms: 2_000,
-            quick_input_cpu_ms: 200,
+            hint_input_cpu_ms: 200,
             load_cpu_ms: 2_000,
             load_memory_bytes: 64 << 20,
         }

@@ -16,7 +16,7 @@ use std::mem::ManuallyDrop;
 use std::{io, str};
 
 use leaseflow_protocol::Key;
-use leaseflow_protocol::limits::{KEY_BYTES_MAX, SMALL_ARGUMENTS_BYTES_MAX, WORKFLOW_KEYS_MAX};
+use leaseflow_protocol::limits::{KEY_BYTES_MAX, WORKFLOW_KEYS_MAX};
 use leaseflow_protocol::request::{Code, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
 
@@ -145,9 +145,8 @@ impl Guest {
         body: fn(&Call<'_>, &Program, &Workflow, &Handle) -> Result<(), Thrown>,
     ) -> Report {
         let (program, limits) = (&self.program, &workflow.limits);
-        let is_quick =
-            transaction.is_none() || invocation.arguments.len() <= SMALL_ARGUMENTS_BYTES_MAX;
-        let input_cpu_ms = if is_quick { limits.quick_input_cpu_ms } else { limits.input_cpu_ms };
+        let is_hint = transaction.is_none();
+        let input_cpu_ms = if is_hint { limits.hint_input_cpu_ms } else { limits.input_cpu_ms };
         self.buffers.clear();
         let call = Call {
             bundle: &self.bundle,

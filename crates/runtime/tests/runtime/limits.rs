@@ -185,13 +185,25 @@ fn objects_of_many_shapes_are_parsed_within_the_usual_limits() {
 #[test]
 fn a_hint_is_given_up_if_its_arguments_are_slow_to_parse() {
     let main = bundle("export const main = workflow({ keys: () => ['k'], run() {} })");
-    let mut sandbox = Sandbox::load(&main, Limits { quick_input_cpu_ms: 0, ..patient() }).unwrap();
+    let mut sandbox = Sandbox::load(&main, Limits { hint_input_cpu_ms: 0, ..patient() }).unwrap();
     let arguments = objects_of_many_shapes(ARGUMENTS_BYTES_MAX);
     assert_eq!(declared(&mut sandbox, "main", &arguments), [""; 0]);
     assert_eq!(
         sandbox.run(invocation("main", &arguments), &mut Keys::default()),
         committed("null")
     );
+}
+
+/// As on a machine so slow that they take longer than a hint may.
+#[test]
+fn a_run_has_as_long_to_parse_small_arguments_as_large_ones() {
+    let limits = Limits { hint_input_cpu_ms: 0, ..patient() };
+    let mut sandbox = Sandbox::load(&bundle(&main_with("")), limits).unwrap();
+    let arguments = objects_of_many_shapes(60 << 10);
+    for _ in 0..50 {
+        let ending = sandbox.run(invocation("main", &arguments), &mut Keys::default());
+        assert_eq!(ending, committed("null"));
+    }
 }
 
 /// Calls a function in the middle of each read.
