@@ -31,12 +31,20 @@ A comparison with `tsc` and Node then found four more:
 - A tag saw `<\/script>` where its template had `</script>`. `compile/adapt.rs` hides that from oxc's printer.
 - In `enum Fee { Fee = f(), More = Fee + 1 }` the member was taken for the enum, and a namespace's `export declare const` for an outer variable. Both are refused.
 
+A third look found these:
+
+- A namespace's `export const` was also a variable, so its own code missed `(Fees as any).small = 5`. `compile/constants.rs` spells each use as the property, as `tsc` does.
+- That a named import from CommonJS misses a later assignment is no bug: Node does the same, and the testbed has our compiler. But each importer took its own copy, and `import *`
+  took none, so where Node printed `0 0 undefined` we printed `1 2 2`. Copies are now taken once for each file. Names that Node would not find at all stay live in `import *`.
+- A name that a CommonJS file lacks was `undefined`, where Node refuses it. It fails the load, unless a package imports it.
+
 ## Test
 
 In `crates/runtime/tests/runtime`: all of `typescript.rs`; `a_namespace_of_commonjs_has_all_of_its_exports` and
 `a_name_that_a_star_would_leave_out_fails_the_load`; `the_clock_is_the_invocations_and_the_zone_is_utc`;
 `an_offset_is_never_taken_for_a_second_year`; `a_tag_is_given_its_template_as_it_was_written`; and
 `a_users_own_error_is_no_limit_whatever_it_says`. Without the fix the modules compiled, and gave the wrong values.
+So they did in `every_import_from_commonjs_has_the_values_that_were_there_once_the_file_had_run` and `a_name_that_commonjs_does_not_export_fails_the_load`.
 
 ## Cost
 

@@ -7,6 +7,9 @@
 //! small module that calls `__load`, and exports the names that the importer asks for. For
 //! `import *` that is one object, made once the file has run. `export *` gets the names that the
 //! file's syntax shows, and fails to load if there turn out to be more.
+//!
+//! As in Node, an import is a copy of the value that the name had once the file had run. The file's
+//! `__import` takes those copies once, so that no importer sees what an earlier one has changed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +18,7 @@ use serde_json::Value as Json;
 use super::Unit;
 use super::transpile::Format;
 use super::usage::EVERY_NAME;
-use crate::bundle::{BUILT_IN_MODULE, Module};
+use crate::bundle::{BUILT_IN_MODULE, Module, PACKAGES};
 
 /// The export of a facade that stands for the file's namespace.
 pub(super) const NAMESPACE: &str = "__namespace";
@@ -23,10 +26,10 @@ pub(super) const NAMESPACE: &str = "__namespace";
 pub(super) const NAMESPACE_SUFFIX: &str = "?namespace";
 
 /// Declares a function that gives `object` a getter for each property of `all` that it lacks.
-const MIRROR: &str = "function __mirror(object, all) {
+const MIRROR: &str = "function __mirror(object, all, read = (name) => all[name]) {
   for (const name of Object.getOwnPropertyNames(all)) if (!Object.hasOwn(object, name)) {
     const enumerable = name !== '__esModule' && {}.propertyIsEnumerable.call(all, name);
-    Object.defineProperty(object, name, { get: () => all[name], enumerable });
+    Object.defineProperty(object, name, { get: () => read(name), enumerable });
   }
   return object;
 }";
@@ -37,9 +40,12 @@ type Units<'a> = BTreeMap<&'a str, &'a Unit>;
 pub(super) fn link(units: &[Unit]) -> Vec<Module> {
     let by_name: Units<'_> = units.iter().map(|unit| (unit.module.name.as_str(), unit)).collect();
     let mut facades = Vec::new();
+    let copied = copied_names(units, &by_name);
     let link_one = |unit: &Unit| {
         if unit.format == Format::CommonJs {
-            return wrap(unit, &by_name);
+            let mut module = wrap(unit, &by_name);
+            module.code.extend(copied.get(module.name.as_str()).map(import_function));
+            return module;
         }
         let mut module = unit.module.clone();
         for (specifier, name) in &mut module.imports {
@@ -53,6 +59,38 @@ pub(super) fn link(units: &[Unit]) -> Vec<Module> {
     };
     let modules: Vec<Module> = units.iter().map(link_one).collect();
     [modules, facades].concat()
+}
+
+/// For each CommonJS file that is imported, the names whose values are copied.
+fn copied_names<'a>(units: &'a [Unit], by_name: &Units<'a>) -> BTreeMap<&'a str, BTreeSet<String>> {
+    let mut copied = BTreeMap::<_, BTreeSet<_>>::new();
+    for importer in units.iter().filter(|unit| unit.format != Format::CommonJs) {
+        for (specifier, file) in &importer.module.imports {
+            let imported = by_name[file.as_str()];
+            if imported.format != Format::CommonJs {
+                continue;
+            }
+            let mut wanted = importer.usage.wanted[specifier].clone();
+            if wanted.remove(EVERY_NAME) | wanted.remove(NAMESPACE) {
+                wanted.extend(exported_names(imported, by_name));
+            }
+            copied.entry(file.as_str()).or_default().extend(wanted);
+        }
+    }
+    copied
+}
+
+/// A getter that throws is left to throw for whoever asks for it.
+fn import_function(names: &BTreeSet<String>) -> String {
+    let names = Json::from_iter(names.iter().map(String::as_str));
+    format!(
+        "var __imported; export function __import() {{
+  if (__imported) return __imported;
+  const all = __load(), copies = new Map();
+  for (const name of {names}) try {{ copies.set(name, all?.[name]); }} catch {{}}
+  return __imported = {{ all, read: (name) => copies.has(name) ? copies.get(name) : all?.[name] }};
+}}"
+    )
 }
 
 fn wrap(unit: &Unit, by_name: &Units<'_>) -> Module {
@@ -121,8 +159,9 @@ fn facade(
 ) -> Module {
     let mut names: BTreeSet<String> = importer.usage.wanted[specifier].clone();
     let (wants_every_name, wants_namespace) = (names.remove(EVERY_NAME), names.remove(NAMESPACE));
+    let spelled_out = exported_names(imported, by_name);
     if wants_every_name {
-        names.extend(exported_names(imported, by_name));
+        names.extend(spelled_out.iter().cloned());
     }
     names.retain(|name| name != "default" && name != "__esModule");
     // As in bundlers: a file that was an ES module keeps its default, except by Node's own rules.
@@ -131,15 +170,15 @@ fn facade(
         false => "all?.__esModule && 'default' in all ? all.default : all",
     };
     let mut code = format!(
-        "import {{ __load }} from 'file';
-const all = __load(), chosen = {default}; export default chosen;"
+        "import {{ __import }} from 'file';
+const {{ all, read }} = __import(), chosen = {default}; export default chosen;"
     );
     if wants_namespace {
         code += &format!(
             "{MIRROR} const inherited = Object.getPrototypeOf(Object(all));
 const {NAMESPACE} = Object.create(inherited === Object.prototype ? null : inherited);
 if (!all?.__esModule || 'default' in all) Object.assign({NAMESPACE}, {{ default: chosen }});
-__mirror({NAMESPACE}, Object(all)); export {{ {NAMESPACE} }};"
+__mirror({NAMESPACE}, Object(all), read); export {{ {NAMESPACE} }};"
         );
     }
     if wants_every_name {
@@ -153,8 +192,19 @@ const missed = Object.keys(Object(all)).filter((name) => !known.has(name)).join(
 if (missed) throw new Error({what} + ` would leave out ${{missed}}; export them by name`);"
         );
     }
-    for (number, name) in names.into_iter().map(Json::from).enumerate() {
-        code += &format!("const _{number} = all?.[{name}]; export {{ _{number} as {name} }};");
+    for (number, name) in names.iter().enumerate() {
+        let quoted = Json::from(name.as_str());
+        code += &format!("const _{number} = read({quoted}); export {{ _{number} as {quoted} }};");
+        // A package may have been written for bundlers, which let it look for what is not there.
+        let importer = &importer.module.name;
+        if !spelled_out.contains(name) && !importer.contains(PACKAGES) {
+            let lack =
+                format!("\"{specifier}\" has no export named {name}, which {importer} imports");
+            code += &format!(
+                "if (_{number} === undefined && !({quoted} in Object(all))) throw new Error({});",
+                Json::from(lack)
+            );
+        }
     }
     let imports = [("file".to_owned(), imported.module.name.clone())].into();
     Module { name, code, imports, origins: Vec::new() }

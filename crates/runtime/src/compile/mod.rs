@@ -5,6 +5,7 @@
 
 mod adapt;
 mod commonjs;
+mod constants;
 mod resolve;
 mod transpile;
 mod typescript;

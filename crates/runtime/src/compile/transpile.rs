@@ -15,6 +15,7 @@ use oxc::transformer_plugins::{ReplaceGlobalDefines, ReplaceGlobalDefinesConfig}
 
 use super::Flaw;
 use super::adapt::adapt;
+use super::constants::Uses;
 use super::typescript;
 use super::usage::Usage;
 use crate::bundle::Origin;
@@ -116,6 +117,8 @@ fn script_module(
     check(text, &analysed.diagnostics)?;
     let scoping = analysed.semantic.into_scoping();
     check(text, &typescript::check(&program, &scoping))?;
+    let constants = Uses::of(&program, &scoping);
+    check(text, &constants.flaws)?;
 
     let mut options = TransformOptions::default();
     if format == Format::Module {
@@ -124,6 +127,7 @@ fn script_module(
     let transformer = Transformer::new(&allocator, file, &options);
     let transformed = transformer.build_with_scoping(scoping, &mut program);
     check(text, &transformed.diagnostics)?;
+    constants.respell(&allocator, &mut program);
     // The transformer leaves identifiers that its own scoping does not know.
     let scoping = SemanticBuilder::new().build(&program).semantic.into_scoping();
     let defines = ReplaceGlobalDefinesConfig::new(&DEFINES).expect("they are well formed");

@@ -5,7 +5,7 @@ use leaseflow_runtime::{Limits, Sandbox};
 
 use crate::support::*;
 
-const PACKAGES: [(&str, &str); 20] = [
+const PACKAGES: [(&str, &str); 22] = [
     (
         "node_modules/@ours/modern/package.json",
         r#"{"exports": {
@@ -54,6 +54,12 @@ const PACKAGES: [(&str, &str); 20] = [
         "const fees = require('@ours/modern/fees');
         exports.fees = (fees.__esModule ? fees : { default: fees }).default",
     ),
+    (
+        "app/counter.cjs",
+        "exports.count = 0; exports.bump = () => { exports.late = ++exports.count };
+        Object.defineProperty(exports, 'lazy', { get: () => require('fs') })",
+    ),
+    ("app/early.mjs", "import { bump, count } from './counter.cjs'; bump(); export { count }"),
     ("app/native.mjs", "import all from 'compiled'; export default all.assigned"),
 ];
 
@@ -98,12 +104,39 @@ fn a_namespace_of_commonjs_has_all_of_its_exports() {
     }
 }
 
+/// Each is what Node gives.
 #[test]
-fn a_name_that_a_star_would_leave_out_fails_the_load() {
-    let main = format!("{IMPORT}export * from './computed.cjs'; {}", main_with(""));
+fn every_import_from_commonjs_has_the_values_that_were_there_once_the_file_had_run() {
+    for (imports, value, expected) in [
+        ("import all, { bump, count } from './counter.cjs'", "bump(), [count, all.count]", "[0,1]"),
+        ("import { bump, late } from './counter.cjs'", "bump(), typeof late", r#""undefined""#),
+        (
+            "import * as all from './counter.cjs'",
+            "all.bump(), [all.count, all.late ?? null]",
+            "[0,null]",
+        ),
+        ("import './early.mjs'; import { count } from './counter.cjs'", "count", "0"),
+    ] {
+        let ending = run_with(imports, &format!("return {value}"));
+        assert_eq!(ending, committed(expected), "{imports}: {value}");
+    }
+}
+
+fn assert_load_fails(imports: &str, expected: &str) {
+    let main = format!("{IMPORT}{imports}; {}", main_with(""));
     let bundle = compile_files(&[&[("app/main.ts", main.as_str())], &PACKAGES[..]].concat());
     let error = Sandbox::load(&bundle.unwrap(), Limits::default()).err().map(|it| it.to_string());
-    assert!(error.as_ref().is_some_and(|it| it.contains("would leave out usd")), "{error:?}");
+    assert!(error.as_ref().is_some_and(|it| it.contains(expected)), "{error:?}");
+}
+
+#[test]
+fn a_name_that_a_star_would_leave_out_fails_the_load() {
+    assert_load_fails("export * from './computed.cjs'", "would leave out usd");
+}
+
+#[test]
+fn a_name_that_commonjs_does_not_export_fails_the_load() {
+    assert_load_fails("import { gbp } from './rates.cjs'; gbp", "has no export named gbp");
 }
 
 #[test]

@@ -33,6 +33,7 @@ fn what_would_be_compiled_to_something_else_is_an_error() {
             export const total = () => fee }",
             "write A.fee",
         ),
+        ("namespace A { export const { fee } = { fee: 1 },\ntip = fee }", "split it"),
         ("\ndeclare const enum Fee { Small = 1 } Fee.Small", "remove `declare`"),
     ] {
         let error = compile_files(&[("main.ts", source)]).err().map(|error| error.to_string());
@@ -48,6 +49,22 @@ fn a_namespace_may_have_several_blocks() {
         declare namespace Types { export class Fare {} export class Tip extends Fare {} }
         namespace A.B { export const fee = 8, twice = fee * 2 }";
     assert_eq!(value_after(top, "[A.total(10), A.B.twice]"), committed("[15,16]"));
+}
+
+#[test]
+fn a_namespaces_constant_is_its_property_inside_it_too() {
+    let top = "namespace A {
+            export const fee = 1, twice = fee * 2;
+            export const { tip } = { tip: 2 };
+            export const read = (A: number) => ({ fee, tip, own: ((fee) => fee)(A) });
+            export function raise() { (fee as any)++ }
+            export namespace B { export const tip = 3, total = () => fee + tip }
+        }";
+    assert_eq!(
+        value_after(top, "Object.assign(A, { fee: 10, tip: 20 }), [A.read(7), A.twice]"),
+        committed(r#"[{"fee":10,"tip":20,"own":7},2]"#)
+    );
+    assert_eq!(value_after(top, "A.raise(), [A.fee, A.B.total()]"), committed("[2,5]"));
 }
 
 #[test]
