@@ -23,7 +23,11 @@ has. A clone that answers at the original's very URL is still taken for it: the 
 
 The first fix always went back to the first key, so a job that was stopped more often than one pass takes never ended. It now keeps a bookmark, and uses
 it only if the store is the same incarnation, and the bookmark's own key has an outcome there. A run during which the incarnation changed fails at its end, since
-keys that it did may have been undone.
+keys that it did may have been undone. So it never exits with 0 if that happens in every pass, which is right: no pass has then been seen to last, and the next only replays.
+
+A bookmark could still be stale. A named job was stopped in one folder and finished from another. Run again in the first, to do new keys, it went on from the
+bookmark, skipped those before it, and exited with 0. Not every token may leave a mark of a finished pass in the cluster. So a bookmark has a digest of the names
+before it, a named job lists those once it has reached the end, and if they differ it goes over all of them again.
 
 ## Test
 
@@ -31,8 +35,10 @@ keys that it did may have been undone.
 `crates/cli/tests/end_to_end/many_keys.rs`. Without the fix the first did 500 keys of 2,500, and the second did them twice. The rules are tested in `each/`.
 Beside those, `each_does_no_key_twice_after_it_has_run_on_a_clone_of_the_disks` and `each_begins_a_new_job_wherever_the_data_says_that_the_last_has_ended`
 failed on the first fix. `each_does_every_key_once_though_it_is_killed` requires, as it did before that fix, that a job resumes where it was.
+Without the digest, `each_does_the_new_keys_of_a_named_job_that_was_finished_from_another_folder` found its new key undone.
 
 ## Cost
 
 After a restore, a reboot of the store or a failover of PostgreSQL, a job must be run again, and replays every key that is done. A job that was open on a lost cluster stays in its file. Older checkpoints are still read.
+A named job that is resumed lists the keys that it had done, and replays all if any of those has come or gone.
 Where a receipt is needed and cannot be had, as after an id window, the command refuses and the operator says which job is meant.

@@ -3,8 +3,12 @@
 //! A bookmark is the start of a page. Its first key is run only once all earlier pages are done. So
 //! it holds on data where that key has an outcome, unless the store has lost commits or been restored
 //! meanwhile, which makes it another incarnation. A backup may have a later commit without an earlier.
+//!
+//! It says nothing of keys that have been made before it since. Its digest shows if there are any.
 
+use leaseflow_client::{Client, Error};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Bookmark {
@@ -13,6 +17,30 @@ pub(super) struct Bookmark {
     /// How many keys come before it, and how many of those aborted.
     pub keys: u64,
     pub aborted: u64,
+    /// Of those keys' names.
+    #[serde(default)]
+    pub digest: u64,
+}
+
+impl Bookmark {
+    /// Whether the keys before it are still just those that were done.
+    pub(super) async fn is_past_every_earlier_key(
+        &self,
+        client: &Client,
+        prefix: &str,
+    ) -> Result<bool, Error> {
+        let (mut digest, mut start) = (0, Some(String::new()));
+        while let Some(from) = start.filter(|from| *from < self.key) {
+            let page = client.keys(prefix, &from).await?;
+            digest = digest_with(digest, page.keys.iter().take_while(|key| **key < self.key));
+            start = page.next;
+        }
+        Ok(digest == self.digest)
+    }
+}
+
+pub(super) fn digest_with<'a>(digest: u64, keys: impl IntoIterator<Item = &'a String>) -> u64 {
+    keys.into_iter().map(|key| xxh3_64(key.as_bytes())).fold(digest, u64::wrapping_add)
 }
 
 /// The last two, since a job may be stopped before it has run the newer one's key.

@@ -3,6 +3,9 @@
 //! A key's run has an id made of the job's and the key's name, and that alone keeps it from
 //! taking effect twice. The checkpoint remembers the job's id. A job that is taken up again starts
 //! from a [`bookmark`] that the cluster bears out, or else from its first key.
+//!
+//! A job with a name is run again to do new keys, and its bookmark may be from a pass that somebody
+//! has finished elsewhere. So it ends only once it has seen that none is new before its bookmark.
 
 mod bookmark;
 mod checkpoint;
@@ -20,7 +23,7 @@ use leaseflow_protocol::id::is_id;
 use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::xxh3_128;
 
-use self::bookmark::Bookmark;
+use self::bookmark::{Bookmark, digest_with};
 use self::checkpoint::Checkpoint;
 use self::jobs::{Cluster, Job};
 use crate::remote::Remote;
@@ -86,7 +89,15 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     let progress = ProgressBar::no_length().with_style(style).with_position(start.keys);
     progress.reset_eta();
     let ended = async {
-        let counts = run_pages(&client, &args, &checkpoint, start, &progress).await?;
+        let mut counts = run_pages(&client, &args, &checkpoint, &start, &progress).await?;
+        if args.id.is_some() && !start.is_past_every_earlier_key(&client, &args.prefix).await? {
+            let news =
+                "earlier keys have come or gone since it stopped, so it goes over them again";
+            progress.suspend(|| eprintln!("{news}"));
+            progress.set_position(0);
+            let first = Bookmark::default();
+            counts = run_pages(&client, &args, &checkpoint, &first, &progress).await?;
+        }
         // Retries could have carried it over to a cluster that took this one's place.
         let cluster = Cluster::of(&client, &args.remote.urls, &[]).await?;
         ensure!(
@@ -139,12 +150,17 @@ async fn run_pages(
     client: &Client,
     args: &Args,
     checkpoint: &Checkpoint,
-    start: Bookmark,
+    start: &Bookmark,
     progress: &ProgressBar,
 ) -> Result<(u64, u64)> {
     let clients: Vec<Client> = (0..args.remote.urls.len()).map(|it| client.shifted(it)).collect();
-    let mut page = client.keys(&args.prefix, &start.key).await?;
+    // Only a listing that begins with its first page has every write that was acknowledged.
+    let mut page = client.keys(&args.prefix, "").await?;
+    if !start.key.is_empty() {
+        page = client.keys(&args.prefix, &start.key).await?;
+    }
     let (job, mut done, mut aborted) = (&checkpoint.job, start.keys, start.aborted);
+    let mut digest = start.digest;
     loop {
         let KeyPage { keys, next } = &page;
         let run = async |(key, client)| run_one(client, args, job, key, progress).await;
@@ -158,9 +174,10 @@ async fn run_pages(
         let done_before = done;
         aborted += outcomes?.iter().filter(|committed| !**committed).count() as u64;
         done += keys.len() as u64;
+        digest = digest_with(digest, keys);
         let (Some(next), Some(following)) = (next, following?) else { return Ok((done, aborted)) };
         if let Some(key) = following.keys.first().cloned() {
-            checkpoint.save(Bookmark { key, keys: done, aborted })?;
+            checkpoint.save(Bookmark { key, keys: done, aborted, digest })?;
         }
         if progress.is_hidden() && done_before / KEYS_PER_LINE < done / KEYS_PER_LINE {
             eprintln!("{done} keys, at {next:?}");

@@ -135,15 +135,19 @@ async fn each_does_every_key_once_though_it_is_killed() {
     leaseflow(&place.path(""), &absent).fails_saying("no workflow named");
 }
 
-/// Gives a cluster 2,500 keys, backs them up, and kills a job without `--id` at its last key.
 async fn interrupt_a_job(test: &TestCluster, worker: &Api) -> Proxy {
+    interrupt(test, worker, &EACH).await
+}
+
+/// Gives a cluster 2,500 keys, backs them up, and kills a job at its last key.
+async fn interrupt(test: &TestCluster, worker: &Api, each: &[&str]) -> Proxy {
     let place = &test.place;
     let module = place.write("visit.ts", &format!("export * from {WORKFLOWS:?};{VISIT}"));
     worker.command(&["deploy", &module]).succeeds();
     import(worker, &lines((0..2500).map(|n| (format!("k:{n:04}"), json!(0)))));
     worker.spawn(&place.path(""), &["backup", "monday"]).finished().await.succeeds();
     let proxy = Proxy::holding(worker, Way::Up, r#"{"key":"k:2499"}"#).await;
-    let job = proxy.api.spawn(&place.path(""), &EACH);
+    let job = proxy.api.spawn(&place.path(""), each);
     proxy.wait_until_holding().await;
     job.end_by(Signal::KILL).await;
     proxy.release().await;
@@ -213,6 +217,18 @@ async fn each_begins_a_new_job_wherever_the_data_says_that_the_last_has_ended() 
         restored.spawn(&folder, command).finished().await.succeeds();
     }
     assert_eq!(restored.get("visits").await, Some(json!(5000)));
+}
+
+#[tokio::test]
+async fn each_does_the_new_keys_of_a_named_job_that_was_finished_from_another_folder() {
+    let (test, each) = (TestCluster::start().await, [&EACH[..], &["--id", "bonus"]].concat());
+    let (worker, folder) = (test.worker(0), test.place.path(""));
+    interrupt(&test, worker, &each).await;
+    worker.spawn(&folder, &[&each[..], &["--dir", "other"]].concat()).finished().await.succeeds();
+    worker.put("k:0000-new", json!(0)).await;
+    worker.spawn(&folder, &each).finished().await.succeeds();
+    assert_eq!(worker.get("k:0000-new").await, Some(json!(1)));
+    assert_eq!(worker.get("visits").await, Some(json!(2501)));
 }
 
 #[tokio::test]
