@@ -18,12 +18,15 @@ A first fix dropped those only at the worker that had let them in. So one that h
 Now a request carries its token's hash, and whichever worker has it gives it up once that token is gone from its own list, or that list is out of date.
 The request also has the list's revision, so that a worker which has yet to hear of a new token does not take it for revoked.
 
-A call with a node's certificate is asked again at the same points, and dropped if it is still waiting at the worker that let it in.
+A call with a node's certificate is asked again at the same points, and dropped if it is still waiting at the worker that let it in. One that had been forwarded still
+committed seconds after `certs revoke`. So it carries the hash of the certificate's key, and whichever worker has it gives it up once that is in its own `revoked.pem`.
+A certificate that only expires, or whose authority is retired, does not stop a request that has been forwarded already.
 
 ## Test
 
 The three tests in `crates/cli/tests/end_to_end/security/held.rs`. Without the fix the late body's run committed, and the waiting calls were still waiting after a minute.
-`crates/engine/src/scripts/revoking.rs` has the forwarded requests, which committed. `a_call_that_is_waiting_is_no_longer_allowed_once_its_certificate_is_revoked` is in `crates/net/src/tls/tests.rs`.
+`crates/engine/src/scripts/revoking.rs` has the forwarded requests, which committed. `a_call_that_is_waiting_is_no_longer_allowed_once_its_certificate_is_revoked` is in `crates/net/src/tls/tests.rs`,
+and now also requires that such a call has a credential which other workers can check, as `a_forwarded_request_begins_unless_its_own_certificate_is_revoked` does.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::access::GoodTokens;
+use leaseflow_protocol::access::{GoodTokens, RevokedKeys};
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::store::Layout;
@@ -27,6 +27,7 @@ pub(crate) struct Context {
     pub view: Arc<View>,
     /// `None` while the shell's list of them is out of date.
     pub access_tokens: Option<Arc<GoodTokens>>,
+    pub revoked_keys: Arc<RevokedKeys>,
     pub now_ms: u64,
     pub pace: Pace,
     pub stats: Stats,
@@ -38,9 +39,10 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    /// Fails if it was sent with a token that has been revoked since, or may have been.
+    /// Fails if it was sent with a credential that has been revoked since, or may have been.
     pub(crate) fn check_access(&self, submission: &Submission) -> Result<(), Problem> {
-        submission.bearer.as_ref().map_or(Ok(()), |it| it.check(self.access_tokens.as_deref()))
+        let Some(bearer) = &submission.bearer else { return Ok(()) };
+        bearer.check(self.access_tokens.as_deref(), &self.revoked_keys)
     }
 
     pub(crate) fn send(&mut self, to: Tenure, message: Message) {

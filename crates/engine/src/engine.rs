@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use leaseflow_protocol::access::GoodTokens;
+use leaseflow_protocol::access::{GoodTokens, RevokedKeys};
 use leaseflow_protocol::admin::HotKey;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::Code;
@@ -146,11 +146,12 @@ impl Engine {
         self.current.as_ref().is_none_or(Coordinator::has_code)
     }
 
-    /// Says which access tokens are good, or `None` if that is not known. A request with any
-    /// other is given up, unless it is running or has run. Say it before each batch of events.
-    pub fn handle_access_tokens(&mut self, tokens: Option<Arc<GoodTokens>>) {
+    /// Says which access tokens are good, or `None` if that is not known, and which certificates
+    /// are not. A request that could no longer be let in is given up, unless it is running or has
+    /// run. Say it before each batch of events.
+    pub fn handle_access(&mut self, tokens: Option<Arc<GoodTokens>>, keys: Arc<RevokedKeys>) {
         if let Some(current) = &mut self.current {
-            current.handle_access_tokens(tokens);
+            current.handle_access(tokens, keys);
         }
     }
 

@@ -129,7 +129,7 @@ impl Submission {
         })
     }
 
-    /// Lets it begin only while `bearer`'s token is good, at whichever worker it has come to.
+    /// Lets it begin only while `bearer`'s credential is good, at whichever worker it has come to.
     pub fn on_behalf_of(self, bearer: Option<Bearer>) -> Self {
         Self { bearer, ..self }
     }

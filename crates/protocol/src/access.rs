@@ -179,13 +179,13 @@ pub struct TokenList {
     pub tokens: Vec<(TokenHash, TokenSpec)>,
 }
 
-/// The token that a request was let in with. It goes wherever the request does, since the
-/// worker that let it in may be cut off or dead by the time that the token is revoked.
+/// The token or certificate that a request was let in with. It goes wherever the request does,
+/// since the worker that let it in may be cut off or dead by the time that this is revoked.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Bearer {
-    /// Its token's.
+    /// Its token's, or that of its certificate's key.
     pub hash: TokenHash,
-    /// That of a [`TokenList`] which has it.
+    /// That of a [`TokenList`] which has it. A certificate has one that no list will reach.
     pub revision: u64,
 }
 
@@ -198,9 +198,24 @@ pub struct GoodTokens {
     pub hashes: BTreeSet<TokenHash>,
 }
 
+/// The SHA-256 of the public key of each certificate that has been revoked.
+pub type RevokedKeys = BTreeSet<[u8; 32]>;
+
 impl Bearer {
+    const ON_NO_LIST: u64 = u64::MAX;
+
+    /// Whoever showed a node's certificate, whose public key has this SHA-256.
+    pub fn of_certificate(hash: [u8; 32]) -> Self {
+        Self { hash, revision: Self::ON_NO_LIST }
+    }
+
     /// Fails unless its request may still begin. `tokens` is `None` if they are out of date.
-    pub fn check(&self, tokens: Option<&GoodTokens>) -> Result<(), Problem> {
+    pub fn check(&self, tokens: Option<&GoodTokens>, keys: &RevokedKeys) -> Result<(), Problem> {
+        if self.revision == Self::ON_NO_LIST {
+            let message = "the certificate is revoked; see `leaseflow certs --help`";
+            let revoked = || Problem::new(Code::Unauthenticated, message);
+            return (!keys.contains(&self.hash)).then_some(()).ok_or_else(revoked);
+        }
         let GoodTokens { revision, hashes } = tokens.ok_or_else(cannot_check)?;
         // An earlier list lacks a token that is new.
         let is_good = *revision <= self.revision || hashes.contains(&self.hash);

@@ -146,7 +146,7 @@ impl Driver {
     fn take_turn(&mut self, inputs: &mut Vec<Input>) -> ControlFlow<()> {
         let now_ms = self.now_ms();
         self.update_standing();
-        self.update_access_tokens();
+        self.update_access();
         self.engine.set_call_interval(self.shell.store.call_interval_ms());
         let progress = self.shell.store.journal_progress();
         if mem::replace(&mut self.journal_progress, progress) != progress {
@@ -210,7 +210,7 @@ impl Driver {
 
     /// Polls the engine, and does what it says.
     fn act(&mut self, now_ms: u64) {
-        self.update_access_tokens();
+        self.update_access();
         let (shell, now, mut outgoing) = (&*self.shell, Instant::now(), Outgoing::default());
         for action in self.engine.poll_actions(now_ms) {
             match action {
@@ -294,9 +294,10 @@ impl Driver {
         }
     }
 
-    fn update_access_tokens(&mut self) {
+    fn update_access(&mut self) {
         if let Some(keyring) = &self.shell.keyring {
-            self.engine.handle_access_tokens(keyring.good_tokens());
+            let revoked_keys = self.shell.config.transport.revoked_keys();
+            self.engine.handle_access(keyring.good_tokens(), revoked_keys);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::access::GoodTokens;
+use leaseflow_protocol::access::{GoodTokens, RevokedKeys};
 use leaseflow_protocol::membership::{View, rendezvous_hash};
 use leaseflow_protocol::request::Code;
 use leaseflow_protocol::store::{JournalRequest, Reply, Request, Unavailable};
@@ -54,8 +54,12 @@ impl Coordinator {
         self.leases.handle_view();
     }
 
-    pub(crate) fn handle_access_tokens(&mut self, tokens: Option<Arc<GoodTokens>>) {
-        self.cx.access_tokens = tokens;
+    pub(crate) fn handle_access(
+        &mut self,
+        tokens: Option<Arc<GoodTokens>>,
+        keys: Arc<RevokedKeys>,
+    ) {
+        (self.cx.access_tokens, self.cx.revoked_keys) = (tokens, keys);
     }
 
     pub(crate) fn handle_peer(&mut self, envelope: Envelope) {

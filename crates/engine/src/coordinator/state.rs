@@ -65,6 +65,7 @@ impl Coordinator {
                 tenure,
                 view: Arc::default(),
                 access_tokens: None,
+                revoked_keys: Arc::default(),
                 now_ms,
                 pace: Pace::default(),
                 stats: Stats::default(),

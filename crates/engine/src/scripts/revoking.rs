@@ -1,4 +1,4 @@
-//! A request that has not begun is given up once its token is revoked, wherever it is waiting.
+//! A request that has not begun is given up once its credential is revoked, wherever it is waiting.
 
 use leaseflow_protocol::access::{Bearer, GoodTokens};
 use leaseflow_protocol::request::{Answer, Code};
@@ -14,8 +14,12 @@ fn list(revision: u64, has_it: bool) -> Option<GoodTokens> {
     Some(GoodTokens { revision, hashes: has_it.then_some(BEARER.hash).into_iter().collect() })
 }
 
-/// B has let a request in and forwarded it to A, the home of "hot". It also needs "new".
 fn forwarded(held: Kind) -> (World, Ticket) {
+    forwarded_for(BEARER, held)
+}
+
+/// B has let a request in and forwarded it to A, the home of "hot". It also needs "new".
+fn forwarded_for(bearer: Bearer, held: Kind) -> (World, Ticket) {
     let mut world = World::new();
     for _ in 0..200 {
         for worker in [A, A, A, B] {
@@ -27,7 +31,7 @@ fn forwarded(held: Kind) -> (World, Ticket) {
     world.tell_tokens(A, list(5, true));
     world.tell_tokens(B, list(5, true));
     world.hold(A, held);
-    world.bearer = Some(BEARER);
+    world.bearer = Some(bearer);
     let ticket = world.start(B, "add", &["hot", "new"]);
     world.bearer = None;
     assert_eq!((world.count(Counter::Forwards), world.answer(ticket)), (forwards + 1, None));
@@ -67,6 +71,19 @@ fn a_token_is_not_taken_for_revoked_because_it_is_new_or_another_was() {
         world.wait(50);
         world.release(A, Kind::Claim);
         assert_eq!(world.result(ticket)[1], 1);
+    }
+}
+
+#[test]
+fn a_forwarded_request_begins_unless_its_own_certificate_is_revoked() {
+    for held in [Kind::Forward, Kind::Claim] {
+        for (revoked, runs) in [([1; 32], 0), ([2; 32], 1)] {
+            let (mut world, _) = forwarded_for(Bearer::of_certificate([1; 32]), held);
+            world.tell_revoked_key(A, revoked);
+            world.wait(50);
+            world.release(A, held);
+            assert_eq!(world.run(A, "read", &["new"]), [runs]);
+        }
     }
 }
 

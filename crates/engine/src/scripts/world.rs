@@ -237,7 +237,12 @@ impl World {
     }
 
     pub(super) fn tell_tokens(&mut self, worker: usize, tokens: Option<GoodTokens>) {
-        self.engines[worker].handle_access_tokens(tokens.map(Arc::new));
+        self.engines[worker].handle_access(tokens.map(Arc::new), Arc::default());
+    }
+
+    /// Its list of tokens is out of date meanwhile.
+    pub(super) fn tell_revoked_key(&mut self, worker: usize, key: [u8; 32]) {
+        self.engines[worker].handle_access(None, Arc::new([key].into()));
     }
 
     /// Deploys, and has all but `laggard` load the code.

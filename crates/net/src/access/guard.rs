@@ -56,10 +56,12 @@ impl Caller {
         }
     }
 
-    /// Its token, if it has one.
+    /// Its credential, if it has one, as other workers can check it.
     pub fn bearer(&self) -> Option<Bearer> {
-        let Some(Credential::Token { bearer, .. }) = self.0 else { return None };
-        Some(bearer)
+        match self.0.as_ref()? {
+            Credential::Certificate(shown) => shown.bearer(),
+            Credential::Token { bearer, .. } => Some(*bearer),
+        }
     }
 
     /// Whether it showed a certificate that is no longer good. It can then be sent no answer.

@@ -6,11 +6,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{io, thread};
 
+use leaseflow_protocol::access::Bearer;
 use parking_lot::RwLock;
 use rustls::pki_types::{CertificateDer, UnixTime};
 
 use crate::tls::Error;
-use crate::tls::trust::{Files, Trust, first_expiry_seconds};
+use crate::tls::trust::{Files, Trust, first_expiry_seconds, key_hash};
 
 const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -27,6 +28,8 @@ pub(crate) struct PeerCertificate(Arc<Shown>);
 
 struct Shown {
     chain: Vec<CertificateDer<'static>>,
+    /// `None` if there is no key, and then it never passes.
+    key_hash: Option<[u8; 32]>,
     /// In Unix seconds.
     expiry_seconds: Option<u64>,
     folder: Arc<Folder>,
@@ -76,15 +79,21 @@ impl PeerCertificate {
     pub(super) fn new(chain: &[CertificateDer<'static>], folder: &Arc<Folder>) -> Self {
         Self(Arc::new(Shown {
             chain: chain.to_vec(),
+            key_hash: chain.first().and_then(|own| key_hash(own).ok()),
             expiry_seconds: first_expiry_seconds(chain),
             folder: folder.clone(),
             passed_generation: AtomicU64::new(0),
         }))
     }
 
+    /// What another node knows it by.
+    pub(crate) fn bearer(&self) -> Option<Bearer> {
+        self.0.key_hash.map(Bearer::of_certificate)
+    }
+
     /// Fails unless it is still a node's. That is cheap until the folder changes, or it expires.
     pub(crate) fn check(&self) -> io::Result<()> {
-        let Shown { chain, expiry_seconds, folder, passed_generation } = &*self.0;
+        let Shown { chain, expiry_seconds, folder, passed_generation, .. } = &*self.0;
         let generation = folder.generation.load(Ordering::Acquire);
         let has_expired = expiry_seconds.is_some_and(|it| UnixTime::now().as_secs() > it);
         if has_expired || passed_generation.load(Ordering::Relaxed) != generation {

@@ -132,11 +132,12 @@ async fn a_call_that_is_waiting_is_no_longer_allowed_once_its_certificate_is_rev
     near.write_all(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n").await.unwrap();
     near.flush().await.unwrap();
     let caller = callers.recv().await.unwrap();
-    assert!(caller.confirm().is_ok());
+    let passes_elsewhere = || caller.bearer().unwrap().check(None, &own.revoked_keys()).is_ok();
+    assert!(caller.confirm().is_ok() && passes_elsewhere());
 
     authority.revoke("b").unwrap();
     until(async || caller.confirm().is_err()).await;
-    assert!(caller.is_shut_out());
+    assert!(caller.is_shut_out() && !passes_elsewhere());
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 use std::{fmt, io};
 
+use leaseflow_protocol::access::RevokedKeys;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -80,6 +81,11 @@ impl Transport {
     /// When this node's certificate expires, in Unix seconds, if it has one.
     pub fn expiry_seconds(&self) -> Option<u64> {
         self.folder.as_ref()?.trust().expiry_seconds
+    }
+
+    /// Those that this node has been told of.
+    pub fn revoked_keys(&self) -> Arc<RevokedKeys> {
+        self.folder.as_ref().map(|folder| folder.trust().revoked.clone()).unwrap_or_default()
     }
 
     /// How the URL of an HTTP port begins.

@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
+use leaseflow_protocol::access::RevokedKeys;
+use ring::digest::{SHA256, digest};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring::{self, kx_group};
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{
-    CertificateDer, PrivateKeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
-};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -48,7 +48,7 @@ pub(crate) struct Trust {
     pub(crate) expiry_seconds: Option<u64>,
     verifier: Arc<dyn ClientCertVerifier>,
     /// Keys rather than certificates, since anybody can respell an ECDSA signature.
-    revoked: Vec<SubjectPublicKeyInfoDer<'static>>,
+    pub(crate) revoked: Arc<RevokedKeys>,
 }
 
 impl Files {
@@ -67,17 +67,14 @@ impl Trust {
         let verifiers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
         let verifier = verifiers.clone().build().map_err(Error::at(&authorities.path))?;
         let lenient = verifiers.allow_unauthenticated().build();
-        let public_key = |certificate| {
-            let parsed = ParsedCertificate::try_from(certificate);
-            Ok(parsed.map_err(Error::at(&revoked.path))?.subject_public_key_info())
-        };
+        let revoked_keys: Result<_, _> = revoked.certificates()?.iter().map(key_hash).collect();
         Ok(Self {
             for_peers: serving(verifier.clone(), key.clone()),
             for_clients: serving(lenient.map_err(Error::at(&authorities.path))?, key.clone()),
             for_dialing: Arc::new(dialing(roots, Some(key))),
             expiry_seconds: first_expiry_seconds(&node.certificates()?),
             verifier,
-            revoked: revoked.certificates()?.iter().map(public_key).collect::<Result<_, _>>()?,
+            revoked: Arc::new(revoked_keys.map_err(Error::at(&revoked.path))?),
         })
     }
 
@@ -88,7 +85,7 @@ impl Trust {
                 chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
             self.verifier.verify_client_cert(own, issuers, UnixTime::now())?;
             let parsed = ParsedCertificate::try_from(own)?;
-            if self.revoked.contains(&parsed.subject_public_key_info()) {
+            if self.revoked.contains(&key_hash(own)?) {
                 return Err(CertificateError::Revoked.into());
             }
             verify_server_name(&parsed, &node_name())
@@ -112,6 +109,12 @@ pub fn client_config(ca: Option<&Path>, node_dir: Option<&Path>) -> Result<Clien
     Ok(dialing(Arc::new(roots), key.transpose()?))
 }
 
+/// The SHA-256 of its public key.
+pub(crate) fn key_hash(certificate: &CertificateDer<'_>) -> Result<[u8; 32], rustls::Error> {
+    let key = ParsedCertificate::try_from(certificate)?.subject_public_key_info();
+    Ok(digest(&SHA256, &key).as_ref().try_into().expect("SHA-256 has 32 bytes"))
+}
+
 /// When the first certificate of `chain` to expire does so, in Unix seconds.
 pub(crate) fn first_expiry_seconds(chain: &[CertificateDer<'_>]) -> Option<u64> {
     chain.iter().filter_map(expiry_seconds).min()
@@ -130,7 +133,7 @@ pub(crate) fn node_name() -> ServerName<'static> {
 fn provider() -> Arc<CryptoProvider> {
     // A server that has P-384 prefers it. That has no fast code, and would be most of a handshake.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
-    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
+    Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
 }
 
 fn serving(verifier: Arc<dyn ClientCertVerifier>, key: Arc<SingleCertAndKey>) -> Arc<ServerConfig> {
