@@ -21,12 +21,13 @@ The first run's logs are gone, so we cannot prove that this was its cause. Nothi
 
 `tools/outside-check` began with nodes from `cluster up`, but restarted them in its own group. They now get a session each.
 
-`verify` keeps its nodes in its group on purpose, so that they end with it at Ctrl-C or when its terminal closes. If its shell exits during a pause, it reports that
-the node `died by itself`, and fails. That is job control at work, and never a false pass. Under `setsid` the same run passed, and [its page](../../docs/promises.md#check-it-yourself) now says so.
+`verify` kept its nodes in its group, so that they ended with it at Ctrl-C. If its shell exited during a pause, it reported that the node `died by itself`, and failed.
+Now each of its nodes has a group of its own, as do those of `bench` and of the tests, and [the kernel kills it when its parent ends](../../crates/cluster/src/child.rs).
 
 ## Test
 
-`TestARestartedNodeIsNotInTheDriversProcessGroup` in `tools/outside-check/cluster_test.go`, which failed before.
+`TestARestartedNodeIsNotInTheDriversProcessGroup` in `tools/outside-check/cluster_test.go`, which failed before. So did
+`the_nodes_of_verify_are_in_no_group_with_it_and_yet_end_with_it` in `crates/cli/tests/end_to_end/lifecycle.rs`.
 
 ## Cost
 

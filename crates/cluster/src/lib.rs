@@ -11,6 +11,7 @@
 //! NAME/              a node's data, which may be wiped or swapped
 //! ```
 
+mod child;
 mod cluster;
 mod cores;
 mod lock;

@@ -14,11 +14,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
-use rustix::process::{PidfdFlags, Signal, kill_process, pidfd_open, setsid};
+use rustix::process::{PidfdFlags, Signal, kill_process, pidfd_open};
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 
-use crate::{lock, postgres};
+use crate::{child, lock, postgres};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A killed process may first have to finish a write to a busy disk.
@@ -209,11 +209,8 @@ impl Node {
         if self.is_postgres() {
             postgres::prepare_server(&self.lock, &self.dir, &mut process)?;
         }
-        if detached {
-            // SAFETY: `setsid` is one system call, which is safe between fork and exec.
-            unsafe { process.pre_exec(|| Ok(setsid().map(drop)?)) };
-        }
-        process.spawn().with_context(|| format!("cannot run {}", self.command[0]))
+        let spawned = if detached { child::detached(process) } else { child::dependent(process) };
+        spawned.with_context(|| format!("cannot run {}", self.command[0]))
     }
 
     /// Until the child has taken the lock, nobody else could find it to stop it.

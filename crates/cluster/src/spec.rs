@@ -61,7 +61,7 @@ pub struct Spec {
     /// Asked once for each link, before any node starts.
     #[serde(skip, default = "direct")]
     pub router: Router,
-    /// Whether nodes outlive the caller's terminal, and ignore its Ctrl-C.
+    /// Whether nodes outlive the caller. If not, they are killed when it ends.
     pub detached: bool,
     /// The id of a store whose folders are in `dir` already, if one is not to be created.
     pub existing_store: Option<String>,

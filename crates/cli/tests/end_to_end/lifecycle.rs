@@ -6,6 +6,7 @@ use std::process::Stdio;
 
 use leaseflow_cluster::{Cluster, Node, Spec};
 use reqwest::Method;
+use rustix::process::{Pid, Signal, getpgid};
 use serde_json::{Value, json};
 
 use crate::harness::{
@@ -182,4 +183,25 @@ async fn a_worker_passes_over_another_cluster_at_one_of_its_addresses() {
     let flag = words.iter().position(|word| word == "--stores").unwrap();
     words[flag + 1] = address(&other);
     leaseflow(&place.path(""), &words).fails_saying("belongs to another cluster");
+}
+
+/// The kernel hangs up on a group that has a paused process, once the shell that began it exits.
+#[tokio::test]
+async fn the_nodes_of_verify_are_in_no_group_with_it_and_yet_end_with_it() {
+    let place = Place::new().await;
+    let flags = ["verify", "--dir=run", "--faults=pause-worker", "--rate=10", "--seconds=600"];
+    let verify = Api::new(String::new()).spawn(&place.path(""), &flags);
+    let started = async || {
+        let cluster = Cluster::open(&place.path("run/cluster")).ok()?;
+        let pids: Option<Vec<u32>> = cluster.nodes().iter().map(Node::pid).collect();
+        Some((pids?, cluster.down_on_drop()))
+    };
+    let (pids, cluster) = eventually("its nodes", started).await;
+    for pid in pids.into_iter().map(|pid| Pid::from_raw(pid.cast_signed())) {
+        assert_eq!(getpgid(pid).ok(), pid);
+    }
+    cluster.nodes()[0].pause().unwrap();
+    verify.end_by(Signal::KILL).await;
+    eventually("their end", async || cluster.nodes().iter().all(Node::has_ended).then_some(()))
+        .await;
 }
