@@ -28,3 +28,4 @@ So it had in `an_import_fences_off_one_that_was_killed_but_not_one_that_is_runni
 
 An import whose batches are unanswered takes up to `--timeout-ms` to stop. Each call from the Rust client is a few bytes longer. The SDKs' frames are unchanged.
 An import begins with one transaction on 256 keys, which needs every record group. It uses two new operations, and so a cluster of this version.
+An older worker only hung up, until the timeout. The client now sees that it takes no dates, and says so at once (`a_worker_that_is_too_old_for_an_import_is_said_to_be`).

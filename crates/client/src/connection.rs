@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use leaseflow_net::wire::{Reader, Writer};
-use leaseflow_protocol::batch::{DatedCall, FRAME_BYTES_MAX, Return};
+use leaseflow_protocol::batch::{DATED, DatedCall, FRAME_BYTES_MAX, Return};
 use parking_lot::Mutex;
 use reqwest::Upgraded;
 use tokio::io::{ReadHalf, WriteHalf};
@@ -215,9 +215,22 @@ impl Shared {
             let sent_ms = opened.map(|opened| (now - opened).as_millis() as u64);
             calls.drain(..).for_each(|call| match sent_ms {
                 Some(sent_ms) => writer.push(&DatedCall { sent_ms, call }),
+                None if needs_dates(&call.operation) => self.refuse_as_too_new(call.number),
                 None => writer.push(&call),
             });
             writer.flush().await?;
+        }
+    }
+
+    fn refuse_as_too_new(&self, number: u64) {
+        let message = format!(
+            "{} is older than this client, or a proxy drops the {DATED} header; import and \
+             restore with the cluster's own version",
+            self.endpoint.url()
+        );
+        let waiting = self.table.lock().answered(number);
+        if let Some(waiting) = waiting {
+            (waiting.on_answer)(Answer::Refused(Problem::new(Code::BadRequest, message)));
         }
     }
 
@@ -246,4 +259,12 @@ impl Shared {
         let failed = self.table.lock().remove_if(condition);
         failed.into_iter().for_each(|waiting| waiting.fail(problem.clone()));
     }
+}
+
+/// A worker that takes no dates cannot read these either, and would only hang up.
+fn needs_dates(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::FenceImports | Operation::FencedImport { .. } | Operation::RestoreStep(_)
+    )
 }

@@ -96,6 +96,13 @@ async fn answers_find_their_calls_in_any_order() {
 }
 
 #[tokio::test]
+async fn a_worker_that_is_too_old_for_an_import_is_said_to_be() {
+    let (client, _line) = Puppet::new().await.client(&[]).await;
+    let refusal = client.with_timeout(Duration::from_secs(4)).fence_imports().await.unwrap_err();
+    assert!(matches!(&refusal, Error::Refused(it) if it.message.contains("older")), "{refusal}");
+}
+
+#[tokio::test]
 async fn a_lost_call_is_unknown_and_is_not_sent_again() {
     let worker = Puppet::new().await;
     let connection = Connection::new(&worker.url).unwrap();
