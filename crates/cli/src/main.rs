@@ -29,6 +29,7 @@ mod stores;
 mod terminal;
 mod testbed;
 mod tokens;
+mod window;
 mod worker;
 
 use std::io::{self, Write};

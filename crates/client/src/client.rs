@@ -20,6 +20,8 @@ use crate::{
 
 /// How long the first worker gets. It doubles, so that slow work still finishes.
 const ATTEMPT_TIMEOUT_FIRST: Duration = Duration::from_secs(1);
+/// A batch gets longer by its size, as at 1 Mbit/s. A second copy would only slow the first.
+const BULK_BYTES_PER_MS: u64 = 125;
 const PAUSE_FIRST: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// Overload outlasts a fault, and each retry adds to it.
@@ -123,8 +125,7 @@ impl Client {
     /// answer, cannot safely be repeated, or runs out of time.
     pub async fn submit(&self, operation: Operation) -> Answer {
         let deadline = Instant::now() + self.timeout;
-        let mut patience =
-            if operation.is_repeatable() { ATTEMPT_TIMEOUT_FIRST } else { self.timeout };
+        let mut patience = self.first_patience(&operation);
         let mut pause = PAUSE_FIRST;
         let (mut may_have_run, mut overloads) = (false, 0);
         loop {
@@ -172,6 +173,17 @@ impl Client {
             if code == Code::Timeout {
                 patience = self.timeout.min(patience * 2);
             }
+        }
+    }
+
+    fn first_patience(&self, operation: &Operation) -> Duration {
+        if operation.is_bulk() {
+            let crossing = Duration::from_millis(operation.size_bytes() as u64 / BULK_BYTES_PER_MS);
+            ATTEMPT_TIMEOUT_FIRST + crossing.min(self.timeout / 2)
+        } else if operation.is_repeatable() {
+            ATTEMPT_TIMEOUT_FIRST
+        } else {
+            self.timeout
         }
     }
 

@@ -11,14 +11,14 @@ use leaseflow_protocol::Value;
 use leaseflow_protocol::admin::Deployments;
 use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::store::{MetaRequest, Reply, Request};
+use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 use leaseflow_runtime::{Bundle, Limits, LoadError, Sandbox};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::inbox::{Deployment, Input};
-use crate::shell::{Shell, misfit};
+use crate::shell::{Shell, ask, misfit};
 
 const RELOAD_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) const ROLLOUT_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -135,8 +135,8 @@ pub(crate) async fn list(shell: &Shell) -> Result<Deployments, Problem> {
 }
 
 /// The code of an earlier deployment, to publish again.
-pub(crate) async fn code_of(shell: &Shell, id: DeploymentId) -> Result<Value, Problem> {
-    let Reply::Code(code) = shell.ask_store(Request::Meta(MetaRequest::Code(id))).await else {
+pub(crate) async fn code_of(store: &dyn Store, id: DeploymentId) -> Result<Value, Problem> {
+    let Reply::Code(code) = ask(store, Request::Meta(MetaRequest::Code(id))).await else {
         return Err(misfit());
     };
     let advice = "see `leaseflow deployments` for those that it has";

@@ -30,6 +30,7 @@ mod listing;
 mod metrics;
 mod network;
 mod offload;
+mod outage;
 mod outbox;
 mod overview;
 mod peers;

@@ -34,7 +34,7 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
     let start = start.filter(|start| reverse || !start.is_empty());
     // Records never go back, so once for the first page is enough for all the others.
     if start.is_none() {
-        records::write_back_every_journal(shell).await?;
+        records::write_back_every_journal(shell.store.as_ref()).await?;
     }
     let (shards, limit) = (shell.store.layout().shards(), limit.unwrap_or(KEYS_DEFAULT));
     let share = limit.min(2 * limit / shards.len() as u16 + SPARE_KEYS);

@@ -13,7 +13,7 @@ use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::store::{RecordRequest, Reply, Request, Store};
 use leaseflow_protocol::{Key, Record, Tenure};
 
-use crate::shell::{Shell, misfit};
+use crate::shell::{Shell, ask, current_view, misfit};
 
 /// A key that moves faster than it can be followed is reported where it was last seen.
 const HANDOFFS_FOLLOWED_MAX: usize = 4;
@@ -21,12 +21,12 @@ const REDOS_AT_ONCE_MAX: usize = 8;
 const REDO_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) async fn lease(shell: &Shell, key: Key) -> Result<Lease, Problem> {
-    let mut record = read(shell, &key).await?;
+    let mut record = read(shell.store.as_ref(), &key).await?;
     for _ in 0..HANDOFFS_FOLLOWED_MAX {
         let Some(holder) = record.holder else { break };
         let journaled = last_journaled(shell, holder, &key).await?;
         // What was trimmed from the journal in the meantime is in the record.
-        let stored = read(shell, &key).await?;
+        let stored = read(shell.store.as_ref(), &key).await?;
         let newest = std::cmp::max_by_key(journaled, stored, Record::stamp);
         if newest.token <= record.token {
             break;
@@ -41,9 +41,9 @@ pub(crate) async fn lease(shell: &Shell, key: Key) -> Result<Lease, Problem> {
     Ok(Lease { holder: name, token: record.token })
 }
 
-pub(crate) async fn read(shell: &Shell, key: &Key) -> Result<Record, Problem> {
-    let shard = shell.store.layout().shard_of(key);
-    match shell.ask_store(Request::Records(shard, RecordRequest::Read(vec![key.clone()]))).await {
+pub(crate) async fn read(store: &dyn Store, key: &Key) -> Result<Record, Problem> {
+    let shard = store.layout().shard_of(key);
+    match ask(store, Request::Records(shard, RecordRequest::Read(vec![key.clone()]))).await {
         Reply::Records(mut records) => records.pop().ok_or_else(misfit),
         _ => Err(misfit()),
     }
@@ -65,11 +65,10 @@ async fn last_journaled(shell: &Shell, tenure: Tenure, key: &Key) -> Result<Reco
 }
 
 /// Puts every write that has been acknowledged so far into its record.
-pub(crate) async fn write_back_every_journal(shell: &Shell) -> Result<(), Problem> {
+pub(crate) async fn write_back_every_journal(store: &dyn Store) -> Result<(), Problem> {
     // A tenure that is not in this view either is written back or has acknowledged nothing.
-    let tenures = shell.current_view().await?.members.into_iter().map(|member| member.tenure);
-    let each =
-        |tenure| settle(shell.store.as_ref(), Redo::new(tenure, shell.store.layout().clone()));
+    let tenures = current_view(store).await?.members.into_iter().map(|member| member.tenure);
+    let each = |tenure| settle(store, Redo::new(tenure, store.layout().clone()));
     stream::iter(tenures).for_each_concurrent(REDOS_AT_ONCE_MAX, each).await;
     Ok(())
 }

@@ -104,10 +104,7 @@ impl Shell {
 
     /// The view as it is now, where [`Standing`] may be a renewal behind.
     pub(crate) async fn current_view(&self) -> Result<View, Problem> {
-        match self.ask_store(StoreRequest::Meta(MetaRequest::View)).await {
-            Reply::View(view) => Ok(view),
-            _ => Err(misfit()),
-        }
+        current_view(self.store.as_ref()).await
     }
 }
 
@@ -124,6 +121,13 @@ impl Responder {
         }
         // Only now, so that a worker that has drained has no answer left to give.
         drop(self.reservation);
+    }
+}
+
+pub(crate) async fn current_view(store: &dyn Store) -> Result<View, Problem> {
+    match ask(store, StoreRequest::Meta(MetaRequest::View)).await {
+        Reply::View(view) => Ok(view),
+        _ => Err(misfit()),
     }
 }
 

@@ -7,18 +7,19 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::{self, try_join_all};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::future::{self, BoxFuture, Shared, try_join_all};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_engine::Split;
-use leaseflow_protocol::membership::{SnapshotStatus, View};
+use leaseflow_protocol::membership::{DeploymentId, SnapshotStatus, View};
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
+use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard, Store};
 use leaseflow_protocol::{AfterImage, Key, SnapshotEpoch, Space, Value};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::records;
-use crate::shell::{Shell, misfit};
+use crate::outage::Watched;
+use crate::shell::{Shell, ask, current_view, misfit};
+use crate::{deployments, records};
 
 const ENTRY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Well within the time that the membership service holds a snapshot for.
@@ -27,16 +28,18 @@ const HOLD_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_STALLED: Duration = Duration::from_secs(5);
 /// And after this long even if none does.
 const IDLE_MAX: Duration = Duration::from_secs(600);
-const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+const OUTAGE_MAX: Duration = Duration::from_secs(30);
 /// Each has one page on its way, of about a mebibyte at most.
 const SHARDS_AT_ONCE_MAX: usize = 16;
 
 /// Names, and the values that they had at the snapshot.
 pub(crate) type Pairs = Vec<(String, Value)>;
 
-/// An open snapshot, with every write from before it in the records.
+/// An open snapshot.
 pub(crate) struct Snapshot {
-    shell: Arc<Shell>,
+    store: Arc<Watched>,
+    /// Ends once every write from before it is in the records.
+    write_back: Shared<BoxFuture<'static, Result<(), Problem>>>,
     epoch: SnapshotEpoch,
     standing: watch::Receiver<SnapshotStatus>,
     /// Since when it has been waiting for its client, rather than for the store.
@@ -58,19 +61,37 @@ impl Snapshot {
                 break epoch;
             }
         };
-        records::write_back_every_journal(&shell).await?;
-        Ok(Arc::new(Self { shell, epoch, standing, idle_since }))
+        let store = Arc::new(Watched::new(shell.store.clone()));
+        let target = store.clone();
+        let write_back = async move { records::write_back_every_journal(target.as_ref()).await };
+        let write_back = write_back.boxed().shared();
+        Ok(Arc::new(Self { store, write_back, epoch, standing, idle_since }))
+    }
+
+    /// Waits until it can be read. The caller bounds the wait, and may leave it to the scan.
+    pub(crate) async fn written_back(&self) -> Result<(), Problem> {
+        self.write_back.clone().await
+    }
+
+    /// For how long its calls to the store have all failed.
+    pub(crate) fn outage(&self) -> Duration {
+        self.store.outage()
+    }
+
+    /// That of the current deployment.
+    pub(crate) async fn code(&self) -> Result<Option<Value>, Problem> {
+        match self.unless_down(current_view(&*self.store)).await?.deployment {
+            DeploymentId(0) => Ok(None),
+            id => self.unless_down(deployments::code_of(&*self.store, id)).await.map(Some),
+        }
     }
 
     /// Every key that begins with `prefix`, and had a value. A shard's next page is read only
     /// when its last has been taken.
     pub(crate) fn scan(self: Arc<Self>, prefix: Key) -> impl Stream<Item = Result<Pairs, Problem>> {
-        let shards = self.shell.store.layout().shards();
+        let shards = self.store.layout().shards();
         let pages_of = move |shard| self.clone().scan_shard(shard, prefix.clone()).boxed();
-        let pages = stream::iter(shards).flat_map_unordered(SHARDS_AT_ONCE_MAX, pages_of);
-        stream::try_unfold(pages, |mut pages| async move {
-            Ok(in_time(pages.try_next()).await?.map(|page| (page, pages)))
-        })
+        stream::iter(shards).flat_map_unordered(SHARDS_AT_ONCE_MAX, pages_of)
     }
 
     /// Hands `pages` to a client, and notes how long that takes to come back for each.
@@ -101,14 +122,15 @@ impl Snapshot {
     ) -> impl Stream<Item = Result<Pairs, Problem>> {
         stream::try_unfold((self, prefix, Some(None)), move |(snapshot, prefix, next)| async move {
             let Some(cursor) = next else { return Ok(None) };
-            let (pairs, cursor) = snapshot.page(shard, &prefix, cursor).await?;
+            let (pairs, cursor) =
+                snapshot.unless_down(snapshot.page(shard, &prefix, cursor)).await?;
             Ok(Some((pairs, (snapshot, prefix, cursor.map(Some)))))
         })
     }
 
     /// Fails unless all that has been read so far was of the snapshot. Gives the latest view.
     pub(crate) async fn confirm(&self) -> Result<View, Problem> {
-        let view = in_time(self.shell.current_view()).await?;
+        let view = self.unless_down(current_view(&*self.store)).await?;
         if view.has_snapshot_ended(self.epoch) { Err(lost()) } else { Ok(view) }
     }
 
@@ -118,11 +140,12 @@ impl Snapshot {
         prefix: &Key,
         cursor: Option<Value>,
     ) -> Result<(Pairs, Option<Value>), Problem> {
+        self.written_back().await?;
         // Only to fail early: it is `confirm` that decides.
         self.standing.has_changed().map_err(|_| lost())?;
         let (space, prefix) = (prefix.space(), prefix.name().to_owned());
         let request = Request::Records(shard, RecordRequest::Scan { space, prefix, cursor });
-        let Reply::Page { images, cursor } = self.shell.ask_store(request).await else {
+        let Reply::Page { images, cursor } = ask(&*self.store, request).await else {
             return Err(misfit());
         };
         let mut pairs = Pairs::with_capacity(images.len());
@@ -140,8 +163,16 @@ impl Snapshot {
     /// The plain number that a split counter stood for.
     async fn total(&self, counter: &str, split: &Split) -> Result<Value, Problem> {
         let keys = split.escrows(counter);
-        let escrows = try_join_all(keys.iter().map(|key| records::read(&self.shell, key))).await?;
+        let escrows = try_join_all(keys.iter().map(|key| records::read(&*self.store, key))).await?;
         Ok(split.total(escrows.iter().map(|escrow| escrow.value_at(self.epoch).cloned())))
+    }
+
+    async fn unless_down<T>(
+        &self,
+        work: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        let down = || Err(Problem::new(Code::Timeout, "the store stopped answering during a scan"));
+        self.store.unless_down(OUTAGE_MAX, work).await.unwrap_or_else(down)
     }
 }
 
@@ -181,11 +212,6 @@ async fn hold(
     drop(reporter);
     // If this is lost, the next reader only waits a few seconds longer.
     shell.store.call(Request::Meta(MetaRequest::EndSnapshot { nonce })).await.ok();
-}
-
-async fn in_time<T>(work: impl Future<Output = Result<T, Problem>>) -> Result<T, Problem> {
-    let late = |_| Err(Problem::new(Code::Timeout, "the store stopped answering during a scan"));
-    timeout(PAGE_TIMEOUT, work).await.unwrap_or_else(late)
 }
 
 fn lost() -> Problem {

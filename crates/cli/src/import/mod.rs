@@ -29,6 +29,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use self::lines::{BadLine, Lines};
 use crate::process::stop_requested;
 use crate::remote::Remote;
+use crate::window::Window;
 
 const PARTITIONS_PER_WORKER: usize = 8;
 const PARTITIONS_MAX: usize = 1 << u8::BITS;
@@ -40,7 +41,7 @@ const INCOMPLETE: &str = "the import is incomplete; run it again from the start"
 pub(crate) struct Args {
     /// JSON lines of {"key", "value"}, or - for standard input.
     file: PathBuf,
-    /// How many batches to have in flight. [default: 8 for each URL]
+    /// How many batches to have in flight at most. [default: 8 for each URL]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=PARTITIONS_MAX as i64))]
     parallel: Option<u16>,
     /// The largest value to accept, for workflows that have raised their own limit.
@@ -73,9 +74,10 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         progress.set_message(HumanCount(imported.get()).to_string());
     };
     let (is_stopping, interrupted) = (watch::Sender::new(false), stop_requested()?);
+    let window = Window::new(args.remote.timeout());
     let sends = queues.into_iter().zip(0..=u8::MAX).map(|(queue, partition)| {
         let client = client.shifted(partition.into());
-        send(client, (epoch.clone(), partition), queue, &is_stopping, report)
+        send(client, (epoch.clone(), partition), queue, &window, &is_stopping, report)
     });
     let sent = tokio::select! {
         sent = join_all(sends) => sent.into_iter().collect::<Result<()>>(),
@@ -124,17 +126,22 @@ async fn send(
     client: Client,
     (mut epoch, partition): (Value, u8),
     mut queue: mpsc::Receiver<Batch>,
+    window: &Window,
     is_stopping: &watch::Sender<bool>,
     report: impl Fn(u64),
 ) -> Result<()> {
     let mut watcher = is_stopping.subscribe();
     loop {
-        let batch = tokio::select! {
+        let next = async {
+            let batch = queue.recv().await?;
+            Some((window.room_for(&batch).await, batch))
+        };
+        let next = tokio::select! {
             biased;
             _ = watcher.wait_for(|is_stopping| *is_stopping) => None,
-            batch = queue.recv() => batch,
+            next = next => next,
         };
-        let Some(batch) = batch else { return Ok(()) };
+        let Some((_room, batch)) = next else { return Ok(()) };
         let keys = batch.len() as u64;
         let sent = client.import_fenced(batch, &mut epoch, partition).await;
         sent.inspect_err(|_| _ = is_stopping.send_replace(true))?;

@@ -28,6 +28,7 @@ pub(crate) use self::contents::Contents;
 use crate::deploy::Note;
 use crate::remote::Remote;
 use crate::terminal::time;
+use crate::window::Window;
 
 const HAS_OTHER: &str = "this cluster has data from another backup; restore into a new one";
 /// Between looks at a cluster that another run of this command is loading.
@@ -40,7 +41,7 @@ pub(crate) struct Args {
     /// Only check that the file is whole and can be restored, and say what is in it.
     #[arg(long)]
     check: bool,
-    /// How many batches to have in flight.
+    /// How many batches to have in flight at most.
     #[arg(long, value_name = "N", default_value_t = 8)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=BATCHES_AHEAD_MAX.into()))]
     parallel: u16,
@@ -68,7 +69,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     }
     let style = ProgressStyle::with_template("{bar} {human_pos} of {human_len}, {eta} left")?;
     let progress = ProgressBar::new((contents.keys + contents.ids) as u64).with_style(style);
-    let restore = Restore { client, file, contents, mark, progress, parallel: args.parallel };
+    let (parallel, window) = (args.parallel, Window::new(args.remote.timeout()));
+    let restore = Restore { client, file, contents, mark, progress, parallel, window };
     let (restored, Restore { contents, progress, .. }) = (restore.go_on().await, &restore);
     progress.finish_and_clear();
     restored.context("the restore is incomplete; run it again to go on")?;
@@ -138,6 +140,7 @@ struct Restore {
     mark: Mark,
     progress: ProgressBar,
     parallel: u16,
+    window: Window,
 }
 
 impl Restore {
@@ -202,6 +205,7 @@ impl Restore {
             let shown =
                 if matches!(batch.kind, Kind::Keys | Kind::Ids) { batch.pairs.len() } else { 0 };
             if !self.mark.has(number) {
+                let _room = self.window.room_for(&batch.pairs).await;
                 take_step(&self.client, nonce, Step::Load { nonce, number, batch }).await?;
             }
             self.progress.inc(shown as u64);

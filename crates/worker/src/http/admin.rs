@@ -51,7 +51,8 @@ pub(super) async fn roll_back(call: Call) -> Reply<Deployed> {
     let reason = if options.message.is_empty() { "" } else { ": " };
     let message = format!("rollback to {number}{reason}{}", options.message);
     let permit = call.acquire(&call.shell.limits.trial_loads).await?;
-    let code = call.ask(deployments::code_of(&call.shell, DeploymentId(number))).await?;
+    let code =
+        call.ask(deployments::code_of(call.shell.store.as_ref(), DeploymentId(number))).await?;
     let options = DeployOptions { allow_removing: true, was_accepted: true, message, ..options };
     switch_to(&call, code, options, permit).await
 }

@@ -10,12 +10,11 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use leaseflow_engine::{Waiting, is_backed_up, is_outbox, messages_in};
 use leaseflow_protocol::admin::HEARTBEAT_HEADER;
 use leaseflow_protocol::backup::{Ending, Section, Writer};
 use leaseflow_protocol::failure::DEAD_LETTERS;
-use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Code, Problem, import_batches};
 use leaseflow_protocol::{Key, Space, Value, on_one_line};
 use serde::Deserialize;
@@ -24,12 +23,12 @@ use tokio::time::{sleep, timeout};
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
 use crate::clock::unix_ms;
+use crate::records;
 use crate::shell::Shell;
 use crate::snapshot::{Pairs, Snapshot};
-use crate::{deployments, records};
 
 const QUEUED_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// As long as a page of the scan may take.
+/// As long as a scan bears an outage of the store.
 const QUEUED_TIMEOUT: Duration = Duration::from_secs(30);
 const HEARTBEAT_MS_MIN: u64 = 10;
 
@@ -72,7 +71,7 @@ async fn once_queued(shell: Arc<Shell>, page: Pairs) -> Result<Pairs, Problem> {
         for (name, value) in page.iter().filter(|(name, _)| is_outbox(name)) {
             let Some(Waiting { id, .. }) = letters_in(name, value).last() else { continue };
             let key = Key::new(Space::Queue, name);
-            while let Some(outbox) = records::read(&shell, &key).await?.value
+            while let Some(outbox) = records::read(shell.store.as_ref(), &key).await?.value
                 && letters_in(name, &outbox).any(|letter| letter.id == id)
             {
                 sleep(QUEUED_POLL_INTERVAL).await;
@@ -105,30 +104,36 @@ fn json_lines(
 
 pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
     let (snapshot, taken_unix_ms) = (snapshot(&call).await?, unix_ms());
-    let code = match call.ask(call.shell.current_view()).await?.deployment {
-        DeploymentId(0) => None,
-        current => Some(call.ask(deployments::code_of(&call.shell, current)).await?),
-    };
+    let heartbeat = (Section::Keys(Vec::new()), silence_max(&call)?);
+    let read = snapshot.clone();
+    // The code is first, since the store keeps that of only the last few deployments.
+    let sections = async move { Ok(backed_up(read.clone(), read.code().await?, taken_unix_ms)) };
+    let mut writer = Writer::default();
+    let chunks = snapshot.serve(sections.try_flatten_stream(), heartbeat).map_ok(move |sections| {
+        let mut bytes = Vec::new();
+        sections.iter().for_each(|section| writer.write(section, &mut bytes));
+        bytes
+    });
+    Ok(streamed("application/octet-stream", chunks))
+}
+
+fn backed_up(
+    snapshot: Arc<Snapshot>,
+    code: Option<Value>,
+    taken_unix_ms: u64,
+) -> impl Stream<Item = Result<Vec<Section>, Problem>> {
     let keys = snapshot.clone().scan(Key::user("")).map_ok(|page| sections(page, Section::Keys));
     let ids = snapshot.clone().scan(Key::id("")).map_ok(|page| sections(page, Section::Ids));
     let queues = snapshot.clone().scan(Key::new(Space::Queue, "")).map_ok(|mut page| {
         page.retain(|(name, _)| is_backed_up(name));
         sections(page, Section::Queues)
     });
-    let (served, heartbeat) = (snapshot.clone(), (Section::Keys(Vec::new()), silence_max(&call)?));
     let end = stream::once(async move {
         // As it is after the scan, since ids were being forgotten all the while.
         let id_window = snapshot.confirm().await?.id_window;
         Ok(vec![Section::End(Ending { nonce: rand::random(), taken_unix_ms, code, id_window })])
     });
-    let mut writer = Writer::default();
-    let sections = keys.chain(ids).chain(queues).chain(end);
-    let chunks = served.serve(sections, heartbeat).map_ok(move |sections| {
-        let mut bytes = Vec::new();
-        sections.iter().for_each(|section| writer.write(section, &mut bytes));
-        bytes
-    });
-    Ok(streamed("application/octet-stream", chunks))
+    keys.chain(ids).chain(queues).chain(end)
 }
 
 async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
@@ -140,7 +145,14 @@ async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {
     let permit = call.acquire(&call.shell.limits.exports).await?;
     let late = "no snapshot was taken in time; another backup or export may be running, \
                 or the store may be down; if it is only slow or busy, allow a longer timeout";
-    call.within(late, Snapshot::take(call.shell.clone(), permit)).await
+    let snapshot = call.within(late, Snapshot::take(call.shell.clone(), permit)).await?;
+    // On a slow link this takes as long as the latest commits did. The stream then waits for it,
+    // where heartbeats keep the client waiting too.
+    let outage_max = Duration::from_millis(call.timeout_ms()?.into()) / 2;
+    match call.within(late, snapshot.written_back()).await {
+        Err(Problem { code: Code::Timeout, .. }) if snapshot.outage() < outage_max => Ok(snapshot),
+        waited => waited.map(|()| snapshot),
+    }
 }
 
 fn silence_max(call: &Call) -> Result<Duration, Problem> {

@@ -15,6 +15,7 @@ use leaseflow_worker::{Config, Worker};
 use parking_lot::Mutex;
 use reqwest::Method;
 use serde_json::Value as Json;
+use tokio::sync::watch;
 
 /// Long enough that only a hang reaches it.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
@@ -43,6 +44,8 @@ pub(crate) struct TestStore {
     pub(crate) journals_stuck: AtomicBool,
     /// Write-backs fail, so that records fall behind the journals.
     pub(crate) records_stuck: AtomicBool,
+    /// Write-backs are answered only once this is false, as if they were crossing a slow link.
+    pub(crate) records_slow: watch::Sender<bool>,
     /// Claims fail, so that requests wait for their keys.
     pub(crate) claims_stuck: AtomicBool,
     /// Scans fail, so that an export waits for its pages.
@@ -62,6 +65,7 @@ impl TestStore {
             down: AtomicBool::new(false),
             journals_stuck: AtomicBool::new(false),
             records_stuck: AtomicBool::new(false),
+            records_slow: watch::Sender::new(false),
             claims_stuck: AtomicBool::new(false),
             scans_stuck: AtomicBool::new(false),
             code_stuck: AtomicBool::new(false),
@@ -97,12 +101,17 @@ impl Store for TestStore {
             Request::Meta(MetaRequest::Code(_)) => &self.code_stuck,
             _ => &self.down,
         };
+        let is_write_back = matches!(request, Request::Records(_, RecordRequest::WriteBack(_)));
+        let mut is_slow = self.records_slow.subscribe();
         let reply = if stuck.load(Ordering::SeqCst) || self.down.load(Ordering::SeqCst) {
             Err(Unavailable("the test has cut it off".to_owned()))
         } else {
             self.memory.lock().apply(request, self.origin.elapsed().as_millis() as u64)
         };
-        Box::pin(std::future::ready(reply))
+        Box::pin(async move {
+            is_slow.wait_for(|is_slow| !(*is_slow && is_write_back)).await.ok();
+            reply
+        })
     }
 }
 

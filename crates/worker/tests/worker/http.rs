@@ -158,3 +158,19 @@ async fn a_scan_that_waits_for_the_store_is_not_taken_for_a_frozen_worker() {
     assert_eq!(reader.section().unwrap(), Section::Keys(Vec::new()));
     while !matches!(reader.section().unwrap(), Section::End(_)) {}
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_snapshot_waits_beyond_its_timeout_for_a_slow_store_but_not_for_one_that_fails() {
+    let (store, [node]) = cluster().await;
+    store.records_slow.send_replace(true);
+    node.add(&["key"]).await;
+    let client = node.client.with_timeout(Duration::from_secs(4));
+    let export = client.export("").await.unwrap();
+    store.records_slow.send_replace(false);
+    let lines = export.map_ok(Vec::from).try_concat().await.unwrap();
+    assert_eq!(lines, b"{\"key\":\"key\",\"value\":1}\n");
+
+    store.records_stuck.store(true, SeqCst);
+    node.add(&["key"]).await;
+    assert!(client.backup().await.is_err());
+}

@@ -1,0 +1,26 @@
+# `backup`, `export` and `import` ran out of time on a slow link, though they were making progress
+
+## How it showed
+
+With each store node's link at 25 Mbit/s, a backup just after large commits said that no snapshot was taken in time. An import of 48 MB through three workers
+failed after 48 s. A restore of what it had loaded took 162 s, and put 1,753 MB on the links.
+
+## Cause
+
+A snapshot had to write back every journal within the call's timeout, and each page of its scan had 30 s. An import sent 24 batches of a megabyte at once, which all had
+one timeout to share the link in. Each was also sent again to another worker after 1 s, which then had to fetch its keys.
+
+## Fix
+
+The store's calls fail only when they stop making progress, so a snapshot bounds [how long they have been failing](../../crates/worker/src/outage.rs). If the write-back
+is still under way at the timeout, the answer begins, and heartbeats fill the wait. Batches have [a congestion window](../../crates/cli/src/window.rs), and a first try that
+is longer by their size. That import now takes 39 s, and a restore of all of it 59 s and 466 MB.
+
+## Test
+
+`a_snapshot_waits_beyond_its_timeout_for_a_slow_store_but_not_for_one_that_fails` in `crates/worker/tests/worker/http.rs`, whose export was refused.
+`no_batch_runs_out_of_time_behind_others_on_a_slow_link` is in `window.rs`.
+
+## Cost
+
+An import or a restore takes a few round trips to reach its full pace. A batch of a megabyte waits 9 s for a frozen worker, and not 1 s, before it tries another.
