@@ -28,7 +28,7 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args) -> Result<()> {
     let client = args.remote.connect().await?;
     let length_ms = args.length.map(|length| length.as_millis().try_into()).transpose()?;
-    let mut window = client.status().await?.view.id_window;
+    let mut window = client.view().await?.id_window;
     if let Some(length) = args.length
         && window.length_ms.is_none_or(|old_ms| length_ms < Some(old_ms))
     {

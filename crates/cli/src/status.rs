@@ -137,6 +137,8 @@ impl Display for Report {
 
 fn write_workers(out: &mut Formatter<'_>, status: &Status) -> fmt::Result {
     match status.serving.0 {
+        // It has yet to hear of the code, or to load it.
+        0 if !status.ready => writeln!(out, "{} serves no deployment yet.\n", status.name)?,
         0 => writeln!(out, "Nothing is deployed.\n")?,
         number => writeln!(out, "Deployment {number}: {}\n", status.workflows.join(", "))?,
     }

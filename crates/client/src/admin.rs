@@ -6,12 +6,13 @@
 //! client that is still there to hear of a newer one can send it again.
 
 use std::fmt::Display;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use leaseflow_protocol::access::{NewToken, TokenSpec, TokenSpecs};
 use leaseflow_protocol::admin::{HEARTBEAT_HEADER, REPLACES_HEADER, SEEN_REVISION_HEADER};
 use leaseflow_protocol::limits::{EVENTS_PER_CALL_MAX, LISTING_KEYS_MAX};
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::{item_texts, member_text};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -29,6 +30,7 @@ use crate::{
 };
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 4;
+const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
@@ -106,6 +108,23 @@ impl Client {
         self.call(Method::GET, "/v1/status", "").await
     }
 
+    /// The cluster as one of its members sees it. A worker that has just started, or started
+    /// afresh, has an empty view in its status.
+    pub async fn view(&self) -> Result<View, Error> {
+        let (deadline, mut client) = (Instant::now() + self.timeout, self.clone());
+        loop {
+            let status = client.status().await?;
+            if status.tenure.is_some() {
+                return Ok(status.view);
+            } else if Instant::now() >= deadline {
+                let message = "no worker has joined the cluster yet; see `leaseflow status`";
+                return Err(Error::Refused(Problem::new(Code::Unavailable, message)));
+            }
+            client = client.shifted(1);
+            tokio::time::sleep(JOIN_POLL_INTERVAL).await;
+        }
+    }
+
     /// Who holds the lease of `key`. Asking moves nothing.
     pub async fn lease(&self, key: &str) -> Result<Lease, Error> {
         // However these are encoded, a URL takes them as steps along its path.
@@ -179,7 +198,7 @@ impl Client {
         let body = serde_json::to_vec(&window).expect("a window is plain data");
         let deadline = Instant::now() + self.timeout;
         while Instant::now() < deadline {
-            let condition = Some((SEEN_REVISION_HEADER, self.status().await?.view.revision));
+            let condition = Some((SEEN_REVISION_HEADER, self.view().await?.revision));
             let answer = self.request_if(condition, Method::PUT, "/v1/id-window", body.clone());
             let set: IdWindow = self.json(answer.await?).await?;
             if set.length_ms == length_ms && set.horizon_ms >= window.horizon_ms {

@@ -167,7 +167,7 @@ impl Restore {
     }
 
     async fn window_length_ms(&self) -> Result<Option<u64>> {
-        Ok(self.client.status().await?.view.id_window.length_ms)
+        Ok(self.client.view().await?.id_window.length_ms)
     }
 
     /// Gives the stage that it is then at, which another run may have taken further.

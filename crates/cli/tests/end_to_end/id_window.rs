@@ -1,6 +1,7 @@
 //! Ids that are forgotten once the operator sets a window.
 
 use leaseflow_client::unix_ms;
+use leaseflow_cluster::Role;
 use reqwest::Method;
 use serde_json::json;
 
@@ -56,4 +57,27 @@ async fn an_id_replays_until_it_expires_and_never_runs_again() {
     test.worker(2).command(&["run", "increment", r#"{"keys": ["count"]}"#]).succeeds();
     let retry = ["run", "increment", "--id", "old", "--first-sent", &now_ms.to_string()];
     test.worker(3).command(&retry).fails_saying("before the id window");
+}
+
+#[tokio::test]
+async fn a_worker_that_has_yet_to_join_is_not_believed_about_the_window() {
+    let test = TestCluster::start().await;
+    let worker = test.worker(0);
+    worker.command(&["id-window", "1h", "--yes"]).succeeds();
+    let stores: Vec<_> = test.cluster.with_role(Role::Store).skip(1).collect();
+    stores.iter().for_each(|store| store.kill().unwrap());
+    let node = test.cluster.node("worker-0").unwrap();
+    node.kill().unwrap();
+    node.start().await.unwrap();
+    eventually("its status", async || {
+        worker.request(Method::GET, "/v1/status").send().await.ok()?.error_for_status().ok()
+    })
+    .await;
+    worker.command(&["id-window", "--timeout-ms", "1000"]).fails_saying("no worker has joined");
+    assert!(!worker.command(&["status"]).succeeds().contains("Nothing is deployed"));
+
+    for store in stores {
+        store.start().await.unwrap();
+    }
+    assert!(worker.command(&["id-window"]).succeeds().contains("kept for 1h"));
 }
