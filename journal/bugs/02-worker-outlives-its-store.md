@@ -48,7 +48,7 @@ A crash of one PostgreSQL backend is no new incarnation, and need not be. Each c
 
 ## What a review found
 
-Three faults on PostgreSQL, each with a test in `crates/postgres/tests/postgres/going_back.rs` that failed before:
+Three faults on PostgreSQL, each with a test in `crates/postgres/tests/postgres` that failed before:
 
 - **A connection that outlasted a restore ran one more statement**, since it was checked only afterwards. A worker that woke with a trim to send deleted
   entries that the restored records lacked. Every transaction that writes now checks first, under a lock that a restore must wait for.
@@ -64,11 +64,45 @@ it no longer counted as in doubt, and then lowered that floor. It now counts unt
 Reboots that lose nothing were tried on real processes, with TLS, a node dead throughout, a spread under way, carried entries, and further reboots
 during a succession. No commit, id, event or timer was lost or doubled, every export failed or was right, and 36 fresh starts leaked nothing.
 
+## One shard of several
+
+A restore of some PostgreSQL shards took effect only when a worker next called one of them. What users need is **one clean cut**: once anybody has
+been told the state after the restore, nobody is told the lost state again. That held for whatever waits for an append, since a succession seals
+every journal first. It did not hold for the rest, and the cut could be undone. Three more changes:
+
+- **A look before each append.** The worker asks every other shard for its life, after the workflows ran and before their entry is sent, so nothing
+  is committed on a lost value either. Lookups of leases and deployments do the same, and listings and exports ask every shard anyway.
+  A look needs no commit. A shard that turns a new connection away, or has its tables locked or missing, has finished no restore, and the append goes on.
+- **A succession ends the old incarnation at every shard, for every call.** A shard that was not restored used to go on serving a worker that had not
+  heard: it could read there, and begin a tenure among the new ones. Each call now also fails if another incarnation has sealed its shard since the worker joined.
+- **A shard that was replaced by a copy stays replaced.** When one was restored to other servers and the old ones ran on, workers that named those saw no
+  change. They made a succession of their own, and served the lost state again. A shard that this incarnation sealed, and that has missed a succession
+  which another shard has finished, is now refused until its primary restarts. For that, a new store's first succession seals too.
+
+The tests are in `crates/postgres/tests/postgres/one_shard.rs`, where four failed before, and
+`nobody_is_told_what_a_shard_has_lost_once_anybody_is_told_what_it_has_left`, in which the old worker listed the lost value after the new one had replaced it.
+
+Failovers and restarts were also tried on real servers, in quick succession and during a fresh start, beneath backups, exports, imports, restores, `each`, deploys,
+events, timers and the three SDKs. Every command failed or was right, [but for one](new-unjoined-worker-is-believed.md), and 300 fresh starts leaked nothing.
+
 ## What is left
 
-A restore of some PostgreSQL shards takes effect when a worker first reaches one of them, and until then workflows may read what it lost.
-Nothing can tell a worker sooner, short of a call to every shard for each answer, and then any one shard's outage would stop every key.
-`a_worker_answers_nothing_from_the_moment_that_another_shard_is_restored` is expected to fail.
+A worker that cannot reach a shard, or has had no answer from it for a second, goes on without a look. If the shard is restored meanwhile, the worker
+may give a value that was lost. `a_worker_that_is_cut_off_from_a_shard_answers_nothing_once_that_is_restored` is expected to fail.
+
+**It cannot pass along with `a_shard_that_is_silent_stops_no_append`.** The two workers receive the same bytes, so they do the same. One that answered in neither
+would let any shard stop every key, which is [bug 38](38-one-record-group-stops-every-key.md). Stopping only that shard's keys would not do, since it also has
+journals, whose writes are to any key, and perhaps the deployments.
+
+**No client can tell this from a restore that came a little later.** Let the restore end at *r*, and let *s* be when a succession has first sealed every shard.
+
+1. Nobody is given the restored state before *s*. No old worker believes a reply from that shard after *r*, and a new one answers only after its succession.
+2. No request that is sent after *s* is given the lost state. Its answer needs a reply from some shard, and each is now another life, or sealed by another incarnation.
+3. Between *r* and *s*, old workers change nothing in the restored shard, and all their calls to it fail.
+
+So had the shard only been out of reach from *r*, and been restored just before it was sealed, every client would have had the same answers, and every shard
+the same contents. Only the operator knows better, or one who reads the shard with SQL, or one whose access token the restore took or brought back, since tokens
+are checked before a succession ends. Step 2 needs the worker to reach some server that the new incarnation uses. One that reaches none is a cluster of its own, as in [bug 50](50-restore-drill-freezes-live-keys.md).
 
 ## Cost
 
@@ -76,5 +110,7 @@ Nothing can tell a worker sooner, short of a call to every shard for each answer
   PostgreSQL primary**, though nothing was lost. Requests in progress are answered `unknown`, and batched connections are closed.
 - After that, nothing is served until every group or shard answers. Added record groups are checked one at a time, which took 4 s for 32 on a crowded machine.
 - Each call to PostgreSQL has one more small query, in the same round trip, and one that writes has two. An idle worker calls each shard once a second.
+- With several shards, a worker has one more connection to each, and each append first waits for a small query at all the others. While one of them turned connections
+  away, commits at the others took 90 ms in place of 10. When one froze, they stalled once, for a second.
 - Tenure numbers jump by 10,000 each time, which allows about 400,000 incarnations. A member's `verdict` may be `Superseded`.
 - The store's greeting, placement map and state, and PostgreSQL's schema, have changed.

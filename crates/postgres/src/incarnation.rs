@@ -5,9 +5,13 @@
 //! server over one copy of the tables, and the incarnation is a digest of all the shards' lives.
 //! A connection is checked when it is made. Tables can be restored beneath it, so each call checks
 //! again before it writes, in `sql/shard.sql`, and before its reply is believed.
+//!
+//! A shard that was not restored keeps its life, and so would go on serving the old incarnation.
+//! There it is the next one's succession that ends the binding.
 
 use leaseflow_protocol::store::Incarnation;
 use tokio::sync::watch;
+use tokio_postgres::Row;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Error;
@@ -17,17 +21,42 @@ use crate::session::Session;
 
 /// A dump has neither the ids of its database and tables, nor those of the transactions that wrote it.
 pub(crate) const LIFE: &str = "select concat_ws(' ', extract(epoch from pg_postmaster_start_time()), \
-    (select oid from pg_database where datname = current_database()), tableoid, xmin) \
-    from leaseflow.shard";
+    (select oid from pg_database where datname = current_database()), shard.tableoid, shard.xmin) \
+    as name, incarnation, sealed_through, retired_through from leaseflow.shard, leaseflow.succession";
 /// A restore adds the primary keys last.
 const IS_WHOLE: &str = "select bool_and(to_regclass('leaseflow.' || name || '_pkey') is not null) \
     from unnest(array['meta_log', 'code', 'journals', 'entries', 'records', 'retired']) name";
+
+/// A shard's life, and how far the last succession has got there.
+#[derive(Clone, PartialEq, Eq)]
+struct Life {
+    name: String,
+    sealed_by: Option<String>,
+    sealed_through: i64,
+    retired_through: i64,
+}
+
+impl Life {
+    fn decode(row: &Row) -> Result<Self, Error> {
+        Ok(Self {
+            name: row.try_get("name")?,
+            sealed_by: row.try_get("incarnation")?,
+            sealed_through: row.try_get("sealed_through")?,
+            retired_through: row.try_get("retired_through")?,
+        })
+    }
+
+    fn is_sealed_by(&self, incarnation: Incarnation) -> bool {
+        self.sealed_by.as_ref().is_some_and(|name| *name == incarnation.to_string())
+    }
+}
 
 /// Ties one shard's connections to an incarnation.
 #[derive(Clone)]
 pub(crate) struct Binding {
     pub incarnation: Incarnation,
-    life: String,
+    /// As it was found.
+    life: Life,
     /// All the shards share it.
     pub is_superseded: watch::Sender<bool>,
 }
@@ -39,7 +68,9 @@ impl Binding {
         for (index, database) in (0..).zip(databases) {
             lives.push(life_of(database).await.map_err(in_shard(index))?);
         }
-        let incarnation = Incarnation(xxh3_128(lives.join(",").as_bytes()));
+        let names: Vec<_> = lives.iter().map(|life| life.name.as_str()).collect();
+        let incarnation = Incarnation(xxh3_128(names.join(",").as_bytes()));
+        check_none_is_replaced(&lives, incarnation)?;
         let is_superseded = watch::Sender::new(false);
         let bind = |life| Self { incarnation, life, is_superseded: is_superseded.clone() };
         Ok(lives.into_iter().map(bind).collect())
@@ -53,10 +84,18 @@ impl Binding {
         session.call(sql, &[&self.incarnation.to_string()]).await.map(drop)
     }
 
-    pub(crate) fn check(&self, life: &str) -> Result<(), Error> {
-        if life != self.life {
+    /// Takes what [`LIFE`] gave. Only this incarnation's own succession may have changed that.
+    pub(crate) fn check(&self, row: &Row) -> Result<(), Error> {
+        let life = Life::decode(row)?;
+        if life.name != self.life.name || life != self.life && !life.is_sealed_by(self.incarnation)
+        {
             self.is_superseded.send_replace(true);
         }
+        self.check_is_current()
+    }
+
+    /// Fails once any shard has shown another incarnation.
+    pub(crate) fn check_is_current(&self) -> Result<(), Error> {
         if *self.is_superseded.borrow() {
             let reason = "the store has failed over, restarted or been restored";
             return Err(Error::Unavailable(reason.to_owned()));
@@ -65,10 +104,27 @@ impl Binding {
     }
 }
 
-async fn life_of(database: &Database) -> Result<String, Error> {
+/// A shard may be restored to other servers while the old ones run on. Workers that are left with
+/// those would take the other shards back, and serve all that the restore has lost.
+///
+/// A succession retires tenures only once it has sealed them at every shard. So if a shard that this
+/// incarnation sealed has missed one, and has not gone back since, a copy of it was sealed instead.
+fn check_none_is_replaced(lives: &[Life], incarnation: Incarnation) -> Result<(), Error> {
+    let retired_through = lives.iter().map(|life| life.retired_through).max();
+    for (index, life) in (0..).zip(lives) {
+        if life.is_sealed_by(incarnation) && Some(life.sealed_through) < retired_through {
+            let reason = "the other shards have gone on with a copy of it; give that copy's URL, \
+                          or stop the workers that use it and restart this shard's primary";
+            return Err(in_shard(index)(Error::Unavailable(reason.to_owned())));
+        }
+    }
+    Ok(())
+}
+
+async fn life_of(database: &Database) -> Result<Life, Error> {
     let mut session = database.connect().await?;
     // First, so that the tables of this very life are known to be whole.
-    let life = session.call_for_row(LIFE, &[]).await?.try_get(0)?;
+    let life = Life::decode(&session.call_for_row(LIFE, &[]).await?)?;
     if !session.call_for_row(IS_WHOLE, &[]).await?.try_get(0)? {
         let reason = "its tables lack their primary keys; let its restore finish";
         return Err(Error::Unavailable(reason.to_owned()));

@@ -35,7 +35,10 @@ pub(crate) async fn call(
             let tenure = |number| unsigned(number).map(Tenure);
             let untrimmed = row.try_get::<_, Vec<i64>>(1)?.into_iter().map(tenure);
             let untrimmed = untrimmed.collect::<Result<_, _>>()?;
-            let last_tenure = Some(tenure(row.try_get(0)?)?);
+            // So that even a worker's first succession has something to seal, which is what
+            // leaves its incarnation's name in each shard.
+            let least = i64::from(session.binding.is_some());
+            let last_tenure = Some(tenure(least.max(row.try_get(0)?))?);
             Ok(Reply::Traces(Traces { last_tenure, untrimmed, ..Traces::default() }))
         }
     }

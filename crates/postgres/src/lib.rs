@@ -19,6 +19,7 @@ mod error;
 mod identity;
 mod incarnation;
 mod journals;
+mod lookout;
 mod meta;
 mod pool;
 mod records;

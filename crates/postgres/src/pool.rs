@@ -23,6 +23,7 @@ use crate::batch::Batch;
 use crate::database::Database;
 use crate::identity::{Identity, in_shard};
 use crate::incarnation::Binding;
+use crate::lookout::Lookout;
 use crate::meta::Replay;
 use crate::session::Session;
 
@@ -38,10 +39,12 @@ type Turn = OwnedMutexGuard<Queue>;
 pub(crate) struct Pool(mpsc::Sender<(Batch, Caller)>);
 
 impl Pool {
+    /// Each batch first waits for the `lookouts`.
     pub(crate) fn start(
         database: &Database,
         identity: Identity,
         binding: Option<&Binding>,
+        lookouts: &[Lookout],
         connections: usize,
     ) -> Self {
         let (sender, calls) = mpsc::channel(QUEUED_CALLS_MAX);
@@ -53,6 +56,7 @@ impl Pool {
                 database,
                 identity,
                 binding: binding.cloned(),
+                lookouts: lookouts.to_vec(),
                 generation,
                 open: None,
             };
@@ -105,6 +109,7 @@ struct Connection {
     database: Database,
     identity: Identity,
     binding: Option<Binding>,
+    lookouts: Vec<Lookout>,
     /// The pool's. It rises when a connection fails, and the older ones are then dropped.
     generation: Arc<AtomicU64>,
     open: Option<Open>,
@@ -147,6 +152,7 @@ impl Connection {
 
     /// Keeps the connection only if all goes well.
     async fn run(&mut self, batch: Batch, turn: Option<Turn>) -> Result<Vec<Reply>, Error> {
+        Lookout::consult(&self.lookouts).await?;
         let generation = self.generation.load(Relaxed);
         let mut open = match self.open.take().filter(|open| open.generation == generation) {
             Some(open) => open,

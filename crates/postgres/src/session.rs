@@ -147,7 +147,7 @@ impl Session {
         }
         self.durability.check(barrier.try_get("position")?, &standing)?;
         if let Some((binding, life)) = self.binding.as_ref().zip(life) {
-            binding.check(life.try_get(0)?)?;
+            binding.check(&life)?;
         }
         Ok(rows)
     }
@@ -159,6 +159,13 @@ impl Session {
         arguments: &[&(dyn ToSql + Sync)],
     ) -> Result<Row, Error> {
         self.call(sql, arguments).await?.pop().ok_or_else(|| Error::malformed("a reply"))
+    }
+
+    /// Only the last step of a call, which costs no commit. A deposed primary passes it.
+    pub(crate) async fn check_binding(&mut self) -> Result<(), Error> {
+        let life = self.prepare(LIFE).await?;
+        let life = in_time(self.client.query_one(&life, &[]).err_into()).await?;
+        self.binding.iter().try_for_each(|binding| binding.check(&life))
     }
 
     /// Runs statements as one transaction. Only a later call shows whether it lasted.

@@ -24,6 +24,7 @@ use crate::batch::Batch;
 use crate::database::Database;
 use crate::identity::{self, Identity, in_shard};
 use crate::incarnation::Binding;
+use crate::lookout::Lookout;
 use crate::pool::Pool;
 use crate::transfer::Link;
 use crate::{Durability, Error};
@@ -37,6 +38,8 @@ const BACKGROUND_CONNECTIONS: usize = 4;
 /// A larger write-back is shared among those connections.
 const WRITE_BACK_IMAGES_MAX: usize = 256;
 const TOUCH_INTERVAL: Duration = Duration::from_secs(1);
+/// A worker whose appends wait several times as long is expired.
+const PATIENCE_DEFAULT: Duration = Duration::from_secs(1);
 
 /// Where the store is, and what is asked of it.
 #[derive(Clone)]
@@ -53,6 +56,8 @@ pub struct Config {
     pub durability: Durability,
     /// Whether calls are to fail once the store is another incarnation, as a worker's must.
     pub is_bound_to_incarnation: bool,
+    /// If so, how long appends wait for another shard to say whether it has been restored.
+    pub patience: Duration,
 }
 
 impl Config {
@@ -65,6 +70,7 @@ impl Config {
             cluster_id: None,
             durability: Durability::Majority,
             is_bound_to_incarnation: false,
+            patience: PATIENCE_DEFAULT,
         }
     }
 }
@@ -81,14 +87,16 @@ pub struct PostgresStore {
 
 struct Pools {
     link: Arc<Link>,
+    /// On all the other shards.
+    lookouts: Arc<[Lookout]>,
     appends: Pool,
     claims: Pool,
     background: Pool,
 }
 
 impl Pools {
-    /// Renewals go only to the first shard. A worker that has its keys cached may have no other
-    /// reason to call this one, and would go on answering from a history that is gone.
+    /// Renewals go only to the first shard, and a [`Lookout`] believes a deposed primary. So a
+    /// worker that has its keys cached may have no other way to hear of a new one here.
     async fn keep_in_touch(&self) -> Infallible {
         loop {
             sleep(TOUCH_INTERVAL).await;
@@ -110,24 +118,49 @@ impl PostgresStore {
         if config.is_bound_to_incarnation {
             bindings = Binding::to_all(&databases).await?;
         }
-        let pool = |index: u16, connections| {
-            let identity = Identity { cluster_id, index, count };
-            let index = usize::from(index);
-            Pool::start(&databases[index], identity, bindings.get(index), connections)
+        let identity = |index| Identity { cluster_id, index, count };
+        let lookout = |(index, (database, binding))| {
+            Lookout::start(database, identity(index), binding, config.patience)
+        };
+        let lookouts: Vec<_> = (0..).zip(databases.iter().zip(&bindings)).map(lookout).collect();
+        let others = |index| -> Arc<[_]> {
+            let others = (0..).zip(&lookouts).filter(|(other, _)| *other != index);
+            others.map(|(_, lookout)| lookout.clone()).collect()
+        };
+        let pool = |index: u16, lookouts: &[Lookout], connections| {
+            let place = usize::from(index);
+            Pool::start(
+                &databases[place],
+                identity(index),
+                bindings.get(place),
+                lookouts,
+                connections,
+            )
         };
         let pools = |index| Pools {
             link: databases[usize::from(index)].link.clone(),
-            appends: pool(index, APPEND_CONNECTIONS),
-            claims: pool(index, CLAIM_CONNECTIONS),
-            background: pool(index, BACKGROUND_CONNECTIONS),
+            lookouts: others(index),
+            appends: pool(index, &others(index), APPEND_CONNECTIONS),
+            claims: pool(index, &[], CLAIM_CONNECTIONS),
+            background: pool(index, &[], BACKGROUND_CONNECTIONS),
         };
-        let (meta, shards) = (pool(0, 1), (0..count).map(pools).collect());
+        let (meta, shards) = (pool(0, &[], 1), (0..count).map(pools).collect());
         Ok(Self { cluster_id, bindings, layout: Layout::even(count), meta, shards })
     }
 
     /// Drawn at random when the tables were created.
     pub fn cluster_id(&self) -> u64 {
         self.cluster_id
+    }
+
+    /// Clients are given these replies with no append, and with no call to the other shards.
+    fn lookouts_for(&self, request: &Request) -> Option<Arc<[Lookout]>> {
+        let shard = match request {
+            Request::Meta(MetaRequest::Deployments) => 0,
+            Request::Records(shard, RecordRequest::Read(_)) => usize::from(shard.0),
+            _ => return None,
+        };
+        Some(self.shards.get(shard)?.lookouts.clone())
     }
 
     fn pool_for(&self, request: &Request) -> Option<&Pool> {
@@ -191,10 +224,16 @@ impl Store for PostgresStore {
         let Some(pool) = self.pool_for(&request) else {
             return Box::pin(ready(Err(Unavailable("there is no such shard".to_owned()))));
         };
-        match Batch::new(request) {
+        let lookouts = self.lookouts_for(&request);
+        let reply = match Batch::new(request) {
             Batch::Records(RecordRequest::WriteBack(images)) => write_back(pool, images),
             batch => pool.call(batch),
-        }
+        };
+        let Some(lookouts) = lookouts else { return reply };
+        Box::pin(async move {
+            Lookout::consult(&lookouts).await.map_err(|error| Unavailable(error.to_string()))?;
+            reply.await
+        })
     }
 }
 

@@ -1,13 +1,16 @@
 //! A store that is made again or restored, while a worker that knew the old one is frozen.
 
 use std::fs;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use leaseflow_cluster::postgres::find_program;
 use leaseflow_cluster::{Cluster, Node, Role, Spec};
+use leaseflow_harness::Ports;
 use reqwest::Method;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
+use tokio::process::Child;
 
 use crate::harness::{
     Api, BINARY, Place, Reply, TestCluster, WORKERS, WORKFLOWS, eventually, leaseflow,
@@ -103,19 +106,69 @@ async fn a_worker_on_a_copy_of_the_database_leaves_the_live_cluster_alone() {
     run("psql", &["-Xq", "--command=create database drill", &url]);
     run("psql", &["-Xq", "--set=ON_ERROR_STOP=1", "--file", &dump, &copy]);
 
-    let ports = leaseflow_harness::Ports::reserve(2).unwrap();
-    let [listen, peer_listen] = [0, 1].map(|step| format!("127.0.0.1:{}", ports.base() + step));
-    let flags = ["worker", "--name", "drill", "--listen", &listen, "--peer-listen", &peer_listen];
-    let mut drill = tokio::process::Command::new(BINARY);
-    let _drill = drill
-        .args(flags)
-        .args(["--store", &copy])
-        .stderr(Stdio::null())
-        .kill_on_drop(true)
-        .spawn()
-        .unwrap();
-    eventually("the drill's port", async || tokio::net::TcpStream::connect(&listen).await.ok())
-        .await;
-    assert_eq!(increment(&Api::new(format!("http://{listen}"))).await, 11);
+    let drill = ExtraWorker::start(&[&copy]).await;
+    assert_eq!(increment(&drill.api).await, 11);
     assert_eq!(increment(test.worker(1)).await, 11);
+}
+
+/// The old shard never says that it was restored, so only the other can tell the old worker.
+#[tokio::test]
+async fn nobody_is_told_what_a_shard_has_lost_once_anybody_is_told_what_it_has_left() {
+    let (_dir, test, url) = on_postgres().await;
+    let [kept, old, copy] = ["kept", "old", "restored"].map(|name| {
+        run("psql", &["-Xq", &format!("--command=create database {name}"), &url]);
+        format!("{}/{name}", url.rsplit_once('/').unwrap().0)
+    });
+    let before = ExtraWorker::start(&[&kept, &old]).await;
+    assert_eq!(before.api.get("count").await, None);
+    before.api.command(&["deploy", WORKFLOWS]).succeeds();
+    let dump = test.place.write("dump.sql", "");
+    run("pg_dump", &["--schema=leaseflow", "--file", &dump, &old]);
+    run("psql", &["-Xq", "--set=ON_ERROR_STOP=1", "--file", &dump, &copy]);
+    before.api.put_and_hold("count", json!(10)).await;
+
+    before.signal(Signal::STOP);
+    let after = ExtraWorker::start(&[&kept, &copy]).await;
+    after.api.put("count", json!(20)).await;
+    before.signal(Signal::CONT);
+    eventually("the old worker to say why it waits", async || {
+        for path in ["keys/count", "keys?values=true", "leases/count", "deployments", "export"] {
+            let request = before.api.request(Method::GET, &format!("/v1/{path}"));
+            let response = request.header("leaseflow-timeout-ms", 200).send().await.unwrap();
+            assert!(response.status().is_server_error(), "{path}: {:?}", response.text().await);
+        }
+        fs::read_to_string(&before.log).unwrap().contains("a copy of it").then_some(())
+    })
+    .await;
+    assert_eq!(increment(&after.api).await, 21);
+}
+
+/// One that is given its own URLs.
+struct ExtraWorker {
+    api: Api,
+    process: Child,
+    log: NamedTempFile,
+    _ports: Ports,
+}
+
+impl ExtraWorker {
+    async fn start(shards: &[&str]) -> Self {
+        let (ports, log) = (Ports::reserve(2).unwrap(), NamedTempFile::new().unwrap());
+        let [listen, peers] = [0, 1].map(|step| format!("127.0.0.1:{}", ports.base() + step));
+        let mut command = tokio::process::Command::new(BINARY);
+        command.args(["worker", "--name", &listen, "--listen", &listen, "--peer-listen", &peers]);
+        command.args(shards.iter().flat_map(|url| ["--store", url]));
+        let process = command.stderr(log.reopen().unwrap()).kill_on_drop(true).spawn().unwrap();
+        let api = Api::new(format!("http://{listen}"));
+        eventually("the worker to be ready", async || {
+            api.request(Method::GET, "/readyz").send().await.ok()?.error_for_status().ok()
+        })
+        .await;
+        Self { api, process, log, _ports: ports }
+    }
+
+    fn signal(&self, signal: Signal) {
+        let pid = Pid::from_raw(self.process.id().unwrap().cast_signed()).unwrap();
+        kill_process(pid, signal).unwrap();
+    }
 }

@@ -12,7 +12,6 @@ use leaseflow_protocol::store::{
 };
 use leaseflow_protocol::{AfterImage, Key, Record, Tenure, Version};
 use tempfile::NamedTempFile;
-use tokio::time::timeout;
 
 use crate::servers::{Servers, append, claim, in_reply, keys, open, records};
 
@@ -23,22 +22,27 @@ fn run(program: &str, arguments: &[&str]) -> String {
 }
 
 /// Without the lines that differ from one dump to the next.
-fn dump(url: &str) -> String {
+pub(crate) fn dump(url: &str) -> String {
     let script = run("pg_dump", &["--schema=leaseflow", url]);
     let is_random =
         |line: &&str| line.starts_with("\\restrict") || line.starts_with("\\unrestrict");
     script.split_inclusive('\n').filter(|line| !is_random(line)).collect()
 }
 
-fn restore(url: &str, dump: &str) {
+pub(crate) fn restore(url: &str, dump: &str) {
     let mut file = NamedTempFile::new().unwrap();
-    write!(file, "drop schema leaseflow cascade; {dump}").unwrap();
+    write!(file, "drop schema if exists leaseflow cascade; {dump}").unwrap();
     run("psql", &["-Xq", "--set=ON_ERROR_STOP=1", "--file", file.path().to_str().unwrap(), url]);
 }
 
-async fn as_worker(urls: &[&str]) -> PostgresStore {
+/// However crowded the machine, it takes no shard for silent.
+pub(crate) fn worker_config(urls: &[&str]) -> Config {
     let config = Config::new(urls.iter().copied().map(String::from).collect());
-    open(&Config { is_bound_to_incarnation: true, ..config }).await.unwrap()
+    Config { is_bound_to_incarnation: true, patience: Duration::from_secs(3600), ..config }
+}
+
+pub(crate) async fn as_worker(urls: &[&str]) -> PostgresStore {
+    open(&worker_config(urls)).await.unwrap()
 }
 
 /// Writing back the last version of a record that was claimed, which no longer has a holder.
@@ -83,27 +87,6 @@ async fn a_worker_that_wakes_after_a_restore_changes_nothing_in_it() {
     }
     let after = dump(url);
     assert!(after == backup, "{:?}", after.lines().zip(backup.lines()).find(|(a, b)| a != b));
-}
-
-#[tokio::test]
-async fn an_idle_worker_finds_out_that_any_shard_was_restored() {
-    let servers = Servers::start().await;
-    let second = servers.database("second").await;
-    let worker = as_worker(&[&servers.primary().url, &second]).await;
-    restore(&second, &dump(&second));
-    timeout(Duration::from_secs(60), worker.superseded()).await.unwrap();
-}
-
-/// An append is all that an answer from the cache waits for, and it goes to one shard.
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_worker_answers_nothing_from_the_moment_that_another_shard_is_restored() {
-    let servers = Servers::start().await;
-    let first = servers.database("first").await;
-    let worker = as_worker(&[&first, &servers.primary().url]).await;
-    insist(&worker, append(1)).await;
-    restore(&first, &dump(&first));
-    assert!(worker.call(append(2)).await.is_err(), "known issue: it has yet to hear of that");
 }
 
 /// Their journals may be on a shard that was not restored, and have taken commits since this was.

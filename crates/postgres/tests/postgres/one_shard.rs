@@ -1,0 +1,147 @@
+//! One shard of two goes back, or stops answering, beneath a worker whose journal is on the other.
+
+use std::time::Duration;
+
+use leaseflow_contract::insist;
+use leaseflow_postgres::{Config, PostgresStore};
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::store::{JournalRequest, RecordRequest, Request, Shard, Store};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::going_back::{as_worker, dump, restore, worker_config};
+use crate::servers::{Servers, append, keys, open};
+
+/// The URLs of two shards. The journal that `append` names is on the second.
+async fn two_shards() -> (Servers, String, String) {
+    let servers = Servers::start().await;
+    let (first, second) = (servers.database("first").await, servers.primary().url.clone());
+    (servers, first, second)
+}
+
+/// A worker that has appended once, and whose link to the first shard has since fallen silent.
+async fn cut_off_worker(servers: &Servers, second: &str) -> PostgresStore {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let first = format!("postgres://postgres@{}/first", listener.local_addr().unwrap());
+    let (server, cut) = (servers.primary().peer_address, CancellationToken::new());
+    let _cut_on_return = cut.clone().drop_guard();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let (mut server, cut) = (TcpStream::connect(server).await.unwrap(), cut.clone());
+            tokio::spawn(async move {
+                let carrying = copy_bidirectional(&mut client, &mut server);
+                if cut.run_until_cancelled(carrying).await.is_none() {
+                    std::future::pending().await
+                }
+            });
+        }
+    });
+    let config =
+        Config { patience: Duration::from_millis(100), ..worker_config(&[&first, second]) };
+    let worker = open(&config).await.unwrap();
+    insist(&worker, append(1)).await;
+    worker
+}
+
+fn read() -> Request {
+    Request::Records(Shard(1), RecordRequest::Read(keys(1)))
+}
+
+/// All that a succession does to the shards, if no journal has anything left.
+async fn succeed(worker: &PostgresStore, earlier: Tenure) {
+    insist(worker, Request::Journal(earlier, JournalRequest::SealThrough)).await;
+    for shard in worker.layout().shards() {
+        insist(worker, Request::Records(shard, RecordRequest::RetireThrough(earlier))).await;
+    }
+}
+
+#[tokio::test]
+async fn an_idle_worker_finds_out_that_any_shard_was_restored() {
+    let servers = Servers::start().await;
+    let second = servers.database("second").await;
+    let worker = as_worker(&[&servers.primary().url, &second]).await;
+    restore(&second, &dump(&second));
+    timeout(Duration::from_secs(60), worker.superseded()).await.unwrap();
+}
+
+/// An append is all that an answer from the cache waits for, and it goes to one shard.
+#[tokio::test]
+async fn a_worker_answers_nothing_from_the_moment_that_another_shard_is_restored() {
+    let (_servers, first, second) = two_shards().await;
+    let (worker, reader) =
+        (as_worker(&[&first, &second]).await, as_worker(&[&first, &second]).await);
+    insist(&worker, append(1)).await;
+    restore(&first, &dump(&first));
+    assert!(worker.call(append(2)).await.is_err());
+    assert!(reader.call(read()).await.is_err());
+    assert!(dump(&second).contains("\n1\t1\t0\tf\n"), "the journal must still end at 1");
+}
+
+#[tokio::test]
+async fn a_worker_answers_while_another_shard_is_locked_or_gone_and_not_once_it_is_restored() {
+    let (servers, first, second) = two_shards().await;
+    let worker = as_worker(&[&first, &second]).await;
+    let backup = dump(&first);
+    let (locker, connection) =
+        tokio_postgres::connect(&first, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    locker.batch_execute("begin; lock leaseflow.shard").await.unwrap();
+    insist(&worker, append(1)).await;
+    servers.primary().sql("drop database first with (force)").await.unwrap();
+    insist(&worker, append(2)).await;
+    servers.database("first").await;
+    insist(&worker, append(3)).await;
+    restore(&first, &backup);
+    assert!(worker.call(append(4)).await.is_err());
+}
+
+/// That it cannot tell this from the next test is why that one fails.
+#[tokio::test]
+async fn a_shard_that_is_silent_stops_no_append() {
+    let (servers, _, second) = two_shards().await;
+    insist(&cut_off_worker(&servers, &second).await, append(2)).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_worker_that_is_cut_off_from_a_shard_answers_nothing_once_that_is_restored() {
+    let (servers, first, second) = two_shards().await;
+    let worker = cut_off_worker(&servers, &second).await;
+    restore(&first, &dump(&first));
+    for _ in 0..3 {
+        assert!(worker.call(append(2)).await.is_err(), "known issue: nothing has told it");
+    }
+}
+
+#[tokio::test]
+async fn once_the_next_incarnation_can_serve_no_shard_answers_a_worker_that_was_cut_off() {
+    let (servers, first, second) = two_shards().await;
+    let calls = [append(2), read()];
+    let workers =
+        [cut_off_worker(&servers, &second).await, cut_off_worker(&servers, &second).await];
+    restore(&first, &dump(&first));
+    succeed(&as_worker(&[&first, &second]).await, Tenure(9)).await;
+    for (worker, call) in workers.iter().zip(calls) {
+        assert!(worker.call(call).await.is_err());
+        timeout(Duration::from_secs(60), worker.superseded()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_shard_is_not_served_again_once_the_others_have_gone_on_with_a_copy_of_it() {
+    let (servers, first, second) = two_shards().await;
+    succeed(&as_worker(&[&first, &second]).await, Tenure(9)).await;
+    let copy = servers.database("copy").await;
+    restore(&copy, &dump(&first));
+    succeed(&as_worker(&[&copy, &second]).await, Tenure(19)).await;
+
+    let refusal = PostgresStore::connect(&worker_config(&[&first, &second])).await.err().unwrap();
+    assert!(refusal.to_string().contains("shard 0: the other shards have gone on"), "{refusal}");
+    as_worker(&[&copy, &second]).await;
+    // Going back to it is then one more restore.
+    servers.primary().kill().unwrap();
+    servers.primary().start().await.unwrap();
+    as_worker(&[&first, &second]).await;
+}
