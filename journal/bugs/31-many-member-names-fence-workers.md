@@ -24,7 +24,7 @@ A part that runs inline also checked its time slice only between jobs. It now do
 In `crates/runtime/tests/runtime/limits.rs`, `objects_of_many_shapes_are_parsed_within_the_usual_limits` has arguments that took 18 s,
 and `a_hint_is_given_up_if_its_arguments_are_slow_to_parse` got a hint. `a_run_with_large_arguments_does_not_hold_the_networks_thread`, in
 `crates/worker/tests/worker/cluster.rs`, saw the whole run on that thread. `a_part_whose_time_is_up_does_not_start_a_run_over`, in
-`crates/engine/src/scripts/limits.rs`, saw five runs. `a_run_has_as_long_to_parse_small_arguments_as_large_ones` was aborted with the first fix.
+`crates/engine/src/scripts/limits.rs`, saw five runs. `a_part_whose_time_is_up_makes_no_more_reconnaissance_runs` is beside it, and saw 47. `a_run_has_as_long_to_parse_small_arguments_as_large_ones` was aborted with the first fix.
 
 ## Cost
 

@@ -16,7 +16,7 @@ restart no live one. `OrderedReady` would deadlock a full restart.
 
 ## Test
 
-`docs/tests/kubernetes.test.js` checks the manifest and the page, and fails on the old ones. Nothing was run under Kubernetes itself.
+`docs/tests/kubernetes.test.js` checks the manifest and the page, and was seen to fail with either one as it was. Nothing was run under Kubernetes itself.
 
 ## Cost
 

@@ -17,7 +17,7 @@ unwind, since nothing outlasts a compilation. Workers never compile.
 ## Test
 
 `an_enums_members_may_be_computed` in `crates/runtime/tests/runtime/typescript.rs` panicked in oxc.
-`a_panic_on_the_compilers_stack_is_a_flaw_of_the_file` in `compile/mod.rs` covers the catching.
+`a_panic_on_the_compilers_stack_is_a_flaw_of_the_file` in `compile/mod.rs` covers the catching, and the tests in `crates/cli/src/process.rs` the hook, each in a process of its own.
 
 ## Cost
 

@@ -15,6 +15,9 @@ It allows that one refusal too. It still requires that some answers were dropped
 On a starved machine it then failed once more, since no answer was ever dropped. Refusals have no values, so with enough of them the rest fit. Each
 call that is refused is now replaced by another, so 2,000 are still admitted at most.
 
+That still left it to the machine's speed. A worker that answers as fast as it reads stops reading when the connection is full, and has nothing to drop. And
+a call that timed out passed for one that was dropped. The journal is now held until all 2,000 have run. More than half must then be dropped, and no timeout is allowed.
+
 ## Test
 
 That test, in `crates/worker/tests/worker/batch.rs`.

@@ -94,3 +94,45 @@ pub(crate) fn bound_stopping() -> Result<()> {
     })?;
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::env;
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::{Command, Output};
+
+    use super::*;
+
+    const CHILD_VARIABLE: &str = "LEASEFLOW_TEST_CHILD";
+
+    /// A hook is for the whole process, so the calling test runs again in one of its own.
+    fn with_the_hook(work: impl FnOnce()) -> Output {
+        if env::var_os(CHILD_VARIABLE).is_some() {
+            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+            abort_on_panic();
+            work();
+            process::exit(0);
+        }
+        let test = thread::current().name().unwrap().to_owned();
+        let mut child = Command::new(env::current_exe().unwrap());
+        child.args([&test, "--exact", "--nocapture"]).env(CHILD_VARIABLE, "").output().unwrap()
+    }
+
+    #[test]
+    fn a_panic_on_any_thread_is_reported_and_stops_the_process() {
+        let child = with_the_hook(|| drop(thread::spawn(|| panic!("a broken invariant")).join()));
+        assert_eq!(child.status.signal(), Some(libc::SIGABRT));
+        assert!(String::from_utf8_lossy(&child.stderr).contains("a broken invariant"));
+    }
+
+    #[test]
+    fn a_panic_of_the_compiler_is_let_go_and_a_later_one_is_not() {
+        let child = with_the_hook(|| {
+            leaseflow_runtime::as_compiler(|| panic!("a bug in oxc")).unwrap_err();
+            panic!("a broken invariant");
+        });
+        let said = String::from_utf8_lossy(&child.stderr);
+        assert!(said.contains("a broken invariant") && !said.contains("a bug in oxc"), "{said}");
+        assert_eq!(child.status.signal(), Some(libc::SIGABRT));
+    }
+}

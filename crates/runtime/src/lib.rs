@@ -18,7 +18,7 @@ mod patterns;
 mod sandbox;
 
 pub use bundle::{Bundle, DecodeError};
-pub use compile::{CompileError, compile, handles_panic};
+pub use compile::{CompileError, as_compiler, compile, handles_panic};
 pub use limits::Limits;
 pub use patterns::KeyPatterns;
 pub use sandbox::{Console, LoadError, Sandbox};

@@ -6,6 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::A;
 use super::world::World;
+use crate::Counter;
 
 /// Each bit of `number` changes two stripes of the name, in ways that cancel out in XXH3.
 fn colliding_name(number: usize) -> String {
@@ -45,8 +46,23 @@ fn a_run_that_would_not_fit_in_an_entry_is_refused() {
 fn a_part_whose_time_is_up_does_not_start_a_run_over() {
     let (keys, mut world) = (["a", "b", "c", "d"], World::with(|config| config.executors = 1));
     keys.iter().for_each(|key| world.place(A, key));
-    world.has_no_time = true;
+    world.looks_in_time = 0;
     let finder = world.submit(A, "add_existing_undeclared", &keys, None);
     world.start(A, "read", &keys);
     assert_eq!((world.result(finder), world.runs_in_a_part_max), (vec![2; 4], 1));
+}
+
+#[test]
+fn a_part_whose_time_is_up_makes_no_more_reconnaissance_runs() {
+    let mut world = World::with(|config| config.executors = 1);
+    world.place(A, "tickets");
+    // The rest join the chain of the first that misses, with no further look at the time.
+    world.looks_in_time = 2;
+    let requests = [(); 50].map(|()| world.submit(A, "issue", &["tickets"], None));
+    world.wait(100);
+    let mut numbers = requests.map(|ticket| world.result(ticket)[0]);
+    numbers.sort_unstable();
+    assert!(numbers.into_iter().eq(2..52));
+    assert!(world.count(Counter::ReconnaissanceRuns) > 0);
+    assert!(world.runs_in_a_part_max <= 4, "{}", world.runs_in_a_part_max);
 }

@@ -26,8 +26,8 @@ pub(super) struct World {
     pub ties_priorities: bool,
     /// No workflow is deployed, though `keys` still gives its hints.
     pub lacks_code: bool,
-    /// Every part has used up its time slice as soon as it has begun.
-    pub has_no_time: bool,
+    /// Every part's time slice is used up once it has looked at the time this often.
+    pub looks_in_time: usize,
     /// The most runs that one part has made.
     pub runs_in_a_part_max: usize,
     /// Messages from the first worker of each pair to the second are lost.
@@ -73,7 +73,7 @@ impl World {
             drops_leads: false,
             ties_priorities: false,
             lacks_code: false,
-            has_no_time: false,
+            looks_in_time: usize::MAX,
             runs_in_a_part_max: 0,
             broken_links: Vec::new(),
             store_clock_error_ms: 0,
@@ -381,7 +381,8 @@ impl World {
                 Action::Advise(..) => self.advice_count += 1,
                 Action::Execute(part) => {
                     let mut workflows = Workflows { are_deployed: !self.lacks_code, runs: 0 };
-                    let executed = part.execute_while(&mut workflows, || !self.has_no_time);
+                    let mut looks = 0..self.looks_in_time;
+                    let executed = part.execute_while(&mut workflows, || looks.next().is_some());
                     self.runs_in_a_part_max = self.runs_in_a_part_max.max(workflows.runs);
                     let body = Body::Results(Rc::new(Some(executed).into()));
                     self.packets.push(Packet { worker, kind: Kind::Results, body });

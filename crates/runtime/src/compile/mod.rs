@@ -17,7 +17,7 @@ use std::fs::File;
 use std::io::Read;
 use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
-use std::{io, iter};
+use std::{io, iter, thread};
 
 use leaseflow_protocol::limits::DEPLOYMENT_BYTES_MAX;
 
@@ -98,12 +98,17 @@ pub fn handles_panic() -> bool {
     IS_COMPILING.get()
 }
 
-/// A file can meet a bug in oxc. That breaks no invariant here, as nothing outlasts a compilation.
-fn catching_panics<T>(work: impl FnOnce() -> Result<T, Flaw>) -> Result<T, Flaw> {
+/// Runs `work` as a part of a compilation, so that [`handles_panic`] holds meanwhile.
+pub fn as_compiler<T>(work: impl FnOnce() -> T) -> thread::Result<T> {
     IS_COMPILING.set(true);
     let result = panic::catch_unwind(AssertUnwindSafe(work));
     IS_COMPILING.set(false);
-    result.unwrap_or_else(|panic| {
+    result
+}
+
+/// A file can meet a bug in oxc. That breaks no invariant here, as nothing outlasts a compilation.
+fn catching_panics<T>(work: impl FnOnce() -> Result<T, Flaw>) -> Result<T, Flaw> {
+    as_compiler(work).unwrap_or_else(|panic| {
         let formatted = panic.downcast_ref::<String>().map(String::as_str);
         let reason = formatted.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no reason");
         let message = format!("meets a bug in the compiler ({reason}); write it another way");

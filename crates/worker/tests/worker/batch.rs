@@ -54,19 +54,24 @@ async fn an_oversized_call_fails_alone() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_client_that_does_not_read_holds_bounded_memory() {
     const CALLS: u64 = 2000;
-    let (_store, [node]) = cluster().await;
+    let (store, [node]) = cluster().await;
     let value = Value::from(format!("\"{}\"", "v".repeat(60_000)));
     node.client.import([("large".to_owned(), value.clone())]).await.unwrap();
     let (source, sink) = upgraded(&node).await.into_split();
     let mut writer = Writer::new(sink);
+    let finished = async || node.metric("leaseflow_finished_total").await as u64;
     let answered = async |status| {
-        node.metric(&format!(r#"leaseflow_answers_total{{status="{status}"}}"#)).await
+        node.metric(&format!(r#"leaseflow_answers_total{{status="{status}"}}"#)).await as u64
     };
+    // No value leaves until all have been read. A worker that answered as fast as it read would
+    // stop reading when the connection was full, and so have nothing to drop.
+    eventually(async || finished().await == 1).await;
+    store.journals_stuck.store(true, SeqCst);
     // A slow worker refuses some as overloaded. Those have no values, so others take their place.
     let (mut sent, start) = (0, Instant::now());
-    while answered("unknown").await == 0.0 {
-        assert!(start.elapsed() < PATIENCE, "none of {sent} answers was dropped");
-        let due = CALLS + answered("refused").await as u64;
+    while finished().await <= CALLS {
+        assert!(start.elapsed() < PATIENCE, "too few of {sent} calls have run");
+        let due = CALLS + answered("refused").await;
         for number in std::mem::replace(&mut sent, due)..due {
             let operation = Operation::Get { key: "large".to_owned() };
             writer.push(&Call { number, timeout_ms: 60_000, operation });
@@ -74,14 +79,18 @@ async fn a_client_that_does_not_read_holds_bounded_memory() {
         writer.flush().await.unwrap();
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
+    store.journals_stuck.store(false, SeqCst);
+    eventually(async || answered("unknown").await > CALLS / 2).await;
     assert_eq!(node.add(&["bystander"]).await, [1]);
 
     let mut reader = Reader::new(source, FRAME_BYTES_MAX);
     let mut numbers = Vec::new();
     for _ in 0..sent {
         let Return { number, answer, .. } = reader.next().await.unwrap();
-        let is_turned_away = matches!(answer, Answer::Unknown(_)) || answer.is_overloaded();
-        assert!(is_turned_away || answer == Answer::Found(Some(value.clone())), "{answer:?}");
+        assert!(
+            answer.is_overloaded() || answer == Answer::Found(Some(value.clone())),
+            "{answer:?}"
+        );
         numbers.push(number);
     }
     numbers.sort_unstable();
