@@ -23,13 +23,13 @@ const BACKLOG_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn start(shell: &Arc<Shell>) {
     let (relay, sweeper) = (shell.clone(), shell.clone());
-    shell.tasks.spawn(async move { relay.queues.deliver(&*relay).await });
-    shell.tasks.spawn(async move { sweeper.queues.sweep(&*sweeper).await });
+    shell.tasks.spawn(async move { relay.queues.deliver(&relay.host()).await });
+    shell.tasks.spawn(async move { sweeper.queues.sweep(&sweeper.host()).await });
     // These call workflows' `keys`, as clients' connections do, so they are offloaded with those.
     for _ in 0..TIMER_BATCHES_MAX {
         let (first, late) = (shell.clone(), shell.clone());
-        let first_tries = async move { first.queues.run_timers(&*first).await };
-        let later_tries = async move { late.queues.run_late_timers(&*late).await };
+        let first_tries = async move { first.queues.run_timers(&first.host()).await };
+        let later_tries = async move { late.queues.run_late_timers(&late.host()).await };
         shell.offload.spawn(Stage::Intake, Box::pin(first_tries));
         shell.offload.spawn(Stage::Intake, Box::pin(later_tries));
     }
@@ -38,7 +38,7 @@ pub(crate) fn start(shell: &Arc<Shell>) {
 
 async fn watch_backlog(shell: Arc<Shell>) {
     loop {
-        let backlog = shell.queues.backlog(&*shell).await;
+        let backlog = shell.queues.backlog(&shell.host()).await;
         *shell.queued.lock() = backlog;
         sleep(BACKLOG_INTERVAL).await;
     }
@@ -50,7 +50,7 @@ type Pending = Result<oneshot::Receiver<Answer>, Problem>;
 /// Submits operations for one time slice. `keys` is user code, so a whole batch could take longer
 /// than the worker's lease, and any that it leaves no time for are not submitted.
 fn submit_slice(
-    &OnBehalf { shell, caller }: &OnBehalf<'_>,
+    OnBehalf { shell, caller }: &OnBehalf<'_>,
     operations: &mut impl Iterator<Item = Operation>,
     (unix_ms, deadline): (u64, Instant),
     pending: &mut Vec<Pending>,
@@ -87,65 +87,26 @@ fn submit_slice(
     }
 }
 
-impl Host for Shell {
+/// The worker as the host of one caller's work, whose steps begin only while that caller may.
+pub(crate) struct OnBehalf<'a> {
+    pub(crate) shell: &'a Shell,
+    pub(crate) caller: Caller,
+}
+
+impl Shell {
+    /// For the worker's own work.
+    pub(crate) fn host(&self) -> OnBehalf<'_> {
+        OnBehalf { shell: self, caller: Caller::default() }
+    }
+}
+
+impl Host for OnBehalf<'_> {
     fn unix_ms(&self) -> u64 {
         unix_ms()
     }
 
     fn steady_ms(&self) -> u64 {
         steady_ms()
-    }
-
-    async fn perform(
-        &self,
-        operations: Vec<Operation>,
-        unix_ms: u64,
-        timeout_ms: u32,
-    ) -> Vec<Answer> {
-        OnBehalf { shell: self, caller: &Caller::default() }
-            .perform(operations, unix_ms, timeout_ms)
-            .await
-    }
-
-    async fn call_store(&self, request: Request) -> Option<Reply> {
-        self.store.call(request).await.ok()
-    }
-
-    async fn wait(&self, timeout_ms: Option<u64>, is_over: impl Fn() -> bool) {
-        let waiting = async move {
-            loop {
-                let mut news = pin!(self.queue_news.notified());
-                news.as_mut().enable();
-                if is_over() {
-                    return;
-                }
-                news.await;
-            }
-        };
-        match timeout_ms {
-            Some(timeout_ms) => drop(timeout(Duration::from_millis(timeout_ms), waiting).await),
-            None => waiting.await,
-        }
-    }
-
-    fn wake(&self) {
-        self.queue_news.notify_waiters();
-    }
-}
-
-/// The worker as the host of one client's call, whose steps begin only while that client may.
-pub(crate) struct OnBehalf<'a> {
-    pub(crate) shell: &'a Shell,
-    pub(crate) caller: &'a Caller,
-}
-
-impl Host for OnBehalf<'_> {
-    fn unix_ms(&self) -> u64 {
-        self.shell.unix_ms()
-    }
-
-    fn steady_ms(&self) -> u64 {
-        self.shell.steady_ms()
     }
 
     async fn perform(
@@ -173,14 +134,27 @@ impl Host for OnBehalf<'_> {
     }
 
     async fn call_store(&self, request: Request) -> Option<Reply> {
-        self.shell.call_store(request).await
+        self.shell.store.call(request).await.ok()
     }
 
     async fn wait(&self, timeout_ms: Option<u64>, is_over: impl Fn() -> bool) {
-        self.shell.wait(timeout_ms, is_over).await;
+        let waiting = async move {
+            loop {
+                let mut news = pin!(self.shell.queue_news.notified());
+                news.as_mut().enable();
+                if is_over() {
+                    return;
+                }
+                news.await;
+            }
+        };
+        match timeout_ms {
+            Some(timeout_ms) => drop(timeout(Duration::from_millis(timeout_ms), waiting).await),
+            None => waiting.await,
+        }
     }
 
     fn wake(&self) {
-        self.shell.wake();
+        self.shell.queue_news.notify_waiters();
     }
 }

@@ -80,7 +80,7 @@ pub(super) async fn receive(
     check("leaseMs", lease_ms, 1..=LEASE_MS_MAX)?;
     let deadline = Instant::now() + Duration::from_millis(wait_ms);
     let (ask, line) = (Receive { max: max as usize, lease_ms }, waiting.line(&topic));
-    let (host, mut turn) = (OnBehalf { shell, caller: &call.caller }, None);
+    let (host, mut turn) = (OnBehalf { shell, caller: call.caller.clone() }, None);
     let events = loop {
         call.caller.confirm()?;
         let (events, has_more) =
@@ -147,7 +147,7 @@ impl Drop for Undelivered {
         let events = mem::take(&mut self.events);
         self.shell
             .tasks
-            .spawn(async move { shell.queues.give_back(&*shell, &topic, &events).await });
+            .spawn(async move { shell.queues.give_back(&shell.host(), &topic, &events).await });
     }
 }
 
@@ -155,7 +155,7 @@ pub(super) async fn acknowledge(call: Call, body: Body) -> Result<Response, Fail
     let Acknowledging { ids } = call.json(body, ARGUMENTS_BYTES_MAX).await?;
     let (topic, shell) = (topic(&call, "/ack")?, &*call.shell);
     check("the number of ids", ids.len() as u64, 0..=EVENTS_PER_CALL_MAX as u64)?;
-    let host = OnBehalf { shell, caller: &call.caller };
+    let host = OnBehalf { shell, caller: call.caller.clone() };
     shell.queues.acknowledge(&host, &topic, &ids).await.map_err(Failure::Unknown)?;
     Ok(spelling::json(StatusCode::OK, br#"{"status":"committed"}"#.to_vec()))
 }
