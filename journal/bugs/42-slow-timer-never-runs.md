@@ -25,16 +25,18 @@ that count it began again at 4 s, and of 14 timers that each needed 5 s, none ha
 
 If a worker dies during a long try, that timer waits out the lease, which is about as long as all its tries so far.
 
-## What is left
+## A slow worker in a flood
 
-Simulator seed 9200025236 passes only because it no longer reaches the queues. With its cluster, an id window and a flood of 4,800 timers forced,
-4 of 300 variants stood still for over 20 s, against 1 before this fix. One worker there does about 50 jobs a second. The step that removes a batch
-times out among the tries of other batches, so its timers come again, and their replays take that worker's time. Given longer, all four emptied
-their queues, by 252 s of simulated time, with every check passing.
-In 5 of the 300 (1 before), a client's request also timed out with no fault. In the one that was traced, it was queued for 9.8 s at that same worker.
+With the cluster of simulator seed 9200025236, an id window and a flood of 4,800 timers forced, 4 of 300 variants stood still for over 20 s. In 5, a
+client's request timed out with no fault. Two fixes to the removal of a batch each left 3 of 300.
 
-Two fixes were tried, and each left 3 of 300: dating the removal as early as its batch and sending it again when refused, and removing 16 at a
-time after a slow batch. A worker probably has to take fewer timers while its batches run out of time.
+It was a congestion collapse. A worker that managed 50 jobs a second began on 512 timers at once. Each claimed its keys, ran out of time, and cost journal
+space to give them back, so in one try of 8 s only 7 were decided. The steps that removed those timed out too, and they came again.
 
-`timers_that_have_run_leave_their_queue_at_a_worker_too_slow_to_remove_them_all_at_once`, in `crates/engine/src/scripts/timers.rs`, shows the
-removal that never fits, and is expected to fail.
+[A worker's batches](../../crates/engine/src/queues/batch_size.rs) now begin at 16 timers. They double while the steps that lease and remove them take under
+750 ms together, and halve when those fail or take twice that. How long the timers themselves take does not count, or a few that wait for a lost key would
+hold back all the rest. A removal that fails is tried again 16 at a time. None of the 300 variants fails now, and tries with no outcome fell from 11,000 a variant to 2,600.
+
+Three scripts in `timers.rs` show it: `a_worker_takes_fewer_timers_for_as_long_as_it_is_slow_to_remove_them`, in which every batch was full,
+`timers_that_have_run_leave_their_queue_at_a_worker_too_slow_to_remove_them_all_at_once`, in which they stayed queued, and
+`timers_that_are_slow_themselves_do_not_make_batches_small`. The cost is five smaller batches after a start or an outage.

@@ -37,7 +37,9 @@
 //! | `steps`, `chunks` | Each transaction after that |
 //! | `clock` | When a timer is due, and when a lease is over |
 //! | `relay`, `consumer`, `timers` | The loops that ask for those, through any [`Host`] |
+//! | `batch_size` | How many timers a worker takes at once |
 
+mod batch_size;
 mod chunks;
 mod clock;
 mod consumer;

@@ -17,6 +17,7 @@ use leaseflow_protocol::store::{Layout, RecordRequest, Reply, Request};
 use leaseflow_protocol::{Key, Tenure, Value};
 use serde::de::DeserializeOwned;
 
+use super::batch_size::BatchSize;
 use super::clock::Reading;
 use super::format::{OUTBOXES, TIMERS, decode, directory_key, encode, index_key, registry_key};
 use super::index::{Index, Name, Pointer};
@@ -82,6 +83,7 @@ pub(super) struct State {
     turn: u32,
     /// When to look for timers that are due. While there are any, some worker has such a time.
     pub timers_due_ms: Option<u64>,
+    pub batch_size: BatchSize,
     /// Timers that have run out of time, and wait for a longer try. The oldest is first.
     pub late: VecDeque<Late>,
     pub clock: Option<Reading>,

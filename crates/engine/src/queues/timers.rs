@@ -10,6 +10,7 @@ use leaseflow_protocol::Key;
 use leaseflow_protocol::id::Id;
 use leaseflow_protocol::request::{Answer, Code, Mode, Operation, Outcome, Problem};
 
+use super::batch_size::{BATCH_TIMERS_MAX, BATCH_TIMERS_MIN};
 use super::consumer::{Receive, by_chunk, remove};
 use super::format::{Message, TIMERS, Timer, decode};
 use super::index::{Due, Name};
@@ -20,7 +21,6 @@ use crate::stats::Counter;
 /// While there are timers, their index is looked at no more and no less often than this.
 const PAUSE_MS_MIN: u64 = 20;
 const PAUSE_MS_MAX: u64 = 1000;
-const BATCH_TIMERS_MAX: usize = 512;
 const FIRST_TIMEOUT_MS: u32 = 2000;
 /// Several times what a workflow takes that finds each of its keys by a run at the CPU limit.
 const TIMEOUT_MS_MAX: u32 = 512_000;
@@ -72,17 +72,28 @@ impl Queues {
                 continue;
             }
             self.state().timers_due_ms = None;
-            if self.run_due_timers(host).await.is_err() {
+            if self.run_next_batch(host).await.is_err() {
                 sleep(host, RETRY_PAUSE_MS).await;
                 self.look_for_timers(host, 0);
             }
         }
     }
 
-    /// Runs one batch. Says when more may be due, unless there are none at all.
+    /// Runs one batch of the full size. Says when more may be due, unless there are none at all.
     pub async fn run_due_timers(&self, host: &impl Host) -> Result<Option<u64>, Problem> {
-        let ask = Receive { max: BATCH_TIMERS_MAX, lease_ms: FIRST_LEASE_MS };
+        self.lease_and_run(host, BATCH_TIMERS_MAX).await
+    }
+
+    /// The same, but of the size that this worker has shown that it can manage.
+    pub(crate) async fn run_next_batch(&self, host: &impl Host) -> Result<Option<u64>, Problem> {
+        let max = self.state().batch_size.get();
+        self.lease_and_run(host, max).await.inspect_err(|_| self.state().batch_size.record(0, None))
+    }
+
+    async fn lease_and_run(&self, host: &impl Host, max: usize) -> Result<Option<u64>, Problem> {
+        let (ask, began_ms) = (Receive { max, lease_ms: FIRST_LEASE_MS }, host.steady_ms());
         let (messages, now_ms, next) = self.lease(host, TIMERS, ask).await?;
+        let (count, leasing_ms) = (messages.len(), host.steady_ms() - began_ms);
         let next_ms = next.map(Due::unix_ms);
         if let Some(next_ms) = next_ms {
             let soonest_ms = if next_ms > now_ms { now_ms + PAUSE_MS_MIN } else { 0 };
@@ -91,7 +102,8 @@ impl Queues {
         if messages.is_empty() {
             return Ok(next_ms);
         }
-        self.run_batch(host, messages, now_ms, FIRST_TIMEOUT_MS).await;
+        let removal_ms = self.run_batch(host, messages, now_ms, FIRST_TIMEOUT_MS).await;
+        self.state().batch_size.record(count, removal_ms.map(|it| leasing_ms + it));
         Ok(Some(now_ms))
     }
 
@@ -116,15 +128,16 @@ impl Queues {
     }
 
     /// Those that get no outcome are left, and come again when their lease is over at the latest.
+    /// Says how long it took to remove the rest, unless that failed.
     async fn run_batch(
         &self,
         host: &impl Host,
         messages: Vec<(Name, Message)>,
         now_ms: u64,
         timeout_ms: u32,
-    ) {
+    ) -> Option<u64> {
         // The message keeps this, and so its id is never released at an earlier date.
-        let Some(lease_end_ms) = messages.first().map(|(_, it)| it.due_ms) else { return };
+        let lease_end_ms = messages.first()?.1.due_ms;
         // A timer may wait so long for its next try that it comes again, with a short one.
         let doublings = messages.iter().fold(0, |most, (_, it)| it.failures.max(most));
         let longest_ms = FIRST_TIMEOUT_MS.saturating_mul(2_u32.saturating_pow(doublings));
@@ -168,7 +181,8 @@ impl Queues {
             let timeout_ms = TIMEOUT_MS_MAX.min(timeout_ms.max(longest_ms).saturating_mul(2));
             self.keep_for_later(host, Late { places, now_ms, lease_end_ms, timeout_ms });
         }
-        remove_timers(host, done).await;
+        let began_ms = host.steady_ms();
+        remove_timers(host, &done).await.then(|| host.steady_ms() - began_ms)
     }
 
     fn keep_for_later(&self, host: &impl Host, late: Late) {
@@ -197,20 +211,29 @@ impl Queues {
     }
 }
 
-/// Each comes with its id's key, and the size of its outcome. Any that are left only replay.
-async fn remove_timers(host: &impl Host, timers: Vec<(Place, Key, usize)>) {
-    let mut timers = timers.into_iter().peekable();
-    while timers.peek().is_some() {
+/// Each comes with its id's key, and the size of its outcome. Says whether no step failed.
+///
+/// Any that are left only replay, but that costs as much as running them. So after a step that may
+/// have had too many keys to gather in time, smaller ones are tried.
+async fn remove_timers(host: &impl Host, mut timers: &[(Place, Key, usize)]) -> bool {
+    let mut count_max = BATCH_TIMERS_MAX;
+    while !timers.is_empty() {
         let (mut places, mut keys, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while let Some((place, key, size)) = timers.next_if(|_| bytes < REMOVED_OUTCOME_BYTES_MAX) {
-            places.push(place);
-            keys.push(key);
-            bytes += size;
+        for (place, key, size) in timers.iter().take(count_max) {
+            if bytes < REMOVED_OUTCOME_BYTES_MAX {
+                places.push(*place);
+                keys.push(key.clone());
+                bytes += size;
+            }
         }
-        if remove(host, TIMERS, places, keys).await.is_err() {
-            return;
+        let count = places.len();
+        match remove(host, TIMERS, places, keys).await {
+            Ok(_) => timers = &timers[count..],
+            Err(_) if count > BATCH_TIMERS_MIN => count_max = BATCH_TIMERS_MIN,
+            Err(_) => return false,
         }
     }
+    count_max == BATCH_TIMERS_MAX
 }
 
 fn size_bytes(outcome: &Outcome) -> usize {

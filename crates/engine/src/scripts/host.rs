@@ -25,21 +25,20 @@ pub(super) struct Worker<'a> {
     pub reply_delay_ms: Cell<u64>,
     /// A step with more keys than this cannot gather them in its time.
     pub step_keys_max: Cell<Option<usize>>,
+    /// How long a step takes for each of its keys.
+    pub step_key_ms: Cell<u64>,
 }
 
 pub(super) fn workers(world: &RefCell<World>) -> [Worker<'_>; 3] {
-    [0, 1, 2].map(|index| {
-        let queues = Queues::new(Layout::even(2));
-        let (clock_error_ms, timers_need_ms, reply_delay_ms, step_keys_max) = Default::default();
-        Worker {
-            world,
-            index,
-            queues,
-            clock_error_ms,
-            timers_need_ms,
-            reply_delay_ms,
-            step_keys_max,
-        }
+    [0, 1, 2].map(|index| Worker {
+        world,
+        index,
+        queues: Queues::new(Layout::even(2)),
+        clock_error_ms: Cell::new(0),
+        timers_need_ms: Cell::new(0),
+        reply_delay_ms: Cell::new(0),
+        step_keys_max: Cell::new(None),
+        step_key_ms: Cell::new(0),
     })
 }
 
@@ -103,10 +102,12 @@ impl Host for Worker<'_> {
                 return vec![Answer::Unknown(Problem::new(Code::Timeout, "")); operations.len()];
             }
         }
-        if let ([Operation::Queue(step)], Some(max)) = (&operations[..], self.step_keys_max.get())
-            && Step::decode(step).unwrap().keys().len() > max
-        {
-            return vec![Answer::Unknown(Problem::new(Code::Timeout, ""))];
+        if let [Operation::Queue(step)] = &operations[..] {
+            let keys = Step::decode(step).unwrap().keys().len();
+            world.wait(keys as u64 * self.step_key_ms.get());
+            if self.step_keys_max.get().is_some_and(|max| keys > max) {
+                return vec![Answer::Unknown(Problem::new(Code::Timeout, ""))];
+            }
         }
         let submit = |operation| world.submit_at(self.index, operation, unix_ms, timeout_ms);
         let tickets: Vec<_> = operations.into_iter().map(submit).collect();

@@ -12,7 +12,7 @@ use super::host::{Worker, finish, workers};
 use super::id_window::{LONG_AFTER_MS, with_a_window};
 use super::packet::Kind;
 use super::world::World;
-use crate::{Host, batches_of_queues};
+use crate::{Counter, Host, batches_of_queues};
 
 impl Worker<'_> {
     /// Sets a timer that adds to `x`, and gives its id.
@@ -26,6 +26,25 @@ impl Worker<'_> {
 
     fn run_due_timers(&self) {
         finish(self.queues.run_due_timers(self)).unwrap();
+    }
+
+    /// How many timers each of the next batches tries.
+    fn batch_sizes<const COUNT: usize>(&self) -> [u64; COUNT] {
+        let tries = || {
+            let stats = self.queues.stats();
+            stats.get(Counter::TimersRun) + stats.get(Counter::TimersDeferred)
+        };
+        [(); COUNT].map(|()| {
+            let before = tries();
+            finish(self.queues.run_next_batch(self)).unwrap();
+            tries() - before
+        })
+    }
+
+    fn flood(&self, hundreds: usize) {
+        for _ in 0..hundreds {
+            self.commit("schedule_undeclared", &[&["add", "0"], &[""; 100][..]].concat(), None);
+        }
     }
 
     fn count(&self) -> u64 {
@@ -209,7 +228,6 @@ fn a_slow_timer_that_changes_hands_does_not_begin_again_with_short_tries() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn timers_that_have_run_leave_their_queue_at_a_worker_too_slow_to_remove_them_all_at_once() {
     let world = RefCell::new(World::new());
     let [a, ..] = workers(&world);
@@ -220,5 +238,26 @@ fn timers_that_have_run_leave_their_queue_at_a_worker_too_slow_to_remove_them_al
         a.pass(5000);
     }
     assert_eq!(a.count(), 200);
-    assert_eq!(finish(a.queues.run_due_timers(&a)), Ok(None), "known issue: they are still queued");
+    assert_eq!(finish(a.queues.run_due_timers(&a)), Ok(None));
+}
+
+#[test]
+fn a_worker_takes_fewer_timers_for_as_long_as_it_is_slow_to_remove_them() {
+    let world = RefCell::new(World::new());
+    let [a, ..] = workers(&world);
+    a.flood(34);
+    assert!(matches!(a.batch_sizes::<6>(), [16, .., (400..)]));
+    a.step_key_ms.set(20);
+    assert!(matches!(a.batch_sizes::<5>(), [(400..), .., 1..=64]));
+    a.step_key_ms.set(0);
+    assert!(matches!(a.batch_sizes::<5>(), [.., (400..)]));
+}
+
+#[test]
+fn timers_that_are_slow_themselves_do_not_make_batches_small() {
+    let world = RefCell::new(World::new());
+    let [a, ..] = workers(&world);
+    a.flood(11);
+    a.timers_need_ms.set(12_000);
+    assert!(matches!(a.batch_sizes::<6>(), [.., (400..)]));
 }
