@@ -50,7 +50,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 - [39. On PostgreSQL, after eight large deploys, a restart left the cluster down for good](39-postgres-large-deployments.md)
 - [40. A dead store node whose name was slow to look up stopped a crowded store](40-slow-name-stops-the-store.md)
 - [41. A worker that could not load the code was given hot keys, and kept them](41-worker-without-code-keeps-hot-keys.md)
-- [42. A timer that needed over 2 s never ran, and was never logged](42-slow-timer-never-runs.md). **Open in part.**
+- [42. A timer that needed over 2 s never ran, and was never logged](42-slow-timer-never-runs.md)
 - [43. On Python 3.10 and 3.11, cancelling a consumer of events was often ignored](43-consumer-ignores-cancel.md)
 - [44. Python's blocking client hung for ever after a fork made in C](44-python-fork-made-in-c.md)
 - [45. One flipped bit in an unchecked field of the log left a node out for good](45-flipped-log-bit-strands-node.md)
@@ -90,7 +90,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 
 - [With another cluster at one of its addresses, a starting worker sometimes exited](new-another-cluster-at-one-address.md)
 - [Two refusals of another format did not say so](new-another-format-is-not-named.md)
-- [A long backlog was counted too high after a slow step](new-backlog-counts-chunks-twice.md)
+- [A long backlog was counted too high](new-backlog-counts-chunks-twice.md)
 - [A group that goes back to before a spread filled it loses keys of any age](new-child-goes-back-to-before-it-was-filled.md). **Open.**
 - [A damaged manifest made RocksDB delete a table's later files](new-damaged-manifest-deletes-runs.md)
 - [After an id window was enlarged, ids were kept twice as long as documented](new-enlarged-window-keeps-ids-twice.md)

@@ -1,4 +1,4 @@
-# A long backlog was counted too high after a slow step
+# A long backlog was counted too high
 
 ## How it showed
 
@@ -7,17 +7,23 @@ gauge said 334 for 300 letters. The letters themselves were right.
 
 ## Cause
 
-A step that links new chunks is repeated if it times out. The repeat replaces their pointers, but not those that the first try had spilled into pages.
+The gauge adds up an index's pointers. A step that links a chunk again replaced its pointer, but could not see one that had spilled into a page. That
+happened when a step timed out and was repeated, and with no fault at all, when a pointer spilled while a consumer was opening its chunk. Both pointers could then
+be taken together, and one delivery had the same events twice.
 
 ## Fix
 
-An index remembers which of the latest new chunks went straight into pages, and a repeat leaves those out. If another worker links chunks between the
-two tries, they can still count twice. That costs only a look, and the gauge's description says so.
+Only one pointer to a chunk counts its messages. One that replaces nothing counts none, unless its chunk is new. A tenure numbers its sorts, and an
+index remembers the last that it has had from each, until an hour after that tenure has retired. A repeat is still linked, so a mistake in those numbers could
+spoil the gauge, but never lose a chunk. Pointers to one chunk that are taken together are merged.
+
+A first fix remembered only the names of the latest new chunks, and failed if another worker linked some between the two tries.
 
 ## Test
 
-`chunks_that_are_linked_again_after_they_have_spilled_count_once` in `crates/engine/src/queues/index.rs`.
+`chunks_that_are_linked_again_after_they_have_spilled_count_once` in `crates/engine/src/queues/index.rs` has the repeats.
+`events_that_are_leased_from_a_long_queue_count_once` in `crates/engine/src/scripts/events.rs` counted too many without the fix.
 
 ## Cost
 
-After a burst, an index holds some more names until its next new chunk. Indexes are not in backups.
+An index has about five more bytes for each worker that posts to it. The formats of the store, of PostgreSQL and between workers changed. Backups have neither indexes nor lists of links.

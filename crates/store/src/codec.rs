@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The version of all that the store puts on a disk or on the wire.
-pub(crate) const FORMAT: u32 = 16;
+pub(crate) const FORMAT: u32 = 17;
 /// The longest request or reply.
 pub(crate) const MESSAGE_BYTES_MAX: usize = leaseflow_protocol::limits::ENTRY_BYTES_MAX;
 /// Leaves room for whatever is batched with the longest message.

@@ -64,7 +64,7 @@ pub(super) fn perform(
     let outcome = match operation {
         Operation::Queue(step) => {
             let step = Step::decode(step).expect("a submission has been checked");
-            let reply = step.run(transaction, submission.priority, view.id_date_ms)?;
+            let reply = step.run(transaction, submission.priority, view)?;
             return Ok(Answer::Found(Some(reply)));
         }
         Operation::Get { key } => return Ok(Answer::Found(transaction.read_whole(key)?)),

@@ -73,8 +73,7 @@ impl Queues {
         let renew = Step::Renew { queue: topic.into(), messages, from_ms, now_ms: 0, lease_ms: 0 };
         let Ok(Opened { pointers, .. }) = step(host, renew, host.unix_ms()).await else { return };
         let pointers = pointers.into_iter().flatten().collect();
-        let link =
-            Step::Link { queue: topic.into(), pointers, emptied: Vec::new(), are_new: false };
+        let link = Step::Relink { queue: topic.into(), pointers, emptied: Vec::new() };
         drop(step::<()>(host, link, host.unix_ms()).await);
     }
 
@@ -117,7 +116,7 @@ impl Queues {
         }
         next = pointers.iter().map(|pointer| pointer.due).chain(next).min();
         // If this fails, the pointers come back by themselves.
-        let link = Step::Link { queue: queue.into(), pointers, emptied, are_new: false };
+        let link = Step::Relink { queue: queue.into(), pointers, emptied };
         drop(step::<()>(host, link, now.unix_ms).await);
         Ok((messages, now_ms, next))
     }
@@ -155,8 +154,7 @@ pub(super) async fn remove(
     }
     if !emptied.is_empty() {
         // If this fails, whoever next takes those pointers finds their chunks gone.
-        let unlink =
-            Step::Link { queue: queue.into(), pointers: Vec::new(), emptied, are_new: false };
+        let unlink = Step::Relink { queue: queue.into(), pointers: Vec::new(), emptied };
         drop(step::<()>(host, unlink, host.unix_ms()).await);
     }
     Ok(count)

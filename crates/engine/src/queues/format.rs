@@ -5,7 +5,7 @@
 //! | `r` | The registry: the tenures that have outboxes |
 //! | `q` | The names of the first queues to have an index, for the metrics |
 //! | `o/TENURE/N` | An outbox: [`Post`]s end to end, of which the first is its [`Names`] |
-//! | `l/TENURE` | The [`Link`]s that may not have reached their indexes |
+//! | `l/TENURE` | [`Links`]: those that may not have reached their indexes |
 //! | `c/QUEUE/NAME` | A chunk: [`Message`]s |
 //! | `i/QUEUE`, `p/QUEUE/NAME` | A queue's index, and a page that it has spilled |
 //! | `t/ID` | Only in old backups: a marker, which says that a timer with this id is waiting |
@@ -67,6 +67,13 @@ pub(super) enum Post<'a> {
 
 /// A pointer, and the queue whose index should have it.
 pub(super) type Link = (String, Pointer);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Links {
+    /// Each with the number of the sort that made it, by which an index knows a repeat.
+    pub pending: Vec<(u64, Link)>,
+    pub sorts: u64,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "StoredMessage", into = "StoredMessage")]

@@ -4,11 +4,14 @@
 //! pointer of the next height takes their place. A page is due no later than anything in it, and
 //! is read back when it comes to the front. So the index grows with the logarithm of the backlog.
 //!
-//! A pointer is only a hint. One too many, or too early, costs a look at its chunk.
+//! A pointer is only a hint. One too many, or too early, costs a look at its chunk. But of those to
+//! one chunk, only one counts its messages, so the counts add up to the backlog.
 
-use std::collections::BTreeSet;
-
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::membership::View;
 use serde::{Deserialize, Serialize};
+
+use crate::ids::Map;
 
 /// Names a chunk or a page. None is ever used twice.
 pub(super) type Name = u128;
@@ -17,6 +20,8 @@ pub(super) type Name = u128;
 const PAGE_POINTERS: usize = if cfg!(test) { 4 } else { 64 };
 /// Pointers of one height in the index.
 const HEIGHT_POINTERS_MAX: usize = 3 * PAGE_POINTERS;
+/// Far longer than the sweeper takes to link what a retired tenure has left.
+const RETIRED_MAKER_MS: u64 = 3_600_000;
 
 /// A pointer's place in line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,7 +51,7 @@ pub(crate) struct Pointer {
     pub(super) name: Name,
     /// Zero for a chunk. Otherwise it is a page of pointers that are one lower.
     pub(super) height: u8,
-    /// How many messages it led to when it was made.
+    /// How many messages it led to when it was made, less any that another pointer counts.
     pub(super) count: u64,
 }
 
@@ -55,25 +60,52 @@ pub(super) struct Index {
     turns: u64,
     /// In order of when they are due, after [`Self::advance`].
     pub pointers: Vec<Pointer>,
-    /// Those of the latest new chunks that went straight into pages, where a repeat cannot see them.
-    buried: Vec<Name>,
+    makers: Vec<Maker>,
+}
+
+/// A tenure whose chunks have been linked.
+#[derive(Debug, Serialize, Deserialize)]
+struct Maker {
+    tenure: Tenure,
+    /// All from its sorts up to this one are counted.
+    sort: u64,
+    /// When it was first seen to be retired.
+    retired_ms: Option<u64>,
 }
 
 impl Index {
-    /// Leaves out of some new chunks those that an earlier try, whose answer was lost, has linked.
-    /// They would be counted twice.
-    pub(super) fn drop_repeats(&mut self, pointers: &mut Vec<Pointer>) {
-        let linked: BTreeSet<_> = self.buried.drain(..).collect();
-        self.buried.extend(pointers.iter().map(|pointer| pointer.name));
-        pointers.retain(|pointer| !linked.contains(&pointer.name));
+    /// Adds a tenure's new chunks, each with the number of its sort. Those that an earlier try has
+    /// added may be in pages by now, so they are known by that number.
+    pub(super) fn add(&mut self, tenure: Tenure, chunks: &[(u64, Pointer)]) {
+        let place = self.makers.iter().position(|it| it.tenure == tenure).unwrap_or_else(|| {
+            self.makers.push(Maker { tenure, sort: 0, retired_ms: None });
+            self.makers.len() - 1
+        });
+        let counted = self.makers[place].sort;
+        self.makers[place].sort = chunks.iter().fold(counted, |last, (sort, _)| last.max(*sort));
+        let (repeats, new): (Vec<_>, Vec<_>) = chunks.iter().partition(|it| it.0 <= counted);
+        self.update(repeats.into_iter().map(|(_, pointer)| pointer).collect(), &[]);
+        self.pointers.extend(new.into_iter().map(|(_, pointer)| pointer));
     }
 
-    /// For after spilling. What is still in sight need not be remembered.
-    pub(super) fn settle(&mut self) {
-        if !self.buried.is_empty() {
-            let in_sight: BTreeSet<_> = self.pointers.iter().map(|pointer| pointer.name).collect();
-            self.buried.retain(|name| !in_sight.contains(name));
-        }
+    /// Replaces the pointers to chunks that have been added. One that is in a page stays there, and
+    /// goes on counting its chunk's messages.
+    pub(super) fn update(&mut self, pointers: Vec<Pointer>, emptied: &[Name]) {
+        let names = pointers.iter().map(|pointer| pointer.name).chain(emptied.iter().copied());
+        let mut counted: Map<Name, u64> = names.map(|name| (name, 0)).collect();
+        self.pointers.retain(|old| {
+            let count = counted.get_mut(&old.name).filter(|_| old.height == 0);
+            count.map(|count| *count += old.count).is_none()
+        });
+        let recount = |new: Pointer| Pointer { count: new.count.min(counted[&new.name]), ..new };
+        self.pointers.extend(pointers.into_iter().map(recount));
+    }
+
+    pub(super) fn forget_retired_makers(&mut self, view: &View, now_ms: u64) {
+        self.makers.retain_mut(|maker| {
+            !view.is_retired(maker.tenure)
+                || now_ms < *maker.retired_ms.get_or_insert(now_ms) + RETIRED_MAKER_MS
+        });
     }
 
     /// Puts whatever is due by `now_ms` at the back of the line of those that are ready.
@@ -126,15 +158,15 @@ mod tests {
     #[test]
     fn chunks_that_are_linked_again_after_they_have_spilled_count_once() {
         let (mut index, mut pages) = (Index::default(), 1000..);
-        for count in [20, 20, 30] {
-            let pointer = |name| Pointer { due: Due::At(0), name, height: 0, count: 1 };
-            let mut pointers: Vec<_> = (0..count).map(pointer).collect();
-            index.drop_repeats(&mut pointers);
-            index.pointers.retain(|pointer| pointer.height > 0);
-            index.pointers.extend(pointers);
+        // Another tenure comes between two tries, and the last try is a late copy of the first.
+        let tries = [(1, 20, 20), (1, 20, 20), (2, 20, 40), (1, 30, 50), (1, 20, 50)];
+        for (tenure, chunks, total) in tries {
+            let name = |sort| Name::from(100 * u64::from(tenure) + sort);
+            let pointer = |sort| Pointer { due: Due::At(0), name: name(sort), height: 0, count: 1 };
+            let chunks: Vec<_> = (1..=chunks).map(|sort| (sort, pointer(sort))).collect();
+            index.add(Tenure(tenure), &chunks);
             while index.spill(pages.next().unwrap()).is_some() {}
-            index.settle();
-            assert_eq!(index.pointers.iter().map(|it| u128::from(it.count)).sum::<u128>(), count);
+            assert_eq!(index.pointers.iter().map(|it| it.count).sum::<u64>(), total);
         }
     }
 

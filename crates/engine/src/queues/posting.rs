@@ -14,8 +14,8 @@ use leaseflow_protocol::{Space, Tenure, Value, check_json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{
-    Guard, Message, Names, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up, links_key,
-    outbox_key, outbox_of, parse_chunk, pointer_to, push, registry_key, try_decode,
+    Guard, Links, Message, Names, Post, TIMERS, Timer, chunk_key, decode, encode, is_backed_up,
+    links_key, outbox_key, outbox_of, parse_chunk, pointer_to, push, registry_key, try_decode,
 };
 use super::sorting::{Sorting, Waiting, messages_in};
 use super::steps::{read, write, write_chunks};
@@ -182,7 +182,7 @@ fn register(transaction: &mut Transaction<'_>, tenure: Tenure) -> Result<(), Sto
         let mut tenures: Vec<Tenure> = read(transaction, &registry_key())?.unwrap_or_default();
         tenures.push(tenure);
         write(transaction, &registry_key(), Some(&tenures));
-        write(transaction, &links, Some(&Vec::<()>::new()));
+        write(transaction, &links, Some(&Links::default()));
     }
     Ok(())
 }

@@ -231,20 +231,19 @@ impl Queues {
         if links.is_empty() {
             return left == 0;
         }
-        let mut queues = BTreeMap::<String, Vec<Pointer>>::new();
-        links
-            .into_iter()
-            .for_each(|(queue, pointer)| queues.entry(queue).or_default().push(pointer));
-        let link = |(queue, pointers): (&String, &Vec<_>)| Step::Link {
+        let mut queues = BTreeMap::<String, Vec<(u64, Pointer)>>::new();
+        for (sort, (queue, pointer)) in links {
+            queues.entry(queue).or_default().push((sort, pointer));
+        }
+        let link = |(queue, chunks): (&String, &Vec<_>)| Step::Link {
             queue: queue.clone(),
-            pointers: pointers.clone(),
-            emptied: Vec::new(),
-            are_new: true,
+            tenure,
+            chunks: chunks.clone(),
         };
         let replies = steps::<()>(host, queues.iter().map(link).collect(), dated_ms).await;
-        for ((queue, pointers), _) in queues.iter().zip(replies).filter(|(_, it)| it.is_ok()) {
-            round.linked.extend(pointers.iter().map(|pointer| pointer.name));
-            if let Some(due) = pointers.iter().map(|it| it.due).min().filter(|_| queue == TIMERS) {
+        for ((queue, chunks), _) in queues.iter().zip(replies).filter(|(_, it)| it.is_ok()) {
+            round.linked.extend(chunks.iter().map(|(_, pointer)| pointer.name));
+            if let Some(due) = chunks.iter().map(|it| it.1.due).min().filter(|_| queue == TIMERS) {
                 self.look_for_timers(host, due.unix_ms());
             }
         }
@@ -279,7 +278,8 @@ pub(super) async fn steps<T: DeserializeOwned>(
     steps: Vec<Step>,
     unix_ms: u64,
 ) -> Vec<Result<T, Problem>> {
-    let is_on_index = |step: &Step| matches!(step, Step::Link { .. } | Step::Take { .. });
+    let is_on_index =
+        |step: &Step| matches!(step, Step::Link { .. } | Step::Relink { .. } | Step::Take { .. });
     let timeout_ms =
         if steps.iter().all(is_on_index) { INDEX_TIMEOUT_MS } else { TIMEOUT_MS_DEFAULT };
     let operations = steps.iter().map(|step| Operation::Queue(encode(step))).collect();

@@ -3,6 +3,9 @@
 //! Those on an index carry only pointers. That key is hot, so they go to its home. Those on
 //! chunks run where they are asked for, so a message goes straight from producer to consumer.
 
+use std::mem;
+
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space, Tenure, Value};
 use serde::de::DeserializeOwned;
@@ -10,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::chunks::{open, remove, renew};
 use super::format::{
-    FORMAT, Link, Message, Names, OUTBOXES, TIMERS, chunk_key, decode, directory_key, encode,
-    index_key, links_key, outbox_key, page_key, pointer_to, registry_key, try_decode,
+    FORMAT, Link, Links, Message, Names, OUTBOXES, TIMERS, chunk_key, decode, directory_key,
+    encode, index_key, links_key, outbox_key, page_key, pointer_to, registry_key, try_decode,
 };
 use super::index::{Due, Index, Name, Pointer};
 use super::sorting::{CHUNK_SCATTERED_MAX, Chunk, Outbox, Sorting};
@@ -43,8 +46,10 @@ pub(crate) enum Step {
         /// The tenure is retired, so once it has nothing left, its keys go.
         is_retired: bool,
     },
-    /// Tells an index what has been seen of some chunks, which may be new from an outbox. → `()`
-    Link { queue: String, pointers: Vec<Pointer>, emptied: Vec<Name>, are_new: bool },
+    /// Tells an index of a tenure's new chunks, each with the number of its sort. → `()`
+    Link { queue: String, tenure: Tenure, chunks: Vec<(u64, Pointer)> },
+    /// Tells it what has since been seen of some chunks. → `()`
+    Relink { queue: String, pointers: Vec<Pointer>, emptied: Vec<Name> },
     /// Picks chunks that should have about `max` messages due, and hides them for a while.
     /// → [`Taken`]
     Take { queue: String, max: usize, now_ms: u64 },
@@ -64,7 +69,7 @@ pub(crate) enum Step {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Sorted {
     /// All that may not be in their indexes, old and new.
-    pub links: Vec<Link>,
+    pub links: Vec<(u64, Link)>,
     /// The outboxes that still have something.
     pub left: u64,
     pub events: usize,
@@ -108,7 +113,9 @@ impl Step {
                 let outboxes = numbers(*outboxes).map(|number| outbox_key(*tenure, number));
                 outboxes.chain([links_key(*tenure)]).collect()
             }
-            Self::Link { queue, .. } | Self::Take { queue, .. } => vec![index_key(queue)],
+            Self::Link { queue, .. } | Self::Relink { queue, .. } | Self::Take { queue, .. } => {
+                vec![index_key(queue)]
+            }
             Self::Open { queue, chunks, .. } => {
                 chunks.iter().map(|name| chunk_key(queue, *name)).collect()
             }
@@ -123,13 +130,14 @@ impl Step {
     }
 
     /// Gives its reply. One request must not commit twice, since it names new keys after itself.
-    /// An id that is dated `store_ms` is kept for a whole window.
     pub(crate) fn run(
         self,
         keys: &mut Transaction<'_>,
         priority: Priority,
-        store_ms: u64,
+        view: &View,
     ) -> Result<Value, Stop> {
+        // An id that is dated so is kept for a whole window.
+        let store_ms = view.id_date_ms;
         let names = &mut Names::of(priority);
         // A timer counts as first sent when its lease ends, which no slow clock may make too old.
         let lease_end_ms = |queue: &str, now_ms: u64, lease_ms| {
@@ -144,14 +152,17 @@ impl Step {
                 }
                 encode(&sorted)
             }
-            Self::Link { queue, mut pointers, emptied, are_new } => {
+            Self::Link { queue, tenure, chunks } => {
                 encode(&change_index(keys, names, &queue, |_, index| {
-                    if are_new {
-                        index.drop_repeats(&mut pointers);
-                    }
-                    let stale: Set<_> = pointers.iter().map(|it| it.name).chain(emptied).collect();
-                    index.pointers.retain(|it| it.height > 0 || !stale.contains(&it.name));
-                    index.pointers.extend(pointers);
+                    index.add(tenure, &chunks);
+                    index.forget_retired_makers(view, priority.unix_ms);
+                    index.advance(0);
+                    Ok(())
+                })?)
+            }
+            Self::Relink { queue, pointers, emptied } => {
+                encode(&change_index(keys, names, &queue, |_, index| {
+                    index.update(pointers, &emptied);
                     index.advance(0);
                     Ok(())
                 })?)
@@ -216,11 +227,11 @@ fn sort(
     outboxes: u64,
     linked: &[Name],
 ) -> Result<Sorted, Stop> {
-    let Some(mut links) = read::<Vec<Link>>(keys, &links_key(tenure))? else {
+    let Some(Links { pending: mut links, sorts }) = read(keys, &links_key(tenure))? else {
         return Ok(Sorted { links: Vec::new(), left: 0, events: 0, timers: 0 });
     };
     let linked: Set<_> = linked.iter().collect();
-    links.retain(|(_, pointer)| !linked.contains(&pointer.name));
+    links.retain(|(_, (_, pointer))| !linked.contains(&pointer.name));
     let mut values = Vec::new();
     for number in numbers(outboxes) {
         let key = outbox_key(tenure, number);
@@ -243,10 +254,12 @@ fn sort(
         }
     }
     let (events, timers) = sorting.counts();
-    links.append(&mut sorting.links);
-    links.extend(write_chunks(keys, sorting, names));
+    let (restored, sorts) = (mem::take(&mut sorting.links), sorts + 1);
+    let made = restored.into_iter().chain(write_chunks(keys, sorting, names));
+    links.extend(made.map(|link| (sorts, link)));
+    let links = Links { pending: links, sorts };
     write(keys, &links_key(tenure), Some(&links));
-    Ok(Sorted { links, left, events, timers })
+    Ok(Sorted { links: links.pending, left, events, timers })
 }
 
 /// The registry keeps a value even so, which says that the cluster has used queues.
@@ -275,7 +288,6 @@ fn change_index<T>(
     {
         write(keys, &page_key(queue, name), Some(&page));
     }
-    index.settle();
     if index.pointers != before {
         write(keys, &key, Some(&index));
         if is_new {
@@ -301,7 +313,7 @@ fn take(
     max: usize,
     now_ms: u64,
 ) -> Result<Taken, Stop> {
-    let (mut pointers, mut count, mut pages_left) = (Vec::new(), 0, STEP_PAGES_MAX);
+    let (mut pointers, mut count, mut pages_left) = (Vec::<Pointer>::new(), 0, STEP_PAGES_MAX);
     index.advance(now_ms);
     if queue == TIMERS {
         // Scattered timers come from many pages at once. This finds them all with one miss.
@@ -316,7 +328,13 @@ fn take(
         && (first.height == 0 || pages_left > 0)
     {
         index.pointers.remove(0);
-        if first.height == 0 {
+        if let Some(twin) =
+            pointers.iter_mut().find(|it| first.height == 0 && it.name == first.name)
+        {
+            // A chunk that was opened twice in one step would give its messages twice.
+            twin.count += first.count;
+            continue;
+        } else if first.height == 0 {
             // Of a few timers, which may be far apart, perhaps only one is due.
             let is_scattered = queue == TIMERS && first.count <= CHUNK_SCATTERED_MAX as u64;
             count += if is_scattered { 1 } else { first.count as usize };

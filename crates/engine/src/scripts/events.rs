@@ -156,3 +156,16 @@ fn a_slow_reading_of_the_clock_does_not_shorten_a_later_lease() {
         assert!(b.receive(1).is_empty(), "shared, after a delay of {delay_ms} ms");
     }
 }
+
+#[test]
+fn events_that_are_leased_from_a_long_queue_count_once() {
+    let world = RefCell::new(World::new());
+    let [a, ..] = workers(&world);
+    (0..60).for_each(|_| a.emit(&["1", "2"]));
+    for _ in 0..30 {
+        let ids: Vec<_> = a.receive(15).into_iter().map(|event| event.id).collect();
+        assert_eq!(ids.iter().collect::<BTreeSet<_>>().len(), ids.len());
+        a.pass(LEASE_MS / 10);
+        assert_eq!(finish(a.queues.backlog(&a)).unwrap().topics["topic"], 120);
+    }
+}

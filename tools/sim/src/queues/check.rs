@@ -44,9 +44,8 @@ impl World {
         loop {
             let left: BTreeMap<_, _> = (self.ledger.queue_values())
                 .filter(|(name, _)| !name.starts_with(['r', 'i', 'q']))
+                .filter(|(name, value)| !is_empty(name, value) || self.is_of_a_retired_tenure(name))
                 .map(|(name, value)| (name, value.len()))
-                // The lists and outboxes of live tenures stay, empty.
-                .filter(|(name, bytes)| *bytes > 2 || self.is_of_a_retired_tenure(name))
                 .collect();
             let bytes = left.values().sum();
             if bytes == 0 {
@@ -124,6 +123,11 @@ impl World {
         require!(!times.is_empty() || log.cancelling.contains(id), Durability, "{id} never ran");
         Ok(())
     }
+}
+
+/// The lists and outboxes of live tenures stay, empty. A list has its length after the format.
+fn is_empty(name: &str, value: &[u8]) -> bool {
+    if name.starts_with("l/") { value[1] == 0 } else { value.len() <= 2 }
 }
 
 /// A snapshot has each event of just the posts that it has, once, unless that was acknowledged by
