@@ -20,6 +20,12 @@ Its load report says so too, so nobody sheds keys to it, even when leaving.
 In `crates/engine/src/scripts/deploys.rs`, `no_key_is_shed_to_a_worker_with_no_code` saw the key move, and
 `a_worker_with_no_code_turns_forwarded_work_away_and_takes_no_key` saw the work taken.
 
+## If it was the oldest
+
+Then it was also the sweeper, and refused its own steps. So the events and timers in a dead worker's outboxes were never delivered: 3 of 90, on real
+processes. The sweeper is now the oldest of the workers that serve the newest code. `a_worker_with_no_code_is_not_the_sweeper_though_it_is_the_oldest`
+is beside the other two, and saw that worker sweep.
+
 ## Cost
 
 One more byte in each message between workers.

@@ -5,6 +5,7 @@
 //! point, or run beside a copy of itself. Where no workflow emits or schedules, all that they do
 //! is for one worker to read one record when a tenure is retired.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -93,10 +94,12 @@ pub(super) struct State {
 }
 
 impl State {
-    /// How many tenures are retired, if this worker is the *sweeper*: the oldest that is live.
+    /// How many tenures are retired, if this worker is the *sweeper*: the oldest of those that
+    /// serve the newest code. One that cannot load any runs no steps.
     fn retirements(&self) -> Option<usize> {
         let count = self.view.tenures_begun as usize - self.view.members.len();
-        (Some(self.view.live().next()?.tenure) == self.tenure).then_some(count)
+        let sweeper = self.view.live().min_by_key(|member| Reverse(member.serving))?;
+        (Some(sweeper.tenure) == self.tenure).then_some(count)
     }
 }
 

@@ -1,8 +1,12 @@
 //! A request that is refused for its workflow or its arguments never commits, whatever is deployed next.
 //! Nor does old code once a deploy is over, and a worker with no code is given no work.
 
+use std::cell::RefCell;
+
+use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::Answer;
 
+use super::host::{finish, workers};
 use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C};
@@ -93,4 +97,20 @@ fn a_worker_with_no_code_turns_forwarded_work_away_and_takes_no_key() {
         world.start(A, "read", &["hot"]);
     }
     assert_eq!((world.run(A, "add", &["hot"]), world.holder("hot")), (vec![21], Some(A)));
+}
+
+#[test]
+fn a_worker_with_no_code_is_not_the_sweeper_though_it_is_the_oldest() {
+    let mut world = with_only_a_able();
+    world.replace(A, "a");
+    world.engine(A).handle_deployed(DeploymentId(1));
+    world.wait(1000);
+    let world = RefCell::new(world);
+    let workers = workers(&world);
+    let is_sweeper = |index: usize| {
+        let worker = &workers[index];
+        worker.queues.observe(world.borrow_mut().engine(index));
+        finish(worker.queues.backlog(worker)).is_some()
+    };
+    assert_eq!([A, B, C].map(is_sweeper), [true, false, false]);
 }
