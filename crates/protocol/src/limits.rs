@@ -21,6 +21,8 @@ pub const VALUE_BYTES_CEILING: usize = 256 << 10;
 pub const WORKFLOW_BYTES_CEILING: usize = 16 << 20;
 /// The length of a journal entry that every store takes.
 pub const ENTRY_BYTES_MAX: usize = 96 << 20;
+/// Keys that one claim or read at the store may name. It bounds the memory that its reply takes.
+pub const CALL_KEYS_MAX: usize = 1024;
 /// The length of a client's id.
 pub const ID_BYTES_MAX: usize = 256;
 /// Keys in one batch of an import.

@@ -17,7 +17,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use leaseflow_protocol::store::{Claimed, RecordRequest};
+use leaseflow_protocol::store::{Claimed, RecordRequest, bounded};
 use leaseflow_protocol::{AfterImage, FencingToken, Index, Key, Lines, Record, Tenure};
 use serde::{Deserialize, Serialize};
 
@@ -52,8 +52,10 @@ pub struct Claim {
     /// The taker.
     pub tenure: Tenure,
     /// What it wants.
+    #[serde(deserialize_with = "bounded")]
     pub keys: Vec<Key>,
     /// Durable after-images of those keys that may not have been written back yet.
+    #[serde(deserialize_with = "bounded")]
     pub known: Vec<AfterImage>,
 }
 

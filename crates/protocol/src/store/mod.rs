@@ -13,6 +13,7 @@
 //! A claim is the exception to the second. Its grants need not be durable yet, but they are never
 //! taken back, and what it says of other tenures may be out of date.
 
+mod bounded;
 mod incarnation;
 mod requests;
 
@@ -20,6 +21,7 @@ use std::pin::Pin;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::bounded::bounded;
 pub use self::incarnation::{Incarnation, Succession, Traces};
 pub use self::requests::{
     Claimed, JournalRequest, Listing, MetaRequest, RecordRequest, Reply, Request, Sequence,

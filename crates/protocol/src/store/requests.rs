@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Incarnation, Shard, Succession, Traces};
+use super::{Incarnation, Shard, Succession, Traces, bounded};
 use crate::access::TokenList;
 use crate::admin::KeyPage;
 use crate::limits::KEY_BYTES_MAX;
@@ -152,7 +152,7 @@ pub enum JournalRequest {
     SealThrough,
 }
 
-/// A request about records.
+/// A request about records. A claim or a read names at most [so many](crate::limits::CALL_KEYS_MAX) keys.
 ///
 /// A record that becomes [vacant](Record::is_vacant) is removed, sooner or later. A late
 /// after-image never brings it back, and a new record's token is above any that its key has had.
@@ -167,8 +167,10 @@ pub enum RecordRequest {
         /// The taker.
         tenure: Tenure,
         /// What it wants.
+        #[serde(deserialize_with = "bounded")]
         keys: Vec<Key>,
         /// Durable after-images that their journal's owner may not have written back yet.
+        #[serde(deserialize_with = "bounded")]
         known: Vec<AfterImage>,
     },
     /// Applies each after-image that has a newer stamp than its record. → [`Reply::Done`]
@@ -176,7 +178,7 @@ pub enum RecordRequest {
     /// Frees the keys of a tenure whose journal is sealed and written back. → [`Reply::Done`]
     Retire(Tenure),
     /// Changes nothing. A holder that is retired shows as none. → [`Reply::Records`]
-    Read(Vec<Key>),
+    Read(#[serde(deserialize_with = "bounded")] Vec<Key>),
     /// Reads a page of the records that [have any value](Record::has_any_value), in the
     /// shard's own order. → [`Reply::Page`]
     Scan {

@@ -8,8 +8,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use leaseflow_machines::Claim;
+use leaseflow_protocol::limits::CALL_KEYS_MAX;
 use leaseflow_protocol::store::{RecordRequest, Request, Shard};
 use leaseflow_protocol::{AfterImage, Key, Record, Tenure};
+use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
@@ -19,7 +21,7 @@ use super::bad_links::PORT;
 use super::world::{World, directory};
 use crate::codec::{decode, encode};
 use crate::command::{Answer, Command, Step};
-use crate::consensus::Entry;
+use crate::consensus::{Entry, Types, Vote};
 use crate::machine::Applied;
 use crate::net::{
     Call, ClaimCall, Introduction, Notice, Priority, Purpose, Response, Service, within,
@@ -102,6 +104,59 @@ fn a_long_greeting_is_not_waited_for() {
         stream.write_all(&(1_u32 << 20).to_le_bytes()).await.unwrap();
         let closed = tokio::time::timeout(Duration::from_secs(1), stream.read_u8()).await;
         assert!(closed.is_ok(), "a stranger may fill its memory");
+    });
+}
+
+#[test]
+fn no_peer_can_use_up_the_terms() {
+    let mut world = World::new(0, Shape::for_nodes(3), 1 << 10);
+    world.run_until("started", World::is_ready);
+    world.add_client(async |_| {
+        let directory = directory(Shape::for_nodes(3));
+        let dial = async |service| directory.dial(1, Purpose::Replica(Group::Meta, service)).await;
+        let vote = Vote::new_committed(u64::MAX, 2);
+        let heartbeat = AppendEntriesRequest::<Types> {
+            vote,
+            prev_log_id: None,
+            entries: Vec::new(),
+            leader_commit: None,
+        };
+        let candidacy = VoteRequest::<Types>::new(Vote::new(u64::MAX, 2), None);
+        let (mut follower, mut voter) =
+            (dial(Service::Append).await.unwrap(), dial(Service::Vote).await.unwrap());
+        follower.send(&heartbeat).await.unwrap();
+        voter.send(&candidacy).await.unwrap();
+        for mut node in [follower, voter] {
+            assert!(node.receive::<()>().await.is_err(), "it was given an answer");
+        }
+    });
+    world.run_for(1000);
+    world.kill(&[0]);
+    world.start(0);
+    world.run_until("elected a leader", World::is_ready);
+}
+
+/// Each may be two bytes in the call, and half a megabyte in the answer.
+#[test]
+fn a_call_that_names_too_many_keys_is_not_carried_out() {
+    survives(async {
+        let (group, keys) = (Group::Records(Shard(0)), vec![Key::user("key"); CALL_KEYS_MAX + 1]);
+        let purpose = Purpose::Replica(group, Service::Requests);
+        let mut node = directory(SHAPE).dial(0, purpose).await.unwrap();
+        node.receive::<()>().await.unwrap();
+        let claim = RecordRequest::claim(Tenure(1), keys.clone(), Vec::new());
+        for request in [RecordRequest::Read(keys.clone()), claim] {
+            let command = encode(&Command::Serve(Request::Records(Shard(0), request))).into();
+            node.send(&Call { priority: Priority::Usual, command }).await.unwrap();
+            let Response::Answer(answer) = node.receive().await.unwrap() else { panic!("slow") };
+            assert!(decode::<Answer>(&answer).unwrap().is_err(), "it read them all");
+        }
+        let claim = Some((group, Claim { tenure: Tenure(1), keys, known: Vec::new() }));
+        let mut node = directory(SHAPE).dial(0, Purpose::Claims).await.unwrap();
+        node.send(&ClaimCall { number: 1, is_for_gateway: false, claim }).await.unwrap();
+        while let Ok(notice) = node.receive().await {
+            assert!(!matches!(notice, Notice::Outcome(..)), "it read them all");
+        }
     });
 }
 

@@ -20,7 +20,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::WatchReceiverOf;
@@ -62,6 +62,10 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
+    pub(crate) fn check_term(&self, heard: Vote) -> io::Result<()> {
+        validator::check_term(heard, self.log.header().vote.unwrap_or(Vote::new(0, 0)))
+    }
+
     /// openraft drops no entry at all while it is streaming obsolete ones to a replica. That
     /// lets one catch up after a long snapshot. But one that loses ground would fill our disk.
     /// Once it has lost as much as the log retains, its stream is broken, and it gets a snapshot.
@@ -147,10 +151,12 @@ impl RaftNetworkV2<Types> for Peer {
             };
             let results = self.pipeline.insert(pipeline).send(requests, watch, committed);
             let check = move |result: io::Result<AppendResult<Types>>| {
-                if let Ok(Ok(matched)) = result {
-                    peers.check_pace(matched, &mut least_lag).map_err(unreachable)?;
-                }
-                Ok(result.map_err(unreachable)?)
+                let checked = match result {
+                    Ok(Ok(matched)) => peers.check_pace(matched, &mut least_lag),
+                    Ok(Err(AppendError::HigherVote(vote))) => peers.check_term(vote),
+                    _ => Ok(()),
+                };
+                Ok(checked.and(result).map_err(unreachable)?)
             };
             Ok(results.map(check).boxed())
         }

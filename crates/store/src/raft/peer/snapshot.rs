@@ -12,7 +12,7 @@ use leaseflow_protocol::Value;
 use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::validator::Validator;
+use super::validator::{Validator, check_term};
 use crate::consensus::Vote;
 use crate::machine::{Contents, Saved, Snapshot};
 use crate::net::{Connection, within};
@@ -78,8 +78,8 @@ pub(super) async fn send(
     };
     let listening = async {
         loop {
-            if let Some(vote) = within(SILENCE_MAX, reader.next::<Notice>()).await? {
-                return io::Result::Ok(vote);
+            if let Some(theirs) = within(SILENCE_MAX, reader.next::<Notice>()).await? {
+                return check_term(theirs, vote).map(|()| theirs);
             }
         }
     };

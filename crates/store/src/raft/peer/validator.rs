@@ -19,6 +19,9 @@ use crate::membership::Nodes;
 use crate::shape::Group;
 use crate::storage::Disk;
 
+/// Thousands of times what a group ever skips at once.
+const TERMS_AHEAD_MAX: u64 = 1 << 32;
+
 pub(crate) struct Validator {
     pub group: Group,
     /// The store's other nodes. Any may lead, since this replica's membership may be old.
@@ -56,6 +59,7 @@ impl Validator {
             let metrics = self.metrics.borrow_watched();
             (metrics.vote, metrics.last_applied)
         };
+        check_term(vote, own_vote)?;
         // A deposed leader may well have entries that lost. A current one cannot.
         if let Some((position, applied)) = position.zip(applied)
             && vote >= own_vote
@@ -67,6 +71,15 @@ impl Validator {
         }
         Ok(())
     }
+}
+
+/// Raft adopts any later term, saves it and passes it on. The last one there is would leave a whole
+/// group unable to hold an election, or to start.
+pub(super) fn check_term(heard: Vote, own: Vote) -> io::Result<()> {
+    if heard.leader_id.term.saturating_sub(own.leader_id.term) > TERMS_AHEAD_MAX {
+        return Err(io::Error::other("a peer's term is further ahead than any can be"));
+    }
+    Ok(())
 }
 
 /// In one log, ids and indexes rise together.

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken as Latch;
 
+use super::validator::check_term;
 use crate::consensus::{Types, Vote};
 use crate::membership::{Membership, Nodes};
 use crate::net::Connection;
@@ -137,7 +138,9 @@ pub(super) async fn ask(
     request: &VoteRequest<Types>,
 ) -> io::Result<VoteResponse<Types>> {
     voter.send(request).await?;
-    voter.receive().await
+    let response: VoteResponse<Types> = voter.receive().await?;
+    check_term(response.vote, request.vote)?;
+    Ok(response)
 }
 
 #[cfg(test)]

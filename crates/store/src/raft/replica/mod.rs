@@ -265,6 +265,7 @@ impl Replica {
         if !is_candidate || !self.startup().hears_candidate(request.last_log_id) {
             return Err(io::Error::other("this replica may not vote for that candidate"));
         }
+        self.peers.check_term(request.vote)?;
         Ok(request)
     }
 
