@@ -161,7 +161,10 @@ impl Client {
             loop {
                 let jittered = pause.mul_f64(rand::random_range(0.5..1.0));
                 if Instant::now() + jittered >= deadline {
-                    return answer;
+                    return match answer {
+                        Answer::Refused(problem) if may_have_run => Answer::Unknown(problem),
+                        answer => answer,
+                    };
                 }
                 tokio::time::sleep(jittered).await;
                 if overloads == 0 || self.budget.take() {

@@ -46,6 +46,20 @@ struct Shared {
     overdue_since: Mutex<Option<Instant>>,
 }
 
+/// Held by the connection's task. Its runtime may drop that while the connection is still in use.
+struct Running(Arc<Shared>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.table.lock().is_stopped = true;
+        self.0.fail_if(|_| true, stopped());
+    }
+}
+
+fn stopped() -> Problem {
+    Problem::new(Code::Unavailable, "the runtime that made this client has stopped; make another")
+}
+
 impl Connection {
     /// Connects when the first request is sent. Must be called within a tokio runtime.
     pub fn new(url: &str) -> Result<Self, Error> {
@@ -78,14 +92,15 @@ impl Connection {
             routes: OnceLock::new(),
             overdue_since: Mutex::default(),
         });
-        let connection = Self { shared: shared.clone() };
+        let running = Running(shared.clone());
         tokio::spawn(async move {
+            let Running(shared) = &running;
             tokio::select! {
                 _ = shared.stay_connected(stream) => {}
                 () = shared.sweep_until_abandoned() => {}
             }
         });
-        connection
+        Self { shared }
     }
 
     /// The worker's URL.
@@ -114,8 +129,7 @@ impl Connection {
         let (sender, receiver) = oneshot::channel();
         self.send(operation, timeout, |answer| drop(sender.send(answer)));
         futures::FutureExt::map(receiver, |answer| {
-            let stopped = |_| Problem::new(Code::Unavailable, "the client's runtime has stopped");
-            answer.map_err(stopped).unwrap_or_else(Answer::Unknown)
+            answer.unwrap_or_else(|_| Answer::Unknown(stopped()))
         })
     }
 
@@ -134,10 +148,12 @@ impl Connection {
         }
         let deadline = Instant::now() + timeout.min(TIMEOUT_MAX);
         let mut table = self.shared.table.lock();
-        if table.is_full() {
-            drop(table);
+        let crowded = || {
             let message = format!("too many requests are waiting for {}; slow down", self.url());
-            let problem = Problem::new(Code::Overloaded, message);
+            Problem::new(Code::Overloaded, message)
+        };
+        if let Some(problem) = table.is_stopped.then(stopped).or(table.is_full().then(crowded)) {
+            drop(table);
             return on_answer(Answer::turned_away(operation.id().is_some(), problem));
         }
         let was_idle = !table.has_unsent();

@@ -46,6 +46,8 @@ pub(crate) struct Table {
     unsent_bytes: usize,
     /// No request expires before this, so most sweeps look at none.
     first_deadline: Option<Instant>,
+    /// Whether the task that sends and expires them has gone.
+    pub(crate) is_stopped: bool,
 }
 
 impl Table {

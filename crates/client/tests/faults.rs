@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use leaseflow_client::{
     Answer, Client, Code, Connection, Download, Error, Operation, Outcome, Problem,
 };
@@ -191,6 +191,30 @@ async fn a_refusal_does_not_disown_an_earlier_copy() {
         assert_eq!(after_a_timeout(code).await, Answer::Unknown(problem(code)));
     }
     assert_eq!(after_a_timeout(Code::IdReused).await, Answer::Refused(problem(Code::IdReused)));
+}
+
+/// A step of a restore has no id, so a worker may refuse it for a passing reason.
+#[tokio::test]
+async fn nor_does_a_refusal_that_lasts_until_the_deadline() {
+    let (client, mut line) = Puppet::new().await.client(&[]).await;
+    let client = client.with_timeout(Duration::from_secs(2));
+    let answer = tokio::spawn(async move { client.submit(Operation::FenceImports).await });
+    line.call().await;
+    drop(line);
+    let answer = answer.await.unwrap();
+    assert!(matches!(answer, Answer::Unknown(_)), "{answer:?}");
+}
+
+#[test]
+fn calls_fail_once_the_runtime_of_their_connection_has_stopped() {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let first = runtime();
+    let connection = first.block_on(async { Connection::new(NOWHERE).unwrap() });
+    let before = connection.call(run(None), LONG);
+    drop(first);
+    let after = connection.call(run(Some("a")), LONG);
+    assert!(matches!(before.now_or_never(), Some(Answer::Refused(_))), "it waits for ever");
+    assert!(matches!(after.now_or_never(), Some(Answer::Unknown(_))), "it waits for ever");
 }
 
 #[tokio::test]
