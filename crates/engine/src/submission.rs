@@ -64,7 +64,7 @@ impl Submission {
             }
             plain => (plain, None),
         };
-        operation.id().map(check_id).transpose()?;
+        check_contents(&operation)?;
         let (mut keys, mut fingerprint) = (Vec::new(), None);
         match &operation {
             Operation::Run { workflow, arguments, .. }
@@ -84,7 +84,6 @@ impl Submission {
             }
             Operation::FenceImports => keys.extend((0..=u8::MAX).map(epoch_key)),
             Operation::Import { pairs, .. } | Operation::FencedImport { pairs, .. } => {
-                check_import(pairs)?;
                 fingerprint = Some(Fingerprint::of_pairs(pairs));
                 keys.extend(pairs.iter().map(|(name, _)| Key::user(name)));
                 if let Operation::FencedImport { copy, .. } = operation {
@@ -92,17 +91,10 @@ impl Submission {
                 }
             }
             Operation::Restore { pairs, .. } => {
-                check_batch(pairs)?;
-                pairs.iter().try_for_each(|(id, outcome)| check_outcome(id, outcome))?;
                 fingerprint = Some(Fingerprint::of_pairs(pairs));
                 keys.extend(pairs.iter().map(|(name, _)| Key::id(name)));
             }
-            Operation::RestoreStep(step) => {
-                if let restore::Step::Load { batch, .. } = step {
-                    check_restorable(batch)?;
-                }
-                keys = keys_of_restore(step);
-            }
+            Operation::RestoreStep(step) => keys = keys_of_restore(step),
             Operation::Queue(step) => {
                 keys = Step::decode(step).ok_or_else(|| damaged("the step"))?.keys();
             }
@@ -137,6 +129,14 @@ impl Submission {
     /// What the client asked for.
     pub fn operation(&self) -> &Operation {
         &self.operation
+    }
+
+    /// For one that comes from another worker. Running it takes for granted what `new` checked.
+    pub(crate) fn check_again(&self) -> Result<(), Problem> {
+        match &self.operation {
+            Operation::Queue(step) if Step::decode(step).is_none() => Err(damaged("the step")),
+            operation => check_contents(operation),
+        }
     }
 
     /// Prefetches what it points to.
@@ -193,6 +193,22 @@ fn shape_hash(workflow: u64, operation: &Operation) -> u16 {
     let Operation::Run { arguments, .. } = operation else { return workflow as u16 };
     let members = arguments.windows(2).filter(|pair| pair == b"\":").take(MEMBERS_MAX).count();
     xxh3_64_with_seed(&[members as u8], workflow) as u16
+}
+
+/// Checks all that would be stored just as it came.
+fn check_contents(operation: &Operation) -> Result<(), Problem> {
+    operation.id().map(check_id).transpose()?;
+    match operation {
+        Operation::Import { pairs, .. } | Operation::FencedImport { pairs, .. } => {
+            check_import(pairs)
+        }
+        Operation::Restore { pairs, .. } => {
+            check_batch(pairs)?;
+            pairs.iter().try_for_each(|(id, outcome)| check_outcome(id, outcome))
+        }
+        Operation::RestoreStep(restore::Step::Load { batch, .. }) => check_restorable(batch),
+        _ => Ok(()),
+    }
 }
 
 /// Whether a worker would take this batch of a backup.

@@ -53,6 +53,8 @@ impl Coordinator {
                 Origin::Peer(from, job),
                 task.submission.not_run(Code::Unavailable, message),
             );
+        } else if let Err(problem) = task.submission.check_again() {
+            self.reply(Origin::Peer(from, job), Answer::Refused(problem));
         } else if self.forwards_open.insert((from, job)) {
             self.admit(Origin::Peer(from, job), timeout_ms, task);
         }

@@ -1,11 +1,14 @@
 //! Work and leases get round a broken link between two workers, and a slow link fences nobody.
 
-use leaseflow_protocol::request::Answer;
+use leaseflow_protocol::request::{Answer, Operation};
 
 use super::packet::Kind;
+use super::workflows::Workflows;
 use super::world::World;
-use super::{A, B, C};
-use crate::Counter;
+use super::{A, B, C, FAILOVER_MS};
+use crate::ids::JobId;
+use crate::message::{Message, Task};
+use crate::{Counter, Submission};
 
 #[test]
 fn keys_and_work_go_through_a_third_worker_until_the_link_is_mended() {
@@ -126,4 +129,24 @@ fn a_link_that_only_trickles_is_got_round_in_the_end() {
         world.show_peer_progress(B, A);
     }
     assert!(world.count(Counter::Relayed) > 0);
+}
+
+#[test]
+fn a_forward_that_no_worker_would_have_sent_is_refused() {
+    let mut world = World::new();
+    world.pause(A);
+    world.wait(FAILOVER_MS);
+    world.hold(A, Kind::Pong);
+    world.resume(A);
+    world.wait(300);
+    let envelope = world.intercept(A, Kind::Pong);
+    let (get, mut workflows) =
+        (Operation::Get { key: "x".into() }, Workflows { are_deployed: true, runs: 0 });
+    let mut submission = Submission::new(get, 1000, world.now_ms, 0, &mut workflows).unwrap();
+    submission.operation = Operation::Queue("garbage".into());
+    let (submission, entry) = (submission.into(), world.tenure(B));
+    let task = Task { submission, discovered: Vec::new(), entry, hops: 1, restarts: 0 };
+    let forward = Message::Forward { number: 1, job: JobId::default(), timeout_ms: 1000, task };
+    world.inject(envelope.carrying(forward));
+    assert_eq!(world.gauges(A).jobs, 0);
 }
