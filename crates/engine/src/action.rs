@@ -47,6 +47,7 @@ pub(crate) enum Purpose {
 #[derive(Clone, Debug)]
 pub(crate) enum OwnPurpose {
     Append(Append),
+    Trial,
     Claim(ClaimCall),
     WriteBack(CallId),
     /// For that other worker, which cannot reach the shard.

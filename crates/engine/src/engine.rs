@@ -16,7 +16,7 @@ use leaseflow_protocol::{Key, Record, Tenure, prefetch};
 use crate::action::{Action, Call, Purpose};
 use crate::admission::Quotas;
 use crate::config::{Config, TICK_MS};
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, TRIAL_MS_MAX};
 use crate::execute::Executed;
 use crate::ids::Ticket;
 use crate::membership::{Membership, Renewing};
@@ -39,6 +39,8 @@ pub struct Engine {
     /// The code that the shell has.
     loaded: DeploymentId,
     current: Option<Coordinator>,
+    /// Until then, a new tenure must show that it can commit before it serves.
+    trials_end_ms: u64,
     actions: Vec<Action>,
     /// All but the current tenure's.
     stats: Stats,
@@ -56,6 +58,7 @@ impl Engine {
             forgetting: Forgetting::new(),
             loaded: DeploymentId::default(),
             current: None,
+            trials_end_ms: 0,
             actions: Vec::new(),
             stats: Stats::default(),
         }
@@ -222,8 +225,11 @@ impl Engine {
         self.stats.count(Counter::TenuresBegun);
         let (config, layout) = (self.config.clone(), self.layout.clone());
         let code = (self.loaded, self.membership.view.deployment);
-        self.current =
-            Some(Coordinator::new(tenure, config, layout, self.now_ms, is_rejoining, code));
+        let mut current = Coordinator::new(tenure, config, layout, self.now_ms, is_rejoining, code);
+        if self.now_ms < self.trials_end_ms {
+            current.begin_trial(self.trials_end_ms);
+        }
+        self.current = Some(current);
     }
 
     fn spread_view(&mut self) {
@@ -237,6 +243,9 @@ impl Engine {
 
     fn end_if_fenced(&mut self) {
         if let Some(current) = self.current.take_if(|current| current.is_fenced()) {
+            if current.is_serving() && current.stall().is_some() {
+                self.trials_end_ms = self.now_ms + TRIAL_MS_MAX;
+            }
             self.stats.count(Counter::TenuresEnded);
             self.stats.merge(&current.end(&mut self.actions));
             self.membership.start_over();

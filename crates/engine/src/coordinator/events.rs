@@ -110,6 +110,7 @@ impl Coordinator {
         }
         match purpose {
             OwnPurpose::Append(append) => self.handle_appended(append, reply),
+            OwnPurpose::Trial => self.handle_trial(reply),
             OwnPurpose::Claim(call) => self.leases.handle_claimed(cx, call, reply),
             OwnPurpose::Probe(asker, shard) => self.handle_probed(asker, shard, reply.is_ok()),
             OwnPurpose::WriteBack(call) => {
@@ -160,6 +161,7 @@ impl Coordinator {
             }
         }
         actions.extend(self.scheduler.drain_parts().map(Action::Execute));
+        actions.extend(self.poll_trial());
 
         let cx = &mut self.cx;
         let (tenure, now_ms, earlier) = (cx.tenure, cx.now_ms, actions.len());

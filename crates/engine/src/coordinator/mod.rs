@@ -17,5 +17,7 @@ mod finishing;
 mod probing;
 mod routing;
 mod state;
+mod trial;
 
 pub(crate) use self::state::Coordinator;
+pub(crate) use self::trial::TRIAL_MS_MAX;

@@ -7,6 +7,7 @@ use leaseflow_protocol::membership::{DeploymentId, Stall};
 use leaseflow_protocol::store::{Layout, Shard};
 use leaseflow_protocol::{Key, Record, SnapshotEpoch, Tenure};
 
+use super::trial::Trial;
 use crate::action::Action;
 use crate::admission::{Admission, Quotas};
 use crate::barrier::Barrier;
@@ -42,6 +43,7 @@ pub(crate) struct Coordinator {
     /// When a call to the store last got no reply.
     pub(super) failed_ms: u64,
     pub(super) is_sealed: bool,
+    pub(super) trial: Option<Trial>,
     /// The deployment that was current when the tenure began.
     pub(super) required: DeploymentId,
 }
@@ -85,6 +87,7 @@ impl Coordinator {
             ticked_ms: now_ms,
             failed_ms: 0,
             is_sealed: false,
+            trial: None,
             required,
         }
     }
@@ -94,7 +97,7 @@ impl Coordinator {
     }
 
     pub(crate) fn is_serving(&self) -> bool {
-        !self.cx.peers.is_on_probation()
+        !self.cx.peers.is_on_probation() && self.trial.is_none()
     }
 
     pub(crate) fn renew(&mut self, last: &Quotas) -> Quotas {
@@ -162,7 +165,8 @@ impl Renewing for Coordinator {
     }
 
     fn stall(&self) -> Option<Stall> {
-        let since_ms = self.cx.commit.journal.stalled_since_ms()?;
+        let on_trial_since_ms = self.trial.as_ref().map(|trial| trial.began_ms);
+        let since_ms = on_trial_since_ms.or(self.cx.commit.journal.stalled_since_ms())?;
         let stall = if self.failed_ms > since_ms { Stall::Failing } else { Stall::Waiting };
         (self.cx.now_ms > since_ms + u64::from(self.cx.config.profile.lease_timeout_ms) / 4)
             .then_some(stall)

@@ -37,6 +37,8 @@ pub(crate) struct Loads {
     pub(super) busy_until_ms: u64,
     pub(super) is_leaving: bool,
     pub(crate) lacks_code: bool,
+    /// It has yet to show that it can commit.
+    pub(crate) is_on_trial: bool,
     /// It can commit, but cannot claim these shards' keys. Work on a hot key needs new ids at least.
     pub(crate) cut_off_from: Vec<Shard>,
     /// When another worker last said that it could reach one of those.
@@ -51,7 +53,7 @@ impl Loads {
         Load {
             runs_per_second: runs as u32,
             is_busy,
-            is_unfit: self.lacks_code || self.is_cut_off(),
+            is_unfit: self.lacks_code || self.is_on_trial || self.is_cut_off(),
         }
     }
 

@@ -5,7 +5,7 @@ use leaseflow_protocol::{Key, Stamp};
 
 use super::packet::Kind;
 use super::world::World;
-use super::{A, FAILOVER_MS};
+use super::{A, B, FAILOVER_MS};
 use crate::message::Message;
 
 #[test]
@@ -22,4 +22,40 @@ fn any_response_ends_probation_even_if_every_pong_is_lost() {
     let pong = world.intercept(A, Kind::Pong);
     world.inject(pong.carrying(Message::Released(Key::user("y"), Stamp::default())));
     assert_eq!(world.run(A, "add", &["x"]), [1]);
+}
+
+/// Its appends are lost until it has been fenced for that, and has begun another tenure.
+fn world_where_a_cannot_commit() -> World {
+    let mut world = World::new();
+    world.place(A, "x");
+    let first = world.tenure(A);
+    world.hold(A, Kind::Append);
+    world.start(A, "add", &["x"]);
+    while world.engine(A).tenure().is_none_or(|tenure| tenure == first) {
+        world.wait(100);
+    }
+    world.wait(500);
+    world
+}
+
+#[test]
+fn a_worker_that_could_not_commit_takes_no_keys_until_its_journal_answers() {
+    let mut world = world_where_a_cannot_commit();
+    for count in 2..12 {
+        let refused = world.start(A, "add", &["x"]);
+        assert!(matches!(world.answer(refused), Some(Answer::Refused(_))), "it took the key");
+        assert_eq!(world.run(B, "add", &["x"]), [count]);
+        world.wait(1000);
+    }
+    world.release(A, Kind::Append);
+    assert!(world.largest_entry_bytes >= 9000, "a path may lose only large packets");
+    assert_eq!(world.run(A, "add", &["x"]), [12]);
+}
+
+/// If no worker's large packets get through, small commits are still better than none.
+#[test]
+fn it_tries_again_in_the_end_though_its_journal_has_not_answered() {
+    let mut world = world_where_a_cannot_commit();
+    world.wait(30_000);
+    assert!(world.engine(A).is_ready());
 }

@@ -1,0 +1,65 @@
+//! Keeping a worker that was fenced because it could not commit from taking keys again at once.
+//!
+//! If the fault is on its own path to the journals, each new tenure would take keys and stall, and
+//! every other worker would wait for those. So, as with a half-open circuit breaker, the next
+//! tenure serves only once a *trial* append has been answered. That is numbered 0, which any
+//! journal takes for a repeat, and it fills a packet, since a path may lose only those.
+//!
+//! A trial that is not answered counts as a stall, so that the worker moves on to another journal
+//! group if this one is sick.
+
+use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence, Unavailable};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::state::Coordinator;
+use crate::action::{Action, Call, OwnPurpose, Purpose};
+
+/// After this long the worker serves anyway. Every worker may have the same fault, and small
+/// commits may get through.
+pub(crate) const TRIAL_MS_MAX: u64 = 20_000;
+/// Fills even a jumbo frame.
+const TRIAL_BYTES: usize = 9000;
+const TRIAL_PAUSE_MS: u64 = 100;
+
+pub(super) struct Trial {
+    pub began_ms: u64,
+    ends_ms: u64,
+    /// `None` while an append is out.
+    next_ms: Option<u64>,
+}
+
+impl Coordinator {
+    pub(crate) fn begin_trial(&mut self, ends_ms: u64) {
+        let began_ms = self.cx.now_ms;
+        self.set_trial(Some(Trial { began_ms, ends_ms, next_ms: Some(began_ms) }));
+    }
+
+    fn set_trial(&mut self, trial: Option<Trial>) {
+        self.cx.placement.loads.is_on_trial = trial.is_some();
+        self.trial = trial;
+    }
+
+    pub(super) fn poll_trial(&mut self) -> Option<Action> {
+        let (trial, tenure, now_ms) = (self.trial.as_mut()?, self.cx.tenure, self.cx.now_ms);
+        if now_ms >= trial.ends_ms {
+            self.set_trial(None);
+            return None;
+        }
+        trial.next_ms.take_if(|next_ms| *next_ms <= now_ms)?;
+        // The store's client compresses entries.
+        let noise = (0..TRIAL_BYTES).map(|place| xxh3_64(&place.to_le_bytes()) as u8);
+        let entry = Vec::from_iter(noise).into();
+        let append = JournalRequest::Append { sequence: Sequence::default(), entry };
+        let call = Call(Purpose::Own(tenure, OwnPurpose::Trial));
+        Some(Action::Store(call, Request::Journal(tenure, append)))
+    }
+
+    pub(super) fn handle_trial(&mut self, reply: Result<Reply, Unavailable>) {
+        if let Ok(Reply::Journal { sealed, .. }) = reply {
+            self.is_sealed |= sealed;
+            self.set_trial(None);
+        } else if let Some(trial) = &mut self.trial {
+            trial.next_ms = Some(self.cx.now_ms + TRIAL_PAUSE_MS);
+        }
+    }
+}
