@@ -6,25 +6,31 @@
 //!
 //! - It is never ahead of the log: a sync is noted only after it has ended.
 //! - It is durable before any file is deleted or used again.
-//! - With one replica, it is durable before each acknowledgement. With more, no commit waits for
-//!   it: killing the process loses nothing of it, and a power cut loses the last second or so.
+//! - It is durable before the log has any file, and is always one sector, so no power cut tears it.
 //!
-//! One that is missing or damaged says nothing, and is filled in again.
+//! With peers, no commit waits for it: killing the process loses nothing of it, and a power cut the
+//! last second or so. One that is lost says nothing, and is filled in again. At worst that leaves an
+//! old disk, which the startup check repairs.
+//!
+//! The only replica has no such repair, so its extents are *strict*: durable after each batch,
+//! before that is acknowledged or the next is begun. Any that are lost or further behind are damage.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::damage::Fault;
-use super::log_format::{FileId, Queue};
+use super::log_format::{FileId, Queue, SECTOR_BYTES};
 use super::seal;
 
 const NAME: &str = "extents";
+/// What an operator puts in the file, to go on without it.
+const WAIVER: &str = "accept-data-loss";
 
 /// Of one queue.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -35,8 +41,20 @@ pub(super) struct Extent {
     pub synced: (u64, u64),
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Found {
+    Sound,
+    /// Missing or damaged.
+    Nothing,
+    Waiver,
+}
+
 pub(super) struct Extents {
     file: File,
+    path: PathBuf,
+    is_strict: bool,
+    /// As it was at the opening.
+    pub found: Found,
     /// By queue.
     known: Mutex<[Extent; 2]>,
     changes: AtomicU64,
@@ -45,13 +63,32 @@ pub(super) struct Extents {
 }
 
 impl Extents {
-    pub(super) fn open(directory: &Path) -> io::Result<Self> {
+    pub(super) fn open(directory: &Path, is_strict: bool) -> io::Result<Self> {
         let (path, mut bytes) = (directory.join(NAME), Vec::new());
         let mut file =
             File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         file.read_to_end(&mut bytes).map_err(|error| Fault::of_read(path.display(), &error))?;
-        let known = Mutex::new(seal::open(&bytes).unwrap_or_default());
-        Ok(Self { file, known, changes: 0.into(), synced_changes: 0.into() })
+        let (found, known) = match seal::open(&bytes) {
+            Some(known) => (Found::Sound, known),
+            None if bytes.trim_ascii() == WAIVER.as_bytes() => (Found::Waiver, Default::default()),
+            None => (Found::Nothing, Default::default()),
+        };
+        let (known, changes, synced_changes) = (Mutex::new(known), 0.into(), 0.into());
+        Ok(Self { file, path, is_strict, found, known, changes, synced_changes })
+    }
+
+    /// Whether they must be there, and at most one batch behind the log.
+    pub(super) fn must_be_current(&self) -> bool {
+        self.is_strict && self.found != Found::Waiver
+    }
+
+    pub(super) fn report_damage(&self, finding: &str) -> io::Error {
+        let path = self.path.display();
+        let reason = format!(
+            "{path} {finding}, so nothing shows that the log has its last commits; \
+             to go on with those that it has, make `{WAIVER}` the whole of that file"
+        );
+        Fault::Corrupt(reason).into()
     }
 
     pub(super) fn of(&self, queue: Queue) -> Extent {
@@ -64,7 +101,8 @@ impl Extents {
     }
 
     pub(super) fn note_synced(&self, file: FileId, end: u64) -> io::Result<()> {
-        self.change(file.queue, |extent| extent.synced = extent.synced.max((file.number, end)))
+        self.change(file.queue, |extent| extent.synced = extent.synced.max((file.number, end)))?;
+        if self.is_strict { self.sync_if_changed() } else { Ok(()) }
     }
 
     /// Durably. It also makes durable how much was rewritten, which purging relies on.
@@ -85,7 +123,9 @@ impl Extents {
     fn change(&self, queue: Queue, change: impl FnOnce(&mut Extent)) -> io::Result<()> {
         let mut known = self.known.lock();
         change(&mut known[queue as usize]);
-        self.file.write_all_at(&seal::close(&*known), 0)?;
+        let mut sector = seal::close(&*known);
+        sector.resize(SECTOR_BYTES, 0);
+        self.file.write_all_at(&sector, 0)?;
         self.changes.fetch_add(1, Ordering::Release);
         Ok(())
     }

@@ -60,9 +60,9 @@ pub(super) struct Writer {
 }
 
 impl FailStop {
-    pub(super) fn over(directory: &Path) -> io::Result<Self> {
+    pub(super) fn over(directory: &Path, is_only_replica: bool) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
-        let extents = Arc::new(Extents::open(directory)?);
+        let extents = Arc::new(Extents::open(directory, is_only_replica)?);
         // A killed process may have left names that can be seen and are not durable.
         sync_directory(directory)?;
         let LogFiles { in_use, spare_count } = log_files::prepare(directory, &extents)?;
@@ -269,11 +269,15 @@ impl Write for Writer {
 }
 
 impl Seek for Writer {
-    /// raft-engine seeks back after a failed write, and would panic at a second failure.
+    /// raft-engine seeks back after a failed write, and would panic at a second failure. It also
+    /// seeks to the end of what it has recovered, which a crash may have kept from the extents.
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
         let position = offset(to)?;
         self.handle.attempt(|_| self.direct.seek(position)).ok();
         self.handle.written.store(position, Ordering::Relaxed);
+        if position > 0 {
+            env::Handle::sync(&*self.handle)?;
+        }
         Ok(position)
     }
 }

@@ -40,7 +40,6 @@ const SYNC_REGION: u64 = u64::MAX;
 pub(super) struct Logs {
     engine: Engine<FailStop>,
     guard: Guard,
-    is_only_replica: bool,
     /// The fewest files that the rewrite queue has had since it was last compacted here.
     compacted_files: AtomicU64,
 }
@@ -67,7 +66,8 @@ impl Logs {
         let groups = node.shape.groups_per_node(tier) as u64;
         let retained_bytes = node.log_retained_bytes;
         let file_bytes = FILE_BYTES_MAX.min(retained_bytes);
-        let guard = Guard { files: FailStop::over(&directory)?, tier, suspects };
+        let files = FailStop::over(&directory, node.shape.replicas == 1)?;
+        let guard = Guard { files, tier, suspects };
         sync_directory(&data.join(DIRECTORY))?;
         let spare_files = guard.files.spare_files;
         let config = Config {
@@ -85,12 +85,7 @@ impl Logs {
         };
         let files = guard.files.clone().into();
         let engine = guard.run(|| Engine::open_with_file_system(config, files))?;
-        let logs = Self {
-            engine,
-            guard,
-            is_only_replica: node.shape.replicas == 1,
-            compacted_files: 1.into(),
-        };
+        let logs = Self { engine, guard, compacted_files: 1.into() };
         // A killed process may have left writes that can be read and are not durable.
         // `Engine::sync` does nothing, so this writes something.
         logs.write(|batch| batch.put(SYNC_REGION, HEADER_KEY.into(), Vec::new()))?;
@@ -207,13 +202,7 @@ impl Logs {
         self.guard.run(|| {
             let mut batch = LogBatch::default();
             fill(&mut batch)?;
-            self.engine.write(&mut batch, true)?;
-            // After a power cut, damage to this batch would pass for a torn write. That leaves an
-            // old disk, which only peers can repair.
-            if self.is_only_replica {
-                self.guard.files.sync_extents()?;
-            }
-            Ok(())
+            self.engine.write(&mut batch, true).map(drop)
         })
     }
 }

@@ -2,19 +2,22 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use openraft::LogIdOptionExt;
 use tempfile::TempDir;
 
+use super::log_format::SECTOR_BYTES;
 use super::sabotage::{copy, files, folder_in};
 use super::shortages::append;
 use super::*;
+use crate::shape::Group;
+use crate::storage::Header;
 
 const BUSY: Group = Group::Meta;
 /// Its entries last long enough to be moved to the rewrite queue.
 const SLOW: Group = Group::Journals(0);
 const JOURNALS: &str = "data/log/journals";
 const FILE_HEADER_BYTES: usize = 69;
-pub(super) const SECTOR_BYTES: usize = 512;
 
 pub(super) fn scratch() -> io::Result<TempDir> {
     tempfile::tempdir_in("/dev/shm")

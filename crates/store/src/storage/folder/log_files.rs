@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use itertools::Itertools;
 
 use super::damage::Fault;
-use super::extents::{Extent, Extents};
+use super::extents::{Extent, Extents, Found};
 use super::log_format::{FILE_HEADER, FileId, Queue, has_later_batch, number_of_spare};
 
 type ByNumber = BTreeMap<u64, PathBuf>;
@@ -35,6 +35,9 @@ pub(super) fn prepare(directory: &Path, extents: &Extents) -> io::Result<LogFile
             numbered(&|path| Some(FileId::of(path).filter(|id| id.queue == queue)?.number));
         let needed = files.split_off(&extents.of(queue).first_file.unwrap_or(0));
         check_all_are_there(directory, &needed, extents.of(queue))?;
+        if extents.must_be_current() {
+            check_extents_are_current(queue, &needed, extents)?;
+        }
         unbegun.extend(check_headers(queue, &needed, extents)?);
         useless.extend(files.into_values());
         queues.push((queue, needed));
@@ -70,8 +73,26 @@ pub(super) fn may_be_torn(
     if extents.was_synced(file, offset as u64) {
         return Ok(false);
     }
-    let bytes = fs::read(path).map_err(|error| Fault::of_read(path.display(), &error))?;
-    Ok(!has_later_batch(bytes.get(offset..).unwrap_or_default(), file))
+    Ok(!has_later_batch(&read(path)?, offset, file))
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, Fault> {
+    fs::read(path).map_err(|error| Fault::of_read(path.display(), &error))
+}
+
+fn check_extents_are_current(queue: Queue, files: &ByNumber, extents: &Extents) -> io::Result<()> {
+    if extents.found == Found::Nothing && !files.is_empty() {
+        return Err(extents.report_damage("is missing or damaged"));
+    }
+    let (synced_file, synced_end) = extents.of(queue).synced;
+    for (&number, path) in files.range(synced_file..) {
+        // A file's header is noted before its first batch is begun.
+        let start = if number == synced_file { synced_end as usize } else { 0 };
+        if has_later_batch(&read(path)?, start, FileId { queue, number }) {
+            return Err(extents.report_damage("is older than its log"));
+        }
+    }
+    Ok(())
 }
 
 fn after_last_gap(files: &ByNumber) -> Option<u64> {

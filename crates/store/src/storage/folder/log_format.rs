@@ -15,6 +15,8 @@ use std::path::Path;
 /// Its version is 2, and it has no alignment.
 pub(super) const FILE_HEADER: &[u8; 69] =
     b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0";
+/// What a disk writes whole or not at all.
+pub(super) const SECTOR_BYTES: usize = 512;
 const BATCH_HEADER_BYTES: usize = 16;
 const NUMBER_DIGITS: usize = 16;
 
@@ -72,22 +74,36 @@ fn signature(footer: &[u8]) -> Option<u32> {
     Some(crc32fast::hash(items) ^ u32::from_le_bytes(*checksum))
 }
 
-/// Whether a batch was written to `file` after the broken one with which `rest` begins. That
-/// one does not count, since a torn write may have left its footer whole.
-pub(super) fn has_later_batch(rest: &[u8], file: FileId) -> bool {
-    later_signatures(rest, file).any(|found| found == file.number as u32)
+/// The length and the signature of the batch with which `bytes` begin, if they seem to.
+fn first_batch(bytes: &[u8]) -> Option<(usize, u32)> {
+    let batch = Batch::parse(bytes, bytes.len())?;
+    Some((batch.length, signature(&bytes[batch.footer_offset..batch.length])?))
 }
 
-/// Of whatever looks like a batch, at any byte but the first. A batch from the file's earlier use
-/// is stepped over, since the inside of its header looks like that of one with a huge footer.
-fn later_signatures(rest: &[u8], file: FileId) -> impl Iterator<Item = u32> {
-    let mut next = 1;
+/// Whether a batch was written to `file`, which has these `bytes`, after the one at `start`. That
+/// one may be whole, torn or never begun.
+pub(super) fn has_later_batch(bytes: &[u8], start: usize, file: FileId) -> bool {
+    let is_own = |found| found == file.number as u32;
+    let rest = bytes.get(start..).unwrap_or_default();
+    let Some((length, _)) = first_batch(rest).filter(|(_, found)| is_own(*found)) else {
+        return signatures(rest.get(1..).unwrap_or_default(), file).any(is_own);
+    };
+    // Its checksum reached the disk, and so did the zeros that filled the rest of that sector.
+    // Whatever is there now was written later, even if it is broken.
+    let end = start + length;
+    let sector_end = (end - size_of::<u32>() + 1).next_multiple_of(SECTOR_BYTES).min(bytes.len());
+    bytes.get(end..sector_end).unwrap_or_default().iter().any(|byte| *byte != 0)
+        || signatures(&bytes[end..], file).any(is_own)
+}
+
+/// Of whatever looks like a batch, at any byte. A batch from the file's earlier use is stepped
+/// over, since the inside of its header looks like that of one with a huge footer.
+fn signatures(rest: &[u8], file: FileId) -> impl Iterator<Item = u32> {
+    let mut next = 0;
     iter::from_fn(move || {
         (next..rest.len()).find_map(|start| {
-            let bytes = &rest[start..];
-            let batch = Batch::parse(bytes, bytes.len())?;
-            let found = signature(&bytes[batch.footer_offset..batch.length])?;
-            next = start + if (1..file.number as u32).contains(&found) { batch.length } else { 1 };
+            let (length, found) = first_batch(&rest[start..])?;
+            next = start + if (1..file.number as u32).contains(&found) { length } else { 1 };
             Some(found)
         })
     })
@@ -124,19 +140,29 @@ mod tests {
 
     /// Of the size that an idle store writes.
     fn batch(file_number: u32) -> Vec<u8> {
-        let (entries, items) = ([7; 80], [9; 50]);
+        batch_of(&[7; 80], file_number)
+    }
+
+    fn batch_of(entries: &[u8], file_number: u32) -> Vec<u8> {
+        let items = [9; 50];
         let footer_offset = (BATCH_HEADER_BYTES + entries.len()) as u64;
         let length = footer_offset + items.len() as u64 + 4;
         let checksum = (crc32fast::hash(&items) ^ file_number).to_le_bytes();
         let header = [length << 8, footer_offset].map(u64::to_be_bytes).concat();
-        [&header[..], &entries, &items, &checksum].concat()
+        [&header[..], entries, &items, &checksum].concat()
     }
 
     #[test]
     fn the_batches_of_a_files_earlier_use_are_checked_once() {
         let (file, stale) = (FileId { queue: Queue::Append, number: 9 }, batch(2).repeat(1000));
-        assert_eq!(later_signatures(&stale[50..], file).count(), 999);
-        assert!(!has_later_batch(&stale[50..], file));
-        assert!(has_later_batch(&[stale, batch(9)].concat(), file));
+        assert_eq!(signatures(&stale[50..], file).count(), 999);
+        assert!(!has_later_batch(&stale, 50, file));
+        assert!(has_later_batch(&[stale, batch(9)].concat(), 0, file));
+    }
+
+    #[test]
+    fn an_entry_that_looks_like_a_batch_is_not_a_later_one() {
+        let outer = batch_of(&batch(9), 9);
+        assert!(!has_later_batch(&outer, 0, FileId { queue: Queue::Append, number: 9 }));
     }
 }

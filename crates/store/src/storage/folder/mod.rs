@@ -1,4 +1,4 @@
-//! A node's data folder: the real [`Disk`].
+//! A node's data folder: the real [`Disk`](super::Disk).
 //!
 //! ```text
 //! lock                   held by the running node
@@ -28,10 +28,13 @@ mod log;
 mod log_faults;
 mod log_files;
 mod log_format;
+#[cfg(test)]
+mod lost_extents;
 mod marker;
 mod merge;
 #[cfg(test)]
 mod only_copy;
+mod open;
 mod paced_deletion;
 mod placement;
 #[cfg(test)]
@@ -51,26 +54,19 @@ mod tuning;
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
-
-use futures::future::BoxFuture;
-use itertools::Itertools;
 
 use self::damage::{Fault, Place, Suspects, UNREADABLE_PATIENCE};
 use self::identity::Found;
 use self::log::Logs;
 pub use self::log::handles_panic;
 use self::marker::MarkerFile;
-use self::tables::Tables;
+use self::open::OpenFolder;
 use crate::config::{Error, NodeConfig, is_in_memory};
-use crate::consensus::Entry;
-use crate::raft::log::index::Index;
-use crate::rebalance::placement::PlacementMap;
-use crate::shape::{ClusterId, Group, Tier};
-use crate::storage::{Disk, Header, LogWrite, Marker, Table};
+use crate::shape::{ClusterId, Tier};
+use crate::storage::{LogWrite, Marker};
 
 const DATA: &str = "data";
 /// One that a crash left is deleted, so it has a name that nobody else would choose.
@@ -235,16 +231,7 @@ impl Folder {
             }
             identity::write(&self.data, self.config.identity())?;
         }
-        let open_logs = |tier| Logs::open(&self.data, &self.config, tier, self.suspects.clone());
-        let disk = OpenFolder {
-            data: self.data.clone(),
-            placement: placement::read(&self.data)?,
-            set_aside: aside::unreplaced(&self.config.directory)?,
-            logs: [open_logs(Tier::Journals)?, open_logs(Tier::Records)?],
-            tables: Tables::open(&self.data, &self.config, self.suspects.clone())?,
-            suspects: self.suspects.clone(),
-            condemned: OnceLock::new(),
-        };
+        let disk = OpenFolder::open(&self.data, &self.config, &self.suspects)?;
         sync_directory(&self.data)?;
         sync_directory(&self.config.directory)?;
         self.verify_suspects(&disk).map(|()| Arc::new(disk))
@@ -253,12 +240,10 @@ impl Folder {
     fn verify_suspects(&mut self, disk: &OpenFolder) -> io::Result<()> {
         while let Some((place, fault)) = self.suspects.first() {
             match place {
-                Place::Log(tier) => disk.logs[tier as usize].verify()?,
+                Place::Log(tier) => disk.verify_log(tier)?,
                 // Only lookups check a table's filters. Two openings have now found the same.
                 Place::Table(_) if self.unconfirmed.as_ref() == Some(&fault) => Err(fault.clone())?,
-                Place::Table(group) => {
-                    disk.tables.current(group, disk.header(group)?)?.verify(&fault.to_string())?
-                }
+                Place::Table(group) => disk.verify_table(group, &fault)?,
             }
             tracing::warn!(%fault, "that was not found again, so the data is kept");
             self.suspects.clear(place);
@@ -285,95 +270,6 @@ impl Folder {
              delete what was set aside once the node is ready"
         );
         Ok(())
-    }
-}
-
-pub(crate) struct OpenFolder {
-    data: PathBuf,
-    /// As it was at the opening.
-    placement: PlacementMap,
-    /// The same.
-    set_aside: Vec<PathBuf>,
-    /// By tier.
-    logs: [Logs; 2],
-    tables: Tables,
-    suspects: Suspects,
-    condemned: OnceLock<String>,
-}
-
-impl OpenFolder {
-    fn logs_of(&self, group: Group) -> &Logs {
-        &self.logs[group.tier() as usize]
-    }
-
-    /// Gives back the space of purged entries and deleted files. Call it now and then.
-    pub(crate) fn reclaim(&self) -> io::Result<()> {
-        self.logs.iter().try_for_each(Logs::reclaim)?;
-        self.tables.reclaim();
-        // Whoever found damage may have been serving a peer, which stops nothing.
-        let suspicion = self.suspects.first().map(|(_, fault)| fault.to_string());
-        let reason = self.condemned.get().cloned().or(suspicion);
-        reason.map_or(Ok(()), |reason| Err(io::Error::other(reason)))
-    }
-}
-
-impl Disk for OpenFolder {
-    fn header(&self, group: Group) -> io::Result<Header> {
-        self.logs_of(group).header(group)
-    }
-
-    fn log_index(&self, group: Group) -> io::Result<Index> {
-        self.logs_of(group).index(group)
-    }
-
-    fn entries(&self, group: Group, indexes: Range<u64>, bytes: usize) -> io::Result<Vec<Entry>> {
-        self.logs_of(group).entries(group, indexes, bytes)
-    }
-
-    fn commit<'a>(&'a self, writes: &'a [&LogWrite]) -> BoxFuture<'a, io::Result<()>> {
-        assert!(writes.iter().map(|write| write.group.tier()).all_equal());
-        Box::pin(async {
-            writes.first().map_or(Ok(()), |it| self.logs_of(it.group).commit(writes))
-        })
-    }
-
-    fn peek_row(&self, group: Group, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.tables.peek_row(group, key)
-    }
-
-    fn open_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
-        Ok(self.tables.current(group, self.header(group)?)?)
-    }
-
-    fn delete_other_tables(&self, group: Group) -> io::Result<()> {
-        self.tables.delete_others(group)
-    }
-
-    fn stage_table(&self, group: Group) -> io::Result<Arc<dyn Table>> {
-        Ok(self.tables.stage(group)?)
-    }
-
-    fn erase(&self, group: Group) -> io::Result<()> {
-        self.tables.erase(group)?;
-        self.logs_of(group).erase(group)
-    }
-
-    fn placement(&self) -> PlacementMap {
-        self.placement.clone()
-    }
-
-    fn save_placement(&self, placement: &PlacementMap) -> io::Result<()> {
-        placement::write(&self.data, placement)
-    }
-
-    fn condemn(&self, reason: String) -> io::Error {
-        // If the note cannot be written, the same will be found again.
-        fs::write(self.data.join(CONDEMNED), self.condemned.get_or_init(|| reason.clone())).ok();
-        io::Error::other(reason)
-    }
-
-    fn set_aside(&self) -> &[PathBuf] {
-        &self.set_aside
     }
 }
 

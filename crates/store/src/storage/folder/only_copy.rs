@@ -4,7 +4,9 @@ use super::inject::{Injection, Operation};
 use super::sabotage::{files, folder_in};
 use super::shortages::append;
 use super::*;
+use crate::shape::Group;
 use crate::storage::changes::Change;
+use crate::storage::{Disk, Table};
 
 const GROUP: Group = Group::Meta;
 

@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 
 use super::inject::{Injection, Operation};
-use super::log_faults::{SECTOR_BYTES, batch_bounds, image_of, scratch};
+use super::log_faults::{batch_bounds, image_of, scratch};
+use super::log_format::SECTOR_BYTES;
 use super::only_copy::only_replica_in;
 use super::sabotage::folder_in;
 use super::shortages::append;
 use super::*;
+use crate::shape::Group;
 
 /// The file operations that `work` makes under `root`, in order.
 fn trace(

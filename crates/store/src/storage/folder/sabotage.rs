@@ -17,8 +17,11 @@ use walkdir::WalkDir;
 
 use super::fail_stop::FailStop;
 use super::*;
-use crate::consensus::{Leadership, LogId, Proposal};
+use crate::consensus::{Entry, Leadership, LogId, Proposal};
+use crate::rebalance::placement::PlacementMap;
+use crate::shape::Group;
 use crate::storage::changes::Change;
+use crate::storage::{Disk, Header, Table};
 
 const ROUNDS: u64 = 240;
 const ROUNDS_PER_FLUSH: u64 = 60;
@@ -238,7 +241,7 @@ fn a_bad_sector_is_damage() -> io::Result<()> {
         assert_eq!(recover(scratch.path(), &past), Ok(()), "{file}");
     }
     let scratch = tempfile::tempdir()?;
-    let files = FailStop::over(scratch.path())?;
+    let files = FailStop::over(scratch.path(), false)?;
     let mut log = files.new_reader(files.open(UNREADABLE, Permission::ReadOnly)?.into())?;
     assert!(log.read(&mut [0]).is_err() && matches!(files.fault(), Some(Fault::Unreadable(_))));
     Ok(())

@@ -3,6 +3,7 @@
 //! Whichever fails, once or until the next start, nothing is set aside and all that was
 //! acknowledged is still there. `tests/shortages.rs` does the same to three running nodes.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
@@ -11,7 +12,10 @@ use openraft::LogIdOptionExt;
 use super::inject::{FAILURES, Injection, Operation};
 use super::sabotage::{copy, entry, folder_in};
 use super::*;
+use crate::rebalance::placement::PlacementMap;
+use crate::shape::Group;
 use crate::storage::changes::Change;
+use crate::storage::{Disk, Table};
 
 const GROUP: Group = Group::Meta;
 /// Stops early, so that its entries are moved to the log's other queue of files.
