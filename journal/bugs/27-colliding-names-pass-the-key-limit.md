@@ -17,11 +17,16 @@ The limit compares names. A counter's escrows are bounded by bytes too, so that 
 And every run, whatever its kind, is measured with its before-images before it commits. One that is over 88 MiB has no effects,
 and is told `too_large`, or `overloaded` if only an open snapshot makes it so. The largest legal workflow is 81 MiB.
 
+The store's client still called a larger entry `Unavailable`, so any that got past that check would have been sent for ever. It now answers `TooLarge`, and the
+worker ends its tenure, as in a crash. An entry just within the limit could also be refused once compression had lengthened it, or be taken and never read back,
+since a page adds to it. The store's messages now have room for both.
+
 ## Test
 
 `names_that_share_a_hash_are_as_many_keys` and `a_run_that_would_not_fit_in_an_entry_is_refused` in
 `crates/engine/src/scripts/limits.rs`: both runs committed. `an_import_can_replace_any_counters_within_one_entry` in
 `execute/tests.rs`: a name of 512 bytes got 1,024 escrows.
+`an_entry_that_the_store_refuses_all_the_same_is_not_sent_again`, in `limits.rs`, and both tests in `crates/store/src/client/compression.rs` failed without that second fix.
 
 ## Cost
 

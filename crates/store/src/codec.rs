@@ -2,13 +2,15 @@
 
 use std::io;
 
+use leaseflow_machines::PAGE_BYTES;
+use leaseflow_protocol::limits::ENTRY_BYTES_MAX;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The version of all that the store puts on a disk or on the wire.
 pub(crate) const FORMAT: u32 = 17;
-/// The longest request or reply.
-pub(crate) const MESSAGE_BYTES_MAX: usize = leaseflow_protocol::limits::ENTRY_BYTES_MAX;
+/// The longest request or reply. Compression may lengthen an entry, and it may end a full page.
+pub(crate) const MESSAGE_BYTES_MAX: usize = ENTRY_BYTES_MAX + 2 * PAGE_BYTES;
 /// Leaves room for whatever is batched with the longest message.
 pub(crate) const FRAME_BYTES_MAX: usize = MESSAGE_BYTES_MAX + (8 << 20);
 

@@ -123,6 +123,12 @@ impl Coordinator {
         let mut journal_end = None;
         if let Ok(Reply::Journal { end, sealed }) = reply {
             (journal_end, self.is_sealed) = (Some(end), self.is_sealed || sealed);
+        } else if reply == Ok(Reply::TooLarge) {
+            // No later entry can be taken either, and what is in the cache rests on this one.
+            tracing::error!(
+                "the store refused a journal entry as too large; starting a new tenure"
+            );
+            self.is_sealed = true;
         }
         if self.cx.commit.journal.handle_reply(append, journal_end, self.cx.now_ms) {
             self.cx.stats.count(Counter::AppendsRewound);

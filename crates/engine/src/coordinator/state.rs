@@ -42,6 +42,7 @@ pub(crate) struct Coordinator {
     pub(super) ticked_ms: u64,
     /// When a call to the store last got no reply.
     pub(super) failed_ms: u64,
+    /// Whether its journal will never take another entry.
     pub(super) is_sealed: bool,
     pub(super) trial: Option<Trial>,
     /// The deployment that was current when the tenure began.

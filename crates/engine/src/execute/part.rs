@@ -28,7 +28,7 @@ use crate::submission::Submission;
 /// before-images.
 const IMPORT_RECORD_BYTES_MAX: usize = WORKFLOW_KEYS_MAX * 2 * VALUE_BYTES_MAX;
 
-/// An entry that the store refused would be sent for ever, with all else waiting behind it. The
+/// An entry that the store refused would end the tenure, and all its work with it. The
 /// rest is for the runs before this one, and for what the entry had already.
 const RUN_BYTES_MAX: usize = ENTRY_BYTES_MAX - (8 << 20);
 

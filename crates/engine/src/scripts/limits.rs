@@ -2,9 +2,11 @@
 
 use leaseflow_protocol::limits::WORKFLOW_KEYS_MAX;
 use leaseflow_protocol::request::{Answer, Code, Outcome, Problem};
+use leaseflow_protocol::store::Reply;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::A;
+use super::packet::Kind;
 use super::world::World;
 use crate::Counter;
 
@@ -40,6 +42,23 @@ fn a_run_that_would_not_fit_in_an_entry_is_refused() {
     assert!(matches!(answer, Answer::Refused(Problem { code: Code::TooLarge, .. })));
     assert!(world.largest_entry_bytes < 1 << 20, "{}", world.largest_entry_bytes);
     assert_eq!(world.run(A, "add", &["0"]), [1]);
+}
+
+#[test]
+fn an_entry_that_the_store_refuses_all_the_same_is_not_sent_again() {
+    let mut world = World::new();
+    world.place(A, "x");
+    world.hold(A, Kind::Append);
+    let (tenure, add) = (world.tenure(A), world.start(A, "add", &["x"]));
+    let append = world.intercept(A, Kind::Append);
+    world.reply(append, Reply::TooLarge);
+    world.wait(100);
+    assert!(matches!(world.answer(add), Some(Answer::Unknown(_))), "it is still waiting");
+
+    world.release(A, Kind::Append);
+    world.wait(5000);
+    assert_ne!(world.tenure(A), tenure);
+    assert_eq!(world.run(A, "add", &["x"]), [2]);
 }
 
 #[test]

@@ -337,6 +337,8 @@ pub enum Reply {
     Succession(Option<Succession>),
     /// What some shards have of earlier incarnations.
     Traces(Traces),
+    /// The entry is over [`ENTRY_BYTES_MAX`](crate::limits::ENTRY_BYTES_MAX), and will never be taken.
+    TooLarge,
 }
 
 impl Reply {

@@ -6,9 +6,9 @@
 use futures::{FutureExt, future};
 use leaseflow_machines::PAGE_BYTES;
 use leaseflow_protocol::Value;
+use leaseflow_protocol::limits::ENTRY_BYTES_MAX;
 use leaseflow_protocol::store::{JournalRequest, PendingReply, Reply, Request, Unavailable};
 
-use crate::codec::MESSAGE_BYTES_MAX;
 use crate::codec::decompress;
 
 /// The store bounds a page only as it is compressed. What is beyond this is read again later.
@@ -21,9 +21,8 @@ pub(super) fn call(
 ) -> PendingReply {
     match &mut request {
         Request::Journal(_, JournalRequest::Append { entry, .. }) => {
-            if entry.len() > MESSAGE_BYTES_MAX {
-                let refusal = format!("a request is over {MESSAGE_BYTES_MAX} bytes");
-                return future::err(Unavailable(refusal)).boxed();
+            if entry.len() > ENTRY_BYTES_MAX {
+                return future::ok(Reply::TooLarge).boxed();
             }
             *entry = lz4_flex::block::compress_prepend_size(entry).into();
             send(request)
@@ -54,4 +53,37 @@ fn unpack_page(mut reply: Reply) -> Result<Reply, Unavailable> {
 fn unpack(packed: &[u8]) -> Option<Value> {
     let (bytes, compressed) = lz4_flex::block::uncompressed_size(packed).ok()?;
     decompress(compressed, bytes).map(Value::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use leaseflow_protocol::Tenure;
+    use leaseflow_protocol::store::Sequence;
+    use rand::rngs::SmallRng;
+    use rand::{RngCore, SeedableRng};
+
+    use super::*;
+    use crate::codec::{MESSAGE_BYTES_MAX, encode};
+
+    async fn append(entry: Vec<u8>) -> Result<Reply, Unavailable> {
+        let append = JournalRequest::Append { sequence: Sequence(1), entry: entry.into() };
+        let send = |request| {
+            let page_bytes = PAGE_BYTES + encode(&request).len();
+            assert!(page_bytes < MESSAGE_BYTES_MAX, "it could not be sent, or not read back");
+            future::ok(Reply::Done).boxed()
+        };
+        call(Request::Journal(Tenure(1), append), send).await
+    }
+
+    #[tokio::test]
+    async fn the_largest_entry_fits_in_a_message_though_compression_makes_it_longer() {
+        let mut entry = vec![0; ENTRY_BYTES_MAX];
+        SmallRng::seed_from_u64(0).fill_bytes(&mut entry);
+        assert_eq!(append(entry).await, Ok(Reply::Done));
+    }
+
+    #[tokio::test]
+    async fn a_larger_one_is_refused_for_good() {
+        assert_eq!(append(vec![0; ENTRY_BYTES_MAX + 1]).await, Ok(Reply::TooLarge));
+    }
 }
