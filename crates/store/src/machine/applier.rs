@@ -10,7 +10,7 @@ use super::cache::{Cache, CacheBudget};
 use super::records::Rows;
 use super::saved::{self, Applied, Saved};
 use super::state::{Effect, Query, Setting, Shard, State};
-use crate::codec::{decode, encode};
+use crate::codec::decode;
 use crate::command::{Command, Outcome};
 use crate::rebalance::key_range::KeyRange;
 use crate::shape::{Group, Shape};
@@ -194,7 +194,7 @@ impl Applier {
 impl Frozen {
     /// Returns the table.
     pub(super) fn write(self) -> io::Result<Arc<dyn Table>> {
-        let saved = saved::rows(self.table.as_ref(), &self.applied, &encode(&self.state))?;
+        let saved = saved::rows(self.table.as_ref(), &self.applied, &self.state)?;
         let saved = saved.iter().map(|(key, row)| (&**key, Change::Put(row)));
         self.table.write(&mut saved.chain(self.changes.sorted_from(Vec::new())))?;
         Ok(self.table)

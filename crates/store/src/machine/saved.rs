@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use openraft::type_config::alias;
 
+use super::state::State;
 use crate::codec::{decode, encode};
 use crate::consensus::{LogId, Types};
 use crate::shape::Group;
@@ -46,18 +47,37 @@ impl Saved {
 pub(super) fn rows(
     table: &dyn Table,
     applied: &Applied,
-    state: &[u8],
+    state: &State,
 ) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
     let mut rows = vec![(APPLIED_KEY.to_vec(), encode(applied))];
-    let mut parts = state.chunks(PART_BYTES);
+    let Parts(parts) = postcard::to_io(state, Parts::default()).map_err(io::Error::other)?;
+    let mut parts = parts.into_iter();
     for key in (0..).map(part_key) {
         let part = parts.next();
         if part.is_none() && table.get(&key)?.is_none() {
             break;
         }
-        rows.push((key, part.unwrap_or_default().to_vec()));
+        rows.push((key, part.unwrap_or_default()));
     }
     Ok(rows)
+}
+
+/// A journal group's state is all of its journals, so it is cut up as it is encoded, and not copied.
+#[derive(Default)]
+struct Parts(Vec<Vec<u8>>);
+
+impl io::Write for Parts {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.0.last().is_none_or(|part| part.len() == PART_BYTES) {
+            self.0.push(Vec::with_capacity(PART_BYTES));
+        }
+        let part = self.0.last_mut().expect("there is one with room");
+        part.write(&bytes[..bytes.len().min(PART_BYTES - part.len())])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Every row of a table at one moment, and how far it had applied the log by then.

@@ -26,6 +26,8 @@ use crate::storage::{Cursor, Sorted, Table, Visit};
 const NEXT_RUN: &str = "next-run";
 /// Fewer changes than this gather in a memtable, rather than make a file of their own.
 const RUN_ROWS_MIN: usize = 32 << 10;
+/// Unless they are this large. On its way there, a backlog of journals would be copied several times.
+const RUN_BYTES_MIN: usize = 8 << 20;
 /// With any limit, RocksDB opens only the files that it needs.
 const PEEK_FILES_MAX: i32 = 20;
 
@@ -101,6 +103,13 @@ impl RocksTable {
             rows.next();
         }
         self.check(rows.status())
+    }
+
+    #[cfg(test)]
+    pub(super) fn memtable_rows(&self) -> u64 {
+        use rocksdb::properties::{NUM_ENTRIES_ACTIVE_MEM_TABLE, NUM_ENTRIES_IMM_MEM_TABLES};
+        let count = |name| self.database.property_int_value(name).unwrap().unwrap();
+        count(NUM_ENTRIES_ACTIVE_MEM_TABLE) + count(NUM_ENTRIES_IMM_MEM_TABLES)
     }
 
     fn insert(&self, changes: Sorted<'_, '_>) -> Result<(), rocksdb::Error> {
@@ -186,7 +195,11 @@ impl Table for RocksTable {
 
     fn write(&self, changes: Sorted<'_, '_>) -> io::Result<()> {
         let first: Vec<_> = (&mut *changes).take(RUN_ROWS_MIN).collect();
-        let is_run = first.len() == RUN_ROWS_MIN;
+        let bytes = first.iter().map(|(_, change)| match change {
+            Change::Put(row) => row.len(),
+            Change::Merge(row) => row.len(),
+        });
+        let is_run = first.len() == RUN_ROWS_MIN || bytes.sum::<usize>() >= RUN_BYTES_MIN;
         let changes = &mut first.into_iter().chain(changes);
         if is_run { self.ingest(changes) } else { self.check(self.insert(changes)) }
     }

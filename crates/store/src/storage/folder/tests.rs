@@ -63,6 +63,18 @@ fn a_table_is_merged_whole_only_in_its_turn_and_can_be_closed_while_it_waits() {
     until(|| run_count() == 1);
 }
 
+/// A batch and a memtable would each hold all of it, and the batch with room to grow.
+#[test]
+fn a_few_rows_that_are_very_large_go_straight_to_a_file() {
+    let scratch = tempfile::tempdir().unwrap();
+    let table = open(scratch.path()).current(GROUP, Default::default()).unwrap();
+    let (keys, row) = (Vec::from_iter((0..48_u8).map(|key| [key])), vec![7; 256 << 10]);
+    table.write(&mut [(&keys[0][..], Change::Put(b"older"))].into_iter()).unwrap();
+    table.write(&mut keys.iter().map(|key| (&key[..], Change::Put(&row)))).unwrap();
+    assert_eq!(table.memtable_rows(), 0);
+    assert!(keys.iter().all(|key| table.get(key).unwrap().as_ref() == Some(&row)));
+}
+
 #[test]
 fn rows_read_together_are_right_though_they_lie_in_many_runs_and_none_is_cached() {
     const KEYS: u32 = 20_000;
