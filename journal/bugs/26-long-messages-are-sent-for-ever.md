@@ -30,17 +30,22 @@ what has arrived, the receiver says so.
   At first that had no bound, and a review found a worker keeping its keys on a link of 130 kbit/s until its commit had crossed, after 79 s. Now progress excuses
   30 s since the last durable append, and 4 s more for each megabyte in flight. Between workers it excuses 30 s.
 - On a link with a deep queue, a long message makes its leader's probes late, so the leader was replaced and the message begun again. At 25 Mbit/s and 200 ms,
-  leaders were replaced 2,356 times in six minutes, and a journal was never recovered. Now a leader that turns impaired just after another is
-  [held](../../crates/store/src/raft/replica/hold_down.rs) for 1 s, and each further one for twice as long.
+  leaders were replaced 2,356 times in six minutes, and a journal was never recovered. Now such a leader is [held](#leaders-that-are-slowed-by-their-load).
 - Code is fetched and deployed on a session apart from renewals. We did not add jitter: the link is the limit, and each worker now gets its copy once.
 
-## What is left
+## Leaders that are slowed by their load
 
-The hold-down forgets a series once a leader has been sound for 10 s. On a starved machine, four commits of 15 MB over 100 Mbit/s once had no end in 70 s:
-leaders were replaced 15 times, some after more than 10 s, and each change began the transfers again. Nine other runs passed. A longer memory was not tried, since it would also slow
-the replacement of leaders that fail in turn for reasons of their own. A leader that is making progress with a long message probably should not count as impaired at all.
+At first, any leader that turned impaired within 10 s of another was held for 1 s, and each further one for twice as long. On a starved machine, four commits of 15 MB
+over 100 Mbit/s still once had no end in 70 s. That rule could not see why a leader was late, so its holds and its memory had to be short. And a group was handed back
+to its preferred leader three seconds after that was rid of its load, which began the transfers again, and was no new series.
 
-`each_is_given_longer_even_if_it_takes_a_while_to_turn_slow`, in `gray_failures.rs`, is expected to fail.
+Now each process notes the nodes that messages of 256 KiB or more are [crossing](../../crates/store/src/net/detector/crossings.rs) to or from, and workers pass that on in their probes.
+
+- The first impaired leader is replaced at once, whatever it is being sent. Its own link may be narrow.
+- If long messages were crossing to that one, the next is [held](../../crates/store/src/raft/replica/hold_down.rs) for 20 s, and each further one for twice as long. A series
+  is remembered for a minute. A hold ends within 5 s once nothing long is crossing to that leader.
+- With no long messages, no leader is held.
+- While any are crossing, a group is not handed back, for up to a minute.
 
 ## Test
 
@@ -48,7 +53,8 @@ the replacement of leaders that fail in turn for reasons of their own. A leader 
 The seventh checks that failover is as quick in the middle of one. `a_peer_is_told_that_its_long_message_is_arriving` is in
 `crates/worker/tests/worker/cluster.rs`, and the engine's four are at the end of `crates/engine/src/scripts/links.rs`.
 `crates/postgres/tests/postgres/slow_links.rs` also failed with "it never crossed".
-In `if_every_leader_turns_slow_each_is_given_longer_than_the_last` (`gray_failures.rs`), none led for more than 1.5 s.
+`slow_leaders.rs` slows each leader in turn. Under the first rule, `a_long_message_that_slows_every_leader_is_begun_again_only_once` took eight leaders, and in
+`with_no_long_message_each_gives_way_as_soon_as_the_first` the fifth stayed for 3 s. They replace two tests in which a delay stood for a long message, and none was sent.
 The two about links that only trickle failed without the bounds, one with "it kept its keys".
 `a_leader_shows_progress_while_its_heartbeats_are_late_but_not_once_its_quorum_is_gone` fails if the leader's bound of 1 s is 250 ms, and if there is none.
 
@@ -60,5 +66,6 @@ none was fenced, though leaders were replaced 81 times and much was sent again.
 
 The store's protocol has new notices. A worker on a link that only trickles keeps its keys for 30 s and more, by the bound above, where it used to be fenced within seconds.
 A worker that fetches code keeps one more connection.
-If two leaders in a row are impaired within 10 s, the second is replaced a second later.
+If two leaders in a row are impaired while long messages cross to them, the second stays for up to 20 s. Under a steady load of such messages, a node that is back
+leads again up to a minute later. A probe has a new field.
 A leader that loses its majority in the middle of a long message is left up to 750 ms later.

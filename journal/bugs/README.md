@@ -34,7 +34,7 @@ reasons, and [the results](../../docs/results.md#what-the-fixes-cost) have what 
 **Outages that did not end, crashes and security**
 
 - [25. After some minutes without a majority, the store stayed down though every node was back](25-store-stays-down-after-a-long-outage.md)
-- [26. A message that took over a second to cross was sent again for ever](26-long-messages-are-sent-for-ever.md). **Open in part.**
+- [26. A message that took over a second to cross was sent again for ever](26-long-messages-are-sent-for-ever.md)
 - [27. Key names that shared a hash passed the key limit, and one request to each worker stopped the cluster](27-colliding-names-pass-the-key-limit.md)
 - [28. A revoked token still acted 20 s later, and could make its own successor](28-revoked-token-acts-through-a-held-request.md)
 - [29. Due timers with a slow `keys` or schema never ran, and fenced every worker in turn](29-timers-with-slow-keys.md)

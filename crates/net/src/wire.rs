@@ -86,6 +86,11 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         }
     }
 
+    /// The whole length of the message that is arriving, or 0 if that is not known yet.
+    pub fn arriving_bytes(&self) -> usize {
+        self.buffer.first_chunk().map_or(0, |header| u32::from_le_bytes(*header) as usize)
+    }
+
     /// Waits for the other end to hang up, and loses nothing that it sends meanwhile. If that is
     /// much, this waits for ever.
     pub async fn closed(&mut self) -> io::Error {

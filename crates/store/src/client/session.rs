@@ -185,6 +185,9 @@ impl Driver {
                         Response::Busy => continue,
                         Response::Progress => {
                             self.transfer.record_progress();
+                            let calls = self.waiting.iter().map(|it| it.request.call.command.len());
+                            let bytes = calls.fold(reader.arriving_bytes(), usize::max);
+                            self.directory.detector.crossings.record_part(node, bytes);
                             self.progress.fetch_add(1, Ordering::Relaxed);
                         }
                         Response::Answer(answer) => {

@@ -25,7 +25,7 @@ use crate::status::link_advice;
 
 const SEEDS: Range<u64> = 0..2;
 const NODES: Range<usize> = 0..3;
-const CLIENTS: Range<usize> = 3..7;
+pub(super) const CLIENTS: Range<usize> = 3..7;
 const CALL_INTERVAL: Duration = Duration::from_millis(50);
 const REACTION_MS: u64 = 3000;
 const FAULT_MS: u64 = 12_000;
@@ -34,7 +34,7 @@ const FAULT_MS: u64 = 12_000;
 type Waits = Rc<RefCell<Vec<(Duration, Option<Duration>)>>>;
 
 /// Node 0 leads every group. Each client calls a journal and a record group at a steady rate.
-fn under_load(seed: u64) -> (World, Waits) {
+pub(super) fn under_load(seed: u64) -> (World, Waits) {
     bad_links::enable(seed);
     let (mut world, waits) = (World::new(seed, SHAPE, 1 << 20), Waits::default());
     world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
@@ -62,7 +62,12 @@ async fn call_both(client: impl Store, waits: Waits) {
     waits.borrow_mut()[place].1 = Some(began.elapsed());
 }
 
-fn harm_links(world: &World, victim: usize, others: impl Iterator<Item = usize>, harm: Harm) {
+pub(super) fn harm_links(
+    world: &World,
+    victim: usize,
+    others: impl Iterator<Item = usize>,
+    harm: Harm,
+) {
     for other in others.filter(|other| *other != victim) {
         bad_links::harm(&world.names[victim], &world.names[other], harm);
         bad_links::harm(&world.names[other], &world.names[victim], harm);
@@ -106,40 +111,6 @@ fn gives_way(harm: impl Fn(&World)) {
         bad_links::heal();
         world.run_until("led again", |world| leads_all(world, 0) && advice(world).is_empty());
     }
-}
-
-/// Slows each leader's links once it has led for `sound_ms`, as a long message that fills their
-/// queues does. Gives the longest that any then went on leading.
-fn longest_slow_reign_ms(sound_ms: u64, length_ms: u64) -> u64 {
-    let (mut world, _) = under_load(0);
-    let (mut led, mut longest_ms, mut reign_ms) = (None, 0, 0);
-    for _ in 0..length_ms / 100 {
-        let leader = world.status(1).unwrap().groups[1].leader;
-        if leader.is_some() && leader != led {
-            bad_links::heal();
-            (led, reign_ms) = (leader, 0);
-        }
-        if let Some(node) = led.filter(|_| reign_ms == sound_ms) {
-            harm_links(&world, node.into(), CLIENTS, Harm::Delays);
-        }
-        world.run_for(100);
-        reign_ms += 100;
-        longest_ms = longest_ms.max(reign_ms);
-    }
-    longest_ms.saturating_sub(sound_ms)
-}
-
-#[test]
-fn if_every_leader_turns_slow_each_is_given_longer_than_the_last() {
-    let longest_ms = longest_slow_reign_ms(0, 60_000);
-    assert!(longest_ms >= 15_000, "none led for more than {longest_ms} ms");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn each_is_given_longer_even_if_it_takes_a_while_to_turn_slow() {
-    let longest_ms = longest_slow_reign_ms(11_000, 100_000);
-    assert!(longest_ms >= 6000, "known issue: none was given more than {longest_ms} ms");
 }
 
 #[test]

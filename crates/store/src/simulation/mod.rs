@@ -26,6 +26,7 @@ mod revivals;
 mod rivals;
 pub(crate) mod runtime;
 mod scripts;
+mod slow_leaders;
 mod soft_claims;
 mod spreading;
 mod workload;

@@ -48,7 +48,7 @@ fn finishes<T: 'static>(world: &mut World, work: impl AsyncFnOnce(Client) -> T +
     panic!("it never crossed");
 }
 
-async fn insist(client: &Client, request: Request) -> Reply {
+pub(super) async fn insist(client: &Client, request: Request) -> Reply {
     loop {
         if let Ok(reply) = client.call(request.clone()).await {
             return reply;

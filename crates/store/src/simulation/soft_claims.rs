@@ -46,7 +46,11 @@ pub(super) fn add_crowd(world: &mut World, call_interval_ms: usize) {
         let mut connection = directory(shape).dial(node, Purpose::Probes).await?;
         loop {
             connection
-                .send(&Probe { suspects: Some([].into()), padding: Default::default() })
+                .send(&Probe {
+                    suspects: Some([].into()),
+                    crossing: [].into(),
+                    padding: Default::default(),
+                })
                 .await?;
             within(Duration::from_secs(1), connection.receive::<Echo>()).await?;
             sleep(Duration::from_millis(700)).await;

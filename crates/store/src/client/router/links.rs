@@ -72,6 +72,8 @@ struct Link {
     unsent: Vec<u8>,
     /// By number. A ping has no caller, nor has a claim that was taken elsewhere.
     owed: BTreeMap<u64, Option<Caller>>,
+    /// Of the calls since nothing was owed.
+    longest_owed_bytes: usize,
     calls: u64,
     /// How many notices have come, or parts of one.
     heard: u64,
@@ -102,7 +104,10 @@ impl Link {
         }
         self.calls += 1;
         let call = ClaimCall { number: self.calls, is_for_gateway, claim };
+        let start = self.unsent.len();
         leaseflow_net::wire::encode(&call, &mut self.unsent);
+        let earlier_bytes = if self.owed.is_empty() { 0 } else { self.longest_owed_bytes };
+        self.longest_owed_bytes = earlier_bytes.max(self.unsent.len() - start);
     }
 
     fn send(&mut self, group: Group, claim: &Claim, hop: Hop) -> Option<Sent> {
@@ -225,7 +230,17 @@ impl Router {
                     End { router, directory: self.directory.clone(), node, wake: wake.clone() };
                 let task = AbortOnDropHandle::new(self.runtime.spawn(end.run()));
                 let (unsent, owed, transfer) = Default::default();
-                Link { is_up: false, unsent, owed, calls: 0, heard: 0, transfer, wake, _task: task }
+                Link {
+                    is_up: false,
+                    unsent,
+                    owed,
+                    longest_owed_bytes: 0,
+                    calls: 0,
+                    heard: 0,
+                    transfer,
+                    wake,
+                    _task: task,
+                }
             });
         }
     }
@@ -352,6 +367,11 @@ impl End {
     async fn receive(&self, mut reader: Reader) -> Option<()> {
         loop {
             let notice = reader.next_or_part().await.ok()?.unwrap_or(Notice::Progress);
+            if matches!(notice, Notice::Progress) {
+                let bytes = self.with_link(|link| link.longest_owed_bytes)?;
+                let crossings = &self.directory.detector.crossings;
+                crossings.record_part(self.node, bytes.max(reader.arriving_bytes()));
+            }
             self.router.upgrade()?.hear(self.node, notice)?;
         }
     }

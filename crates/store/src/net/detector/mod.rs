@@ -14,6 +14,7 @@
 //! Probes also let a node count its clients. The more there are for each node, the longer the
 //! *call interval* that it asks of them, so that its calls a second stay bounded, as in RTCP.
 
+mod crossings;
 mod probes;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use leaseflow_protocol::Value;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+pub(crate) use self::crossings::Crossings;
 use crate::membership::Nodes;
 use crate::net::{Connection, within};
 use crate::shape::NodeIndex;
@@ -61,6 +63,8 @@ const CALL_INTERVAL_MS_MAX: u64 = 8;
 pub(crate) struct Probe {
     /// Whom the sender suspects, if it is a client.
     pub suspects: Option<Nodes>,
+    /// The nodes that a client has long messages [`Crossings`] to or from.
+    pub crossing: Nodes,
     pub padding: Value,
 }
 
@@ -70,6 +74,7 @@ pub(crate) type Echo = (u64, Value);
 /// What one process knows of the links to the store's nodes.
 #[derive(Default)]
 pub(crate) struct Detector {
+    pub crossings: Crossings,
     state: Mutex<State>,
     connections: AtomicU64,
     call_interval_ms: AtomicU64,
@@ -235,10 +240,12 @@ impl Detector {
     pub(crate) async fn serve(&self, mut prober: Connection) -> io::Result<()> {
         let number = self.connections.fetch_add(1, Ordering::Relaxed);
         loop {
-            let Probe { suspects, padding } = within(2 * PROBE_TIMEOUT, prober.receive()).await?;
+            let Probe { suspects, crossing, padding } =
+                within(2 * PROBE_TIMEOUT, prober.receive()).await?;
             if let Some(suspects) = suspects {
                 prober.admit_client()?;
                 self.lock().opinions.insert(number, (Instant::now(), suspects));
+                self.crossings.record_news(crossing);
             }
             let interval_ms = self.lock().own_call_interval_ms();
             prober.send::<Echo>(&(interval_ms, padding)).await?;

@@ -62,7 +62,8 @@ impl Directory {
                 if sent.is_multiple_of(PROBES_PER_PADDED) { PADDING_BYTES } else { 0 };
             sent += 1;
             let suspects = is_client.then(|| self.detector.lock().suspects());
-            let probe = Probe { suspects, padding: vec![0; padding_bytes].into() };
+            let crossing = if is_client { self.detector.crossings.news() } else { Nodes::new() };
+            let probe = Probe { suspects, crossing, padding: vec![0; padding_bytes].into() };
             let sent_at = Instant::now();
             let exchange = async {
                 connection.send(&probe).await?;

@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryFutureExt, future, stream};
+use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
@@ -26,9 +27,11 @@ use tokio::time::{Instant, sleep_until};
 
 use super::validator::Validator;
 use crate::consensus::{LogId, Types, Vote, entry_bytes};
+use crate::net::detector::Crossings;
 use crate::net::timeouts::Transfer;
 use crate::net::{Connection, within};
 use crate::raft::Raft;
+use crate::shape::NodeIndex;
 
 const UNANSWERED_MAX: usize = 32;
 /// A slow follower must write all of this before it can take a snapshot, and its leader keeps
@@ -81,6 +84,8 @@ pub(super) struct Watch<'a> {
     pub timeout: Duration,
     pub transfer: &'a mut Transfer,
     pub parts_replicated: &'a AtomicU64,
+    pub follower: NodeIndex,
+    pub crossings: &'a Crossings,
 }
 
 /// The leader's end.
@@ -159,6 +164,8 @@ impl Pipeline {
                     self.heard_at = Instant::now();
                     let Some(response) = notice? else {
                         watch.transfer.record_progress();
+                        let bytes = self.unanswered.iter().map(|(bytes, _)| *bytes).max();
+                        watch.crossings.record_part(watch.follower, bytes.unwrap_or(0));
                         let is_awaited = self.unanswered.back().is_some_and(|(_, last)| *last > committed());
                         watch.parts_replicated.fetch_add(is_awaited.into(), Ordering::Relaxed);
                         continue;
@@ -195,6 +202,7 @@ pub(crate) async fn serve(
     connection: Connection,
     raft: &Raft,
     validator: Validator,
+    crossings: &Crossings,
 ) -> io::Result<()> {
     // Raft may be waiting for a disk that hangs. Its queue is bounded by count only, and would
     // keep a copy of the same entries from every connection that the leader gives up on.
@@ -208,7 +216,11 @@ pub(crate) async fn serve(
             match reader.next_or_part::<Request>().await? {
                 // It fails once a request has been refused, and those before that are still answered.
                 Some(request) => drop(arrivals.send(request).await),
-                None => parts.notify_one(),
+                None => {
+                    let leader = raft.metrics().borrow_watched().vote.leader_id.node_id;
+                    crossings.record_part(leader, reader.arriving_bytes());
+                    parts.notify_one();
+                }
             }
         }
     };

@@ -148,6 +148,8 @@ impl RaftNetworkV2<Types> for Peer {
                 timeout,
                 transfer: &mut self.transfer,
                 parts_replicated: &peers.parts_replicated,
+                follower: self.target,
+                crossings: &peers.directory.detector.crossings,
             };
             let results = self.pipeline.insert(pipeline).send(requests, watch, committed);
             let check = move |result: io::Result<AppendResult<Types>>| {

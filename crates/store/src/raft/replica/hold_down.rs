@@ -1,20 +1,25 @@
-//! Not replacing one impaired leader after another, when it is leading that impairs them.
+//! Not replacing one impaired leader after another, when it is long messages that impair them.
 //!
 //! A long message fills the queue of its link, so the leader's probes are late. Its successor is
-//! sent that message from the start, and would go the same way for ever. So a leader that turns
-//! impaired just after another did is left alone for a while, which doubles each time: a *hold-down
-//! timer*. The first is replaced at once, and so is one node that fails again and again.
+//! sent that message from the start, and would go the same way for ever. The first leader is replaced
+//! at once, since its own link may be at fault. If the next goes the same way, it is the load. So that
+//! one is left alone for a while, which doubles with each further one: a *hold-down timer*.
+//!
+//! No leader is held unless long messages are crossing to it or from it, or are just about to.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use crate::consensus::Leadership;
+use crate::net::detector::Crossings;
 
-const HOLD_MIN: Duration = Duration::from_secs(1);
-const HOLD_MAX: Duration = Duration::from_secs(256);
+const HOLD_MIN: Duration = Duration::from_secs(20);
+const HOLD_MAX: Duration = Duration::from_secs(640);
+/// For a new leader to be sent the long messages, and for its followers to hear of that.
+const NEWS_DELAY: Duration = Duration::from_secs(1);
 /// A leader that is sound for this long ends the series.
-const MEMORY: Duration = Duration::from_secs(10);
+const MEMORY: Duration = Duration::from_secs(60);
 
 /// One replica's view of its group's latest impaired leader.
 #[derive(Default)]
@@ -29,15 +34,24 @@ struct Impairment {
 
 impl HoldDown {
     /// Notes that `leadership` is impaired now, and says whether it may be replaced yet.
-    pub(super) fn has_run_out(&mut self, leadership: Leadership) -> bool {
-        let now = Instant::now();
+    pub(super) fn has_run_out(&mut self, leadership: Leadership, crossings: &Crossings) -> bool {
+        let (now, leader) = (Instant::now(), leadership.node_id);
         let (began, hold) = match self.0.take().filter(|last| now < last.last_seen + MEMORY) {
-            None => (now, Duration::ZERO),
             Some(last) if last.leadership == leadership => (last.began, last.hold),
-            Some(last) if last.leadership.node_id == leadership.node_id => (now, last.hold),
-            Some(last) => (now, (2 * last.hold).clamp(HOLD_MIN, HOLD_MAX)),
+            Some(last) if crossings.has_had_any(last.leadership.node_id, last.last_seen) => {
+                let is_same_node = last.leadership.node_id == leader;
+                (
+                    now,
+                    if is_same_node {
+                        last.hold
+                    } else {
+                        (2 * last.hold).clamp(HOLD_MIN, HOLD_MAX)
+                    },
+                )
+            }
+            _ => (now, Duration::ZERO),
         };
         self.0 = Some(Impairment { leadership, began, last_seen: now, hold });
-        now >= began + hold
+        now >= began + if crossings.has_had_any(leader, now) { hold } else { hold.min(NEWS_DELAY) }
     }
 }

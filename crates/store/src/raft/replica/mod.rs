@@ -36,6 +36,7 @@ use crate::consensus::HardState;
 use crate::consensus::{Leadership, Types, Vote, epoch_of};
 use crate::machine::{Machine, Saved};
 use crate::membership::{Membership, Nodes};
+use crate::net::detector::Crossings;
 use crate::net::{Connection, Service};
 use crate::raft::Raft;
 use crate::raft::context::Context;
@@ -190,7 +191,8 @@ impl Replica {
             (Service::StepAside, Some(raft)) => self.serve_step_aside(caller, raft).await,
             (Service::Move, Some(raft)) => self.serve_move(caller, raft).await,
             (Service::Append, Some(raft)) => {
-                let served = append::serve(caller, raft, self.validator(raft)).await;
+                let served =
+                    append::serve(caller, raft, self.validator(raft), self.crossings()).await;
                 served.and(self.replace_leader_if_gone(raft).await)
             }
             (Service::Vote, Some(raft)) => loop {
@@ -298,7 +300,11 @@ impl Replica {
     fn wants_to_replace(&self, vote: Vote) -> bool {
         vote.committed
             && self.is_impaired(vote.leader_id.node_id)
-            && self.hold_down.lock().has_run_out(vote.leader_id)
+            && self.hold_down.lock().has_run_out(vote.leader_id, self.crossings())
+    }
+
+    fn crossings(&self) -> &Crossings {
+        &self.context.directory.detector.crossings
     }
 
     fn preferred_leader(&self) -> Option<NodeIndex> {

@@ -32,6 +32,8 @@ const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// How many checks in a row the preferred leader must pass, so that one that
 /// keeps failing does not keep taking its group down with it.
 const STEADY_CHECKS: u32 = 12;
+/// The same while long messages are crossing, since a new leader is sent them from the start.
+const CROSSING_STEADY_CHECKS: u32 = 240;
 
 impl Replica {
     /// Checkpoints the table as the log grows, and drops entries well behind it.
@@ -116,7 +118,8 @@ impl Replica {
             } else {
                 0
             };
-            if steady_checks == STEADY_CHECKS {
+            let is_crossing = self.crossings().is_any_under_way();
+            if steady_checks >= if is_crossing { CROSSING_STEADY_CHECKS } else { STEADY_CHECKS } {
                 self.transfer_to(preferred, raft).await;
                 steady_checks = 0;
             }

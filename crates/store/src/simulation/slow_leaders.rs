@@ -1,0 +1,103 @@
+//! One leader after another turns slow. They are given time only if a long message is the cause.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use leaseflow_protocol::Tenure;
+use leaseflow_protocol::store::{JournalRequest, Request, Sequence};
+
+use super::bad_links::{self, Harm, NARROW_BYTES_PER_SECOND};
+use super::gray_failures::{CLIENTS, harm_links, under_load};
+use super::narrow_links::insist;
+use super::scripts::leads_all;
+use super::world::{World, incompressible};
+
+const STEP_MS: u64 = 100;
+/// The sender of the long message.
+const SENDER: usize = CLIENTS.end;
+
+/// Slows each leader of the journals once it has led for `sound_ms`, until `is_over`. Gives how
+/// long each led, or `None` if that took over `limit_ms`.
+fn slow_each_leader(
+    world: &mut World,
+    (sound_ms, limit_ms): (u64, u64),
+    is_over: impl Fn(&[u64]) -> bool,
+) -> Option<Vec<u64>> {
+    let (mut led, mut reigns_ms) = (None, Vec::new());
+    while !is_over(&reigns_ms) {
+        let leader = world.status(1).unwrap().groups[1].leader;
+        if leader.is_some() && leader != led {
+            bad_links::heal();
+            for node in &world.names[..CLIENTS.start] {
+                bad_links::harm(&format!("client-{SENDER}"), node, Harm::Narrows);
+            }
+            led = leader;
+            reigns_ms.push(0);
+        }
+        let reign_ms = reigns_ms.last_mut().expect("it began with a leader");
+        if let Some(node) = led.filter(|_| *reign_ms == sound_ms) {
+            harm_links(world, node.into(), CLIENTS, Harm::Delays);
+        }
+        world.run_for(STEP_MS);
+        *reign_ms += STEP_MS;
+        if reigns_ms.iter().sum::<u64>() > limit_ms {
+            return None;
+        }
+    }
+    Some(reigns_ms)
+}
+
+/// Begins a call that takes `seconds` to cross. What it returns says whether that has ended.
+fn send_long_message(world: &mut World, seconds: usize) -> impl Fn(&[u64]) -> bool + use<> {
+    let is_done = Rc::new(Cell::new(false));
+    let done = is_done.clone();
+    let sender = world.add_client(async move |client| {
+        let entry = incompressible(seconds * NARROW_BYTES_PER_SECOND);
+        let append = JournalRequest::Append { sequence: Sequence(1), entry };
+        insist(&client, Request::Journal(Tenure(2), append)).await;
+        done.set(true);
+    });
+    assert_eq!(sender, SENDER);
+    move |_| is_done.get()
+}
+
+#[test]
+fn a_long_message_that_slows_every_leader_is_begun_again_only_once() {
+    for sound_ms in [0, 11_000] {
+        let (mut world, _) = under_load(0);
+        let is_done = send_long_message(&mut world, 15);
+        let reigns_ms = slow_each_leader(&mut world, (sound_ms, 40_000), is_done);
+        let reigns_ms = reigns_ms.expect("it never crossed");
+        assert!(matches!(reigns_ms[..], [first, _] if first < sound_ms + 2000), "{reigns_ms:?}");
+        bad_links::heal();
+        world.run_until("led again", |world| leads_all(world, 0));
+    }
+}
+
+#[test]
+fn a_longer_one_is_given_longer_at_each_leader() {
+    let (mut world, _) = under_load(0);
+    let is_done = send_long_message(&mut world, 30);
+    slow_each_leader(&mut world, (0, 60_000), is_done).expect("it never crossed");
+}
+
+#[test]
+fn a_leader_that_stops_taking_a_long_message_is_given_no_more_time() {
+    let (mut world, _) = under_load(0);
+    let _ = send_long_message(&mut world, 60);
+    let is_held = |reigns_ms: &[u64]| matches!(reigns_ms, [_, 3000]);
+    slow_each_leader(&mut world, (0, 10_000), is_held).expect("the second was given no time");
+    let leader = |world: &World| world.status(1).unwrap().groups[1].leader;
+    let held = leader(&world);
+    harm_links(&world, held.unwrap().into(), CLIENTS.chain([SENDER]), Harm::Silent);
+    world.run_for(6000);
+    assert_ne!(leader(&world), held);
+}
+
+#[test]
+fn with_no_long_message_each_gives_way_as_soon_as_the_first() {
+    let (mut world, _) = under_load(0);
+    let reigns_ms = slow_each_leader(&mut world, (0, 60_000), |reigns_ms| reigns_ms.len() > 5);
+    let reigns_ms = reigns_ms.expect("one never gave way");
+    assert!(reigns_ms.iter().all(|reign_ms| *reign_ms <= 1500), "{reigns_ms:?}");
+}
