@@ -62,6 +62,9 @@ By hand, on a crowded machine, with each store node's port limited to 100 Mbit/s
 after a full restart just behind that commit, all four workers served in 52 s, with every key right. At 10 Mbit/s, 24 workers loaded the largest deployment in 187 s and
 none was fenced, though leaders were replaced 81 times and much was sent again.
 
+Those were under the first rule. With four commits of 15 MB and queues of 200 ms, all workers committed again after 33 s at 50 Mbit/s, and 65 s at 25. Under the first rule that took 59 s and 132 s.
+A node that is paused for longer than an election takes still loses its groups, and their transfers begin again.
+
 ## Cost
 
 The store's protocol has new notices. A worker on a link that only trickles keeps its keys for 30 s and more, by the bound above, where it used to be fenced within seconds.

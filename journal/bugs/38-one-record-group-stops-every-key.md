@@ -18,7 +18,10 @@ A shard that has taken no write-back for two seconds is *stuck*.
   least as much. The journal is then trimmed up to those entries.
 - Its bytes do not count towards the 32 MiB. At its worker's share of 16 MiB, and 8 at most, work that needs a stuck shard is turned away as `unavailable`. Its keys are not evicted.
 - That bound is shared because journal nodes still take several times the backlog in memory, in the copies that a checkpoint makes. With 8 MiB for each
-  of six workers, and large values, the journals came to 78 MiB and their nodes to 800. They now come to 27 and 460.
+  of six workers, and large values, the journals came to 78 MiB and their nodes to 800. Sharing it brought those to 27 and 460.
+- A checkpoint encoded the journals, cut that up, and copied it to a batch and then to a memtable, and two of those grew by doubling. It now encodes straight into
+  parts, and writes 8 MiB or more as a run. With four workers and journals of about 25 MiB, those nodes peaked at 260 MiB or so, where they had at 400 to 480, and at 160
+  before the outage. Neither figure grew over an outage of minutes.
 - A key that has left is forgotten once its own shard has it.
 - A backup or a listing reads a live journal up to the end that it first saw, and would have missed what was carried past that. So a
   [scan](../../crates/engine/src/commit/scan.rs) reads on through carried entries, and takes each key's highest stamp.
@@ -29,6 +32,7 @@ Trimming holes out of a journal was the other way. It would have kept whole entr
 
 [`scripts/lost_shard.rs`](../../crates/engine/src/scripts/lost_shard.rs). All failed before, most with "expected a commit, not None".
 The simulator checks that each carried after-image was already durable, and two bugs are planted in the new code.
+`a_few_rows_that_are_very_large_go_straight_to_a_file`, in `crates/store/src/storage/folder/tests.rs`, found all its rows in a memtable.
 
 ## Cost
 
