@@ -21,7 +21,7 @@ use super::bad_links::PORT;
 use super::world::{World, directory};
 use crate::codec::{decode, encode};
 use crate::command::{Answer, Command, Step};
-use crate::consensus::{Entry, Types, Vote};
+use crate::consensus::{Entry, LogId, Types, Vote};
 use crate::machine::Applied;
 use crate::net::{
     Call, ClaimCall, Introduction, Notice, Priority, Purpose, Response, Service, within,
@@ -134,6 +134,27 @@ fn no_peer_can_use_up_the_terms() {
     world.kill(&[0]);
     world.start(0);
     world.run_until("elected a leader", World::is_ready);
+}
+
+#[test]
+fn no_peer_can_name_an_index_that_has_no_next() {
+    let mut world = World::new(0, Shape::for_nodes(3), 1 << 10);
+    world.run_until("started", World::is_ready);
+    world.add_client(async |_| {
+        let directory = directory(Shape::for_nodes(3));
+        let vote = Vote::new_committed(1000, 2);
+        let last = Some(LogId::new(vote.leader_id, u64::MAX));
+        for (prev_log_id, leader_commit) in [(last, None), (None, last)] {
+            let purpose = Purpose::Replica(Group::Meta, Service::Append);
+            let (mut node, entries) = (directory.dial(1, purpose).await.unwrap(), Vec::new());
+            let heartbeat =
+                AppendEntriesRequest::<Types> { vote, prev_log_id, entries, leader_commit };
+            node.send(&heartbeat).await.unwrap();
+            assert!(node.receive::<()>().await.is_err(), "it was given an answer");
+        }
+    });
+    world.run_for(1000);
+    world.run_until("went on", World::is_ready);
 }
 
 /// Each may be two bytes in the call, and half a megabyte in the answer.

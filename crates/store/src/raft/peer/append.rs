@@ -19,13 +19,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryFutureExt, future, stream};
+use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep_until};
 
-use super::validator::Validator;
+use super::validator::{INDEX_MAX, Validator};
 use crate::consensus::{LogId, Types, Vote, entry_bytes};
 use crate::net::detector::Crossings;
 use crate::net::timeouts::Transfer;
@@ -53,6 +54,20 @@ enum Response {
     Matched(Option<LogId>),
     Conflict(LogId, Option<Vec<LogId>>),
     HigherVote(Vote),
+}
+
+impl Response {
+    /// Whether it can be the answer to a request that reached `end`. Raft takes that for granted.
+    fn fits(&self, end: Option<LogId>) -> bool {
+        match self {
+            Self::Matched(matched) => matched.index() <= end.index(),
+            Self::Conflict(log_id, hint) => {
+                Some(log_id.index) <= end.index()
+                    && hint.iter().flatten().all(|sample| sample.index <= INDEX_MAX)
+            }
+            Self::HigherVote(_) => true,
+        }
+    }
 }
 
 impl From<AppendResult<Types>> for Response {
@@ -91,7 +106,7 @@ pub(super) struct Watch<'a> {
 /// The leader's end.
 pub(super) struct Pipeline {
     connection: Connection,
-    /// The size of each request that has had no answer, and its last entry.
+    /// The size of each request that has had no answer, and the last entry that it has or follows.
     unanswered: VecDeque<(usize, Option<LogId>)>,
     /// When the peer last spoke, or was first owed an answer.
     heard_at: Instant,
@@ -166,12 +181,13 @@ impl Pipeline {
                         watch.transfer.record_progress();
                         let bytes = self.unanswered.iter().map(|(bytes, _)| *bytes).max();
                         watch.crossings.record_part(watch.follower, bytes.unwrap_or(0));
-                        let is_awaited = self.unanswered.back().is_some_and(|(_, last)| *last > committed());
+                        let is_awaited = self.unanswered.back().is_some_and(|(bytes, last)| *bytes > 0 && *last > committed());
                         watch.parts_replicated.fetch_add(is_awaited.into(), Ordering::Relaxed);
                         continue;
                     };
                     let unasked = || io::Error::other("a peer answered what was never asked");
-                    self.unanswered.pop_front().ok_or_else(unasked)?;
+                    let asked = self.unanswered.pop_front();
+                    asked.filter(|(_, end)| response.fits(*end)).ok_or_else(unasked)?;
                     watch.transfer.record_answer();
                     return Ok(Some(response.into()));
                 }
@@ -185,7 +201,8 @@ impl Pipeline {
                         self.heard_at = Instant::now();
                     }
                     let bytes = request.entries.iter().map(entry_bytes).sum();
-                    self.unanswered.push_back((bytes, request.entries.last().map(|last| last.log_id)));
+                    let last = request.entries.last().map(|last| last.log_id);
+                    self.unanswered.push_back((bytes, last.or(request.prev_log_id)));
                     writer.push(&request);
                 }
                 () = sleep_until(deadline), if !self.unanswered.is_empty() => {
@@ -246,5 +263,45 @@ pub(crate) async fn serve(
         biased;
         ended = answering => ended,
         ended = receiving => ended,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn is_believed(response: Response) -> bool {
+        let (near, far) = tokio::io::duplex(1 << 10);
+        let (mut pipeline, mut follower) =
+            (Pipeline::new(Connection::over(near)), Connection::over(far));
+        let (vote, entries) = (Vote::new_committed(1, 0), Vec::new());
+        let heartbeat = Request { vote, prev_log_id: Some(at(7)), entries, leader_commit: None };
+        let (mut transfer, parts_replicated, crossings) = Default::default();
+        let watch = Watch {
+            timeout: Duration::from_secs(1),
+            transfer: &mut transfer,
+            parts_replicated: &parts_replicated,
+            follower: 1,
+            crossings: &crossings,
+        };
+        let mut results = pin!(pipeline.send(stream::iter([heartbeat]), watch, || None));
+        let answering = async {
+            follower.receive::<Request>().await.unwrap();
+            follower.send::<Notice>(&Some(response)).await.unwrap();
+        };
+        tokio::join!(results.next(), answering).0.unwrap().is_ok()
+    }
+
+    fn at(index: u64) -> LogId {
+        LogId::new(Vote::new(1, 0).leader_id, index)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_follower_is_not_believed_about_more_than_it_was_sent() {
+        assert!(is_believed(Response::Matched(Some(at(7)))).await);
+        assert!(is_believed(Response::Conflict(at(7), Some(vec![at(9)]))).await);
+        assert!(!is_believed(Response::Matched(Some(at(8)))).await);
+        assert!(!is_believed(Response::Conflict(at(u64::MAX), None)).await);
+        assert!(!is_believed(Response::Conflict(at(7), Some(vec![at(u64::MAX)]))).await);
     }
 }

@@ -21,6 +21,8 @@ use crate::storage::Disk;
 
 /// Thousands of times what a group ever skips at once.
 const TERMS_AHEAD_MAX: u64 = 1 << 32;
+/// No log grows this long, and Raft can still add to it.
+pub(super) const INDEX_MAX: u64 = u64::MAX / 2;
 
 pub(crate) struct Validator {
     pub group: Group,
@@ -37,6 +39,7 @@ impl Validator {
         if *self.ignored.borrow() == Some(request.vote) {
             return Err(io::Error::other("that leader is being replaced"));
         }
+        check_index(request.leader_commit)?;
         let mut last = request.prev_log_id;
         self.check(request.vote, last)?;
         for entry in &request.entries {
@@ -60,6 +63,7 @@ impl Validator {
             (metrics.vote, metrics.last_applied)
         };
         check_term(vote, own_vote)?;
+        check_index(position)?;
         // A deposed leader may well have entries that lost. A current one cannot.
         if let Some((position, applied)) = position.zip(applied)
             && vote >= own_vote
@@ -78,6 +82,13 @@ impl Validator {
 pub(super) fn check_term(heard: Vote, own: Vote) -> io::Result<()> {
     if heard.leader_id.term.saturating_sub(own.leader_id.term) > TERMS_AHEAD_MAX {
         return Err(io::Error::other("a peer's term is further ahead than any can be"));
+    }
+    Ok(())
+}
+
+fn check_index(position: Option<LogId>) -> io::Result<()> {
+    if position.is_some_and(|position| position.index > INDEX_MAX) {
+        return Err(io::Error::other("a peer's log is longer than any can be"));
     }
     Ok(())
 }
