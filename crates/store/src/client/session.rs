@@ -8,6 +8,10 @@
 //! No call fails while its leader keeps answering. It would be made again, behind
 //! its own first copy, and a queue that was once too long would stay so for ever.
 //! Nor does one fail while it, its answer or an entry before it is still crossing a link.
+//!
+//! All workers fetch a deployment's code at once. That can fill the leader's link, and so have it
+//! replaced. If they all began again at the next, the same would happen there. So a session for
+//! code *finishes* an answer that is arriving, which is good whoever leads by then.
 
 use std::collections::VecDeque;
 use std::io;
@@ -35,6 +39,8 @@ use crate::shape::Group;
 
 /// How long a leader may say that it is at work, and neither answer nor show progress.
 const BUSY_MAX: Duration = Duration::from_secs(15);
+/// A copy that only trickles is given up after this long, if there is a later leader.
+const FINISHING_MAX: Duration = Duration::from_secs(120);
 const TICK: Duration = Duration::from_millis(25);
 /// Bounds every queue in a session. A call beyond it fails at once.
 const QUEUED_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
@@ -68,14 +74,24 @@ impl Session {
         search: Arc<Search>,
         group: Group,
         progress: Arc<AtomicU64>,
+        finishes_answers: bool,
     ) -> Self {
         let (calls, incoming) = mpsc::unbounded_channel();
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let directory = directory.clone();
         let (waiting, transfer) = Default::default();
-        let driver =
-            Driver { directory, search, group, incoming, waiting, ticks, transfer, progress };
+        let driver = Driver {
+            directory,
+            search,
+            group,
+            incoming,
+            waiting,
+            ticks,
+            transfer,
+            progress,
+            finishes_answers,
+        };
         tokio::spawn(driver.run());
         Self { group, calls, room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)) }
     }
@@ -118,6 +134,7 @@ struct Driver {
     ticks: Interval,
     transfer: Transfer,
     progress: Arc<AtomicU64>,
+    finishes_answers: bool,
 }
 
 impl Driver {
@@ -171,12 +188,17 @@ impl Driver {
         let mut is_suspect = false;
         let mut rival: Option<BoxFuture<'static, Leader>> = None;
         let (mut heard_at, mut advanced_at) = (Instant::now(), Instant::now());
+        let mut finishing_since: Option<Instant> = None;
         loop {
             let owed = self.waiting.len();
             tokio::select! {
                 biased;
                 response = reader.next_or_part::<Response>() => {
-                    let response = response.ok()?.unwrap_or(Response::Progress);
+                    let response = response.ok()?;
+                    let is_finishing = response.is_none() && self.finishes_answers;
+                    finishing_since =
+                        is_finishing.then(|| finishing_since.unwrap_or_else(Instant::now));
+                    let response = response.unwrap_or(Response::Progress);
                     if !is_suspect && rival.take().is_some() {
                         pace.record_silence(heard_at.elapsed());
                     }
@@ -205,7 +227,9 @@ impl Driver {
                     }
                     is_suspect = self.directory.detector.suspects(node);
                     let is_quiet = heard_at.elapsed() >= pace.patience(QUIET_MAX);
-                    if (is_quiet || is_suspect) && rival.is_none() {
+                    if finishing_since.is_some_and(|since| since.elapsed() < FINISHING_MAX) {
+                        rival = None;
+                    } else if (is_quiet || is_suspect) && rival.is_none() {
                         rival = Some(self.search.clone().seek(self.group, Some(leader.leadership)));
                     }
                 }

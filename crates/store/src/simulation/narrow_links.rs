@@ -152,6 +152,32 @@ fn renewals_do_not_wait_behind_a_deployments_code() {
 }
 
 #[test]
+fn code_that_is_arriving_is_not_fetched_again_from_a_new_leader() {
+    let mut world = settled(64 << 20);
+    finishes(&mut world, async |client| {
+        let (code, note) = (incompressible(LARGE_BYTES), Default::default());
+        let deploy = MetaRequest::Deploy { code, nonce: 1, note, replaces: None };
+        insist(&client, Request::Meta(deploy)).await;
+    });
+    narrow(&["store-0", "store-1", "store-2"], &["client-4"]);
+    let is_done = Rc::new(RefCell::new(false));
+    let done = is_done.clone();
+    world.add_client(async move |client| {
+        insist(&client, Request::Meta(MetaRequest::Code(DeploymentId(1)))).await;
+        done.replace(true);
+    });
+    world.run_for(5000);
+    // As a full queue would, this makes the leader seem impaired, and stalls the code for a moment.
+    for other in ["store-1", "store-2", "client-4"] {
+        bad_links::harm("store-0", other, Harm::Silent);
+    }
+    world.run_for(3000);
+    narrow(&["store-0"], &["store-1", "store-2", "client-4"]);
+    world.run_for(1000 * CROSSING_SECONDS as u64 - 4000);
+    assert!(*is_done.borrow());
+}
+
+#[test]
 fn a_leader_that_dies_in_the_middle_of_a_large_call_is_left_as_soon_as_any() {
     let mut world = settled(64 << 20);
     narrow(&["client-3"], &["store-0"]);

@@ -73,7 +73,7 @@ impl Router {
         if let Command::Serve(Request::Meta(MetaRequest::Code(_) | MetaRequest::Deploy { .. })) =
             command
         {
-            let session = self.code_session.get_or_init(|| self.open_session(group));
+            let session = self.code_session.get_or_init(|| self.open(group, true));
             return session.call(command).unwrap_or_else(|refusal| future::err(refusal).boxed());
         }
         let sessions = self.sessions.read().expect("nothing panics while it holds the sessions");
@@ -92,10 +92,14 @@ impl Router {
     }
 
     pub(super) fn open_session(&self, group: Group) -> Session {
+        self.open(group, false)
+    }
+
+    fn open(&self, group: Group, finishes_answers: bool) -> Session {
         let _within = self.runtime.enter();
         let is_journals = matches!(group, Group::Journals(_));
         let progress = if is_journals { self.journal_progress.clone() } else { Arc::default() };
-        Session::new(&self.directory, self.search.clone(), group, progress)
+        Session::new(&self.directory, self.search.clone(), group, progress, finishes_answers)
     }
 
     /// Says whether it was news.
