@@ -12,9 +12,12 @@ A session's first query came before its settings, and a standby refuses any quer
 
 The settings come first. A shard refuses only if every server has answered, with a refusal or as a standby. Otherwise the worker logs each server's reason, and tries again.
 
+`cluster up` had the same flaw in asking a standby whether it was ready, and waited until its own timeout.
+
 ## Test
 
 `a_standby_is_known_for_one_whatever_the_default_isolation` and `others_refusals_are_not_the_shards_while_its_primary_may_come_back` in `crates/postgres/tests/postgres/opening.rs`. Without the fix both were refused.
+`a_local_clusters_standby_can_be_asked_whatever_the_default_isolation` is beside them.
 
 ## Cost
 

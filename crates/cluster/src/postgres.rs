@@ -56,6 +56,8 @@ impl Node {
         let query = async {
             let (client, connection) = tokio_postgres::connect(&self.url, NoTls).await?;
             tokio::spawn(connection);
+            // A standby refuses every query if the default is serializable.
+            client.batch_execute("set default_transaction_isolation = 'read committed'").await?;
             anyhow::Ok(client.simple_query(script).await?)
         };
         let messages = tokio::time::timeout(QUERY_TIMEOUT, query).await.map_err(Into::into);

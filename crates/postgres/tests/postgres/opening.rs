@@ -70,6 +70,17 @@ async fn a_standby_is_known_for_one_whatever_the_default_isolation() {
     );
 }
 
+/// That is how `cluster up` finds out whether it is ready.
+#[tokio::test]
+async fn a_local_clusters_standby_can_be_asked_whatever_the_default_isolation() {
+    let servers = Servers::start().await;
+    let strict = "alter role postgres set default_transaction_isolation = serializable";
+    servers.primary().sql(strict).await.unwrap();
+    for standby in servers.shard().standbys() {
+        until(standby, "select 1 from pg_db_role_setting").await;
+    }
+}
+
 #[tokio::test]
 async fn others_refusals_are_not_the_shards_while_its_primary_may_come_back() {
     let servers = Servers::start().await;
