@@ -27,7 +27,8 @@ keys that it did may have been undone. So it never exits with 0 if that happens 
 
 A bookmark could still be stale. A named job was stopped in one folder and finished from another. Run again in the first, to do new keys, it went on from the
 bookmark, skipped those before it, and exited with 0. Not every token may leave a mark of a finished pass in the cluster. So a bookmark has a digest of the names
-before it, a named job lists those once it has reached the end, and if they differ it goes over all of them again.
+before it, a named job lists those once it has reached the end, and if they differ it goes over all of them again. At first it always listed them, and a job of 200,000
+keys that was stopped every 2 s did them all and never exited. So that is skipped while a later key, which the bookmark names, shows that nobody has finished the pass.
 
 ## Test
 
@@ -40,5 +41,5 @@ Without the digest, `each_does_the_new_keys_of_a_named_job_that_was_finished_fro
 ## Cost
 
 After a restore, a reboot of the store or a failover of PostgreSQL, a job must be run again, and replays every key that is done. A job that was open on a lost cluster stays in its file. Older checkpoints are still read.
-A named job that is resumed lists the keys that it had done, and replays all if any of those has come or gone.
+A named job that is resumed after it has once reached its last key lists the earlier ones, in one run, and replays all if any has come or gone.
 Where a receipt is needed and cannot be had, as after an id window, the command refuses and the operator says which job is meant.

@@ -4,7 +4,8 @@
 //! it holds on data where that key has an outcome, unless the store has lost commits or been restored
 //! meanwhile, which makes it another incarnation. A backup may have a later commit without an earlier.
 //!
-//! It says nothing of keys that have been made before it since. Its digest shows if there are any.
+//! It says nothing of keys that have been made before it since. Its digest shows if there are any,
+//! and its witness spares listing them if the pass is known to be unfinished.
 
 use leaseflow_client::{Client, Error};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ pub(super) struct Bookmark {
     /// Of those keys' names.
     #[serde(default)]
     pub digest: u64,
+    /// A later key, which whoever finishes this pass will do. `None` if somebody may have already.
+    pub witness: Option<String>,
 }
 
 impl Bookmark {

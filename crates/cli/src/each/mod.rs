@@ -5,7 +5,7 @@
 //! from a [`bookmark`] that the cluster bears out, or else from its first key.
 //!
 //! A job with a name is run again to do new keys, and its bookmark may be from a pass that somebody
-//! has finished elsewhere. So it ends only once it has seen that none is new before its bookmark.
+//! has finished elsewhere. If so, it ends only once it has seen that no earlier key is new.
 
 mod bookmark;
 mod checkpoint;
@@ -79,6 +79,7 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     let checkpoint = Checkpoint::open(path, args.id.as_deref(), cluster)?;
     let Job { id, began_ms, .. } = &checkpoint.job;
     let start = start_of(&client, &checkpoint).await;
+    let may_be_stale = args.id.is_some() && start.witness.is_none();
     if checkpoint.is_resumed {
         let Bookmark { key, keys, .. } = &start;
         eprintln!("job {id} of {} resumes at {key:?}, after {keys} keys", time(*began_ms));
@@ -90,7 +91,7 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     progress.reset_eta();
     let ended = async {
         let mut counts = run_pages(&client, &args, &checkpoint, &start, &progress).await?;
-        if args.id.is_some() && !start.is_past_every_earlier_key(&client, &args.prefix).await? {
+        if may_be_stale && !start.is_past_every_earlier_key(&client, &args.prefix).await? {
             let news =
                 "earlier keys have come or gone since it stopped, so it goes over them again";
             progress.suspend(|| eprintln!("{news}"));
@@ -133,10 +134,19 @@ async fn start_of(client: &Client, checkpoint: &Checkpoint) -> Bookmark {
     for bookmark in checkpoint.bookmarks() {
         // Not every token may look an id up, and the first key is always a safe start.
         if let Ok(Some(_)) = client.outcome(id_of(&checkpoint.job, &bookmark.key)).await {
-            return bookmark.clone();
+            let mut start = bookmark.clone();
+            if let Some(key) = start.witness.take() {
+                start.witness = is_undone(client, &checkpoint.job, &key).await.then_some(key);
+            }
+            return start;
         }
     }
     Bookmark::default()
+}
+
+async fn is_undone(client: &Client, job: &Job, key: &str) -> bool {
+    matches!(client.outcome(id_of(job, key)).await, Ok(None))
+        && matches!(client.get(key).await, Ok(Some(_)))
 }
 
 fn id_of(job: &Job, key: &str) -> Id {
@@ -160,7 +170,8 @@ async fn run_pages(
         page = client.keys(&args.prefix, &start.key).await?;
     }
     let (job, mut done, mut aborted) = (&checkpoint.job, start.keys, start.aborted);
-    let mut digest = start.digest;
+    let (mut digest, is_unfinished) =
+        (start.digest, start.key.is_empty() || start.witness.is_some());
     loop {
         let KeyPage { keys, next } = &page;
         let run = async |(key, client)| run_one(client, args, job, key, progress).await;
@@ -177,7 +188,9 @@ async fn run_pages(
         digest = digest_with(digest, keys);
         let (Some(next), Some(following)) = (next, following?) else { return Ok((done, aborted)) };
         if let Some(key) = following.keys.first().cloned() {
-            checkpoint.save(Bookmark { key, keys: done, aborted, digest })?;
+            let later = following.next.as_ref().or(following.keys.last());
+            let witness = later.filter(|_| is_unfinished).cloned();
+            checkpoint.save(Bookmark { key, keys: done, aborted, digest, witness })?;
         }
         if progress.is_hidden() && done_before / KEYS_PER_LINE < done / KEYS_PER_LINE {
             eprintln!("{done} keys, at {next:?}");

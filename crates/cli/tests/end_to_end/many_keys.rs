@@ -231,6 +231,23 @@ async fn each_does_the_new_keys_of_a_named_job_that_was_finished_from_another_fo
     assert_eq!(worker.get("visits").await, Some(json!(2501)));
 }
 
+/// Or one that is stopped more often than a listing takes would never end.
+#[tokio::test]
+async fn each_does_not_go_back_over_a_named_job_that_nobody_has_finished() {
+    let (test, each) = (TestCluster::start().await, [&EACH[..], &["--id", "bonus"]].concat());
+    let (worker, folder) = (test.worker(0), test.place.path(""));
+    let module = test.place.write("visit.ts", &format!("export * from {WORKFLOWS:?};{VISIT}"));
+    worker.command(&["deploy", &module]).succeeds();
+    import(worker, &lines((0..2500).map(|n| (format!("k:{n:04}"), json!(0)))));
+    let proxy = Proxy::holding(worker, Way::Up, r#"{"key":"k:1700"}"#).await;
+    let job = proxy.api.spawn(&folder, &each);
+    proxy.wait_until_holding().await;
+    job.end_by(Signal::KILL).await;
+    worker.run("remove", json!({"key": "k:0000"})).await.result();
+    let resumed = worker.spawn(&folder, &each).finished().await;
+    assert!(resumed.stderr.contains("is done: 2500 committed"), "{resumed:?}");
+}
+
 #[tokio::test]
 async fn each_may_end_a_job_through_another_worker() {
     let test = TestCluster::start().await;
