@@ -48,8 +48,8 @@ drives this, since a command that died after a release would leave that page wit
   needs a decision, and that is an entry in its parent's log.
 - **Journals do not move.** A parent gives away half of the tenures after the last that it has
   heard of. Those journals are empty and open wherever they are.
-- **Rows outside a territory are never read**, so each replica drops them when it likes, once the
-  child has them all: one range deletion for each space, and a merge of what is left.
+- **Rows outside a territory are never read**, so each replica drops them when it likes, once every
+  replica of the child has them all: one range deletion for each space, and a merge of what is left.
 
 The contract lost one thing, which nothing had used: a request about several keys no longer takes
 effect on all of them at one moment. A worker cannot tell that from a store with more shards, so

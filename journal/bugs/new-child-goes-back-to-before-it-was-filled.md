@@ -1,29 +1,47 @@
-# A group that goes back to before a spread filled it loses keys of any age
-
-It is still open.
+# A group that went back to before a spread filled it lost keys of any age
 
 ## How it showed
 
 The runbook said that a group which goes on without most of its disks may lose its last writes. But the last writes of a new group are the pages that
-its parent handed it, and those have keys that were committed long before.
+its parent handed it, and those have keys that were committed long before. The child served them as absent, and if its disks had come back old, no operator was asked first.
 
 ## Cause
 
-A parent drops its copies once a majority of the child has them. From then on the child's disks are the only ones with those keys.
+A parent dropped its copies once a majority of the child had them. From then on the child's disks were the only ones with those keys.
 
-## What is left
+## Fix
 
-If the disks that remain are from before that, no disk has the keys. The parent could keep them until every replica of the child had them. That would
-cover a survivor that was only behind, but not an old copy of a disk, and one slow node would stall a spread. It was not tried. To keep them for ever would
-undo the point of a spread, and they would be stale after the child's first write.
+- **A parent keeps its copies until every replica of the child has them**, learners included. Its leader asks them in the background, so neither a spread nor any request waits for
+  a node that is dead or slow. A replica that joins later gets no vote until it has them too. The parent's floor stands still meanwhile, or it would drop the child's tombstones.
+- **A succession has a child that has gone back filled again.** Nothing else does, so no worker that knew of later values is given the copies. They are the keys as they were
+  at the handover, which is where that replica's history stood. The worker logs that the child `lost its writes since`.
+- **Keys that no disk has are served as absent only on an operator's word.** When a parent drops its copies, the placement map notes an entry by which the child had them. If all the
+  child's logs end before that, it waits, and `status` says to put the newest folders back. After `go-on-without` it does serve: to refuse those keys for ever would also
+  stop every export, and every queue that has a key among them, and so leave no way to save the rest.
 
-Before [incarnations](02-worker-outlives-its-store.md), such keys belonged to no group, and their requests hung for ever. Now the child serves them as
-absent, a worker logs `some keys are lost altogether`, and the runbook says to restore a backup.
+Two siblings, in a *parent* that had gone back:
+
+- If the child's first nodes had been removed since, the parent refused to take the child back, and served its own old copies in silence.
+- Handovers of journals were not mended at all. Recovery read the parent's empty journal, and passed over acknowledged entries that the child still had.
 
 ## Test
 
-`a_child_that_has_forgotten_a_handover_loses_no_key_from_before_it`, in `crates/store/src/simulation/going_back.rs`, is expected to fail.
+In `crates/store/src/simulation/forgotten_handovers.rs`. Each of these failed without the fix:
+
+- `a_child_that_goes_on_from_a_replica_that_was_only_behind_is_filled_again`, and the same with a sibling and a grandchild, lost keys.
+- `keys_that_no_disk_has_are_served_as_absent_only_on_an_operators_word` never waited.
+- `a_parent_remembers_a_child_whose_first_nodes_have_since_been_removed`, and `a_parent_that_has_forgotten_a_handover_leaves_those_journals_to_its_child`.
+- `a_parent_drops_its_copies_once_the_replica_that_lacks_them_is_replaced`.
+
+## What is left
+
+Every replica has the keys, the parent drops them, most of those disks are then lost, and the one that is left is put back from an older copy, or was itself being rebuilt. No disk has the keys now,
+so no program can serve them. Nor could the parent have known: up to the loss, this run is the same as one in which nothing ever fails. A parent that keeps its copies in the first keeps them
+for ever in the second, and a spread then frees no disk, which is half of its purpose. Any longer wait only moves the moment. A founding group that goes back as far loses as much, and a backup is the remedy for both.
+
+`a_child_that_goes_on_from_an_old_copy_of_a_disk_loses_no_key_from_before_it` shows it, and is expected to fail.
 
 ## Cost
 
-None.
+While a replica of the child lacks its keys, the parent keeps that half on its disk, drops no new tombstones or forgotten ids, and may log ten small entries a second. That ends when the node is back or replaced.
+A succession makes two more calls for each added journal group, each time that it seals. The store's format has changed.

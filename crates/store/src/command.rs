@@ -7,6 +7,7 @@ use leaseflow_protocol::AfterImage;
 use leaseflow_protocol::store::{RecordRequest, Reply, Request};
 use serde::{Deserialize, Serialize};
 
+use crate::consensus::LogId;
 use crate::membership::Membership;
 use crate::membership::Nodes;
 use crate::rebalance::key_range::{KeyRange, Place};
@@ -46,6 +47,12 @@ pub(crate) enum Step {
     Cede(Range<Place>),
     /// From now on, creates children only on these nodes. → [`Outcome::KeyRange`]
     Aim(Aim),
+    /// To a parent that has gone back: it created this child, whatever its aim is now. → [`Outcome::KeyRange`]
+    RestoreChild(Group, Nodes),
+    /// This child has gone back, and is to be handed the copies that were kept. → [`Outcome::KeyRange`]
+    Refill(Group),
+    /// Every replica of this child has its records, as of this entry of its log. → [`Outcome::KeyRange`]
+    DropCopies(Group, LogId),
 }
 
 /// All that a parent knows about some places that it has released.

@@ -54,6 +54,8 @@ pub(crate) struct Report {
     pub wants_new_leader: bool,
     /// Whether it could lead now without reading its table for every claim.
     pub warm: bool,
+    /// An entry that it has applied and made durable, by which it had all of its share of the keys.
+    pub filled_by: Option<LogId>,
 }
 
 pub(crate) type Reports = BTreeMap<NodeIndex, Report>;

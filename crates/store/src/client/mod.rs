@@ -25,7 +25,8 @@ use futures::FutureExt;
 use futures::future::{self, BoxFuture, join_all};
 use leaseflow_net::tls::Transport;
 use leaseflow_protocol::store::{
-    Incarnation, Layout, PendingHealth, PendingReply, RecordRequest, Request, Store, Unavailable,
+    Incarnation, JournalRequest, Layout, PendingHealth, PendingReply, RecordRequest, Request,
+    Store, Unavailable,
 };
 use tokio_util::task::AbortOnDropHandle;
 
@@ -176,10 +177,12 @@ impl Store for Client {
     }
 
     fn call(&self, request: Request) -> PendingReply {
-        if let Request::Records(shard, RecordRequest::RetireThrough(_)) = request {
+        if let Request::Records(_, RecordRequest::RetireThrough(_))
+        | Request::Journal(_, JournalRequest::SealThrough) = request
+        {
             let client = self.clone();
             return Box::pin(async move {
-                client.mend_handovers(shard).await?;
+                client.mend_handovers(&request).await?;
                 client.router.send(request, 0).await
             });
         }

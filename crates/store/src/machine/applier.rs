@@ -157,7 +157,7 @@ impl Applier {
         let State { key_range, shard: Shard::Records(records) } = &mut self.state else {
             return false;
         };
-        if key_range.unsettled_child().is_some() {
+        if key_range.eldest_with_copies().is_some() {
             directive.floor = records.floor();
         }
         let grants = self.leader.as_mut().map(|leader| &mut leader.grants);

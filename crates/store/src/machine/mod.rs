@@ -110,6 +110,13 @@ impl Machine {
         self.applier.lock().state.key_range.clone()
     }
 
+    /// The last entry that it has applied, once that has given it all of its share.
+    pub(crate) fn filled_by(&self) -> Option<LogId> {
+        let applier = self.applier.lock();
+        let is_filled = applier.state.key_range.is_filled(self.shape, self.group);
+        applier.applied.last_log_id.filter(|_| is_filled)
+    }
+
     /// Gives an answer for each command, if anyone waits for them.
     async fn apply_entry(&self, entry: Entry, is_awaited: bool) -> io::Result<Vec<Answer>> {
         let turn = self.entry_turn.lock().await;

@@ -123,13 +123,14 @@ impl State {
         let Setting { shape, group, is_prepared, .. } = setting;
         let key_range = &mut self.key_range;
         match (step, &mut self.shard) {
-            (Step::CreateChild(child, initial_nodes), _) => {
-                key_range.create_child(shape, group, *child, initial_nodes)
-            }
+            (Step::CreateChild(_, initial_nodes), _) if !key_range.aim.admits(initial_nodes) => {}
+            (
+                Step::CreateChild(child, initial_nodes) | Step::RestoreChild(child, initial_nodes),
+                _,
+            ) => key_range.create_child(shape, group, *child, initial_nodes),
             (Step::Aim(aim), _) => key_range.take_aim(aim),
             (Step::Measure(start), Shard::Records(_)) => {
-                if let Some(child) = key_range.unsettled_child() {
-                    let end = Place::of_slot(shape.slots_of(child.group).end);
+                if let Some(end) = key_range.end_of_share(shape, start) {
                     return Effect::Unread(Query::Measure(start.clone()..end));
                 }
             }
@@ -161,6 +162,8 @@ impl State {
                 key_range.settle(shape, *child, unheard_of);
             }
             (Step::Settle(child), _) => key_range.settle(shape, *child, 0),
+            (Step::Refill(child), _) => key_range.refill(*child),
+            (Step::DropCopies(child, filled_by), _) => key_range.drop_copies(*child, *filled_by),
             (Step::Show | Step::Measure(_) | Step::Release(_) | Step::Adopt(_), _) => {}
         }
         Effect::Answer(Ok(shown(key_range)))

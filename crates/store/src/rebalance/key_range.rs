@@ -5,6 +5,9 @@
 //! Only then does the child raise the end of its range to meet it. So **no key ever has two
 //! groups**, and only that one page has none, for as long as it is on its way.
 //!
+//! A parent keeps its [copies](Copies) of those rows until every replica of the child has them. So
+//! a child that has to go on from a replica that was behind can be filled again.
+//!
 //! Journals never move. One that nobody has heard of is empty and open, so a parent
 //! can give away tenures later than any that it has seen, and copy nothing.
 //!
@@ -17,6 +20,7 @@ use leaseflow_protocol::{Key, SLOT_COUNT, Tenure, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode};
+use crate::consensus::LogId;
 use crate::membership::Nodes;
 use crate::rebalance::placement::Aim;
 use crate::shape::{Group, Shape};
@@ -80,6 +84,7 @@ pub(crate) struct Child {
     /// The nodes that it is created on.
     pub initial_nodes: Nodes,
     pub stage: Stage,
+    pub copies: Copies,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,7 +97,22 @@ pub(crate) enum Stage {
     Settled { first_tenure: u64 },
 }
 
+/// The rows that a parent has of its child's records. They never change once they are released.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Copies {
+    /// The child is being filled from them, for the first time or after it has gone back.
+    Needed,
+    /// Some replica of the child may lack them.
+    Kept,
+    /// Every replica had them by this entry of the child's log. Journals have none to drop.
+    Dropped { filled_by: Option<LogId> },
+}
+
 impl Child {
+    pub(crate) fn has_copies(&self) -> bool {
+        !matches!(self.copies, Copies::Dropped { .. })
+    }
+
     pub(crate) fn is_settled(&self) -> bool {
         matches!(self.stage, Stage::Settled { .. })
     }
@@ -108,6 +128,11 @@ impl KeyRange {
 
     pub(crate) fn contains(&self, spot: Spot<'_>) -> bool {
         (self.places.start.spot()..self.places.end.spot()).contains(&spot)
+    }
+
+    /// Whether `group`, whose range this is, has been handed all of its share.
+    pub(crate) fn is_filled(&self, shape: Shape, group: Group) -> bool {
+        self.places.end == Place::of_slot(shape.slots_of(group).end)
     }
 
     /// The child that `spot` has been released to.
@@ -141,10 +166,24 @@ impl KeyRange {
         self.children.last().filter(|child| !child.is_settled())
     }
 
+    pub(crate) fn child(&self, group: Group) -> Option<&Child> {
+        self.children.iter().find(|child| child.group == group)
+    }
+
+    /// The child whose handover is to be worked on.
+    pub(crate) fn receiver(&self) -> Option<&Child> {
+        self.children.iter().find(|child| !child.is_settled() || child.copies == Copies::Needed)
+    }
+
+    /// The child whose copies are to be dropped next. The elder's go first.
+    pub(crate) fn eldest_with_copies(&self) -> Option<&Child> {
+        self.children.iter().find(|child| child.has_copies())
+    }
+
     /// The rows of earlier slots are safe with its children, and are never read here again.
     pub(crate) fn first_slot_kept(&self, shape: Shape) -> u16 {
-        let settled = self.children.iter().rfind(|child| child.is_settled());
-        settled.map_or(0, |child| shape.slots_of(child.group).end)
+        let safe = self.children.iter().rfind(|child| !child.has_copies());
+        safe.map_or(0, |child| shape.slots_of(child.group).end)
     }
 
     pub(crate) fn take_aim(&mut self, aim: &Aim) {
@@ -162,30 +201,39 @@ impl KeyRange {
         child: Group,
         initial_nodes: &Nodes,
     ) {
-        let is_whole = self.places.end == Place::of_slot(shape.slots_of(group).end);
         let is_next = shape.children_of(group).nth(self.children.len()) == Some(child);
-        let is_placed =
-            initial_nodes.len() == usize::from(shape.replicas) && self.aim.admits(initial_nodes);
-        if is_whole && is_next && is_placed && self.unsettled_child().is_none() {
-            let initial_nodes = initial_nodes.clone();
-            self.children.push(Child { group: child, initial_nodes, stage: Stage::Founding });
+        let is_placed = initial_nodes.len() == usize::from(shape.replicas);
+        if self.is_filled(shape, group) && is_next && is_placed && self.unsettled_child().is_none()
+        {
+            let (initial_nodes, stage) = (initial_nodes.clone(), Stage::Founding);
+            let has_rows = matches!(child, Group::Records(_));
+            let copies =
+                if has_rows { Copies::Needed } else { Copies::Dropped { filled_by: None } };
+            self.children.push(Child { group: child, initial_nodes, stage, copies });
             self.revision += 1;
         }
     }
 
-    /// Gives up the places before `places.end`. Says whether all of `places` are the unsettled
-    /// child's, in which case their rows are still here, and will never change.
+    /// The end of the share that `start` is in, if that child is being filled.
+    pub(crate) fn end_of_share(&self, shape: Shape, start: &Place) -> Option<Place> {
+        let needy = self.children.iter().filter(|child| child.copies == Copies::Needed);
+        let mut shares = needy.map(|child| shape.slots_of(child.group));
+        shares.find(|slots| slots.contains(&start.slot)).map(|slots| Place::of_slot(slots.end))
+    }
+
+    /// Gives up the places before `places.end`. Says whether all of `places` are due to a child that
+    /// is being filled, in which case their rows are still here, and will never change.
     pub(crate) fn release(&mut self, shape: Shape, places: &Range<Place>) -> bool {
-        let Some(child) = self.children.last_mut().filter(|child| !child.is_settled()) else {
-            return false;
-        };
-        let Range { start, end } = shape.slots_of(child.group);
-        let is_its_due = Place::of_slot(start) <= places.start && places.end <= Place::of_slot(end);
-        if is_its_due && self.places.start < places.end {
+        let is_due = self.end_of_share(shape, &places.start).is_some_and(|end| places.end <= end);
+        // All but the youngest have been released everything.
+        if let Some(child) = self.children.last_mut()
+            && is_due
+            && self.places.start < places.end
+        {
             (self.places.start, child.stage) = (places.end.clone(), Stage::Filling);
             self.revision += 1;
         }
-        is_its_due
+        is_due
     }
 
     /// Takes on `places` if they are the very next. A second copy would undo later writes.
@@ -204,6 +252,25 @@ impl KeyRange {
         let last = self.children.last_mut().filter(|last| last.group == child);
         if let Some(child) = last.filter(|child| is_released && !child.is_settled()) {
             child.stage = Stage::Settled { first_tenure };
+            self.revision += 1;
+        }
+        self.change_copies(child, Copies::Needed, Copies::Kept);
+    }
+
+    pub(crate) fn refill(&mut self, child: Group) {
+        self.change_copies(child, Copies::Kept, Copies::Needed);
+    }
+
+    pub(crate) fn drop_copies(&mut self, child: Group, filled_by: LogId) {
+        if self.eldest_with_copies().is_some_and(|eldest| eldest.group == child) {
+            self.change_copies(child, Copies::Kept, Copies::Dropped { filled_by: Some(filled_by) });
+        }
+    }
+
+    fn change_copies(&mut self, group: Group, from: Copies, to: Copies) {
+        let mut settled = self.children.iter_mut().filter(|child| child.is_settled());
+        if let Some(child) = settled.find(|child| child.group == group && child.copies == from) {
+            child.copies = to;
             self.revision += 1;
         }
     }

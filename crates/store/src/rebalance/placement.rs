@@ -12,8 +12,9 @@ use std::collections::BTreeMap;
 use leaseflow_protocol::store::Incarnation;
 use serde::{Deserialize, Serialize};
 
+use crate::consensus::LogId;
 use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
-use crate::rebalance::key_range::{KeyRange, Stage};
+use crate::rebalance::key_range::{Copies, KeyRange, Stage};
 use crate::shape::{Group, NodeIndex, Shape};
 
 /// Where a node says that it can be reached. It raises the revision when that changes.
@@ -30,6 +31,8 @@ pub(crate) struct Address {
 pub(crate) struct Founding {
     /// Once it is, an empty disk has lost something, and must not create the group again.
     pub is_over: bool,
+    /// Once its parent has dropped its copies, logs that end before this may lack keys of any age.
+    pub filled_by: Option<LogId>,
     pub initial_nodes: Nodes,
 }
 
@@ -78,7 +81,9 @@ impl PlacementMap {
         let added = key_range.children.iter().map(|child| {
             let (is_over, initial_nodes) =
                 (child.stage != Stage::Founding, child.initial_nodes.clone());
-            (child.group, Founding { is_over, initial_nodes })
+            let filled_by =
+                if let Copies::Dropped { filled_by } = child.copies { filled_by } else { None };
+            (child.group, Founding { is_over, filled_by, initial_nodes })
         });
         Self { aim: key_range.aim.clone(), added: added.collect(), ..Self::default() }
     }

@@ -6,24 +6,21 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use leaseflow_contract::insist;
-use leaseflow_contract::records::{put, scan_all};
 use leaseflow_protocol::store::{
-    Incarnation, JournalRequest, MetaRequest, RecordRequest, Request, Sequence, Shard, Store,
+    Incarnation, JournalRequest, MetaRequest, RecordRequest, Request, Sequence, Store,
 };
-use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Space, Tenure};
+use leaseflow_protocol::{Key, Tenure};
 use tokio::time::sleep;
 
 use super::bad_links::{self, Harm};
 use super::disk::Durable;
 use super::scripts::SHAPE;
 use super::seeds;
-use super::spreading::{await_handovers, is_amid_a_handover};
+use super::spreading::await_handovers;
 use super::world::{World, incompressible};
-use crate::client::{Client, GroupCounts};
-use crate::command::Step;
 use crate::membership::{FIRST_LOG_ID, Membership};
 use crate::rebalance::placement::PlacementMap;
-use crate::shape::{Group, Shape};
+use crate::shape::Group;
 use crate::status::{NodeStatus, Phase};
 
 const NODES: [usize; 3] = [0, 1, 2];
@@ -225,69 +222,4 @@ fn an_incarnation_that_was_drawn_in_ignorance_of_a_move_does_not_outlast_the_new
     other.merge(knowing.clone());
     assert!(one == other && one.incarnation > removed.incarnation);
     assert!(!one.merge(removed) && !one.merge(knowing));
-}
-
-/// Fills a child on node 1 from its parent on node 0, and then puts one of their disks back as it
-/// was early on. After a succession every key must take writes, and keep them through a spread.
-/// Gives how many of the 100 keys the succession left with their values.
-fn go_back_across_a_handover(node: usize) -> usize {
-    const PARENT: Group = Group::Records(Shard(0));
-    const CHILD: Group = Group::Records(Shard(1));
-    let shape = Shape { nodes: 2, replicas: 1, journal_groups: 1, record_groups: 1 };
-    let mut world = World::new(0, shape, 1 << 10);
-    let keys = || (0..100).map(|number| Key::user(&number.to_string()));
-    let spread = async |client: Client| {
-        client.spread(GroupCounts { journals: 1, records: 2 }, drop).await.unwrap();
-    };
-    let writer = world.add_client(async move |client| {
-        join_all(keys().map(async |key| put(&client, &key, "old".into()).await)).await;
-    });
-    await_handovers(&mut world, writer);
-    let mut copies = disks(&world);
-    world.add_client(async |client| {
-        client.take(PARENT, Step::CreateChild(CHILD, [1].into())).await.unwrap();
-    });
-    world.run_until("began a handover", is_amid_a_handover);
-    copies[1] = disks(&world).remove(1);
-    let operator = world.add_client(spread);
-    await_handovers(&mut world, operator);
-
-    world.kill(&[node]);
-    let mut disk = world.nodes[node].disk.state();
-    (disk.durable, disk.marks) = (copies.remove(node).1, Default::default());
-    drop(disk);
-    world.start(node);
-    world.run_until("became ready", World::is_ready);
-    let kept = Rc::new(Cell::new(0));
-    let counted = kept.clone();
-    let worker = world.add_client(async move |unbound| {
-        let client = unbound.successor().await.unwrap();
-        insist(&client, Request::Records(Shard(0), RecordRequest::RetireThrough(Tenure(9)))).await;
-        counted.set(scan_all(&client, Space::User).await.len());
-        let record =
-            Record { value: Some("new".into()), token: FencingToken(99), ..Record::default() };
-        let images = keys().map(|key| AfterImage { key, record: record.clone() }).collect();
-        insist(&client, Request::Records(Shard(0), RecordRequest::WriteBack(images))).await;
-        spread(client.clone()).await;
-        let values = scan_all(&client, Space::User).await;
-        assert_eq!(values, keys().map(|key| (key, "new".into())).collect());
-    });
-    await_handovers(&mut world, worker);
-    kept.get()
-}
-
-#[test]
-fn a_parent_that_has_forgotten_a_handover_leaves_those_keys_to_its_child() {
-    assert_eq!(go_back_across_a_handover(0), 100);
-}
-
-#[test]
-fn a_child_that_has_forgotten_a_handover_serves_those_keys_all_the_same() {
-    go_back_across_a_handover(1);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_child_that_has_forgotten_a_handover_loses_no_key_from_before_it() {
-    assert_eq!(go_back_across_a_handover(1), 100, "known issue: its parent has dropped them");
 }

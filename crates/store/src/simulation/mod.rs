@@ -12,6 +12,7 @@ mod bookkeeper;
 mod disk;
 mod epochs;
 mod faults;
+mod forgotten_handovers;
 mod garbage;
 mod going_back;
 mod gray_failures;

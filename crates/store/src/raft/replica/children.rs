@@ -4,15 +4,23 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use openraft::storage::RaftLogStorageExt;
 use tokio::time::sleep;
 
 use super::Replica;
 use crate::client::Client;
-use crate::rebalance::key_range::{Child, Stage};
+use crate::command::{Command, Step};
+use crate::consensus::LogId;
+use crate::net::{Purpose, Service};
+use crate::raft::Raft;
+use crate::rebalance::key_range::{Child, Copies, KeyRange, Stage};
+use crate::shape::Group;
+use crate::startup::{self, Reports};
 use crate::storage::Header;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const COPIES_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Replica {
     /// Gives an empty log its first entry, if the group is being created here. To do so
@@ -31,9 +39,9 @@ impl Replica {
     pub(super) async fn raise_children(&self) -> io::Result<Infallible> {
         let mut key_range = self.key_range.subscribe();
         loop {
-            key_range.wait_for(|range| range.unsettled_child().is_some()).await.ok();
+            key_range.wait_for(|range| range.receiver().is_some()).await.ok();
             sleep(CHECK_INTERVAL).await;
-            let child = self.key_range.borrow().unsettled_child().cloned();
+            let child = self.key_range.borrow().receiver().cloned();
             if let Some(child) = child.filter(|_| self.leading().is_some()) {
                 tokio::select! {
                     biased;
@@ -54,6 +62,40 @@ impl Replica {
             tracing::debug!(group = %self.group, %error, "a handover will be taken up again");
         }
         Ok(())
+    }
+
+    /// Whenever it leads, gives up the rows that every replica of a child has. Nothing waits for this.
+    pub(super) async fn drop_copies(&self, raft: &Raft) -> io::Result<Infallible> {
+        let mut key_range = self.key_range.subscribe();
+        let next = |range: &KeyRange| {
+            let kept = range.eldest_with_copies().filter(|child| child.copies == Copies::Kept);
+            kept.map(|child| child.group)
+        };
+        loop {
+            key_range.wait_for(|range| next(range).is_some()).await.ok();
+            sleep(COPIES_CHECK_INTERVAL).await;
+            let child = next(&self.key_range.borrow());
+            if let Some(child) = child.filter(|_| self.leading().is_some())
+                && let Some(filled_by) = self.filled_everywhere(child).await
+            {
+                let step = Step::DropCopies(child, filled_by);
+                self.log_own(raft, None, Some(Command::Step(step))).await;
+            }
+        }
+    }
+
+    /// Learners count too. One that joins later gets no vote until it has all that its leader has.
+    async fn filled_everywhere(&self, child: Group) -> Option<LogId> {
+        let (directory, purpose) =
+            (&self.context.directory, Purpose::Replica(child, Service::Report));
+        let nodes = directory.membership(child).nodes();
+        let asking = nodes.iter().map(|node| directory.ask(*node, purpose));
+        let reports: Reports =
+            nodes.iter().copied().zip(try_join_all(asking).await.ok()?).collect();
+        let filled_by = || reports.values().map(|report| report.filled_by);
+        let is_everywhere =
+            startup::witnesses(&reports).is_subset(&nodes) && filled_by().all(|by| by.is_some());
+        filled_by().flatten().max().filter(|_| is_everywhere)
     }
 
     async fn until_deposed(&self) {

@@ -92,7 +92,7 @@ impl Replica {
         }
     }
 
-    async fn log_own(
+    pub(super) async fn log_own(
         &self,
         raft: &Raft,
         directive: Option<Directive>,

@@ -159,6 +159,7 @@ impl Replica {
             failure = self.publish_placement(raft) => failure,
             failure = self.expose_fork(raft) => failure,
             failure = self.raise_children() => failure,
+            failure = self.drop_copies(raft) => failure,
             failure = self.bound_log(raft) => failure,
         }
     }
@@ -325,7 +326,8 @@ impl Replica {
         let (open, stopping) = (self.startup() == Startup::Voting, self.is_stopping());
         let is_in_doubt = self.is_in_doubt();
         let lost = self.mark.and_then(|mark| mark.position).filter(|_| !open);
-        // In this order, so that the membership is at least as late as the hard state.
+        // In this order, so that each is at least as late as the one before.
+        let filled_by = self.machine.filled_by();
         let (hard_state, membership) = (self.log.hard_state().await?, self.membership().await?);
         let (leading, committed_membership) =
             (self.leading(), self.context.directory.membership(self.group));
@@ -341,6 +343,7 @@ impl Replica {
             stopping,
             wants_new_leader,
             warm: self.machine.is_cache_warm(),
+            filled_by,
         })
     }
 

@@ -125,6 +125,10 @@ impl Replica {
             reports.entry(me).and_modify(|own| own.committed_membership = committed_membership);
         }
         let floor = startup::floor(&reports, &excused);
+        if floor.as_ref().is_ok_and(|floor| self.may_lack_old_keys(floor)) && excused.is_empty() {
+            let voters = self.context.directory.membership(self.group).voters;
+            return Ok(Err(Obstacle::Lost(voters.into_iter().collect())));
+        }
         if matches!(floor, Ok(Floor { unanimous: true, .. }))
             && startup::may_have_gone_back(&reports, &excused)
         {
@@ -136,6 +140,13 @@ impl Replica {
             return Ok(floor.map(|floor| floor.in_terms_of(incarnation)));
         }
         Ok(floor)
+    }
+
+    /// Whether every log ends before the group had the keys that its parent has since dropped.
+    fn may_lack_old_keys(&self, floor: &Floor) -> bool {
+        let placement = self.context.directory.placement();
+        let filled_by = placement.added.get(&self.group).and_then(|founding| founding.filled_by);
+        floor.unanimous && floor.position < filled_by
     }
 
     /// Its own, and those of the witnesses that answer.

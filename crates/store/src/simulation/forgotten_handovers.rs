@@ -1,0 +1,226 @@
+//! Scripts in which a parent or its child goes back to before their handover was complete.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use futures::future::join_all;
+use leaseflow_contract::insist;
+use leaseflow_contract::records::{put, scan_all};
+use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, Sequence, Shard};
+use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Space, Tenure};
+
+use super::disk::Durable;
+use super::scripts::{SHAPE, append};
+use super::spreading::{await_handovers, is_amid_a_handover};
+use super::world::World;
+use crate::client::{Client, GroupCounts};
+use crate::command::Step;
+use crate::membership::Nodes;
+use crate::rebalance::placement::Aim;
+use crate::shape::{Group, NodeIndex, Shape};
+
+const PARENT: Group = Group::Records(Shard(0));
+const CHILD: Group = Group::Records(Shard(1));
+const UNREPLICATED: Shape = Shape { nodes: 2, replicas: 1, ..SHAPE };
+const KEYS: usize = 100;
+/// Ample for a parent to drop its copies, if it may.
+const DROP_MS: u64 = 3000;
+
+fn keys() -> impl Iterator<Item = Key> {
+    (0..KEYS).map(|number| Key::user(&number.to_string()))
+}
+
+fn play(world: &mut World, script: impl AsyncFnOnce(Client) + 'static) {
+    let player = world.add_client(async move |client| script(client).await);
+    await_handovers(world, player);
+}
+
+fn with_keys(shape: Shape, joiners: NodeIndex) -> World {
+    let mut world = World::with_joiners(0, shape, 1 << 10, joiners);
+    play(&mut world, async |client| {
+        join_all(keys().map(async |key| put(&client, &key, "old".into()).await)).await;
+    });
+    world
+}
+
+fn begin_handover(world: &mut World, nodes: Nodes) {
+    world.add_client(async |client| {
+        client.take(PARENT, Step::CreateChild(CHILD, nodes)).await.unwrap();
+    });
+    world.run_until("began a handover", is_amid_a_handover);
+}
+
+/// Returns once `parent` has handed `child` all that is its due.
+fn hand_over(world: &mut World, parent: Group, child: Group, nodes: Nodes) {
+    play(world, async move |client| {
+        loop {
+            client.status().await;
+            let shown = client.show_after(parent, Step::CreateChild(child, nodes.clone())).await;
+            let children = shown.map(|key_range| key_range.children).unwrap_or_default();
+            if children.iter().any(|had| had.group == child && had.is_settled()) {
+                return;
+            }
+        }
+    });
+    world.run_for(DROP_MS);
+}
+
+fn disk(world: &World, node: usize) -> Durable {
+    world.nodes[node].disk.state().durable.clone()
+}
+
+fn put_back(world: &mut World, node: usize, copy: Durable) {
+    world.kill(&[node]);
+    let mut disk = world.nodes[node].disk.state();
+    (disk.durable, disk.marks) = (copy, Default::default());
+    drop(disk);
+    world.start(node);
+}
+
+fn go_on_without(world: &mut World, node: NodeIndex) {
+    world.run_for(3000);
+    play(world, async move |client| {
+        client.status().await;
+        client.go_on_without(node).await;
+    });
+    world.run_until("became ready", World::is_ready);
+}
+
+/// Gives how many keys a succession left with their values. After it every key must take writes,
+/// and keep them through a spread.
+fn succeed(world: &mut World, records: u16) -> usize {
+    let kept = Rc::new(Cell::new(0));
+    let counted = kept.clone();
+    play(world, async move |unbound| {
+        let client = unbound.successor().await.unwrap();
+        insist(&client, Request::Records(Shard(0), RecordRequest::RetireThrough(Tenure(9)))).await;
+        let values = scan_all(&client, Space::User).await;
+        counted.set(values.values().filter(|value| **value == "old".into()).count());
+        let record =
+            Record { value: Some("new".into()), token: FencingToken(99), ..Record::default() };
+        let images = keys().map(|key| AfterImage { key, record: record.clone() }).collect();
+        insist(&client, Request::Records(Shard(0), RecordRequest::WriteBack(images))).await;
+        client.spread(GroupCounts { journals: 1, records }, drop).await.unwrap();
+        let values = scan_all(&client, Space::User).await;
+        assert_eq!(values, keys().map(|key| (key, "new".into())).collect());
+    });
+    kept.get()
+}
+
+/// Fills a child on node 1 from its parent on node 0, and then puts one of their disks back as it
+/// was early on.
+fn go_back_across_a_handover(node: usize) -> World {
+    let mut world = with_keys(UNREPLICATED, 0);
+    let parent = disk(&world, 0);
+    begin_handover(&mut world, [1].into());
+    let copy = if node == 0 { parent } else { disk(&world, 1) };
+    hand_over(&mut world, PARENT, CHILD, [1].into());
+    put_back(&mut world, node, copy);
+    world
+}
+
+#[test]
+fn a_parent_that_has_forgotten_a_handover_leaves_those_keys_to_its_child() {
+    let mut world = go_back_across_a_handover(0);
+    world.run_until("became ready", World::is_ready);
+    assert_eq!(succeed(&mut world, 2), KEYS);
+}
+
+#[test]
+fn a_parent_remembers_a_child_whose_first_nodes_have_since_been_removed() {
+    let mut world = go_back_across_a_handover(0);
+    world.run_until("became ready", World::is_ready);
+    play(&mut world, async |client| {
+        let aim = Step::Aim(Aim { revision: 1, nodes: [0].into() });
+        while client.take(PARENT, aim.clone()).await.is_err() {}
+    });
+    assert_eq!(succeed(&mut world, 2), KEYS);
+}
+
+#[test]
+fn a_parent_that_has_forgotten_a_handover_leaves_those_journals_to_its_child() {
+    let mut world = with_keys(UNREPLICATED, 0);
+    let home = usize::from(UNREPLICATED.replicas_of(Group::Journals(0))[0]);
+    let copy = disk(&world, home);
+    hand_over(&mut world, Group::Journals(0), Group::Journals(1), [1 - home as NodeIndex].into());
+    play(&mut world, async |client| drop(insist(&client, append(1)).await));
+    put_back(&mut world, home, copy);
+    world.run_until("became ready", World::is_ready);
+    play(&mut world, async |unbound| {
+        let client = unbound.successor().await.unwrap();
+        insist(&client, Request::Journal(Tenure(9), JournalRequest::SealThrough)).await;
+        let read = Request::Journal(Tenure(1), JournalRequest::Read { after: Sequence(0) });
+        let Reply::Entries { end, .. } = insist(&client, read).await else { panic!() };
+        assert_eq!(end, Sequence(1));
+    });
+}
+
+/// The child is on nodes 3 to 5, and node 5 is cut off from the other two early in its handover.
+fn fill_a_child_but_for_one_replica() -> World {
+    let mut world = with_keys(SHAPE, 3);
+    world.run_until("became ready", World::is_ready);
+    begin_handover(&mut world, [3, 4, 5].into());
+    for node in [3, 4] {
+        world.cut(node, 5);
+        world.cut(5, node);
+    }
+    hand_over(&mut world, PARENT, CHILD, [3, 4, 5].into());
+    world
+}
+
+fn go_on_from_that_replica(world: &mut World) {
+    world.kill(&[3, 4]);
+    world.heal();
+    [3, 4].into_iter().for_each(|node| put_back(world, node, Durable::default()));
+    go_on_without(world, 3);
+}
+
+#[test]
+fn a_child_that_goes_on_from_a_replica_that_was_only_behind_is_filled_again() {
+    let mut world = fill_a_child_but_for_one_replica();
+    go_on_from_that_replica(&mut world);
+    assert_eq!(succeed(&mut world, 2), KEYS);
+}
+
+#[test]
+fn a_child_is_filled_again_though_it_has_a_sibling_and_a_child_of_its_own() {
+    let mut world = fill_a_child_but_for_one_replica();
+    hand_over(&mut world, PARENT, Group::Records(Shard(2)), [0, 1, 2].into());
+    hand_over(&mut world, CHILD, Group::Records(Shard(3)), [0, 1, 2].into());
+    go_on_from_that_replica(&mut world);
+    assert_eq!(succeed(&mut world, 4), KEYS);
+}
+
+#[test]
+fn a_parent_drops_its_copies_once_the_replica_that_lacks_them_is_replaced() {
+    let mut world = fill_a_child_but_for_one_replica();
+    let assert_kept_from = |world: &mut World, slot| {
+        play(world, async move |client| {
+            let key_range = client.show_after(PARENT, Step::Show).await.unwrap();
+            assert_eq!(key_range.first_slot_kept(SHAPE), slot);
+        });
+    };
+    world.kill(&[5]);
+    assert_kept_from(&mut world, 0);
+    super::moves::rearrange(&mut world, &[], &[5]);
+    world.run_for(DROP_MS);
+    assert_kept_from(&mut world, SHAPE.slots_of(CHILD).end);
+}
+
+#[test]
+fn keys_that_no_disk_has_are_served_as_absent_only_on_an_operators_word() {
+    let mut world = go_back_across_a_handover(1);
+    world.run_for(5000);
+    assert_eq!(world.status(1).unwrap().awaiting(), [1].into());
+    go_on_without(&mut world, 1);
+    succeed(&mut world, 2);
+}
+
+/// Every replica had them, so the parent could not tell that it should keep its copies.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_child_that_goes_on_from_an_old_copy_of_a_disk_loses_no_key_from_before_it() {
+    let mut world = go_back_across_a_handover(1);
+    go_on_without(&mut world, 1);
+    assert_eq!(succeed(&mut world, 2), KEYS, "known issue: its parent has dropped them");
+}
