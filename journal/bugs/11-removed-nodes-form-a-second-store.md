@@ -24,14 +24,15 @@ A review found two more ways in which the second store did harm after it had end
 - **Images with their markers drew no incarnation**, so their workers went over to the real store with tenures that it had never given. Now a leader draws one if it hears of a
   committed move that its log has no trace of, and has had a quorum within three seconds. A worker that finds the real store first is served until that news arrives.
 - **A node that was still a member kept the second store's log.** Both histories could elect one leader in one term, so Raft took their entries for the same. And a leader whose
-  entries had *lower* terms made it panic. Now a group that may have gone back skips a number of terms that its incarnation gives, and a replica sets its data aside if a current leader's
-  entry cannot be in one log with what it has applied.
+  entries had *lower* terms made it panic. Now each election draws a 64-bit nonce, which is part of the id of every entry that its winner logs. A replica sets its data aside if a current leader's
+  entry cannot be in one log with what it has applied. At first a group skipped up to 1,024 terms instead, so two histories still met once in 1,000, and always if the images had their markers.
+  A leader that is put back with its memory holds no election, and [is caught by its entries' contents](new-marker-as-old-as-its-disk.md).
 
 ## Test
 
 `nodes_that_went_on_by_themselves_serve_nothing_once_they_hear_of_the_move`, in `crates/store/src/simulation/revivals.rs`. Without the fix, the replies kept coming.
 Beside it, `nodes_that_went_on_by_themselves_with_their_markers_make_workers_start_afresh` never saw a new incarnation. `a_member_that_went_on_with_removed_nodes_sets_its_data_aside`
-kept its log without the skip, and panicked without the check.
+kept its log with neither skip nor nonce, and panicked without the check. `a_member_that_went_on_with_removed_nodes_and_their_markers_sets_its_data_aside` kept it with the skip alone.
 
 ## What is left
 
@@ -54,8 +55,6 @@ Each way out changes one of those premises, and we weighed three:
 
 `old_disks_revive_no_group_while_cut_off_from_all_who_know_of_the_move`, in the same file, shows it and is expected to fail.
 
-A member's entries from the second store can still pass for the real ones if both skip to one term, about once in 1,000, or if the images had their markers and skipped none.
-
 ## Cost
 
-After a reboot of most nodes, the first election may have to be held again. Workers start afresh needlessly if a leader is cut off, replaced and back within three seconds.
+Each entry's id is 8 bytes longer, on disk and on the wire. Workers start afresh needlessly if a leader is cut off, replaced and back within three seconds.

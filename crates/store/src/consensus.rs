@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{FRAME_BYTES_MAX, MESSAGE_BYTES_MAX};
 use crate::codec::{decode, decompress, encode_after};
+pub(crate) use crate::leadership::Leadership;
 use crate::shape::{NodeIndex, Tier};
 
 /// What an entry or a request is taken to cost beyond its own bytes.
@@ -28,6 +29,7 @@ openraft::declare_raft_types!(
         R = Vec<Value>,
         NodeId = NodeIndex,
         Node = EmptyNode,
+        LeaderId = Leadership,
         Responder<T> = Receipt<T>,
         AsyncRuntime = Runtime,
 );
@@ -35,8 +37,6 @@ openraft::declare_raft_types!(
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
-/// A term and its leader. Totally ordered, and later is greater.
-pub(crate) type Leadership = alias::LeaderIdOf<Types>;
 
 /// Requests that arrived together, and share an entry of the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -113,7 +113,7 @@ impl fmt::Display for Packed {
 }
 
 /// A leadership is never held twice, nor resumed after a restart, so it can name an epoch.
-pub(crate) fn epoch_of(Leadership { term, node_id }: Leadership) -> Epoch {
+pub(crate) fn epoch_of(Leadership { term, node_id, .. }: Leadership) -> Epoch {
     Epoch(term.saturating_mul(1 << NodeIndex::BITS) | u64::from(node_id))
 }
 

@@ -24,6 +24,7 @@ mod codec;
 mod command;
 mod config;
 mod consensus;
+mod leadership;
 mod machine;
 mod membership;
 mod metrics;

@@ -11,8 +11,7 @@ use crate::shape::NodeIndex;
 
 pub(crate) type Nodes = BTreeSet<NodeIndex>;
 
-pub(crate) const FIRST_LOG_ID: LogId =
-    LogId { leader_id: Leadership { term: 0, node_id: 0 }, index: 0 };
+pub(crate) const FIRST_LOG_ID: LogId = LogId { leader_id: Leadership::unelected(0, 0), index: 0 };
 
 /// A joint configuration, and its learners.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -14,7 +14,6 @@
 
 use std::collections::BTreeMap;
 
-use leaseflow_protocol::store::Incarnation;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::HardState;
@@ -25,8 +24,6 @@ use crate::shape::NodeIndex;
 /// How many terms a group skips when it goes on without a node. That node may have
 /// seen later terms than the rest, and must not win with them if it comes back.
 const EXCUSAL_TERMS: u64 = 1 << 20;
-/// The most that a group skips when all that it has may be old copies.
-const DOUBT_TERMS_MAX: u64 = 1 << 10;
 /// Whom that later term is given to. A leader that is shown a later vote for itself
 /// neither steps down nor campaigns, and its group would never serve again.
 pub(crate) const NOBODY: NodeIndex = NodeIndex::MAX;
@@ -70,16 +67,9 @@ pub(crate) struct Floor {
 }
 
 impl Floor {
-    /// Skips as many terms as `incarnation` happens to give. Two boots from the same copies would
-    /// otherwise elect one leader in one term, and Raft would take their entries for the same.
-    pub(crate) fn in_terms_of(self, incarnation: Incarnation) -> Self {
-        let drawn_ms = (incarnation.0 >> 64) as u64;
-        self.skipping(1 + drawn_ms % DOUBT_TERMS_MAX)
-    }
-
     fn skipping(self, terms: u64) -> Self {
         let term = self.leadership.map_or(0, |known| known.term).saturating_add(terms);
-        Self { leadership: Some(Leadership { term, node_id: NOBODY }), ..self }
+        Self { leadership: Some(Leadership::unelected(term, NOBODY)), ..self }
     }
 }
 
@@ -202,11 +192,11 @@ mod tests {
     const FIVE: &[NodeIndex] = &[0, 1, 2, 3, 4];
 
     fn position(term: u64, index: u64) -> Option<LogId> {
-        Some(LogId::new(Leadership { term, node_id: 1 }, index))
+        Some(LogId::new(Leadership::unelected(term, 1), index))
     }
 
     fn starting(term: u64, index: u64) -> Report {
-        let vote = Some(Vote::new_committed(term, 1));
+        let vote = Some(Vote { leader_id: Leadership::unelected(term, 1), committed: true });
         Report { hard_state: HardState { vote, position: position(term, index) }, ..empty() }
     }
 
@@ -215,7 +205,7 @@ mod tests {
     }
 
     fn leader(term: u64, index: u64) -> Report {
-        Report { leading: Some(Leadership { term, node_id: 1 }), ..follower(term, index) }
+        Report { leading: Some(Leadership::unelected(term, 1)), ..follower(term, index) }
     }
 
     fn empty() -> Report {

@@ -19,7 +19,7 @@ use crate::{ClusterId, NodeConfig};
 
 const GROUP: Group = Group::Records(Shard(0));
 const SHAPE: Shape = Shape { nodes: 1, replicas: 1, journal_groups: 1, record_groups: 1 };
-const LEADERSHIP: Leadership = Leadership { term: 1, node_id: 0 };
+const LEADERSHIP: Leadership = Leadership::unelected(1, 0);
 
 struct Replicas {
     machines: Vec<Machine>,

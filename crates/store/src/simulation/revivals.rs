@@ -186,9 +186,18 @@ fn nodes_that_went_on_by_themselves_with_their_markers_make_workers_start_afresh
     world.run_until("drew an incarnation", |world| incarnation(world) != before);
 }
 
-/// The real store boots from the same disks first, and so would elect the same leaders.
 #[test]
 fn a_member_that_went_on_with_removed_nodes_sets_its_data_aside() {
+    go_on_with_removed_nodes(false);
+}
+
+#[test]
+fn a_member_that_went_on_with_removed_nodes_and_their_markers_sets_its_data_aside() {
+    go_on_with_removed_nodes(true);
+}
+
+/// The real store boots from the same disks first, and so elects the same leaders in the same terms.
+fn go_on_with_removed_nodes(has_markers: bool) {
     const FOUNDERS: [usize; 3] = [0, 1, 2];
     for (seed, real_writes) in [(0, 2), (1, 30), (2, 30), (3, 30)] {
         let mut world = World::with_joiners(seed, SHAPE, 1 << 20, 2);
@@ -196,10 +205,12 @@ fn a_member_that_went_on_with_removed_nodes_sets_its_data_aside() {
         world.run_for(2000);
         world.kill(&FOUNDERS);
         let images = FOUNDERS.map(|node| world.nodes[node].disk.state().durable.clone());
+        let mut marks = FOUNDERS.map(|node| world.nodes[node].disk.state().marks.clone());
+        marks.iter_mut().for_each(|marks| marks.retain(|_, _| has_markers));
         let boot = |world: &mut World, writes| {
             for node in FOUNDERS {
                 world.nodes[node].disk.state().durable = images[node].clone();
-                world.nodes[node].disk.state().marks.clear();
+                world.nodes[node].disk.state().marks = marks[node].clone();
                 world.start(node);
             }
             for sequence in 1..=writes {
@@ -214,6 +225,8 @@ fn a_member_that_went_on_with_removed_nodes_sets_its_data_aside() {
 
         world.nodes[2].has_forked.set(true);
         boot(&mut world, 10);
+        // So that only the logs can show it.
+        world.nodes[3..].iter().for_each(|node| node.disk.state().durable.placement.runs.clear());
         [3, 4].into_iter().for_each(|node| world.start(node));
         let reason = Some(format!("{} went on without writes applied here", Group::Journals(0)));
         world.run_until("condemned it", |world| {

@@ -33,7 +33,8 @@ pub(crate) struct Ballots {
 /// The last time that one voter was asked for a pre-vote.
 struct Canvass {
     began: Instant,
-    granted: Option<(Vote, VoteResponse<Types>)>,
+    /// With the term that it was asked about.
+    granted: Option<(u64, VoteResponse<Types>)>,
 }
 
 struct Ballot {
@@ -63,13 +64,14 @@ impl Ballots {
         if let Some(last) = self.canvasses.lock().get(&voter)
             && last.began.elapsed() < period
         {
-            let granted = last.granted.clone().filter(|(granted, _)| *granted == vote);
+            let granted =
+                last.granted.clone().filter(|(granted, _)| *granted == vote.leader_id.term);
             let (_, response) = granted.ok_or_else(|| io::Error::other("it was asked lately"))?;
             return Ok(response);
         }
         self.canvasses.lock().insert(voter, Canvass { began: Instant::now(), granted: None });
         let response = asking.await?;
-        let granted = response.vote_granted.then(|| (vote, response.clone()));
+        let granted = response.vote_granted.then(|| (vote.leader_id.term, response.clone()));
         self.canvasses.lock().entry(voter).and_modify(|last| last.granted = granted);
         Ok(response)
     }

@@ -136,8 +136,6 @@ impl Replica {
             if !untold.is_empty() {
                 return Ok(Err(Obstacle::Unconsulted(untold.into_iter().collect())));
             }
-            let incarnation = self.context.directory.placement().incarnation;
-            return Ok(floor.map(|floor| floor.in_terms_of(incarnation)));
         }
         Ok(floor)
     }

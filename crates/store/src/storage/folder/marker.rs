@@ -48,11 +48,12 @@ mod tests {
 
     use super::*;
     use crate::consensus::HardState;
-    use crate::consensus::Vote;
+    use crate::consensus::{Leadership, Vote};
     use crate::shape::Group;
 
     fn marks(term: u64) -> Marks {
-        [(Group::Meta, HardState { vote: Some(Vote::new(term, 0)), position: None })].into()
+        let vote = Vote { leader_id: Leadership::unelected(term, 0), committed: false };
+        [(Group::Meta, HardState { vote: Some(vote), position: None })].into()
     }
 
     proptest! {

@@ -102,7 +102,7 @@ pub(super) fn folder_in(directory: &Path) -> Folder {
 pub(super) fn entry(term: u64, index: u64) -> Entry {
     let noise: [u8; 200] = StdRng::seed_from_u64(index).random();
     let proposal = Proposal { commands: vec![noise.to_vec().into()], ..Proposal::default() };
-    let log_id = LogId::new(Leadership { term, node_id: 0 }, index);
+    let log_id = LogId::new(Leadership::unelected(term, 0), index);
     Entry { log_id, payload: EntryPayload::Normal(proposal.pack(Tier::Records)) }
 }
 
