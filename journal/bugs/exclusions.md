@@ -19,6 +19,9 @@ on disks from before the move. Only one of the group's present disks is old, and
 So something that cannot go back with a disk must say which history it is: a counter in hardware, which we cannot assume, or the operator.
 That is what `--accept-data-loss` is. In the first history it loses nothing. A node that has been removed is not awaited.
 
+[A node whose folder cannot be read](new-failed-reads-set-data-aside.md) is C again. A volume that is away gives the same errors as one that is ruined, for as long as it is away. If C set its folder aside after any time and
+joined empty, then in the second history one old disk and one passing outage would lose the commit. A failed checksum is different: it proves that the copy is gone, so waiting could bring nothing back.
+
 ## X5. On PostgreSQL, a careless failover is the operator's to prevent
 
 Workers are its clients. They choose no primary, and keep no copy of a commit on any disk. Compare:
@@ -49,7 +52,7 @@ Two billion keys at 400,000 a second have never been run. None of [these](../../
 
 If no disk that is left has a write, no program can serve it. It can wait, which is what the store does by itself and keeps every promise, or go on without the write. Only an operator can choose the second.
 If the other disks are intact there is no such write, since each is on a majority.
-For a group that a spread has just filled, those writes have [keys of any age](new-child-goes-back-to-before-it-was-filled.md), and part of that could be fixed.
+If a group that a spread added goes on from an old copy of a disk, those writes may have [keys of any age](new-child-goes-back-to-before-it-was-filled.md#what-is-left).
 
 Half of a workflow is lost when its keys are in two groups, its journal entry has been trimmed, and one group goes back. The other cannot be put back to match without undoing acknowledged commits that
 survived, and all that read them. Nor can the entry be kept until it is safe, since a group may go back by any amount. A [backup](../../docs/operations/backup.md) is the consistent state to go back to.

@@ -23,4 +23,4 @@ and `a_node_with_a_bad_sector_mends_itself_once_the_others_serve` in `crates/sto
 ## Cost
 
 A node with a bad sector waits for the others to serve before it mends itself. If they are waiting for it, as after every machine
-has restarted, an operator must move its `data` away.
+has restarted, an operator must move its `data` away. [Only an operator can know](exclusions.md#x1-after-a-reboot-the-store-waits-for-every-node) that this is safe.

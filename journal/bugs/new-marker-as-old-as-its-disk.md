@@ -7,21 +7,31 @@ simulation, such a node and one that had missed a write elected a leader without
 
 ## Cause
 
-A marker that fitted the disk was taken as proof, and no peer was asked.
+A marker that fitted the disk was taken as proof, and no peer was asked. The first fix asked them only at a start, and waited 15 s at most. That missed a copy whose process *resumes*,
+a peer that was heard from late, and one that could not be elected in time.
 
 ## Fix
 
 - **Runs are numbered.** Each start saves a higher number, which the placement map then spreads. A starting node waits until some peer answers, and if any knows of
-  a later run than its disk does, it goes on as if it had no marker. So a marker that was left behind is caught by any peer that saw the node run since.
-- **A replica with a marker still takes a floor from the peers that answer.** It follows no leader from before their latest vote. For up to 15 s it neither campaigns
-  nor votes for a log that is shorter than theirs. It cannot wait longer, since a longer log is no sign of a fault, and its node may never be able to lead.
-  It stops waiting once no peer has shown that log for 5 s. At first 5 s was the whole wait. A change elsewhere shifted the second test's timing, and it failed: with syncs of
-  590 to 628 ms, the peer was elected too late, and the write lost, in 10 runs of 20. Now it is in none.
+  a later run than its disk does, it goes on as if it had no marker. Each run also names the one that it follows. If any node is ever heard to know of one in between,
+  this node drops its marker, makes the workers start afresh, and starts again.
+- **A replica with a marker follows no leader from before the latest vote** of the peers that answer.
+- **Nobody is elected over a peer that answers with a longer log.** The copy cannot tell that it is one. But the replica that would vote with it has missed those writes, so it has just
+  started, or has had no leader for a second. Such a replica [asks its peers](../../crates/store/src/raft/peer/deference.rs) before it grants or counts a pre-vote.
+- **If that peer is not elected within a second, its entries are [copied](../../crates/store/src/raft/replica/longer_logs.rs).** A longer log is no sign of a fault, and its node may never be able to lead,
+  so to wait for it would turn one fault into an outage. Entries that it has checkpointed and dropped cannot be copied, but were certainly committed, so for those the wait has no limit.
+- **A leader that resumes is [found out by its followers' entries](../../crates/store/src/raft/peer/fork.rs).** It holds no election, and would log other entries under ids that it had used. So a follower begins each connection with
+  digests of its last 16. A leader that has forgotten some of its own sets its data aside, and nothing is lost. If it has committed others already, or has been deposed, the follower's copy is the one that is set aside.
+- **Whenever a log is contradicted, workers start afresh**, unless an operator had given up on that node. It used to be set aside with no word to them.
 
 ## Test
 
-In `crates/store/src/simulation/markers.rs`: `a_marker_vouches_for_nothing_if_a_peer_knows_of_a_later_run` and
-`a_node_with_a_marker_helps_elect_nobody_over_a_slow_peer_that_has_more`. Without the fix, each read a journal that had lost its acknowledged entry.
+In `crates/store/src/simulation/markers.rs`. Without the fix, each of these lost an acknowledged entry:
+`a_marker_vouches_for_nothing_if_a_peer_knows_of_a_later_run`, `a_later_run_that_is_heard_of_late_ends_the_trust_in_a_marker`, `a_node_with_a_marker_helps_elect_nobody_over_a_slow_peer_that_has_more`,
+`a_peer_that_has_more_is_heeded_however_long_after_a_start`, `entries_are_copied_from_a_peer_that_has_more_and_cannot_lead` and `nobody_is_elected_without_entries_that_a_peer_has_checkpointed_and_dropped`.
+
+And these never saw a new incarnation: `a_later_run_that_is_heard_of_late_makes_workers_start_afresh`, `a_leader_that_has_forgotten_what_it_sent_sets_its_data_aside` and
+`a_follower_does_not_pass_other_entries_off_as_those_that_were_committed`. No test resumes a real process. They give its peers what it would have sent them.
 
 ## What is left
 
@@ -29,10 +39,14 @@ Suppose that a running node is copied with its memory, takes more writes, and is
 seen just what they would if it had crashed when it was copied. They must serve then, or one dead node would make any restart an outage.
 `a_copy_of_a_running_node_loses_no_write_though_all_who_know_better_are_down` shows it, and is expected to fail.
 
-Three more cases are not caught, though a peer knows better. The checks are made at a start, so a copy whose process *resumes* makes neither. A peer that is heard from only after
-others have answered is too late. And so is one that has the writes, knows of no later run, and takes over 15 s to be elected.
+A peer that is only late is the same case until it is heard, however short the delay: whatever time they wait for it, it may take longer. Here it has 200 ms, or more if it is known to be slow. Once they have
+committed something else, there are two histories with acknowledged writes, and one must go. That is then noticed if the peer has applied its entries, knows of a later run, or has entries with the same ids.
+If none of these holds, as when it has restarted since, its entries look just like those that a deposed leader never got committed, and Raft drops them in silence.
+
+One wait still has a limit. If a longer log can be neither elected nor copied for 15 s, as over a link that passes only small packets, the others go on. No test shows that.
 
 ## Cost
 
-A restart takes a second longer while some node is silent, or two if no peer was up at first. A replica that is behind is `catching up` for up to 15 s, and its group has no
-leader for as long if the longest log cannot win. A node that can dial no peer follows no leader. Each start makes every node save its placement map, which has a new field.
+A restart takes a second longer while some node is silent, or two if no peer was up at first. An ordinary failover is as it was. An election after a start, or after a second with no leader, takes about half a second longer
+if a replica is silent, and a second or two longer if the longest log cannot win. If that log's node falls silent just then, it is waited for for 5 s. A node that can dial no peer follows no leader.
+Each entry is hashed as it is logged, and a start reads each log's last 16. Each start makes every node save its placement map. That, and Raft's messages, have changed.

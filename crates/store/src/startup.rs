@@ -23,7 +23,7 @@ use crate::shape::NodeIndex;
 
 /// How many terms a group skips when it goes on without a node. That node may have
 /// seen later terms than the rest, and must not win with them if it comes back.
-const EXCUSAL_TERMS: u64 = 1 << 20;
+pub(crate) const EXCUSAL_TERMS: u64 = 1 << 20;
 /// Whom that later term is given to. A leader that is shown a later vote for itself
 /// neither steps down nor campaigns, and its group would never serve again.
 pub(crate) const NOBODY: NodeIndex = NodeIndex::MAX;

@@ -104,6 +104,7 @@ pub(crate) enum Service {
     Requests,
     /// The replica sends its report.
     Report,
+    /// The replica sends the fingerprints of its last entries, and then answers a leader's requests.
     Append,
     Vote,
     PreVote,
@@ -113,6 +114,12 @@ pub(crate) enum Service {
     Move,
     /// The caller says who it is, and how many clients it serves. A leader with fewer hands over to it.
     StepAside,
+    /// The replica sends how far its log goes, without waiting for its disk.
+    Extent,
+    /// The caller sends an index, and the replica a page of its log from there.
+    Excerpt,
+    /// A leader names an entry that it has with other contents, and the replica sends `()`.
+    Contradict,
 }
 
 /// What a client sends to a leader, to be logged.

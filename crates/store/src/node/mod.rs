@@ -222,7 +222,7 @@ impl Supervisor {
             wall_ms: leaseflow_net::unix_ms,
             metrics: self.watch.metrics.clone(),
             saving_placement: Arc::default(),
-            is_marker_stale: Default::default(),
+            run: Default::default(),
             has_gossiped: false.into(),
             refusals: Default::default(),
             is_stopping: false.into(),

@@ -1,8 +1,8 @@
 //! What all of a node's replicas share.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, SetOnce};
@@ -12,6 +12,7 @@ use crate::machine::CacheBudget;
 use crate::metrics::Metrics;
 use crate::net::directory::Directory;
 use crate::raft::epochs::Epochs;
+use crate::rebalance::placement::Run;
 use crate::shape::{Group, Identity, NodeIndex, Tier};
 use crate::storage::Disk;
 
@@ -38,12 +39,22 @@ pub(crate) struct Context {
     pub wall_ms: fn() -> u64,
     pub metrics: Metrics,
     pub saving_placement: Arc<Mutex<()>>,
-    /// Whether a peer knows of a later run of this node than its disk does. Set once one has answered.
-    pub is_marker_stale: SetOnce<bool>,
+    pub run: OwnRun,
     pub has_gossiped: AtomicBool,
     /// Why each node is turning this one away, so that each reason is logged once.
     pub refusals: parking_lot::Mutex<BTreeMap<NodeIndex, String>>,
     pub is_stopping: AtomicBool,
+}
+
+/// What a node knows of its present run.
+#[derive(Default)]
+pub(crate) struct OwnRun {
+    /// Whether a peer knows of a later run of this node than its disk does. Set once one has answered.
+    pub is_marker_stale: SetOnce<bool>,
+    /// As its peers are told it.
+    pub announced: OnceLock<Run>,
+    /// Set if a peer that was not heard at first turns out to know of a later run.
+    pub is_belied: SetOnce<()>,
 }
 
 impl Context {

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::membership::Nodes;
 use crate::net::Connection;
 use crate::raft::context::Context;
-use crate::rebalance::placement::{Address, PlacementMap};
+use crate::rebalance::placement::{Address, PlacementMap, Run};
 use crate::shape::NodeIndex;
 use crate::threads::blocking;
 
@@ -89,12 +89,16 @@ impl Context {
 
     pub(crate) async fn learn(&self, mut news: PlacementMap) -> io::Result<()> {
         // An old disk must not come to look as if it had been there for a later run.
-        news.runs.remove(&self.identity.index);
+        let heard = news.runs.remove(&self.identity.index);
+        if self.run.announced.get().zip(heard).is_some_and(|(own, heard)| own.is_belied_by(&heard))
+        {
+            self.run.is_belied.set(()).ok();
+        }
         self.save(news).await
     }
 
-    pub(crate) async fn record_run(&self, number: u64) -> io::Result<()> {
-        let runs = [(self.identity.index, number)].into();
+    pub(crate) async fn record_run(&self, run: Run) -> io::Result<()> {
+        let runs = [(self.identity.index, *self.run.announced.get_or_init(|| run))].into();
         self.save(PlacementMap { runs, ..PlacementMap::default() }).await
     }
 

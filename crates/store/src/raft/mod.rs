@@ -20,6 +20,7 @@ use openraft::async_runtime::WatchReceiver;
 use crate::consensus::Types;
 use crate::machine::Machine;
 use crate::shape::NodeIndex;
+use crate::startup::NOBODY;
 
 pub(crate) type Raft = openraft::Raft<Types, Machine>;
 
@@ -30,5 +31,5 @@ pub(crate) fn leader_in_touch(raft: &Raft, silence_max: Duration) -> Option<Node
     let heard = metrics.last_quorum_acked.or(metrics.last_leader_contact);
     let in_touch = heard.is_some_and(|at| at.into_inner().elapsed() < silence_max);
     let alone = metrics.membership_config.voter_ids().count() == 1;
-    metrics.current_leader.filter(|_| in_touch || alone)
+    metrics.current_leader.filter(|leader| *leader != NOBODY && (in_touch || alone))
 }

@@ -36,6 +36,27 @@ pub(crate) struct Founding {
     pub initial_nodes: Nodes,
 }
 
+/// One run of a node, from a start until it stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Run {
+    /// Higher for each.
+    pub number: u64,
+    /// The latest that its node knew of as it started.
+    pub follows: Option<u64>,
+    /// Whether some run is known to have come between the two, so that the node's disk was old.
+    pub is_belied: bool,
+}
+
+impl Run {
+    pub(crate) fn is_belied_by(&self, other: &Self) -> bool {
+        if other.number == self.number {
+            other.is_belied
+        } else {
+            Some(other.number) > self.follows
+        }
+    }
+}
+
 /// The nodes that an operator's latest command wants replicas on. A later aim fences off the commands
 /// of earlier ones, as a fencing token does. The nodes break a tie between two that begin together.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,8 +81,8 @@ impl Aim {
 pub(crate) struct PlacementMap {
     pub aim: Aim,
     pub addresses: BTreeMap<NodeIndex, Address>,
-    /// The number of each node's latest run, which exposes a marker that is as old as its disk.
-    pub runs: BTreeMap<NodeIndex, u64>,
+    /// Each node's latest run, which exposes a marker that is as old as its disk.
+    pub runs: BTreeMap<NodeIndex, Run>,
     /// The groups that the store's shape does not have.
     pub added: BTreeMap<Group, Founding>,
     /// Any other group is where it was created.
@@ -98,7 +119,12 @@ impl PlacementMap {
             (self.aim, is_news) = (other.aim, true);
         }
         is_news |= keep_later(&mut self.addresses, other.addresses);
-        is_news |= keep_later(&mut self.runs, other.runs);
+        for (node, heard) in other.runs {
+            let known = self.runs.get(&node).copied().unwrap_or(heard);
+            let (earlier, mut later) = (known.min(heard), known.max(heard));
+            later.is_belied |= later.is_belied_by(&earlier);
+            is_news |= self.runs.insert(node, later) != Some(later);
+        }
         is_news |= keep_later(&mut self.added, other.added);
         let founded = Some(FIRST_LOG_ID);
         for (group, membership) in other.moved {

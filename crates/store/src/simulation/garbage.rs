@@ -26,6 +26,7 @@ use crate::machine::Applied;
 use crate::net::{
     Call, ClaimCall, Introduction, Notice, Priority, Purpose, Response, Service, within,
 };
+use crate::raft::log::fingerprints::Fingerprint;
 use crate::rebalance::key_range::Place;
 use crate::shape::{ClusterId, Group, Identity, Shape};
 use crate::startup::Report;
@@ -42,6 +43,9 @@ const SERVICES: &[Service] = &[
     Service::TransferLeader,
     Service::Move,
     Service::StepAside,
+    Service::Extent,
+    Service::Excerpt,
+    Service::Contradict,
 ];
 
 /// Mostly small bytes, which get further into a decoder than uniform ones.
@@ -124,6 +128,7 @@ fn no_peer_can_use_up_the_terms() {
         let candidacy = VoteRequest::<Types>::new(Vote::new(u64::MAX, 2), None);
         let (mut follower, mut voter) =
             (dial(Service::Append).await.unwrap(), dial(Service::Vote).await.unwrap());
+        follower.receive::<Vec<Fingerprint>>().await.unwrap();
         follower.send(&heartbeat).await.unwrap();
         voter.send(&candidacy).await.unwrap();
         for mut node in [follower, voter] {
@@ -149,6 +154,7 @@ fn no_peer_can_name_an_index_that_has_no_next() {
             let (mut node, entries) = (directory.dial(1, purpose).await.unwrap(), Vec::new());
             let heartbeat =
                 AppendEntriesRequest::<Types> { vote, prev_log_id, entries, leader_commit };
+            node.receive::<Vec<Fingerprint>>().await.unwrap();
             node.send(&heartbeat).await.unwrap();
             assert!(node.receive::<()>().await.is_err(), "it was given an answer");
         }

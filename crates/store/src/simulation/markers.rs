@@ -1,10 +1,19 @@
 //! Scripts in which a node comes back with an old disk, and a marker that is just as old.
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::store::{JournalRequest, Reply, Request, Sequence};
+use leaseflow_protocol::store::{Incarnation, JournalRequest, Reply, Request, Sequence};
 
-use super::scripts::{append, call, settled};
+use openraft::EntryPayload;
+
+use super::scripts::{SHAPE, append, call, leads_all, settled};
 use super::world::World;
+use crate::consensus::Entry;
+use crate::shape::Group;
+use crate::storage::{Disk, Header, LogWrite};
+
+const JOURNALS: Group = Group::Journals(0);
+/// Longer than a replica waits for a peer whose log may never have been acknowledged.
+const DEFERENCE_MS: u64 = 20_000;
 
 /// Only nodes 0 and 1 take a write. Then all stop, and node 1 is put back as it was before that.
 fn forget_a_write(has_restarted_since: bool) -> World {
@@ -12,16 +21,29 @@ fn forget_a_write(has_restarted_since: bool) -> World {
     if has_restarted_since {
         world.kill(&[1]);
     }
+    forget_writes(world, 1)
+}
+
+fn forget_writes(mut world: World, count: u64) -> World {
     let disk = world.nodes[1].disk.clone();
     let durable = disk.state().durable.clone();
     let marks = disk.state().marks.clone();
     world.start(1);
     world.run_for(1000);
     world.kill(&[2]);
-    call(&mut world, &[0, 1], append(1)).unwrap();
+    for sequence in 1..=count {
+        call(&mut world, &[0, 1], append(sequence)).unwrap();
+    }
     world.kill(&[0, 1]);
     disk.state().durable = durable;
     disk.state().marks = marks;
+    world
+}
+
+/// Node 3 has no replicas, and node 0 leads every group.
+fn with_a_bystander(log_retained_bytes: u64) -> World {
+    let mut world = World::with_joiners(1, SHAPE, log_retained_bytes, 1);
+    world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
     world
 }
 
@@ -56,6 +78,127 @@ fn a_node_with_a_marker_helps_elect_nobody_over_a_slow_peer_that_has_more() {
     world.run_until("became ready", World::is_ready);
     world.nodes[0].disk.state().sync_ms_max = 1;
     assert_eq!(has_the_write(&mut world), Some(true));
+}
+
+/// Node 0 has rebooted, and so waits for the bystander.
+fn beside_a_peer_that_cannot_lead(mut world: World) -> World {
+    world.kill(&[3]);
+    world.nodes[0].disk.state().marks.clear();
+    (0..3).for_each(|node| world.start(node));
+    world.run_for(DEFERENCE_MS);
+    world
+}
+
+#[test]
+fn entries_are_copied_from_a_peer_that_has_more_and_cannot_lead() {
+    let mut world = beside_a_peer_that_cannot_lead(forget_writes(with_a_bystander(1 << 20), 20));
+    assert_eq!(has_the_write(&mut world), Some(true));
+}
+
+#[test]
+fn nobody_is_elected_without_entries_that_a_peer_has_checkpointed_and_dropped() {
+    let world = forget_writes(with_a_bystander(1 << 10), 100);
+    let header = |node: usize| world.nodes[node].disk.header(JOURNALS).unwrap();
+    assert!(header(0).purged > header(1).last);
+    let mut world = beside_a_peer_that_cannot_lead(world);
+    assert_eq!(has_the_write(&mut world), None);
+    world.start(3);
+    world.run_until("became ready", World::is_ready);
+    assert_eq!(has_the_write(&mut world), Some(true));
+}
+
+/// Each start is over before any other replica is heard, just as if the processes had resumed.
+#[test]
+fn a_peer_that_has_more_is_heeded_however_long_after_a_start() {
+    let mut world = forget_writes(with_a_bystander(1 << 20), 1);
+    world.nodes[0].disk.state().sync_ms_max = 600;
+    itertools::iproduct!(0..3, 0..3).for_each(|(from, to)| world.cut(from, to));
+    (0..3).for_each(|node| world.start(node));
+    world.run_for(DEFERENCE_MS);
+    world.heal();
+    world.run_until("became ready", World::is_ready);
+    world.nodes[0].disk.state().sync_ms_max = 1;
+    assert_eq!(has_the_write(&mut world), Some(true));
+}
+
+fn incarnation(world: &World) -> Incarnation {
+    world.nodes[2].disk.state().durable.placement.incarnation
+}
+
+/// Only node 0 knows that node 1 has run since. The others have gone on by the time that it is back.
+#[test]
+fn a_later_run_that_is_heard_of_late_makes_workers_start_afresh() {
+    let mut world = settled();
+    world.kill(&[1, 2]);
+    let mut world = forget_writes(world, 1);
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(3000);
+    let before = incarnation(&world);
+    world.start(0);
+    world.run_until("drew an incarnation", |world| incarnation(world) != before);
+    world.run_for(1000);
+    world.run_until("became ready", World::is_ready);
+}
+
+/// Only the bystander knows that node 1 has run since, and it is back before there is a quorum.
+#[test]
+fn a_later_run_that_is_heard_of_late_ends_the_trust_in_a_marker() {
+    let mut world = with_a_bystander(1 << 20);
+    world.kill(&[1, 2]);
+    let mut world = forget_writes(world, 1);
+    world.kill(&[3]);
+    world.nodes[2].disk.state().sync_ms_max = 1_000_000;
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(3000);
+    world.kill(&[2]);
+    world.nodes[2].disk.state().sync_ms_max = 1;
+    world.start(3);
+    world.run_for(5000);
+    world.start(2);
+    world.run_for(3000);
+    assert_eq!(has_the_write(&mut world), None);
+    world.start(0);
+    world.run_until("became ready", World::is_ready);
+    assert_eq!(has_the_write(&mut world), Some(true));
+}
+
+/// A simulation cannot put a process back. So node 1 is given what its leader, node 0, would have sent
+/// it after the copy was made: `rewrite` makes that of the one that it lacks. Gives who sets its data aside.
+fn resume_a_leader(rewrite: fn(&mut Vec<Entry>)) -> [bool; 2] {
+    let mut world = settled();
+    world.run_for(1000);
+    world.kill(&[1]);
+    call(&mut world, &[0], append(1)).unwrap();
+    world.run_for(1000);
+    let (leader, disk) = (world.nodes[0].disk.clone(), world.nodes[1].disk.clone());
+    let index = leader.header(JOURNALS).unwrap().last.unwrap().index;
+    let mut entries = leader.entries(JOURNALS, index..index + 1, usize::MAX).unwrap();
+    rewrite(&mut entries);
+    let last = entries.last().map(|entry| entry.log_id);
+    let header = Header { last, ..disk.header(JOURNALS).unwrap() };
+    disk.state().durable.apply([&LogWrite { group: JOURNALS, entries, header, index: None }]);
+    disk.state().marks.insert(JOURNALS, header.hard_state());
+
+    let before = incarnation(&world);
+    world.nodes[..2].iter().for_each(|node| node.has_forked.set(true));
+    world.start(1);
+    world.run_until("drew an incarnation", |world| incarnation(world) != before);
+    world.run_for(2000);
+    [0, 1].map(|node| world.nodes[node].disk.state().condemned.is_some())
+}
+
+#[test]
+fn a_leader_that_has_forgotten_what_it_sent_sets_its_data_aside() {
+    let add_one = |entries: &mut Vec<Entry>| {
+        entries.push(entries[0].clone());
+        entries[1].log_id.index += 1;
+    };
+    assert_eq!(resume_a_leader(add_one), [true, false]);
+}
+
+#[test]
+fn a_follower_does_not_pass_other_entries_off_as_those_that_were_committed() {
+    assert_eq!(resume_a_leader(|entries| entries[0].payload = EntryPayload::Blank), [false, true]);
 }
 
 /// To nodes 1 and 2, all is just as if node 1 had crashed when the copy was made.

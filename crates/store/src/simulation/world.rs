@@ -54,6 +54,8 @@ pub(super) struct SimulatedNode {
     killed: Notify,
     /// Whether its machine runs on without it.
     has_exited: Cell<bool>,
+    /// Whether it has stopped in order to start again.
+    is_restarting: Cell<bool>,
     /// Has it hand its groups over, and keep running.
     pub stopping: Notify,
     /// How many nodes' addresses it is given at its next start.
@@ -136,6 +138,7 @@ impl World {
             status: RefCell::default(),
             killed: Notify::new(),
             has_exited: Cell::new(false),
+            is_restarting: Cell::new(false),
             stopping: Notify::new(),
             addresses_given: self.shape.nodes.max(index + 1).into(),
             zone: Cell::default(),
@@ -163,7 +166,7 @@ impl World {
                 wall_ms: || turmoil::elapsed().as_millis() as u64,
                 metrics: metrics.clone(),
                 saving_placement: Arc::default(),
-                is_marker_stale: Default::default(),
+                run: Default::default(),
                 has_gossiped: false.into(),
                 refusals: Default::default(),
                 is_stopping: false.into(),
@@ -172,8 +175,10 @@ impl World {
             async move {
                 let stopped = if node.has_exited.get() { Ok(()) } else { node.run(context).await };
                 node.status.take();
-                // A full disk is the only good reason to fail.
-                if !node.disk.state().full {
+                let kind = stopped.as_ref().err().map(io::Error::kind);
+                node.is_restarting.set(kind == Some(io::ErrorKind::Interrupted));
+                // A full disk is the only other good reason to fail.
+                if !node.is_restarting.get() && !node.disk.state().full {
                     stopped?;
                 }
                 std::future::pending().await
@@ -218,6 +223,10 @@ impl World {
     pub(super) fn run_for(&mut self, ms: u64) {
         for _ in 0..ms {
             self.sim.step().unwrap();
+            while let Some(node) = self.nodes.iter().position(|node| node.is_restarting.take()) {
+                self.cut_power(&[node]);
+                self.start(node);
+            }
         }
     }
 

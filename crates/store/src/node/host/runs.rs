@@ -3,6 +3,8 @@
 //! A node may return to a machine that still has both, or be restored with its memory. So each run
 //! of a node has a higher number than the last, which is on its disk before its peers hear of it. If
 //! a peer knows of a later run than the disk does, the node goes on as if it had no marker.
+//!
+//! Each run also names the one that it follows, so a peer that is heard from later can still expose it.
 
 use std::convert::Infallible;
 use std::io;
@@ -13,25 +15,48 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::Host;
+use crate::rebalance::placement::Run;
+use crate::shape::Group;
+use crate::storage::{Marker, Marks};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(40);
 
 impl Host {
     pub(super) async fn begin_run(self: Arc<Self>) -> io::Result<Infallible> {
         let context = &self.context;
-        let own = context.directory.placement().runs.get(&context.identity.index).copied();
+        let own =
+            context.directory.placement().runs.get(&context.identity.index).map(|it| it.number);
+        let vouched_for = self.groups_vouched_for()?;
         let heard = self.ask_for_latest_run().await;
         let is_stale = heard > own;
         if is_stale {
             // First, since the disk is about to look current.
-            self.drop_vouching_marks()?;
+            self.drop_marks(&vouched_for)?;
         }
-        context.is_marker_stale.set(is_stale).expect("a host runs once");
+        context.run.is_marker_stale.set(is_stale).expect("a host runs once");
         // The time is most likely above any run that only silent peers know of.
-        let next = heard.max(own).map_or(0, |latest| latest.saturating_add(1));
-        context.record_run(next.max((context.wall_ms)())).await?;
+        let follows = heard.max(own);
+        let number = follows.map_or(0, |latest| latest.saturating_add(1)).max((context.wall_ms)());
+        context.record_run(Run { number, follows, is_belied: false }).await?;
         context.exchange_placements(&context.other_nodes()).await?;
-        std::future::pending().await
+        if is_stale || vouched_for.is_empty() {
+            return std::future::pending().await;
+        }
+        context.run.is_belied.wait().await;
+        self.end_belied_run().await
+    }
+
+    /// It may have helped to elect a leader that lacks acknowledged writes, and must not do so again.
+    async fn end_belied_run(&self) -> io::Result<Infallible> {
+        if let Some(marking) = &self.marking {
+            let marker = std::mem::replace(&mut marking.lock().0, Arc::new(NoMarker));
+            marker.write(&Marks::new())?;
+        }
+        self.context.begin_incarnation().await?;
+        self.context.exchange_placements(&self.context.other_nodes()).await?;
+        let fault = "this node took part with an old disk, and a marker just as old; acknowledged \
+            writes may be lost, so workers will start afresh";
+        Err(io::Error::new(io::ErrorKind::Interrupted, fault))
     }
 
     /// Waits for some peer to answer, if nothing could be served without one anyway.
@@ -45,24 +70,43 @@ impl Host {
             if !answers.is_empty() || identity.shape.replicas == 1 {
                 return answers
                     .iter()
-                    .filter_map(|map| map.runs.get(&identity.index))
-                    .max()
-                    .copied();
+                    .filter_map(|map| Some(map.runs.get(&identity.index)?.number))
+                    .max();
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
+    fn groups_vouched_for(&self) -> io::Result<Vec<Group>> {
+        let mut groups = Vec::new();
+        for (group, mark) in &self.marks {
+            let is_covered = self.context.disk.header(*group)?.hard_state().covers(mark);
+            groups.extend(is_covered.then_some(group));
+        }
+        Ok(groups)
+    }
+
     /// The others stay, since they show what the disk has lost.
-    fn drop_vouching_marks(&self) -> io::Result<()> {
+    fn drop_marks(&self, groups: &[Group]) -> io::Result<()> {
         let Some(marking) = &self.marking else { return Ok(()) };
         let (marker, marks) = &mut *marking.lock();
-        for (group, mark) in &self.marks {
-            if self.context.disk.header(*group)?.hard_state().covers(mark) {
-                tracing::warn!(%group, "this node has run since this disk and its marker were current");
-                marks.remove(group);
-            }
+        for group in groups {
+            tracing::warn!(%group, "this node has run since this disk and its marker were current");
+            marks.remove(group);
         }
         marker.write(marks)
+    }
+}
+
+/// Takes the marker's place, so that no later write vouches for the disk again.
+struct NoMarker;
+
+impl Marker for NoMarker {
+    fn read(&self) -> Marks {
+        Marks::new()
+    }
+
+    fn write(&self, _: &Marks) -> io::Result<()> {
+        Ok(())
     }
 }

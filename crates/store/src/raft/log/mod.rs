@@ -5,6 +5,7 @@
 //! its disk. Every entry that is not in memory is durable.
 
 pub(crate) mod commit;
+pub(crate) mod fingerprints;
 pub(crate) mod index;
 
 use std::collections::VecDeque;
@@ -23,6 +24,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use self::commit::{Change, Job, Queue, Waiter};
+use self::fingerprints::Latest;
 use self::index::{Index, Landmark};
 use crate::consensus::HardState;
 use crate::consensus::{Entry, Leadership, LogId, Types, Vote, entry_bytes};
@@ -55,6 +57,7 @@ struct State {
     /// Consecutive entries that end at `header.last`.
     tail: VecDeque<Entry>,
     tail_bytes: usize,
+    fingerprints: Latest,
     /// The entries before this index are on the disk. Set by the committer.
     durable_end: Arc<AtomicU64>,
     trusted: bool,
@@ -181,7 +184,7 @@ impl Log {
     }
 
     /// The first entries of `indexes`. Empty only if the log has none of them.
-    async fn page(&self, indexes: Range<u64>) -> io::Result<Vec<Entry>> {
+    pub(crate) async fn page(&self, indexes: Range<u64>) -> io::Result<Vec<Entry>> {
         let on_disk = {
             let state = self.state.lock();
             let start = indexes.start.max(state.header.purged.next_index());
@@ -300,6 +303,7 @@ impl RaftLogStorage<Types> for Log {
                 }
                 state.header.last = Some(entry.log_id);
                 state.header.end_offset += bytes as u64;
+                state.fingerprints.push(entry);
                 state.tail.push_back(entry.clone());
                 state.tail_bytes += bytes;
             }
@@ -314,6 +318,7 @@ impl RaftLogStorage<Types> for Log {
             while let Some(entry) = state.tail.pop_back_if(|entry| Some(entry.log_id) > last) {
                 state.tail_bytes -= entry_bytes(&entry);
             }
+            state.fingerprints.truncate_after(last);
             state.header.last = last.max(state.header.purged);
             state.trim_index();
         })

@@ -4,6 +4,9 @@
 //! the transport, so every wait for a peer has one here.
 
 pub(crate) mod append;
+pub(crate) mod deference;
+pub(crate) mod excerpt;
+pub(crate) mod fork;
 pub(crate) mod snapshot;
 pub(crate) mod validator;
 pub(crate) mod vote;
@@ -27,6 +30,8 @@ use openraft::type_config::alias::WatchReceiverOf;
 use openraft::{EmptyNode, LogIdOptionExt, RaftMetrics, RaftNetworkFactory, RaftNetworkV2};
 
 use self::append::{Pipeline, Watch};
+use self::deference::Deference;
+use self::fork::Fork;
 use self::snapshot::Transfers;
 use self::vote::Ballots;
 use crate::consensus::{LogId, Types, Vote};
@@ -50,7 +55,10 @@ type Outcome<T> = Result<T, RPCError<Types>>;
 pub(crate) struct Peers {
     pub directory: Directory,
     pub group: Group,
+    pub me: NodeIndex,
     pub ballots: Arc<Ballots>,
+    pub deference: Arc<Deference>,
+    pub fork: Arc<Fork>,
     pub transfers: Arc<Transfers>,
     /// Set once Raft has started, which is before it may campaign.
     pub metrics: Arc<OnceLock<WatchReceiverOf<Types, RaftMetrics<Types>>>>,
@@ -92,7 +100,16 @@ pub(crate) struct Peer {
 
 impl Peer {
     async fn dial(&self, service: Service) -> io::Result<Connection> {
+        self.peers.fork.check()?;
         self.peers.directory.dial(self.target, Purpose::Replica(self.peers.group, service)).await
+    }
+
+    async fn open_pipeline(&self) -> io::Result<Pipeline> {
+        let mut connection = self.dial(Service::Append).await?;
+        let theirs: Vec<_> =
+            within(self.patience(self.append_timeout), connection.receive()).await?;
+        self.peers.compare_logs(self.target, &theirs).await?;
+        Ok(Pipeline::new(connection))
     }
 
     fn patience(&self, usual: Duration) -> Duration {
@@ -134,11 +151,12 @@ impl RaftNetworkV2<Types> for Peer {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         async move {
+            self.peers.fork.check().map_err(unreachable)?;
             let pipeline = match self.pipeline.take().filter(Pipeline::is_idle) {
                 Some(pipeline) => pipeline,
                 None => {
                     self.transfer.record_hang_up();
-                    Pipeline::new(self.dial(Service::Append).await.map_err(unreachable)?)
+                    self.open_pipeline().await.map_err(unreachable)?
                 }
             };
             let timeout = self.patience(self.append_timeout);
@@ -153,6 +171,7 @@ impl RaftNetworkV2<Types> for Peer {
             };
             let results = self.pipeline.insert(pipeline).send(requests, watch, committed);
             let check = move |result: io::Result<AppendResult<Types>>| {
+                peers.fork.check().map_err(unreachable)?;
                 let checked = match result {
                     Ok(Ok(matched)) => peers.check_pace(matched, &mut least_lag),
                     Ok(Err(AppendError::HigherVote(vote))) => peers.check_term(vote),
@@ -188,7 +207,11 @@ impl RaftNetworkV2<Types> for Peer {
         let (voting, slack) =
             (within(self.patience(DISK_TIMEOUT), voting), self.patience(Duration::ZERO));
         let canvassed = self.peers.ballots.canvass(self.target, request.vote, slack, voting).await;
-        Ok(canvassed.map_err(unreachable)?)
+        let response = canvassed.map_err(unreachable)?;
+        if response.vote_granted {
+            self.peers.check_candidate(request.last_log_id).await.map_err(unreachable)?;
+        }
+        Ok(response)
     }
 
     async fn full_snapshot(

@@ -14,10 +14,11 @@ use openraft::raft::AppendEntriesRequest;
 use openraft::type_config::alias::WatchReceiverOf;
 use tokio::sync::watch;
 
+use super::fork::Fork;
 use crate::consensus::{LogId, Types, Vote};
 use crate::membership::Nodes;
 use crate::shape::Group;
-use crate::storage::Disk;
+use crate::startup::EXCUSAL_TERMS;
 
 /// Thousands of times what a group ever skips at once.
 const TERMS_AHEAD_MAX: u64 = 1 << 32;
@@ -29,7 +30,7 @@ pub(crate) struct Validator {
     /// The store's other nodes. Any may lead, since this replica's membership may be old.
     pub others: Nodes,
     pub metrics: WatchReceiverOf<Types, RaftMetrics<Types>>,
-    pub disk: Arc<dyn Disk>,
+    pub fork: Arc<Fork>,
     /// A leader that is being replaced, and is sent no acknowledgements meanwhile.
     pub ignored: watch::Receiver<Option<Vote>>,
 }
@@ -54,6 +55,7 @@ impl Validator {
 
     /// Checks a claim, by the leader with `vote`, that its log has `position`.
     pub(super) fn check(&self, vote: Vote, position: Option<LogId>) -> io::Result<()> {
+        self.fork.check()?;
         let could_lead = vote.committed && self.others.contains(&vote.leader_id.node_id);
         if !could_lead || position.is_some_and(|position| position.leader_id > vote.leader_id) {
             return Err(io::Error::other("a message does not fit its sender's vote"));
@@ -70,8 +72,12 @@ impl Validator {
             && vote.leader_id >= applied.leader_id
             && !fit_one_log(position, applied)
         {
-            let group = self.group;
-            return Err(self.disk.condemn(format!("{group} went on without writes applied here")));
+            let reason = format!("{} went on without writes applied here", self.group);
+            let was_given_up_on = vote.leader_id.term - applied.leader_id.term > EXCUSAL_TERMS / 2;
+            return Err(match was_given_up_on {
+                true => self.fork.expected(reason),
+                false => self.fork.found(reason),
+            });
         }
         Ok(())
     }
@@ -94,6 +100,6 @@ fn check_index(position: Option<LogId>) -> io::Result<()> {
 }
 
 /// In one log, ids and indexes rise together.
-fn fit_one_log(one: LogId, other: LogId) -> bool {
+pub(crate) fn fit_one_log(one: LogId, other: LogId) -> bool {
     one.cmp(&other) == one.index.cmp(&other.index)
 }

@@ -1,7 +1,8 @@
-//! Noticing that this replica has led a second group, made of old copies of its former nodes.
+//! Making workers start afresh, when a group turns out to have had two histories.
 //!
-//! Copies that kept their markers drew no incarnation as they started. Their workers would go over to
-//! the real store with tenures and leases that it never gave, or gave to others.
+//! This replica may have led a second group, made of old copies of its former nodes. Or its log may be
+//! contradicted. Copies that kept their markers drew no incarnation as they started. So workers would go
+//! on with tenures and leases that the group never gave, or gave to others.
 
 use std::convert::Infallible;
 use std::io;
@@ -11,7 +12,9 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
 use super::Replica;
+use crate::consensus::LogId;
 use crate::membership::Membership;
+use crate::net::Connection;
 use crate::raft::{Raft, leader_in_touch};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -31,6 +34,31 @@ impl Replica {
         self.context.begin_incarnation().await?;
         self.context.exchange_placements(&self.context.other_nodes()).await?;
         std::future::pending().await
+    }
+
+    /// Sets the node's data aside, once this replica's log is found not to be its group's.
+    pub(super) async fn leave_fork(&self) -> io::Result<Infallible> {
+        let (context, fork) = (&self.context, &self.peers.fork);
+        if fork.is_news().await {
+            tracing::error!(
+                group = %self.group,
+                "this group has had two histories, and acknowledged writes may be lost, so workers \
+                 will start afresh"
+            );
+            context.begin_incarnation().await?;
+            context.exchange_placements(&context.other_nodes()).await?;
+        }
+        fork.condemn();
+        std::future::pending().await
+    }
+
+    pub(super) async fn serve_contradiction(&self, mut leader: Connection) -> io::Result<()> {
+        let (id, group): (LogId, _) = (leader.receive().await?, self.group);
+        // The leader may have seen an earlier run of this node, with another disk.
+        if self.log.last_fingerprints().iter().any(|own| own.id == id) {
+            self.peers.fork.found(format!("{group} has other entries than this node at {id}"));
+        }
+        leader.send(&()).await
     }
 
     /// Whether it has just had a quorum, though its log has no trace of a move that was committed.

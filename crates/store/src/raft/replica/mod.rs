@@ -7,6 +7,7 @@ mod children;
 mod forks;
 mod hold_down;
 mod leading;
+mod longer_logs;
 mod moves;
 mod proposer;
 mod requests;
@@ -41,8 +42,9 @@ use crate::net::{Connection, Service};
 use crate::raft::Raft;
 use crate::raft::context::Context;
 use crate::raft::log::Log;
+use crate::raft::peer::fork::Fork;
 use crate::raft::peer::validator::Validator;
-use crate::raft::peer::{Peers, append, snapshot};
+use crate::raft::peer::{Peers, append, excerpt, snapshot};
 use crate::rebalance::key_range::KeyRange;
 use crate::rebalance::placement::PlacementMap;
 use crate::shape::{Group, NodeIndex};
@@ -100,6 +102,10 @@ impl Replica {
         if !log.header().continues(applied) {
             return Err(context.disk.condemn(format!("the log of {group} does not fit its table")));
         }
+        // An only replica is compared with no other, and must outlive damage to old entries.
+        if shape.replicas > 1 {
+            log.read_fingerprints()?;
+        }
         context.disk.delete_other_tables(group)?;
         let others =
             &context.directory.membership(group).nodes() - &[context.identity.index].into();
@@ -109,8 +115,11 @@ impl Replica {
             peers: Peers {
                 directory: context.directory.clone(),
                 group,
+                fork: Arc::new(Fork::new(context.disk.clone())),
                 transfers: Arc::default(),
+                me: context.identity.index,
                 ballots: Arc::default(),
+                deference: Arc::default(),
                 metrics: Arc::default(),
                 log: log.clone(),
                 obsolete_end: Arc::default(),
@@ -142,11 +151,8 @@ impl Replica {
     /// Runs until the disk or Raft fails.
     pub(crate) async fn run(&self) -> io::Result<Infallible> {
         let led_before = self.log.header().vote.map(|vote| epoch_of(vote.leader_id));
-        let (raft, is_on_marker) = self.start().await?;
+        let raft = self.start().await?;
         let living = async {
-            if is_on_marker {
-                self.defer_to_peers().await?;
-            }
             self.catch_up(raft).await?;
             self.balance_leaders(raft).await
         };
@@ -156,8 +162,10 @@ impl Replica {
             failure = self.lead(raft, led_before.unwrap_or_default()) => failure,
             failure = living => failure,
             failure = self.replace_impaired_leaders(raft) => failure,
+            failure = self.copy_longer_logs(raft) => failure,
             failure = self.publish_placement(raft) => failure,
             failure = self.expose_fork(raft) => failure,
+            failure = self.leave_fork() => failure,
             failure = self.raise_children() => failure,
             failure = self.drop_copies(raft) => failure,
             failure = self.bound_log(raft) => failure,
@@ -177,6 +185,7 @@ impl Replica {
     }
 
     async fn provide(&self, mut caller: Connection, service: Service) -> io::Result<()> {
+        self.peers.fork.check()?;
         match (service, self.raft.get()) {
             (Service::Report, Some(_)) => {
                 let report = caller.while_open(self.report()).await?;
@@ -187,11 +196,15 @@ impl Replica {
                 caller.while_open(self.log.hard_state()).await?;
                 caller.send(&self.report().await?).await
             }
+            (Service::Excerpt, _) => excerpt::serve(caller, &self.log).await,
+            (Service::Extent, _) => self.serve_extent(caller).await,
             (_, None) => Err(io::Error::other("this replica is waiting to start")),
             (Service::Requests, Some(raft)) => self.serve_requests(caller, raft).await,
             (Service::StepAside, Some(raft)) => self.serve_step_aside(caller, raft).await,
             (Service::Move, Some(raft)) => self.serve_move(caller, raft).await,
+            (Service::Contradict, Some(_)) => self.serve_contradiction(caller).await,
             (Service::Append, Some(raft)) => {
+                caller.send(&self.log.last_fingerprints()).await?;
                 let served =
                     append::serve(caller, raft, self.validator(raft), self.crossings()).await;
                 served.and(self.replace_leader_if_gone(raft).await)
@@ -211,8 +224,12 @@ impl Replica {
                 if self.awaits_better_than(candidate) {
                     return Err(io::Error::other("that candidate is impaired"));
                 }
+                let position = request.last_log_id;
                 let voting = raft.pre_vote(request).map_err(io::Error::other);
                 let response = caller.while_open(voting).await?;
+                if response.vote_granted {
+                    self.peers.check_candidate(position).await?;
+                }
                 caller.send(&response).await
             }
             (Service::Snapshot, Some(raft)) => {
@@ -313,9 +330,9 @@ impl Replica {
     }
 
     fn validator(&self, raft: &Raft) -> Validator {
-        let (others, disk) = (self.context.other_nodes(), self.context.disk.clone());
+        let (others, fork) = (self.context.other_nodes(), self.peers.fork.clone());
         let ignored = self.ignored_leader.subscribe();
-        Validator { group: self.group, others, metrics: raft.metrics(), disk, ignored }
+        Validator { group: self.group, others, metrics: raft.metrics(), fork, ignored }
     }
 
     fn leading(&self) -> Option<Leadership> {

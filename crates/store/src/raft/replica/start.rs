@@ -16,8 +16,8 @@ use crate::startup::{self, Floor, Obstacle, Reports, Startup};
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
 
 impl Replica {
-    /// Starts Raft, once it is safe to follow a leader. Also says whether its marker made it so.
-    pub(super) async fn start(&self) -> io::Result<(&Raft, bool)> {
+    /// Starts Raft, once it is safe to follow a leader.
+    pub(super) async fn start(&self) -> io::Result<&Raft> {
         let hard_state = self.log.header().hard_state();
         let mut is_on_marker = false;
         if self.mark.is_some_and(|mark| hard_state.covers(&mark)) {
@@ -39,7 +39,7 @@ impl Replica {
                 .await;
         let raft = raft.map_err(io::Error::other)?;
         self.peers.metrics.get_or_init(|| raft.metrics());
-        Ok((self.raft.get_or_init(|| raft), is_on_marker))
+        Ok(self.raft.get_or_init(|| raft))
     }
 
     /// Lets the replica campaign, once its log has reached its floor.
@@ -72,7 +72,7 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) async fn reach(&self, floor: Floor) -> io::Result<()> {
+    async fn reach(&self, floor: Floor) -> io::Result<()> {
         while self.log.hard_state().await?.position < floor.position {
             sleep(POLL_INTERVAL).await;
         }

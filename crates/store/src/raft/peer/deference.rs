@@ -1,0 +1,127 @@
+//! Electing nobody over a peer that answers, and has a longer log.
+//!
+//! Raft lets any majority elect, since some voter in it has each acknowledged entry. A node that was
+//! put back with its marker or its memory breaks that, and cannot tell. But the replica that votes
+//! with it has missed those entries, and so has just started, or has been without a leader for a while.
+//!
+//! So such a replica first asks its peers how far they have got. It neither grants a pre-vote nor counts
+//! one for a shorter log than it is shown. An ordinary failover is over before any of this applies.
+//! If the peer is not elected soon, its entries are copied: see `replica::longer_logs`.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::Peers;
+use crate::consensus::LogId;
+use crate::net::{Purpose, Service, within};
+use crate::shape::NodeIndex;
+
+/// Twice what a failover takes.
+const LEADERLESS_MAX: Duration = Duration::from_secs(1);
+/// What a silent peer adds to an election, at the voter and again at the candidate.
+const SURVEY_TIMEOUT: Duration = Duration::from_millis(200);
+/// Outlasts a round of pre-votes, so that the next need not wait again.
+const SURVEY_LIFE: Duration = Duration::from_millis(500);
+/// How long a peer's log is heeded after it was last shown.
+const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// For a log that can be neither elected nor copied. Most likely its end was never acknowledged.
+const DEFERENCE_MAX: Duration = Duration::from_secs(15);
+
+/// What one replica has been shown since it last had a leader.
+#[derive(Default)]
+pub(crate) struct Deference {
+    state: Mutex<State>,
+    /// When the last survey ended. Held during one.
+    surveyed_at: tokio::sync::Mutex<Option<Instant>>,
+}
+
+#[derive(Default)]
+struct State {
+    led_at: Option<Instant>,
+    /// What each peer last showed, and when.
+    shown: BTreeMap<NodeIndex, (Extent, Instant)>,
+    /// When it first turned a candidate down, or last copied an entry.
+    deferring_since: Option<Instant>,
+}
+
+/// How far a replica's log goes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Extent {
+    /// Certainly committed, so no log that ends before this may ever win.
+    pub purged: Option<LogId>,
+    pub last: Option<LogId>,
+}
+
+impl State {
+    fn is_led(&self) -> bool {
+        self.led_at.is_some_and(|at| at.elapsed() < LEADERLESS_MAX)
+    }
+
+    fn logs(&self) -> impl Iterator<Item = (NodeIndex, &Extent)> {
+        let recent = self.shown.iter().filter(|(_, (_, at))| at.elapsed() < SILENCE_MAX);
+        recent.map(|(node, (log, _))| (*node, log))
+    }
+}
+
+impl Deference {
+    pub(crate) fn record_leader(&self) {
+        *self.state.lock() = State { led_at: Some(Instant::now()), ..State::default() };
+    }
+
+    pub(crate) fn record_progress(&self) {
+        let mut state = self.state.lock();
+        state.deferring_since = state.deferring_since.map(|_| Instant::now());
+    }
+
+    /// The peer with the longest log, if that is longer than `own`, and has been waited for this long.
+    pub(crate) fn awaited_for(&self, wait: Duration, own: Option<LogId>) -> Option<NodeIndex> {
+        let state = self.state.lock();
+        state.deferring_since.filter(|since| since.elapsed() >= wait)?;
+        let longer = state.logs().filter(|(_, log)| log.purged <= own && own < log.last);
+        longer.max_by_key(|(_, log)| log.last).map(|(node, _)| node)
+    }
+}
+
+impl Peers {
+    /// Fails if a candidate whose log ends at `position` is not to be helped yet.
+    pub(crate) async fn check_candidate(&self, position: Option<LogId>) -> io::Result<()> {
+        if self.deference.state.lock().is_led() {
+            return Ok(());
+        }
+        self.survey().await;
+        let mut state = self.deference.state.lock();
+        if state.logs().all(|(_, log)| log.last <= position) {
+            return Ok(());
+        }
+        let since = *state.deferring_since.get_or_insert_with(Instant::now);
+        if since.elapsed() < DEFERENCE_MAX || state.logs().any(|(_, log)| log.purged > position) {
+            return Err(io::Error::other("a peer has a longer log than that candidate"));
+        }
+        Ok(())
+    }
+
+    async fn survey(&self) {
+        let mut surveyed_at = self.deference.surveyed_at.lock().await;
+        let membership = self.directory.membership(self.group);
+        let others = &(&membership.voters | &membership.outgoing) - &[self.me].into();
+        let slack = others.iter().map(|node| self.directory.patience(*node, Duration::ZERO)).max();
+        if surveyed_at.is_some_and(|at| at.elapsed() < SURVEY_LIFE + slack.unwrap_or_default()) {
+            return;
+        }
+        let asking = others.iter().map(async |&node| {
+            let asking = self.directory.ask(node, Purpose::Replica(self.group, Service::Extent));
+            if let Ok(extent) = within(self.directory.patience(node, SURVEY_TIMEOUT), asking).await
+            {
+                self.deference.state.lock().shown.insert(node, (extent, Instant::now()));
+            }
+        });
+        join_all(asking).await;
+        *surveyed_at = Some(Instant::now());
+    }
+}

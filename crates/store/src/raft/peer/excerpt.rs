@@ -1,0 +1,75 @@
+//! Reading part of a peer's log, whether or not that peer leads, or has even started Raft.
+
+use std::io;
+
+use openraft::LogIdOptionExt;
+use serde::{Deserialize, Serialize};
+
+use super::{DISK_TIMEOUT, Peers};
+use crate::consensus::{Entry, LogId};
+use crate::net::{Connection, Purpose, Service, within};
+use crate::raft::log::Log;
+use crate::shape::NodeIndex;
+
+/// A page of a log, and where that log ended meanwhile.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Excerpt {
+    pub previous: Option<LogId>,
+    pub entries: Vec<Entry>,
+    pub last: Option<LogId>,
+}
+
+impl Excerpt {
+    /// Raft takes this for granted.
+    fn is_in_order(&self, start: u64) -> bool {
+        let mut before = self.previous;
+        before.is_none_or(|id| id.index < start)
+            && self.entries.iter().all(|entry| {
+                let follows =
+                    Some(entry.log_id) > before && entry.log_id.index == before.next_index();
+                before = Some(entry.log_id);
+                follows
+            })
+            && before <= self.last
+    }
+}
+
+impl Peers {
+    /// From index `start`, or from the end if that comes first. `None` if those entries were dropped.
+    pub(crate) async fn excerpt(&self, node: NodeIndex, start: u64) -> io::Result<Option<Excerpt>> {
+        let purpose = Purpose::Replica(self.group, Service::Excerpt);
+        let mut peer = self.directory.dial(node, purpose).await?;
+        let silence_max = self.directory.patience(node, DISK_TIMEOUT);
+        within(silence_max, peer.send(&start)).await?;
+        loop {
+            match within(silence_max, peer.reader.next_or_part::<Option<Excerpt>>()).await? {
+                Some(Some(excerpt)) if !excerpt.is_in_order(start) => {
+                    return Err(io::Error::other("a peer's entries are out of order"));
+                }
+                Some(excerpt) => return Ok(excerpt),
+                None => {}
+            }
+        }
+    }
+}
+
+pub(crate) async fn serve(mut caller: Connection, log: &Log) -> io::Result<()> {
+    let start = caller.receive().await?;
+    let excerpt = caller.while_open(read(log, start)).await?;
+    caller.send(&excerpt).await
+}
+
+async fn read(log: &Log, start: u64) -> io::Result<Option<Excerpt>> {
+    let header = log.header();
+    let (first, start) = (header.purged.next_index(), start.min(header.last.next_index()));
+    if start < first {
+        return Ok(None);
+    }
+    let before = if start > first { log.page(start - 1..start).await? } else { Vec::new() };
+    let previous = before.first().map(|entry| entry.log_id).or(header.purged);
+    let entries = log.page(start..u64::MAX).await?;
+    if log.header() != header {
+        return Err(io::Error::other("this log changed while it was read"));
+    }
+    Ok(Some(Excerpt { previous, entries, last: header.last }))
+}

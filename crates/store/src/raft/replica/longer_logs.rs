@@ -1,0 +1,104 @@
+//! Copying the log of a peer that is [deferred to](crate::raft::peer::deference), and is not elected.
+//!
+//! It may be waiting to start, or reach too few of the others. Once this replica has its entries,
+//! Raft's own rule protects them, and nobody need wait for that peer.
+//!
+//! They are appended as if by a leader of the next term, which commits nothing. That is as safe as to
+//! follow the leader who wrote them: a log that is more up to date has all of ours that can be committed.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::{AppendEntriesRequest, AppendError};
+use tokio::time::sleep;
+
+use super::Replica;
+use crate::consensus::{Leadership, Vote};
+use crate::membership::Membership;
+use crate::net::Connection;
+use crate::raft::peer::deference::Extent;
+use crate::raft::peer::excerpt::Excerpt;
+use crate::raft::peer::validator::fit_one_log;
+use crate::raft::{Raft, leader_in_touch};
+use crate::shape::NodeIndex;
+use crate::startup::{NOBODY, Startup};
+use crate::storage::Header;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// For the peer to be elected, which a copy would cut short.
+const ELECTION_WAIT: Duration = Duration::from_secs(1);
+
+impl Replica {
+    pub(super) async fn copy_longer_logs(&self, raft: &Raft) -> io::Result<Infallible> {
+        let deference = &self.peers.deference;
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            if leader_in_touch(raft, CHECK_INTERVAL).is_some() {
+                deference.record_leader();
+            } else if self.startup() == Startup::Voting
+                && let Some(node) = deference.awaited_for(ELECTION_WAIT, self.log.header().last)
+                && let Err(error) = self.copy_log_of(node, raft).await
+            {
+                tracing::debug!(group = %self.group, node, %error, "a longer log was not copied");
+                sleep(ELECTION_WAIT).await;
+            }
+        }
+    }
+
+    pub(super) async fn serve_extent(&self, mut caller: Connection) -> io::Result<()> {
+        let membership = match self.raft.get() {
+            Some(raft) => Some(Membership::of(&raft.metrics().borrow_watched().membership_config)),
+            None => self.first_membership.get().cloned(),
+        };
+        let (me, Header { purged, last, .. }) = (self.context.identity.index, self.log.header());
+        // A log with no trace of a committed move may be a second group's.
+        let committed = self.context.directory.membership(self.group);
+        if !membership.is_some_and(|own| own.gives_a_vote(me) && own.since >= committed.since) {
+            return Err(io::Error::other("this replica's log is not one to defer to"));
+        }
+        caller.send(&Extent { purged, last }).await
+    }
+
+    async fn copy_log_of(&self, node: NodeIndex, raft: &Raft) -> io::Result<()> {
+        let mut raised = None;
+        loop {
+            let own = self.log.header();
+            let excerpt = self.peers.excerpt(node, own.last.next_index()).await?;
+            let Excerpt { previous, entries, last } = excerpt.ok_or(io::ErrorKind::NotFound)?;
+            let Some(last) = last.filter(|last| Some(*last) > own.last) else { return Ok(()) };
+            // Raft would take any entry at an index that it has committed for its own.
+            let committed = raft.metrics().borrow_watched().local_committed;
+            if previous.next_index() < committed.next_index()
+                || previous.zip(committed).is_some_and(|(one, other)| !fit_one_log(one, other))
+            {
+                return Err(io::Error::other("it lacks entries that were committed here"));
+            }
+            let (vote, prev_log_id, entries) = match raised {
+                Some(vote) => (vote, previous, entries),
+                // From then on, no leader can change this log between a comparison and an append.
+                None => {
+                    let term = own.hard_state().leadership().max(Some(last.leader_id));
+                    let term = term.map_or(0, |it| it.term).saturating_add(1);
+                    let leader_id = Leadership::unelected(term, NOBODY);
+                    (*raised.insert(Vote { leader_id, committed: true }), None, Vec::new())
+                }
+            };
+            self.peers.check_term(vote)?;
+            if last.leader_id > vote.leader_id {
+                return Err(io::Error::other("it has a leader now"));
+            }
+            let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit: None };
+            match raft.append_entries(request).await.map_err(io::Error::other)? {
+                Err(AppendError::HigherVote(_)) => return Ok(()),
+                // Raft has dropped what conflicts, so the next excerpt starts earlier.
+                Ok(_) | Err(AppendError::Conflict { .. }) => self.log.hard_state().await?,
+            };
+            if self.log.header().last != own.last {
+                self.peers.deference.record_progress();
+            }
+        }
+    }
+}
