@@ -81,6 +81,7 @@ every journal first. It did not hold for the rest, and the cut could be undone. 
 
 The tests are in `crates/postgres/tests/postgres/one_shard.rs`, where four failed before, and
 `nobody_is_told_what_a_shard_has_lost_once_anybody_is_told_what_it_has_left`, in which the old worker listed the lost value after the new one had replaced it.
+On real processes under load, six restores of one shard, from dumps and from old disks, were followed by 125 reads of a lost value, and twelve are now followed by none.
 
 Failovers and restarts were also tried on real servers, in quick succession and during a fresh start, beneath backups, exports, imports, restores, `each`, deploys,
 events, timers and the three SDKs. Every command failed or was right, [but for one](new-unjoined-worker-is-believed.md), and 300 fresh starts leaked nothing.
@@ -110,7 +111,7 @@ are checked before a succession ends. Step 2 needs the worker to reach some serv
   PostgreSQL primary**, though nothing was lost. Requests in progress are answered `unknown`, and batched connections are closed.
 - After that, nothing is served until every group or shard answers. Added record groups are checked one at a time, which took 4 s for 32 on a crowded machine.
 - Each call to PostgreSQL has one more small query, in the same round trip, and one that writes has two. An idle worker calls each shard once a second.
-- With several shards, a worker has one more connection to each, and each append first waits for a small query at all the others. While one of them turned connections
-  away, commits at the others took 90 ms in place of 10. When one froze, they stalled once, for a second.
+- With several shards, a worker has one more connection to each, and each append first waits for a small query at all the others. On two shards and a crowded machine,
+  a lone commit took 4.9 ms in place of 4.5. The highest rate was not measured. While a shard turned connections away, commits at the others took 90 ms in place of 10. When one froze, they stalled once, for a second.
 - Tenure numbers jump by 10,000 each time, which allows about 400,000 incarnations. A member's `verdict` may be `Superseded`.
 - The store's greeting, placement map and state, and PostgreSQL's schema, have changed.

@@ -73,7 +73,13 @@ async fn a_worker_that_has_yet_to_join_is_not_believed_about_the_window() {
         worker.request(Method::GET, "/v1/status").send().await.ok()?.error_for_status().ok()
     })
     .await;
-    worker.command(&["id-window", "--timeout-ms", "1000"]).fails_saying("no worker has joined");
+    // On a crowded machine it may first fail for want of any answer.
+    eventually("the reason", async || {
+        let asked = worker.command(&["id-window", "--timeout-ms", "1000"]);
+        assert_eq!(asked.code, Some(1), "{asked:?}");
+        asked.stderr.contains("no worker has joined").then_some(())
+    })
+    .await;
     assert!(!worker.command(&["status"]).succeeds().contains("Nothing is deployed"));
 
     for store in stores {
